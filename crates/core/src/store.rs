@@ -1,0 +1,141 @@
+//! What a shard needs of its disk.
+
+use baton_proto::peer::{Health, Patch, Want};
+use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Outcome, Payload, Position};
+use baton_proto::{ReplicaId, State, Time, VolumeId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+/// The logs, states and data of one shard's volumes.
+///
+/// No call blocks, and every change is seen at once by later calls, flushed or not. Changes
+/// become durable in the order made: a restart finds the store as it was after some call, no
+/// earlier than the last one whose [`Position`] was reported [`flushed`](Self::flushed). A change
+/// that returns a position starts a flush at the next [`submit`](Self::submit). One that does not
+/// may wait for the next flush, or about a second.
+///
+/// A call that names a volume which the store lacks is a bug, unless it says otherwise.
+pub trait Store {
+    // The shard's own record.
+
+    /// What was last given to [`save_notes`](Self::save_notes); empty on a new disk.
+    fn notes(&self) -> &[u8];
+    fn save_notes(&mut self, notes: Vec<u8>) -> Position;
+    /// Just after opening: the end of what was found on the disk.
+    fn flushed(&self) -> Position;
+    /// Makes every change so far durable by the position returned.
+    fn sync(&mut self) -> Position;
+
+    // Volumes.
+
+    /// In order.
+    fn volumes(&self) -> Vec<VolumeId>;
+    /// `None` if the store lacks the volume.
+    fn state(&self, volume: VolumeId) -> Option<&State>;
+    fn vote(&self, volume: VolumeId) -> Vote;
+    fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position;
+    /// Adds the volume, or moves it on to a `state` that is no earlier, dropping its unapplied
+    /// entries. Each `changed` extent keeps its blocks, and gains a gap: it may lack the writes
+    /// after the index applied so far, up to and including `state`'s.
+    fn install(
+        &mut self,
+        volume: VolumeId,
+        vote: Vote,
+        state: State,
+        changed: &RoaringBitmap,
+    ) -> Position;
+    /// Erases the volume, if the store has it, and raises its tombstone to `up_to`.
+    fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
+    /// No replica of the volume with an id up to this one may live here again. 0 if there is none.
+    fn tombstone(&self, volume: VolumeId) -> ReplicaId;
+
+    // The log.
+
+    /// The entries that follow the applied one, with their payloads.
+    fn unapplied(&self, volume: VolumeId) -> Vec<Entry>;
+    /// Adds an entry, in place of any unapplied ones from its index on.
+    fn append(&mut self, volume: VolumeId, entry: Entry) -> Position;
+    /// Applies the first unapplied entry by [`State::apply`]. The blocks of a write that is
+    /// `Applied` take its index as their version, unless a patch has given them a higher one.
+    fn apply(&mut self, volume: VolumeId) -> Outcome;
+
+    // Data.
+
+    /// Reads blocks of one extent, each as of this call or later. Ends in [`StoreEvent::Read`].
+    fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks);
+    /// Runs that cover all of `blocks` that may be other than zeros.
+    fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
+    fn used_bytes(&self, volume: VolumeId) -> u64;
+
+    // Repair. An extent is flawed while it has a gap or a damaged block.
+
+    /// At least the extents that any entry after `index` changed, those still in a gap included.
+    fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
+    fn flawed_extents(&self, volume: VolumeId) -> u64;
+    /// What the first flawed extent at or after `from` lacks.
+    fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
+    /// Gathers what this replica has of another's want. Ends in [`StoreEvent::Gathered`].
+    fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
+    /// Keeps the higher version of each block, and a good copy over a damaged one. The extent's
+    /// gaps lose whatever was asked for and the sender could speak for: the want's gaps, up to
+    /// the patch's `applied`, less the patch's own gaps. Ends in [`StoreEvent::Merged`].
+    fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
+
+    // Driving it.
+
+    /// Takes in what the disk has finished. Called until it returns `None`.
+    fn poll_event(&mut self, now: Time) -> Option<StoreEvent>;
+    /// Ends a turn: hands the disk the changes so far, and any background work that is due.
+    fn submit(&mut self, now: Time);
+    /// When to call [`submit`](Self::submit) even if nothing else has happened.
+    fn poll_timeout(&self) -> Option<Time>;
+    fn health(&self, now: Time) -> Health;
+    fn usage(&self) -> Usage;
+}
+
+/// Which replica this is, and its promise in the latest election.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub me: ReplicaId,
+    pub epoch: Epoch,
+    pub voted_for: Option<ReplicaId>,
+}
+
+/// The caller's number for a read, a gather or a merge. If the volume is removed meanwhile, its
+/// event may never come.
+pub type Ticket = u64;
+
+#[derive(Debug)]
+pub enum StoreEvent {
+    Read {
+        ticket: Ticket,
+        volume: VolumeId,
+        result: Result<Payload, Flawed>,
+    },
+    Gathered {
+        ticket: Ticket,
+        volume: VolumeId,
+        patch: Patch,
+    },
+    Merged {
+        ticket: Ticket,
+        volume: VolumeId,
+    },
+    /// A read, the scrub or the cleaner has found damage in this volume.
+    Damaged {
+        volume: VolumeId,
+    },
+}
+
+/// One of the blocks is damaged, or may have a later version in a gap. The extent needs repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flawed;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Live data.
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    /// Changes held in memory until the disk takes them. The shard pushes back on this.
+    pub backlog_bytes: usize,
+}

@@ -1,0 +1,162 @@
+//! What controllers and members say to each other. No I/O ever waits for any of it.
+//!
+//! Every shard and every host agent dials every controller. Commands are safe to repeat.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::peer::Health;
+use crate::{BootId, DiskId, Generation, Grant, Mark, ShardId, State, VolumeId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminMessage {
+    /// From a shard's driver, first on each connection to a controller.
+    NodeJoins {
+        rack: String,
+        shards: u16,
+        address: SocketAddr,
+    },
+    /// From a host agent, first on each connection to a controller: all that it exports.
+    HostJoins {
+        generations: Vec<Generation>,
+    },
+    /// From a controller: where shards listen. It adds to what the member knows.
+    Directory(Vec<Listing>),
+    /// From a shard, every second.
+    Report(Box<Report>),
+    /// The answer to a report that has no mark: the catalog's testimony on that disk.
+    Witness {
+        boot: BootId,
+        disk: DiskId,
+        mark: Option<Mark>,
+    },
+    Command {
+        tag: u64,
+        command: Command,
+    },
+    Done {
+        tag: u64,
+        result: Result<Done, CommandError>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub shard: ShardId,
+    pub node_name: String,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub boot: BootId,
+    pub disk: DiskId,
+    /// The flushed position, once the shard has checked its disk against the catalog's mark.
+    pub mark: Option<Mark>,
+    pub health: Health,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    pub replicas: u32,
+    pub targets: u32,
+    /// Reads and writes served as a target, in the last interval.
+    pub requests: u64,
+    /// The targets that served most of them.
+    pub busiest: Vec<(VolumeId, u32)>,
+    /// Targets here that have a replica which is not current.
+    pub degraded: Sample,
+    /// Replicas here that know of no working target.
+    pub leaderless: Sample,
+    /// Data kept from a former identity of this disk, which no member uses now.
+    pub quarantined: Sample,
+    /// Extents that replicas here have yet to fetch.
+    pub flawed_extents: u64,
+}
+
+/// How many volumes there are of some kind, and the first few of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    pub count: u32,
+    pub first: Vec<VolumeId>,
+}
+
+impl Sample {
+    const FIRST_MAX: usize = 64;
+
+    pub fn add(&mut self, volume: VolumeId) {
+        self.count += 1;
+        if self.first.len() < Self::FIRST_MAX {
+            self.first.push(volume);
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// To a shard: found its replica of a new volume. Every copy of this command must carry the
+    /// same state, so the catalog keeps the founders. A majority is enough: the target sets up
+    /// the third replica when it can.
+    Create { volume: VolumeId, state: Box<State> },
+    /// To a shard: erase the volume, which has been deleted or is whole elsewhere.
+    Remove { volume: VolumeId },
+    /// To a shard: the volumes that it holds after this one, in order, a page at a time.
+    List { after: VolumeId },
+    /// To a shard: go on from this replica alone, with no owner. Acknowledged writes may be lost.
+    Salvage { volume: VolumeId },
+    /// To a host: serve this attachment, or take in new sizes, disks and limits. It is answered
+    /// once the exports would survive a restart and their sessions are open.
+    Export(Box<Export>),
+    /// To a host: close that generation's exports for good.
+    Unexport { generation: Generation },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Done {
+    Ok,
+    Volumes(Vec<VolumeId>),
+    /// The path of the socket that serves each of the attachment's volumes by name.
+    Exported {
+        socket: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CommandError {
+    #[error("the shard has another disk than the one named")]
+    WrongDisk,
+    #[error("there is no such replica on this shard")]
+    NoReplica,
+    #[error("the generation has been fenced")]
+    Fenced,
+    #[error("this member does not take that command")]
+    Unsupported,
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// One VM's volumes on one host, under one generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Export {
+    pub attachment: String,
+    pub grant: Grant,
+    /// Every claim is known to be committed, so the first write need not make them.
+    pub claimed: bool,
+    /// The first is the lead volume.
+    pub volumes: Vec<ExportedVolume>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExportedVolume {
+    pub id: VolumeId,
+    pub name: String,
+    pub size_blocks: u64,
+    /// Where its replicas are, the likeliest target first.
+    pub shards: Vec<ShardId>,
+    pub limits: Limits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    pub iops: Option<u64>,
+    pub bytes_per_s: Option<u64>,
+}

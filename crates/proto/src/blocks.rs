@@ -1,0 +1,73 @@
+//! Ranges of blocks, and their contents with checksums.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
+
+/// The number of a 1 MiB extent within its volume.
+pub type Extent = u32;
+
+/// A run of 4 KiB blocks within a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Blocks {
+    pub first: u32,
+    pub count: u32,
+}
+
+impl Blocks {
+    pub fn range(self) -> Range<u64> {
+        u64::from(self.first)..u64::from(self.first) + u64::from(self.count)
+    }
+
+    /// The extent that holds the first block.
+    pub fn extent(self) -> Extent {
+        self.first / EXTENT_BLOCKS as u32
+    }
+
+    pub fn in_one_extent(self) -> bool {
+        self.range().end <= (u64::from(self.extent()) + 1) * EXTENT_BLOCKS
+    }
+
+    pub fn bytes(self) -> usize {
+        self.count as usize * BLOCK_BYTES
+    }
+}
+
+/// CRC-32C, the checksum of each block from the agent to the disk and back.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// Whole blocks, each with its checksum.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Payload {
+    pub data: Bytes,
+    pub sums: Vec<u32>,
+}
+
+impl Payload {
+    pub fn new(data: Bytes) -> Self {
+        assert!(data.len().is_multiple_of(BLOCK_BYTES));
+        Self { sums: data.chunks(BLOCK_BYTES).map(checksum).collect(), data }
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.sums.len()
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.data.len() == self.blocks() * BLOCK_BYTES
+            && self.data.chunks(BLOCK_BYTES).map(checksum).eq(self.sums.iter().copied())
+    }
+}
+
+/// Shows the checksums alone: a tenant's data never reaches a log.
+impl fmt::Debug for Payload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Payload{:08x?}", self.sums)
+    }
+}

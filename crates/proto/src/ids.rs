@@ -1,0 +1,112 @@
+//! Identifiers. None of them is ever reused.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! ids {
+    ($($(#[$doc:meta])* $name:ident = $format:literal;)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    )*};
+}
+
+ids! {
+    /// A volume, numbered by the catalog.
+    VolumeId = "v{}";
+    /// A storage node: the hash of the name in its certificate.
+    NodeId = "node-{:x}";
+    /// A host agent: the hash of the name in its certificate.
+    HostId = "host-{:x}";
+    /// A controller: the hash of the name in its certificate.
+    ControlId = "control-{:x}";
+    /// The identity of a shard's disk. An empty disk draws a new one, as does a disk found to be
+    /// old, so nothing that the former identity promised is ever expected of it.
+    DiskId = "disk-{:x}";
+    /// One run of a shard, drawn at random.
+    BootId = "boot-{:x}";
+    /// A member of one volume's Raft group, counted from 1.
+    ReplicaId = "r{}";
+    /// Rises whenever a volume's target is replaced: its Raft term.
+    Epoch = "e{}";
+    /// Rises with each change of owner, from one counter for the cluster, counted from 1.
+    Generation = "g{}";
+    /// One run of a host agent on one volume and generation, drawn at random.
+    SessionId = "session-{:x}";
+    /// A point in a shard's journal. It only grows, also across restarts.
+    Position = "@{}";
+}
+
+macro_rules! named {
+    ($($name:ident),*) => {$(
+        impl $name {
+            /// The id of the member with this name. Joining refuses a name whose id is taken.
+            pub fn named(name: &str) -> Self {
+                Self(crc_fast::crc64_nvme(name.as_bytes()))
+            }
+        }
+    )*};
+}
+
+named!(NodeId, HostId, ControlId);
+
+/// The number of an entry in a volume's log, counted from 1.
+pub type Index = u64;
+
+/// One core's share of a node, with its own disk, port and replicas.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId {
+    pub node: NodeId,
+    pub index: u16,
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.node, self.index)
+    }
+}
+
+impl fmt::Debug for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// The other end of a connection, as its certificate proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Party {
+    Shard(ShardId),
+    Host(HostId),
+    Control(ControlId),
+}
+
+/// Names one entry for good: two logs that share a stamp agree up to it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Stamp {
+    pub epoch: Epoch,
+    pub index: Index,
+}
+
+/// How far a disk was once seen to have flushed. A disk that lacks one of its marks is old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Counts the disk's runs, from 1.
+    pub run: u64,
+    pub boot: BootId,
+    pub position: Position,
+}

@@ -1,0 +1,24 @@
+//! The vocabulary that all of Baton's processes share: ids, limits, the records of a volume's
+//! log, the state that they build, and the messages that carry them.
+
+pub mod admin;
+mod blocks;
+mod ids;
+pub mod limits;
+mod message;
+mod ownership;
+pub mod peer;
+pub mod planted;
+mod record;
+mod request;
+mod state;
+mod time;
+
+pub use blocks::*;
+pub use ids::*;
+pub use message::*;
+pub use ownership::*;
+pub use record::*;
+pub use request::*;
+pub use state::*;
+pub use time::*;

@@ -1,0 +1,45 @@
+//! Every size and timeout that more than one crate must agree on.
+
+use std::time::Duration;
+
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
+
+/// Checked when a connection opens. It rises with every incompatible change to a message.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The unit of checksums and versions. Nodes see only whole blocks; agents widen the rest.
+pub const BLOCK_BYTES: usize = 4 * KIB;
+/// The unit of a volume's map, and of repair.
+pub const EXTENT_BLOCKS: u64 = 256;
+pub const EXTENT_BYTES: usize = EXTENT_BLOCKS as usize * BLOCK_BYTES;
+/// 16 TiB, so that the set of a volume's extents always fits in a frame.
+pub const VOLUME_BLOCKS_MAX: u64 = 1 << 32;
+
+/// The longest read or write. Longer ones are split, so that they hold nothing else up.
+pub const IO_BLOCKS_MAX: u64 = 64;
+/// The longest range that one request may zero or ask about: 1 GiB.
+pub const RANGE_BLOCKS_MAX: u64 = 1024 * EXTENT_BLOCKS;
+/// The entries in one append, unless a single one is larger.
+pub const APPEND_BYTES_MAX: usize = 256 * KIB;
+pub const FRAME_BYTES_MAX: usize = 4 * MIB;
+
+pub const REPLICAS: usize = 3;
+
+/// How often two shards that share a volume exchange beats.
+pub const BEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// Without a round trip for this long, the other end counts as lost.
+pub const SILENCE: Duration = Duration::from_millis(400);
+/// A break between round trips, or a stall of our own, that makes a link count as new. It is well
+/// below [`SILENCE`], so that any glitch long enough to lose a target also resets every link.
+pub const HICCUP: Duration = Duration::from_millis(250);
+/// How often members report to the controllers.
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+const _: () = {
+    assert!(IO_BLOCKS_MAX <= EXTENT_BLOCKS);
+    assert!(2 * APPEND_BYTES_MAX <= FRAME_BYTES_MAX);
+    assert!(2 * EXTENT_BYTES <= FRAME_BYTES_MAX);
+    assert!((VOLUME_BLOCKS_MAX / EXTENT_BLOCKS / 8) as usize <= FRAME_BYTES_MAX / 2);
+    assert!(HICCUP.as_millis() + 2 * BEAT_INTERVAL.as_millis() < SILENCE.as_millis());
+};

@@ -1,0 +1,186 @@
+//! What shards say to each other.
+
+use std::ops::Range;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload, Position};
+use crate::{ReplicaId, Reply, Request, Stamp, State, Time, VolumeId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Beat(Beat),
+    Replica(Envelope),
+    /// A request from someone who can't reach the target.
+    Relay {
+        origin: Party,
+        request: Request,
+    },
+    Relayed {
+        origin: Party,
+        reply: Reply,
+    },
+}
+
+/// Liveness for all the volumes that two shards share, and each one's testimony on the other's
+/// disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    pub boot: BootId,
+    pub disk: DiskId,
+    /// On the sender's clock. It comes back in [`Echo::sent`], and so measures a round trip.
+    pub sent: Time,
+    pub echo: Option<Echo>,
+    /// The sender's flushed position, once it has checked its disk against the receiver's mark.
+    pub mark: Option<Mark>,
+    pub health: Health,
+}
+
+/// What the sender of a beat knows of its receiver.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Echo {
+    pub boot: BootId,
+    pub disk: DiskId,
+    pub sent: Time,
+    /// The highest mark witnessed on that disk.
+    pub mark: Option<Mark>,
+}
+
+/// How a shard's disk is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// What a flush has lately taken, or what the one under way has taken so far if that is more.
+    pub flush_us: u32,
+    pub space: Space,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Space {
+    #[default]
+    Ample,
+    /// New writes are refused. Those under way still fit.
+    Low,
+    /// Only records without a payload fit.
+    Exhausted,
+}
+
+/// A message between two replicas of a volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub volume: VolumeId,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub epoch: Epoch,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// Entries up to `floor` are on every replica, and need not be kept in memory.
+    Append {
+        previous: Stamp,
+        entries: Vec<Entry>,
+        commit: Index,
+        floor: Index,
+    },
+    Appended(Appended),
+    /// In place of entries that the target no longer has: its state, and the extents that changed
+    /// after `since`. The receiver follows the log at once, and fetches those as it goes.
+    Snapshot {
+        state: Box<State>,
+        since: Index,
+        changed: RoaringBitmap,
+    },
+    /// This shard has no such replica, though it may have the volume's data up to `applied`.
+    Absent {
+        applied: Index,
+    },
+    /// The receiver has been removed from the volume's members.
+    Dismiss,
+
+    Canvass {
+        round: Round,
+        last: Stamp,
+    },
+    Ballot {
+        round: Round,
+        granted: bool,
+    },
+    /// The target hands over: stand now.
+    TakeOver,
+
+    /// Is the sender's epoch still the latest that the receiver knows?
+    Confirm {
+        round: u64,
+    },
+    Confirmed {
+        round: u64,
+    },
+
+    Fetch(Want),
+    Patch(Patch),
+}
+
+/// A follower's answer to an append or a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Appended {
+    /// The last entry that matches and is flushed; or the `previous` that did not match.
+    pub index: Index,
+    /// If it did not: the last entry that might.
+    pub mismatch: Option<Stamp>,
+    pub applied: Index,
+    /// It has no extent left to fetch.
+    pub whole: bool,
+    /// The shard's flushed position, so that a witness's mark covers all that it has relied on.
+    pub flushed: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Round {
+    /// Would you vote? It changes nothing.
+    PreVote,
+    Vote,
+}
+
+/// Spans of a volume's log whose writes an extent may lack. Sorted, and disjoint.
+pub type Gaps = Vec<Range<Index>>;
+
+/// What a replica lacks of one extent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Want {
+    pub extent: Extent,
+    /// Send the blocks whose version lies in one of these.
+    pub gaps: Gaps,
+    /// And these, whatever their version. Blocks are numbered within the extent.
+    pub damaged: Vec<u8>,
+}
+
+/// What another replica has of a [`Want`]. A block's version is the index of the entry that
+/// wrote it, and only committed entries give versions. So keeping the higher version of each
+/// block is safe, whoever sent the patch and however late it comes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Patch {
+    pub want: Want,
+    /// The sender knows of no write after this one,
+    pub applied: Index,
+    /// and may lack those in its own gaps.
+    pub gaps: Gaps,
+    pub blocks: Vec<PatchBlock>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PatchBlock {
+    pub block: u8,
+    pub version: Index,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Content {
+    /// One block.
+    Data(Payload),
+    Zeros,
+    /// The sender's copy fails its checksum.
+    Damaged,
+}

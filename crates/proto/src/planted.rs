@@ -1,0 +1,56 @@
+//! Deliberate bugs, which prove that the checker and the simulator can fail.
+//!
+//! Without the `planted-bugs` feature none can be planted, and each test of one compiles away.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    NoFence,
+    AckBeforeMajority,
+    DeposedRead,
+    ResendAppliedTwice,
+    DroppedRequest,
+    AbortSwitchesOneDisk,
+}
+
+impl Bug {
+    /// Each bug, with the name that selects it.
+    pub const ALL: [(Bug, &str); 6] = [
+        (Bug::NoFence, "no-fence"),
+        (Bug::AckBeforeMajority, "ack-before-majority"),
+        (Bug::DeposedRead, "deposed-read"),
+        (Bug::ResendAppliedTwice, "resend-applied-twice"),
+        (Bug::DroppedRequest, "dropped-request"),
+        (Bug::AbortSwitchesOneDisk, "abort-switches-one-disk"),
+    ];
+
+    #[cfg(not(feature = "planted-bugs"))]
+    pub const fn is_planted(self) -> bool {
+        false
+    }
+}
+
+#[cfg(feature = "planted-bugs")]
+mod enabled {
+    use std::cell::Cell;
+    use std::sync::OnceLock;
+
+    use super::Bug;
+
+    static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
+    thread_local!(static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) });
+
+    impl Bug {
+        pub fn is_planted(self) -> bool {
+            IN_THREAD.get() == Some(self) || IN_PROCESS.get() == Some(&self)
+        }
+
+        pub fn plant_in_process(self) {
+            IN_PROCESS.set(self).expect("a process has one planted bug");
+        }
+
+        /// For simulations, which run side by side.
+        pub fn plant_in_thread(bug: Option<Bug>) {
+            IN_THREAD.set(bug);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a volume's log holds. Writes and changes of owner share it, and so share one order.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX, VOLUME_BLOCKS_MAX};
+use crate::{Blocks, Generation, Grant, Member, Payload, Placement, SessionId, Stamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub stamp: Stamp,
+    pub record: Record,
+}
+
+/// Who sent a write, and its place in that sender's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Writer {
+    pub grant: Grant,
+    pub session: SessionId,
+    /// Dense, from 0 in each session.
+    pub sequence: u64,
+}
+
+/// Every record is safe to repeat and to delay.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Record {
+    /// A new target's first entry, which commits all before it.
+    Noop,
+    /// At most [`IO_BLOCKS_MAX`] blocks, within one extent.
+    Write { writer: Writer, blocks: Blocks, payload: Payload },
+    /// TRIM and WRITE_ZEROES: at most [`RANGE_BLOCKS_MAX`] blocks.
+    Zero { writer: Writer, blocks: Blocks },
+    /// Replaces the grant's session, if it is still `previous`, and so fences that one's writes.
+    Open { grant: Grant, previous: Option<SessionId>, session: SessionId },
+    /// Lets a host read, and claim.
+    Offer(Grant),
+    /// The switch.
+    Claim(Grant),
+    /// Takes an offer back, even one that has yet to arrive.
+    Withdraw(Generation),
+    /// Ends an owner's, or a former owner's, access.
+    Release(Generation),
+    /// Raises the volume's size.
+    Grow { blocks: u64 },
+    /// Says where the replicas should be. The target then moves the members there.
+    Place(Placement),
+    /// One step of that move, from the target alone.
+    Members(Vec<Member>),
+}
+
+/// What applying a record did. It is a function of the log alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It took effect.
+    Applied,
+    /// An earlier copy took effect, and this one changed nothing.
+    Repeated,
+    /// The generation is over, or was never granted. Final.
+    Fenced,
+    /// A Withdraw of a generation that has been claimed. Final.
+    TooLate,
+    /// The grant's session is this other one.
+    SessionIs(Option<SessionId>),
+    /// A write ahead of its claim, or of an earlier write. Send those, and this one again.
+    Early,
+    /// It lies past the volume's end. A write's sequence number is not used up.
+    OutOfRange,
+}
+
+impl Record {
+    /// The grant in whose name a host may send this record, if a host may send it at all.
+    pub fn grant(&self) -> Option<Grant> {
+        match self {
+            Self::Write { writer, .. } | Self::Zero { writer, .. } => Some(writer.grant),
+            Self::Open { grant, .. } | Self::Claim(grant) => Some(*grant),
+            _ => None,
+        }
+    }
+
+    /// Roughly what it takes in memory, on the wire and in the journal.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Write { payload, .. } => size_of::<Entry>() + payload.data.len(),
+            _ => size_of::<Entry>(),
+        }
+    }
+
+    /// Whether it keeps to the limits, and its checksums hold.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Write { blocks, payload, .. } => {
+                (1..=IO_BLOCKS_MAX).contains(&blocks.count.into())
+                    && blocks.in_one_extent()
+                    && payload.blocks() == blocks.count as usize
+                    && payload.is_intact()
+            }
+            Self::Zero { blocks, .. } => (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()),
+            Self::Grow { blocks } => *blocks <= VOLUME_BLOCKS_MAX,
+            Self::Place(placement) => placement.is_well_formed(),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What hosts and controllers ask of a volume's target.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
+use crate::{State, VolumeId};
+
+/// A request may be lost with its connection or its target, so the sender repeats it until it
+/// has a final answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The sender's own number for it, returned in the reply.
+    pub tag: u64,
+    pub volume: VolumeId,
+    /// The latest entry acknowledged to the sender. A target that lacks it stops serving.
+    pub seen: Stamp,
+    /// The sender can't reach the target: pass this on, in place of redirecting it.
+    pub relay: bool,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Commit and apply a record. One sender's records enter the log in the order received.
+    Commit(Record),
+    /// At most `IO_BLOCKS_MAX` blocks, within one extent.
+    Read { grant: Grant, blocks: Blocks },
+    /// Which of at most `RANGE_BLOCKS_MAX` blocks may hold data.
+    Allocation { grant: Grant, blocks: Blocks },
+    /// The committed state, under a confirmed epoch. Controllers only.
+    Describe,
+    /// A path-failure report. Any replica answers at once with the route that it knows.
+    Locate,
+    /// Make this voter the target, or with `None` any other that is up to date. Controllers only.
+    /// It is answered with `Route` as soon as it has been tried.
+    HandOver { to: Option<ShardId> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub tag: u64,
+    pub volume: VolumeId,
+    /// The epoch of the replica that answered.
+    pub epoch: Epoch,
+    /// That epoch's target, if it is known and in touch with a majority.
+    pub target: Option<ShardId>,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The record is durable on a majority, at this index in the reply's epoch.
+    Committed {
+        index: Index,
+        outcome: Outcome,
+    },
+    Data(Payload),
+    /// The runs that may hold data, in order. All else reads as zeros.
+    Allocated(Vec<Blocks>),
+    Description(Box<Description>),
+    /// Ask the reply's target; if there is none, ask again soon. A record answered in this way
+    /// may still take effect. `shards` is where this replica believes the members to be, and is
+    /// empty if the shard holds no replica.
+    Route {
+        shards: Vec<ShardId>,
+    },
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this generation may no longer read the volume")]
+    Fenced,
+    #[error("the request is malformed, or lies past the volume's end")]
+    Invalid,
+    #[error("the sender's certificate does not allow this request")]
+    Denied,
+    /// The write's sequence number is not used up, and a copy sent earlier may yet land. So the
+    /// host opens a new session before it reports the failure.
+    #[error("too few of the volume's replicas have room")]
+    NoSpace,
+    #[error("no replica has a good copy of these blocks")]
+    Damaged,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    pub state: State,
+    /// Each member, as the target sees it.
+    pub replicas: Vec<(Member, Condition)>,
+    /// Space in use on the target.
+    pub used_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// It follows the log, and lacks no data.
+    Current,
+    CatchingUp,
+    Unreachable,
+    /// Its shard is back with another disk.
+    Lost,
+}

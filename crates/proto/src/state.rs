@@ -1,0 +1,128 @@
+//! All that a volume's log has decided, apart from the data.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::REPLICAS;
+use crate::{
+    Blocks, DiskId, Entry, Epoch, Index, Outcome, Ownership, Record, ReplicaId, ShardId, Stamp,
+    Writer,
+};
+
+/// How many epochs' first entries are remembered.
+const EPOCHS_MAX: usize = 16;
+
+/// One replica. It is bound to a disk: another disk in the same shard is another member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub id: ReplicaId,
+    pub shard: ShardId,
+    pub disk: DiskId,
+    /// A learner has no vote, and counts toward no majority.
+    pub voter: bool,
+}
+
+/// Where the catalog wants a volume's replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    /// Rises with each change, so that a late record changes nothing.
+    pub version: u64,
+    pub shards: [ShardId; REPLICAS],
+}
+
+impl Placement {
+    pub fn is_well_formed(&self) -> bool {
+        let nodes = self.shards.map(|shard| shard.node);
+        (1..nodes.len()).all(|i| !nodes[..i].contains(&nodes[i]))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// The last entry applied.
+    pub applied: Stamp,
+    pub size_blocks: u64,
+    pub ownership: Ownership,
+    pub placement: Placement,
+    pub members: Vec<Member>,
+    /// The highest id that any member has had.
+    pub last_member: ReplicaId,
+    /// The first entry of each recent epoch, oldest first.
+    epochs: Vec<Stamp>,
+}
+
+impl State {
+    /// A new volume, whose first target will be the first of these shards.
+    pub fn new(size_blocks: u64, founders: [(ShardId, DiskId); REPLICAS]) -> Self {
+        let member = |(id, (shard, disk))| Member { id: ReplicaId(id), shard, disk, voter: true };
+        Self {
+            applied: Stamp::default(),
+            size_blocks,
+            ownership: Ownership::default(),
+            placement: Placement { version: 0, shards: founders.map(|(shard, _)| shard) },
+            members: (1..).zip(founders).map(member).collect(),
+            last_member: ReplicaId(REPLICAS as u64),
+            epochs: Vec::new(),
+        }
+    }
+
+    /// Applies the next committed entry. The blocks of a write change only if it is `Applied`.
+    pub fn apply(&mut self, entry: &Entry) -> Outcome {
+        self.advance(entry.stamp);
+        match &entry.record {
+            Record::Noop => Outcome::Applied,
+            Record::Write { writer, blocks, .. } | Record::Zero { writer, blocks } => {
+                self.write(*writer, *blocks)
+            }
+            Record::Open { grant, previous, session } => {
+                self.ownership.open(*grant, *previous, *session)
+            }
+            Record::Offer(grant) => self.ownership.offer(*grant),
+            Record::Claim(grant) => self.ownership.claim(*grant),
+            Record::Withdraw(generation) => self.ownership.withdraw(*generation),
+            Record::Release(generation) => self.ownership.release(*generation),
+            Record::Grow { blocks } => {
+                self.size_blocks = self.size_blocks.max(*blocks);
+                Outcome::Applied
+            }
+            Record::Place(placement) if placement.version > self.placement.version => {
+                self.placement = placement.clone();
+                Outcome::Applied
+            }
+            Record::Place(_) => Outcome::Repeated,
+            Record::Members(members) => {
+                self.last_member = members.iter().map(|m| m.id).fold(self.last_member, Ord::max);
+                self.members.clone_from(members);
+                Outcome::Applied
+            }
+        }
+    }
+
+    pub fn contains(&self, blocks: Blocks) -> bool {
+        blocks.range().end <= self.size_blocks
+    }
+
+    pub fn member(&self, id: ReplicaId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    /// The epoch of the applied entry at `index`, unless that is too long ago.
+    pub fn epoch_at(&self, index: Index) -> Option<Epoch> {
+        let first = self.epochs.iter().rev().find(|first| first.index <= index)?;
+        (index <= self.applied.index).then_some(first.epoch)
+    }
+
+    fn write(&mut self, writer: Writer, blocks: Blocks) -> Outcome {
+        if self.contains(blocks) { self.ownership.write(writer) } else { Outcome::OutOfRange }
+    }
+
+    fn advance(&mut self, stamp: Stamp) {
+        assert_eq!(stamp.index, self.applied.index + 1, "entries are applied in order");
+        if stamp.epoch != self.applied.epoch {
+            if self.epochs.len() == EPOCHS_MAX {
+                self.epochs.remove(0);
+            }
+            self.epochs.push(stamp);
+        }
+        self.applied = stamp;
+    }
+}
