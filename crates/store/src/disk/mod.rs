@@ -1,0 +1,48 @@
+//! What the store needs of a device.
+
+mod buffer;
+
+use std::io;
+
+pub use buffer::Buffer;
+
+/// The store's number for an operation under way.
+pub type Tag = u64;
+
+/// A sparse run of bytes, all zeros when new. Offsets and lengths are multiples of 4 KiB.
+///
+/// Operations under way may finish in any order. A write is seen by every read that starts after
+/// it has finished. Until it is durable, a power loss may keep any of its sectors and lose the
+/// rest.
+pub trait Disk {
+    /// Queues an operation. It need not start before [`submit`](Self::submit).
+    fn push(&mut self, tag: Tag, operation: Operation);
+    /// Starts all that is queued, without waiting.
+    fn submit(&mut self);
+    /// The next operation that has finished.
+    fn poll(&mut self) -> Option<Completion>;
+    /// Does one operation and waits for it. Only opening the store uses this.
+    fn run(&mut self, operation: &mut Operation) -> io::Result<()>;
+    /// How many more bytes the device could hold. It is asked about once a second.
+    fn free_bytes(&self) -> u64;
+}
+
+#[derive(Debug)]
+pub enum Operation {
+    /// Fills the buffer.
+    Read { offset: u64, buffer: Buffer },
+    /// A `durable` write survives a power loss once it has finished. That says nothing of others.
+    Write { offset: u64, buffer: Buffer, durable: bool },
+    /// Makes durable every write that had finished before this began.
+    Flush,
+    /// Gives the space back. Its contents are then anything at all.
+    Discard { offset: u64, bytes: u64 },
+}
+
+/// An operation, handed back with its buffer. One that failed may have been done in part.
+#[derive(Debug)]
+pub struct Completion {
+    pub tag: Tag,
+    pub operation: Operation,
+    pub result: io::Result<()>,
+}

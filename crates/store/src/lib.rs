@@ -1,0 +1,3 @@
+//! A shard's log-structured store, over a disk trait.
+
+pub mod disk;
