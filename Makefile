@@ -1,0 +1,27 @@
+# Each target installs what it needs first (scripts/setup.sh).
+
+BATON := $(or $(CARGO_TARGET_DIR),target)/release/baton
+
+.PHONY: help build demo test lint setup
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+build: ## Build target/release/baton
+	@scripts/setup.sh build
+	cargo build --release --locked
+
+demo: build ## Drain a small fleet under load, through a zombie host and a node crash
+	@scripts/setup.sh demo
+	$(BATON) bench workloads/demo.toml
+
+test: lint ## Lint, then run every test, those with real clusters and guests included
+	cargo nextest run --workspace --all-features --locked
+	cargo test --workspace --all-features --locked --doc
+
+lint: setup ## Check formatting, and run clippy with warnings denied
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
+
+setup: ## Install what the tests need
+	@scripts/setup.sh test

@@ -1,0 +1,125 @@
+#!/bin/bash
+# Installs what a make target needs on Debian 12, and returns at once if it is all there.
+#
+#   setup.sh build|demo|test|compare
+#
+# Packages are installed as root, or through sudo. None of their services is started or enabled.
+set -euo pipefail
+
+build_packages=(gcc libc6-dev)
+demo_packages=(iproute2 nftables)
+test_packages=(
+    busybox-static e2fsprogs qemu-system-x86          # a real guest
+    fio libnbd-bin qemu-utils                         # real NBD clients
+    libvirt-clients libvirt-daemon                    # the libvirt recipe
+    chromium curl etcd-server jq prometheus
+)
+compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio jq qemu-block-extra qemu-utils)
+
+# The tests look for their guest's kernel here.
+kernel_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/guest-kernel
+
+say() { echo "setup: $*" >&2; }
+fail() { say "$@"; exit 1; }
+
+as_root() {
+    if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+apt_get() {
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600 "$@"
+}
+
+update_lists() {
+    [[ -v lists_updated ]] || apt_get update || say "going on with the package lists as they are"
+    lists_updated=1
+}
+
+installed_version() {
+    dpkg-query -W -f '${db:Status-Status} ${Version}\n' "$1" 2>/dev/null | sed -n 's/^installed //p'
+}
+
+# QEMU's packages work only with their own release, but a machine may have qemu-utils from
+# backports, which apt would remove to make room. Prints the pins that keep them together: at the
+# installed release if apt offers the rest of it, and otherwise at the distribution's.
+qemu_pins() {
+    local version offered
+    version=$(installed_version qemu-utils)
+    [[ -n $version ]] || return 0
+    offered=$(apt-cache madison qemu-system-common | awk '{ print $3 }')
+    if ! grep -qxF "$version" <<<"$offered"; then
+        version=$(LC_ALL=C apt-cache policy qemu-system-common | awk '/Candidate:/ { print $2 }')
+        say "changing qemu-utils to $version, to match the rest of QEMU"
+    fi
+    printf 'Package: src:qemu\nPin: version %s*\nPin-Priority: 1001\n' "${version%+b[0-9]*}"
+}
+
+# Debian starts and enables a package's services unless a policy and a preset forbid it.
+without_services() (
+    policy=/usr/sbin/policy-rc.d preset=/run/systemd/system-preset/00-baton-setup.preset
+    temporary=("$preset")
+    trap 'as_root rm -f "${temporary[@]}"' EXIT
+    as_root mkdir -p "${preset%/*}"
+    echo 'disable *' | as_root tee "$preset" >/dev/null
+    if [[ ! -e $policy ]]; then
+        temporary+=("$policy")
+        printf '#!/bin/sh\nexit 101\n' | as_root tee "$policy" >/dev/null
+        as_root chmod +x "$policy"
+    fi
+    "$@"
+)
+
+install_packages() {
+    local package missing=() options=(-y --no-install-recommends --no-remove) pins
+    command -v dpkg-query >/dev/null || fail "this isn't Debian; install the likes of: $*"
+    for package; do
+        [[ -n $(installed_version "$package") ]] || missing+=("$package")
+    done
+    ((${#missing[@]})) || return 0
+
+    say "installing ${missing[*]}"
+    update_lists
+    if [[ ${missing[*]} == *qemu-* ]]; then
+        pins=$scratch/qemu.pref
+        qemu_pins >"$pins"
+        options+=(--allow-downgrades -o "Dir::Etc::Preferences=$pins")
+        missing+=(qemu-utils)
+    fi
+    without_services apt_get install "${options[@]}" "${missing[@]}" >/dev/null
+}
+
+# Unpacked, not installed: the machine's own boot loader must not hear of it.
+fetch_guest_kernel() {
+    local package
+    [[ -e $kernel_dir/vmlinuz ]] && return
+    update_lists
+    package=$(LC_ALL=C apt-cache depends linux-image-cloud-amd64 | awk '/Depends:/ { print $2 }')
+    say "unpacking $package into $kernel_dir"
+    (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package")
+    dpkg-deb -x "$scratch"/linux-image-*.deb "$scratch/kernel"
+    mkdir -p "$kernel_dir"
+    find "$scratch/kernel" -name 'virtio*.ko' -exec cp -t "$kernel_dir" {} +
+    cp "$scratch"/kernel/boot/vmlinuz-* "$kernel_dir/vmlinuz"
+}
+
+install_rust_tools() {
+    cargo fmt --version &>/dev/null || rustup component add rustfmt
+    cargo clippy --version &>/dev/null || rustup component add clippy
+    cargo nextest --version &>/dev/null || cargo install --locked cargo-nextest@0.9.143
+}
+
+command -v cargo >/dev/null || fail "Rust is missing; see https://rustup.rs"
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+
+case ${1:-} in
+build) install_packages "${build_packages[@]}" ;;
+demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
+compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
+test)
+    install_packages "${build_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
+    fetch_guest_kernel
+    install_rust_tools
+    ;;
+*) fail "usage: $0 build|demo|test|compare" ;;
+esac
