@@ -1,0 +1,71 @@
+//! Attachments, and the migrations that move them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::words;
+
+/// Each volume's NBD URI: `nbd+unix:///VOLUME?socket=PATH`.
+pub type Exports = BTreeMap<String, String>;
+
+/// The path of the socket in an export's URI.
+pub fn socket_of(uri: &str) -> Option<&str> {
+    uri.split_once("?socket=").map(|(_, socket)| socket)
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewAttachment {
+    /// The VM's name.
+    pub name: String,
+    pub host: String,
+    /// The first is the lead volume.
+    pub volumes: Vec<String>,
+}
+
+/// One VM's volumes on one host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Attachment {
+    pub name: String,
+    pub host: String,
+    pub volumes: Vec<String>,
+    /// Each volume's NBD URI on `host`.
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub exports: Exports,
+    /// The migration that is open, or switched and not yet finished.
+    pub migration: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewMigration {
+    pub id: String,
+    pub attachment: String,
+    /// The destination host.
+    pub to: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Migration {
+    pub id: String,
+    pub attachment: String,
+    pub from: String,
+    pub to: String,
+    pub state: MigrationState,
+    /// Each volume's NBD URI on the destination.
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub exports: Exports,
+}
+
+words! {
+    MigrationState {
+        /// Both hosts may read, and the source may write.
+        Open = "open",
+        /// The destination owns the volumes.
+        Switched = "switched",
+        Finished = "finished",
+        Aborted = "aborted",
+    }
+}

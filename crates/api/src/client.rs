@@ -1,0 +1,285 @@
+//! An async client, with one method for each call.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use reqwest::{Method, RequestBuilder, Response};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::*;
+
+/// Well above the time after which a controller gives up on a call and says so.
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(320);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The controller's own answer.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("no usable answer from the controller: {0}")]
+    Transport(#[from] reqwest::Error),
+    #[error("the cluster's authority is not a certificate in PEM")]
+    Authority,
+}
+
+impl Error {
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Api(error) => error.retryable,
+            Self::Transport(error) => !error.is_builder(),
+            Self::Authority => false,
+        }
+    }
+
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Self::Api(error) => Some(error.code),
+            _ => None,
+        }
+    }
+}
+
+/// Clones share one pool of connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    api: String,
+    token: String,
+    patience: Duration,
+}
+
+impl Client {
+    /// For a controller on loopback, such as `http://127.0.0.1:7400`.
+    pub fn new(api: &str, token: &str) -> Self {
+        Self::trusting(api, token, rustls::RootCertStore::empty())
+    }
+
+    /// For a controller that serves HTTPS with a certificate from this authority.
+    pub fn with_authority(api: &str, token: &str, ca_pem: &[u8]) -> Result<Self, Error> {
+        let authority = CertificateDer::from_pem_slice(ca_pem).map_err(|_| Error::Authority)?;
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(authority).map_err(|_| Error::Authority)?;
+        Ok(Self::trusting(api, token, roots))
+    }
+
+    fn trusting(api: &str, token: &str, roots: rustls::RootCertStore) -> Self {
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only gcc")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let tls = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("ring supports the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls)
+            .no_proxy()
+            .timeout(CALL_TIMEOUT)
+            .build()
+            .expect("these settings are valid");
+        let api = api.trim_end_matches('/').to_owned();
+        Self { http, api, token: token.to_owned(), patience: Duration::ZERO }
+    }
+
+    /// Repeats each call that fails as retryable, or gets no answer, for up to this long. Without
+    /// this, a call is made once.
+    #[must_use]
+    pub fn retrying_for(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<Volume, Error> {
+        self.post("volumes", &NewVolume { name: name.to_owned(), size_bytes }).await
+    }
+
+    pub async fn volume(&self, name: &str) -> Result<Volume, Error> {
+        self.call(Method::GET, &format!("volumes/{name}")).await
+    }
+
+    pub async fn change_volume(&self, name: &str, change: &VolumeChange) -> Result<Volume, Error> {
+        self.answer(self.request(Method::PATCH, &format!("volumes/{name}")).json(change)).await
+    }
+
+    pub async fn delete_volume(&self, name: &str) -> Result<(), Error> {
+        self.send(self.request(Method::DELETE, &format!("volumes/{name}"))).await.map(drop)
+    }
+
+    pub async fn republish(&self, volume: &str, host: &str, epoch: u64) -> Result<Route, Error> {
+        let report = Republish { host: host.to_owned(), epoch };
+        self.post(&format!("volumes/{volume}/republish"), &report).await
+    }
+
+    pub async fn salvage(&self, volume: &str, salvage: &Salvage) -> Result<Volume, Error> {
+        self.post(&format!("volumes/{volume}/salvage"), salvage).await
+    }
+
+    pub async fn history(&self, volume: &str) -> Result<History, Error> {
+        self.call(Method::GET, &format!("volumes/{volume}/history")).await
+    }
+
+    pub async fn attach(
+        &self,
+        name: &str,
+        host: &str,
+        volumes: &[impl AsRef<str>],
+    ) -> Result<Attachment, Error> {
+        let volumes = volumes.iter().map(|volume| volume.as_ref().to_owned()).collect();
+        let new = NewAttachment { name: name.to_owned(), host: host.to_owned(), volumes };
+        self.post("attachments", &new).await
+    }
+
+    pub async fn attachment(&self, name: &str) -> Result<Attachment, Error> {
+        self.call(Method::GET, &format!("attachments/{name}")).await
+    }
+
+    pub async fn detach(&self, name: &str) -> Result<(), Error> {
+        self.send(self.request(Method::DELETE, &format!("attachments/{name}"))).await.map(drop)
+    }
+
+    pub async fn add_disk(&self, attachment: &str, volume: &str) -> Result<Attachment, Error> {
+        self.call(Method::PUT, &format!("attachments/{attachment}/volumes/{volume}")).await
+    }
+
+    pub async fn remove_disk(&self, attachment: &str, volume: &str) -> Result<Attachment, Error> {
+        self.call(Method::DELETE, &format!("attachments/{attachment}/volumes/{volume}")).await
+    }
+
+    pub async fn begin_migration(
+        &self,
+        id: &str,
+        attachment: &str,
+        to: &str,
+    ) -> Result<Migration, Error> {
+        let (id, attachment, to) = (id.to_owned(), attachment.to_owned(), to.to_owned());
+        self.post("migrations", &NewMigration { id, attachment, to }).await
+    }
+
+    pub async fn migration(&self, id: &str) -> Result<Migration, Error> {
+        self.call(Method::GET, &format!("migrations/{id}")).await
+    }
+
+    pub async fn switch_migration(&self, id: &str) -> Result<Migration, Error> {
+        self.call(Method::POST, &format!("migrations/{id}/switch")).await
+    }
+
+    pub async fn finish_migration(&self, id: &str) -> Result<Migration, Error> {
+        self.call(Method::POST, &format!("migrations/{id}/finish")).await
+    }
+
+    pub async fn abort_migration(&self, id: &str) -> Result<Migration, Error> {
+        self.call(Method::POST, &format!("migrations/{id}/abort")).await
+    }
+
+    pub async fn node(&self, name: &str) -> Result<Node, Error> {
+        self.call(Method::GET, &format!("nodes/{name}")).await
+    }
+
+    /// Starts a drain, which is done when [`node`](Self::node) shows no targets.
+    pub async fn drain_node(&self, name: &str) -> Result<Node, Error> {
+        self.call(Method::POST, &format!("nodes/{name}/drain")).await
+    }
+
+    /// Ends a drain or a removal.
+    pub async fn undrain_node(&self, name: &str) -> Result<Node, Error> {
+        self.call(Method::POST, &format!("nodes/{name}/undrain")).await
+    }
+
+    /// Starts a removal, which is done when [`node`](Self::node) shows [`NodeMode::Removed`].
+    pub async fn remove_node(&self, name: &str) -> Result<Node, Error> {
+        self.call(Method::POST, &format!("nodes/{name}/remove")).await
+    }
+
+    pub async fn host(&self, name: &str) -> Result<Host, Error> {
+        self.call(Method::GET, &format!("hosts/{name}")).await
+    }
+
+    pub async fn revoke(&self, role: Role, name: &str) -> Result<Revocation, Error> {
+        self.post("revocations", &Revocation { role, name: name.to_owned() }).await
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.call(Method::GET, "status").await
+    }
+
+    /// One page of a collection: `client.page::<Volume>(&Paging::default())`.
+    pub async fn page<T: Listed>(&self, paging: &Paging) -> Result<Page<T>, Error> {
+        self.answer(self.request(Method::GET, T::COLLECTION).query(paging)).await
+    }
+
+    /// A whole collection: `client.all::<Node>()`.
+    pub async fn all<T: Listed>(&self) -> Result<Vec<T>, Error> {
+        let (mut items, mut after) = (Vec::new(), None);
+        loop {
+            let page = self.page(&Paging { after, limit: Some(500) }).await?;
+            items.extend(page.items);
+            match page.next {
+                None => return Ok(items),
+                next => after = next,
+            }
+        }
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}/v1/{path}", self.api)).bearer_auth(&self.token)
+    }
+
+    async fn call<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, Error> {
+        self.answer(self.request(method, path)).await
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        self.answer(self.request(Method::POST, path).json(body)).await
+    }
+
+    async fn answer<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        Ok(self.send(request).await?.json().await?)
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
+        let request = request.build()?;
+        let (start, mut pause) = (Instant::now(), RETRY_PAUSE_MIN);
+        loop {
+            let copy = request.try_clone().expect("no body is a stream");
+            match self.send_once(copy).await {
+                Err(error) if error.is_retryable() && start.elapsed() < self.patience => {
+                    tokio::time::sleep(pause).await;
+                    pause = RETRY_PAUSE_MAX.min(2 * pause);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn send_once(&self, request: reqwest::Request) -> Result<Response, Error> {
+        let response = self.http.execute(request).await?;
+        if response.status().is_success() {
+            Ok(response)
+        } else {
+            Err(Error::Api(response.json().await?))
+        }
+    }
+}
+
+/// An item of a collection that has a paged `GET`.
+pub trait Listed: DeserializeOwned {
+    const COLLECTION: &str;
+}
+
+macro_rules! listed {
+    ($($item:ty = $collection:literal),*) => {
+        $(impl Listed for $item { const COLLECTION: &str = $collection; })*
+    };
+}
+
+listed! {
+    Volume = "volumes", Attachment = "attachments", Migration = "migrations",
+    Node = "nodes", Host = "hosts", Revocation = "revocations"
+}

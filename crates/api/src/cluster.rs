@@ -1,0 +1,111 @@
+//! Nodes, hosts, and the state of the whole.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Migration, words};
+
+/// A storage node. The figures come from its shards' latest reports.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    pub name: String,
+    pub rack: String,
+    pub address: String,
+    pub shards: u16,
+    /// Every shard has reported lately.
+    pub up: bool,
+    pub mode: NodeMode,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    /// The replicas that the catalog places here. A removal is done when none is left.
+    pub replicas: u64,
+    /// A drain is done when none is left.
+    pub targets: u64,
+    pub requests_per_s: u64,
+    /// What a flush has lately taken on its slowest shard.
+    pub flush_us: u64,
+    /// Targets here with a replica that is not current.
+    pub degraded: u64,
+    /// Extents that its replicas have yet to fetch.
+    pub rebuilding_extents: u64,
+}
+
+words! {
+    NodeMode {
+        Active = "active",
+        /// It hands its targets over and takes no new replica, so that it can be restarted.
+        Draining = "draining",
+        /// Its replicas are moving to other nodes.
+        Removing = "removing",
+        /// It holds nothing that is needed, and can be switched off for good.
+        Removed = "removed",
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Host {
+    pub name: String,
+    /// It is connected to the controller that answered.
+    pub up: bool,
+}
+
+/// A member whose certificate is refused from now on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    pub role: Role,
+    pub name: String,
+}
+
+words! {
+    Role {
+        Node = "node",
+        Host = "host",
+    }
+}
+
+/// The cluster as members last reported it. Long lists are cut short; the counts are whole.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The worst of the problems, or `ok`.
+    pub health: Severity,
+    /// The worst first.
+    pub problems: Vec<Problem>,
+    pub nodes: Vec<Node>,
+    pub hosts: u64,
+    pub hosts_up: u64,
+    /// Volumes that have a working target.
+    pub volumes: u64,
+    pub degraded: Sample,
+    /// Volumes with no working target. The count is an estimate.
+    pub unavailable: Sample,
+    /// Volumes with a replica that is moving to another node.
+    pub rebuilding: Sample,
+    /// The first of the migrations under way.
+    pub migrations: Vec<Migration>,
+}
+
+/// How many volumes there are of some kind, and the names of the first few.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Sample {
+    pub count: u64,
+    pub first: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    pub severity: Severity,
+    /// What is wrong.
+    pub message: String,
+    /// What to do about it.
+    pub advice: String,
+}
+
+words! {
+    Severity {
+        Ok = "ok",
+        Warning = "warning",
+        /// I/O is held or refused.
+        Critical = "critical",
+    }
+}

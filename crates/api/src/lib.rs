@@ -1,0 +1,53 @@
+//! The JSON types of Baton's HTTP API, and a [`Client`] for it. Every call is safe to repeat.
+
+mod attachment;
+mod client;
+mod cluster;
+mod error;
+mod volume;
+
+pub use attachment::*;
+pub use client::*;
+pub use cluster::*;
+pub use error::*;
+pub use volume::*;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Part of a collection, in order of name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The `after` that asks for the next page, or null on the last.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Paging {
+    /// Start after this name.
+    pub after: Option<String>,
+    /// The most items to return: 1 to 1,000, and 100 if left out.
+    pub limit: Option<usize>,
+}
+
+/// Defines an enum of plain words that prints as it is spelled in JSON.
+macro_rules! words {
+    ($(#[$meta:meta])* $name:ident { $($(#[$doc:meta])* $variant:ident = $word:literal,)* }) => {
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, ToSchema)]
+        pub enum $name {
+            $($(#[$doc])* #[serde(rename = $word)] $variant,)*
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.pad(match self { $(Self::$variant => $word,)* })
+            }
+        }
+    };
+}
+use words;

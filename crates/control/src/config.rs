@@ -1,0 +1,99 @@
+//! A controller's settings.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+const TOKEN_CHARS_MIN: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// As in its certificate.
+    pub name: String,
+    /// Where it listens. Anywhere but on loopback, the API is served over TLS.
+    pub address: IpAddr,
+    /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
+    pub credentials: PathBuf,
+    /// The folder of the embedded catalog.
+    pub data: PathBuf,
+    /// The port that nodes and hosts dial.
+    pub port: u16,
+    pub api_port: u16,
+    pub metrics_port: u16,
+    /// Tokens that may make any call, each with the name that the audit log gives its holder.
+    pub admin_tokens: Tokens,
+    /// Tokens that may only `GET`.
+    #[serde(default, skip_serializing_if = "Tokens::is_empty")]
+    pub read_tokens: Tokens,
+    /// The URLs of etcd's members. With none, the catalog is embedded, and this is the cluster's
+    /// only controller.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub etcd: Vec<String>,
+    #[serde(default)]
+    pub upkeep: Upkeep,
+}
+
+/// Each holder's name, and its token.
+pub type Tokens = std::collections::BTreeMap<String, String>;
+
+/// The pace of repair and balancing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Upkeep {
+    /// How long a node may be away before its replicas are rebuilt elsewhere.
+    pub grace_s: u64,
+    /// How long after start-up, or after any fault, nothing is balanced.
+    pub hold_down_s: u64,
+    /// The most replicas that are copied to one shard at a time.
+    pub rebuilds_per_shard: usize,
+}
+
+impl Default for Upkeep {
+    fn default() -> Self {
+        Self { grace_s: 600, hold_down_s: 600, rebuilds_per_shard: 8 }
+    }
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum ConfigError {
+    #[error("`address` must be one that members can dial, not {0}")]
+    Address(IpAddr),
+    #[error("`port`, `api_port` and `metrics_port` must differ, and none may be 0")]
+    Ports,
+    #[error("`admin_tokens` is empty: add one, such as `admin_tokens.alice = \"…\"`")]
+    NoAdmin,
+    #[error("the token of {0} must be at least {TOKEN_CHARS_MIN} printable characters")]
+    WeakToken(String),
+    #[error("`etcd` takes URLs such as \"http://10.0.0.1:2379\", not {0:?}")]
+    EtcdUrl(String),
+    #[error("`upkeep.rebuilds_per_shard` must be at least 1")]
+    NoRebuilds,
+}
+
+impl Config {
+    pub fn check(&self) -> Result<(), ConfigError> {
+        let ports = [0, self.port, self.api_port, self.metrics_port];
+        let is_weak = |token: &String| {
+            token.len() < TOKEN_CHARS_MIN || !token.bytes().all(|byte| byte.is_ascii_graphic())
+        };
+        let mut tokens = self.admin_tokens.iter().chain(&self.read_tokens);
+        let is_url = |url: &&String| url.starts_with("http://") || url.starts_with("https://");
+        if self.address.is_unspecified() {
+            Err(ConfigError::Address(self.address))
+        } else if (1..ports.len()).any(|i| ports[..i].contains(&ports[i])) {
+            Err(ConfigError::Ports)
+        } else if self.admin_tokens.is_empty() {
+            Err(ConfigError::NoAdmin)
+        } else if let Some((holder, _)) = tokens.find(|(_, token)| is_weak(token)) {
+            Err(ConfigError::WeakToken(holder.clone()))
+        } else if let Some(url) = self.etcd.iter().find(|url| !is_url(url)) {
+            Err(ConfigError::EtcdUrl(url.clone()))
+        } else if self.upkeep.rebuilds_per_shard == 0 {
+            Err(ConfigError::NoRebuilds)
+        } else {
+            Ok(())
+        }
+    }
+}

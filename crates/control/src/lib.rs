@@ -1,0 +1,5 @@
+//! The controller: the catalog, placement, migrations and the HTTP API.
+
+mod config;
+
+pub use config::*;
