@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Health;
-use crate::{BootId, DiskId, Generation, Grant, Mark, ShardId, State, VolumeId};
+use crate::{BootId, DiskId, Generation, Grant, Identity, Mark, ShardId, State, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
@@ -23,6 +23,8 @@ pub enum AdminMessage {
     },
     /// From a controller: where shards listen. It adds to what the member knows.
     Directory(Vec<Listing>),
+    /// From a controller: members that are shut out for good. It adds to what the member knows.
+    Revoked(Vec<Identity>),
     /// From a shard, every second.
     Report(Box<Report>),
     /// The answer to a report that has no mark: the catalog's testimony on that disk.

@@ -3,6 +3,7 @@
 
 pub mod admin;
 mod blocks;
+mod identity;
 mod ids;
 pub mod limits;
 mod message;
@@ -15,6 +16,7 @@ mod state;
 mod time;
 
 pub use blocks::*;
+pub use identity::*;
 pub use ids::*;
 pub use message::*;
 pub use ownership::*;

@@ -37,6 +37,12 @@ impl Message {
         postcard::to_io(self, buffer).expect("a message always fits in a growing buffer");
     }
 
+    /// How many bytes [`encode`](Self::encode) appends.
+    pub fn encoded_len(&self) -> usize {
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())
+            .expect("counting can't fail")
+    }
+
     pub fn decode(frame: &[u8]) -> Result<Self, DecodeError> {
         match postcard::take_from_bytes(frame)? {
             (message, []) => Ok(message),
