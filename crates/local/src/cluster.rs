@@ -1,0 +1,123 @@
+use std::fs::{self, File, TryLockError};
+use std::path::{self, Path};
+use std::time::{Duration, Instant};
+
+use crate::error::{At, Error};
+use crate::layout::Layout;
+use crate::manifest::write_json;
+use crate::process::STOP_GRACE;
+use crate::subnet::{self, Reservation};
+use crate::{Manifest, Process, Program, Role, Shape, Signal, config};
+
+/// For each process in turn, so that a large cluster fails only once it makes no progress.
+const READY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A running cluster. Dropping it kills every process, and leaves the folder.
+pub struct Cluster {
+    layout: Layout,
+    processes: Vec<Process>,
+    _reservation: Reservation,
+    _lock: File,
+}
+
+impl Cluster {
+    /// Starts the cluster that `dir` holds, or a new one, and returns once all of it is ready.
+    pub fn start(dir: &Path, shape: &Shape, program: &Program) -> Result<Self, Error> {
+        let cluster = Self::lay_out(dir, shape, program)?;
+        cluster.launch()?;
+        Ok(cluster)
+    }
+
+    /// The first half of [`Cluster::start`]: writes the files, and starts nothing.
+    pub fn lay_out(dir: &Path, shape: &Shape, program: &Program) -> Result<Self, Error> {
+        // Paths are absolute, so that a process can be restarted from any folder.
+        let dir = path::absolute(dir).at(dir)?;
+        let binary = path::absolute(&program.path).at(&program.path)?;
+        fs::create_dir_all(&dir).at(&dir)?;
+        let lock = lock(&dir)?;
+        let _ = fs::remove_file(Manifest::path(&dir));
+        let (layout, reservation) = Layout::open(&dir, shape)?;
+        if let Some(taken) = layout.members().find(|it| !subnet::is_free(layout.metrics(it))) {
+            return Err(Error::AddressInUse(layout.metrics(&taken), taken.name));
+        }
+        config::write_all(&layout)?;
+        let process = |it| Process::new(layout.entry(&it, &binary), layout.metrics(&it), program);
+        let processes = layout.members().map(process).collect();
+        Ok(Self { layout, processes, _reservation: reservation, _lock: lock })
+    }
+
+    /// The second half of [`Cluster::start`].
+    pub fn launch(&self) -> Result<(), Error> {
+        // Members would redial, but find the controllers at once if those are up first.
+        for roles in [&[Role::Control][..], &[Role::Node, Role::Host]] {
+            let wave = || self.processes.iter().filter(|process| roles.contains(&process.role()));
+            wave().try_for_each(Process::start)?;
+            wave().try_for_each(|process| process.wait_ready(READY_TIMEOUT))?;
+        }
+        write_json(&Manifest::path(self.dir()), &self.manifest())
+    }
+
+    /// Asks every process to end, paused ones too, and kills those that don't.
+    pub fn stop(&self) {
+        for process in &self.processes {
+            let _ = process.ask_to_stop();
+        }
+        let deadline = Instant::now() + STOP_GRACE;
+        self.processes.iter().for_each(|process| process.end_by(deadline));
+    }
+
+    /// What `cluster.json` holds, with the latest pids.
+    pub fn manifest(&self) -> Manifest {
+        Manifest {
+            api: self.api(),
+            token: self.layout.token.clone(),
+            read_token: self.layout.read_token.clone(),
+            processes: self.processes.iter().map(Process::entry).collect(),
+        }
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.layout.dir
+    }
+
+    pub fn api(&self) -> String {
+        self.layout.api(self.layout.subnet.address(Role::Control, 0))
+    }
+
+    pub fn token(&self) -> &str {
+        &self.layout.token
+    }
+
+    pub fn processes(&self) -> &[Process] {
+        &self.processes
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Process> {
+        self.processes.iter().filter(move |process| process.role() == role)
+    }
+
+    /// Panics if the cluster has no process of that name.
+    pub fn process(&self, name: &str) -> &Process {
+        let found = self.processes.iter().find(|process| process.name() == name);
+        found.unwrap_or_else(|| panic!("the cluster has no process named {name}"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for process in &self.processes {
+            let _ = process.signal(Signal::KILL);
+        }
+        self.processes.iter().for_each(|process| process.end_by(Instant::now()));
+        let _ = fs::remove_file(Manifest::path(self.dir()));
+    }
+}
+
+fn lock(dir: &Path) -> Result<File, Error> {
+    let folder = File::open(dir).at(dir)?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => Err(Error::Running(dir.to_owned())),
+        Err(TryLockError::Error(error)) => Err(error).at(dir),
+    }
+}

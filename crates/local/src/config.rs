@@ -1,0 +1,57 @@
+//! Each member's config file, written afresh at every start.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+
+use serde_json::json;
+
+use crate::Role;
+use crate::error::{At, Error};
+use crate::layout::{Layout, Member};
+
+pub fn write_all(layout: &Layout) -> Result<(), Error> {
+    for folder in [layout.configs(), layout.logs()] {
+        DirBuilder::new().recursive(true).mode(0o700).create(&folder).at(&folder)?;
+    }
+    for member in layout.members() {
+        let (path, data) = (layout.config(&member), layout.data(&member));
+        fs::write(&path, text(layout, &member)).at(&path)?;
+        fs::create_dir_all(&data).at(&data)?;
+    }
+    Ok(())
+}
+
+fn text(layout: &Layout, member: &Member) -> String {
+    let Layout { shape, subnet, .. } = layout;
+    let mut config = json!({
+        "name": member.name,
+        "address": member.address,
+        "credentials": layout.credentials(member),
+        "data": layout.data(member),
+        "metrics_port": subnet.metrics_port(),
+    });
+    if member.role == Role::Control {
+        config["port"] = json!(subnet.members_port());
+        config["api_port"] = json!(subnet.api_port());
+        config["admin_tokens"] = json!({ "admin": layout.token });
+        config["read_tokens"] = json!({ "reader": layout.read_token });
+        config["etcd"] = json!(shape.etcd);
+        if let Some(grace_s) = shape.repair_grace_s {
+            config["upkeep"] = json!({ "grace_s": grace_s });
+        }
+    } else {
+        let at =
+            |index| format!("{}:{}", subnet.address(Role::Control, index), subnet.members_port());
+        config["controllers"] = (0..shape.controllers).map(at).collect();
+    }
+    if member.role == Role::Node {
+        config["rack"] = json!(member.rack);
+        config["cores"] = json!(shape.cores_per_node);
+        config["port"] = json!(subnet.shards_port());
+        config["fault_injection"] = json!(true);
+        if let Some(capacity) = shape.capacity_bytes {
+            config["capacity"] = json!(capacity);
+        }
+    }
+    toml::to_string(&config).expect("a config holds no null")
+}
