@@ -1,8 +1,9 @@
 # Each target installs what it needs first (scripts/setup.sh).
 
-BATON := $(or $(CARGO_TARGET_DIR),target)/release/baton
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+BATON := $(TARGET)/release/baton
 
-.PHONY: help build demo test lint setup
+.PHONY: help build demo test lint setup compare
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -25,3 +26,7 @@ lint: setup ## Check formatting, and run clippy with warnings denied
 
 setup: ## Install what the tests need
 	@scripts/setup.sh test
+
+compare: build ## Run Baton, Ceph RBD and the bare disk in turns (ARGS=--help for options)
+	@scripts/setup.sh compare
+	compare/compare.py --baton $(BATON) --json $(TARGET)/compare.json $(ARGS)

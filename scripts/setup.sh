@@ -14,7 +14,7 @@ test_packages=(
     libvirt-clients libvirt-daemon                    # the libvirt recipe
     chromium curl etcd-server jq prometheus
 )
-compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio jq qemu-block-extra qemu-utils)
+compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-extra qemu-utils)
 
 # The tests look for their guest's kernel here.
 kernel_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/guest-kernel
