@@ -2,4 +2,5 @@
 //! (`handle_*`), and actions come out (`poll_*`). The node, the host agent and the simulator all
 //! drive this same code.
 
+pub mod agent;
 pub mod store;

@@ -1,0 +1,117 @@
+//! One VM's disks on this host, and the switch that makes them its own.
+//!
+//! ```text
+//!              first write               committed                all committed
+//!  unclaimed ─────────────▶ claim the ─────────────▶ claim the ─────────────────▶ acknowledge
+//!                           lead volume              others
+//!                                └──── refused ──────────┴──▶ no disk takes a write, for good
+//! ```
+//!
+//! An abort withdraws the lead volume first, so the lead's log picks the one winner.
+
+use baton_proto::admin::{CommandError, Export};
+use baton_proto::limits::VOLUME_BLOCKS_MAX;
+use baton_proto::{Grant, Time, VolumeId};
+
+use super::disk::{Claim, Disk};
+use super::{Context, Standing, earliest};
+
+pub struct Attachment {
+    name: String,
+    grant: Grant,
+    /// On a controller's word. What we have claimed ourselves is confirmed again after a restart.
+    claimed: bool,
+    /// The switch is over, one way or the other.
+    settled: bool,
+    /// The first is the lead volume.
+    pub disks: Vec<Disk>,
+}
+
+impl Attachment {
+    /// Whether `export` can be served, as an update to `current` if there is one.
+    pub fn check(export: &Export, current: Option<&Self>) -> Result<(), CommandError> {
+        let refuse = |reason: &str| Err(CommandError::Failed(reason.to_owned()));
+        let Some(lead) = export.volumes.first() else {
+            return refuse("an export needs at least one volume");
+        };
+        if export.volumes.iter().any(|v| v.shards.is_empty() || v.size_blocks > VOLUME_BLOCKS_MAX) {
+            return refuse("each volume needs replicas, and a size within the limit");
+        }
+        if current.is_some_and(|c| c.grant != export.grant || c.disks[0].volume() != lead.id) {
+            return refuse("a generation's host and lead volume never change");
+        }
+        Ok(())
+    }
+
+    /// It has no disks until its first [`update`](Self::update).
+    pub fn new(export: &Export) -> Self {
+        let name = export.attachment.clone();
+        Self { name, grant: export.grant, claimed: false, settled: false, disks: Vec::new() }
+    }
+
+    pub fn update(&mut self, cx: &mut Context, export: Export) {
+        self.claimed |= export.claimed;
+        self.settled = false;
+        let mut former = std::mem::take(&mut self.disks);
+        for volume in export.volumes {
+            let mut disk = match former.iter().position(|disk| disk.volume() == volume.id) {
+                Some(index) => former.swap_remove(index),
+                None => Disk::new(cx, self.grant, &volume),
+            };
+            disk.update(cx, &volume);
+            if self.claimed && disk.claim != Claim::Refused {
+                disk.claim = Claim::Committed;
+            }
+            self.disks.push(disk);
+        }
+        former.into_iter().for_each(|disk| disk.close(cx));
+    }
+
+    pub fn exported(&self) -> Export {
+        Export {
+            attachment: self.name.clone(),
+            grant: self.grant,
+            claimed: self.claimed,
+            volumes: self.disks.iter().map(Disk::exported).collect(),
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        let any = |standing| self.disks.iter().any(|disk| disk.standing() == standing);
+        [Standing::Fenced, Standing::Opening]
+            .into_iter()
+            .find(|&s| any(s))
+            .unwrap_or(Standing::Open)
+    }
+
+    pub fn disk_mut(&mut self, volume: VolumeId) -> Option<&mut Disk> {
+        self.disks.iter_mut().find(|disk| disk.volume() == volume)
+    }
+
+    /// Does all that can be done now, and says when to try again.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Time> {
+        let throttled = self.disks.iter_mut().filter_map(|disk| disk.admit(cx)).min();
+        if !self.settled {
+            self.advance_switch(cx);
+        }
+        earliest(throttled, self.disks.iter_mut().filter_map(|disk| disk.advance(cx)).min())
+    }
+
+    fn advance_switch(&mut self, cx: &mut Context) {
+        let disks = &mut self.disks;
+        if disks.iter().any(|disk| disk.claim == Claim::Refused) {
+            for disk in disks {
+                disk.claim = Claim::Refused;
+                disk.jobs.void_acknowledgements(cx);
+            }
+            self.settled = true;
+        } else if disks.iter().all(|disk| disk.claim == Claim::Committed) {
+            disks.iter_mut().for_each(|disk| disk.jobs.release_acknowledgements(cx));
+            self.settled = true;
+        } else if disks[0].claim == Claim::Committed {
+            disks.iter_mut().for_each(Disk::send_claim);
+        } else if disks.iter().any(Disk::wants_to_write) {
+            disks[0].send_claim();
+        }
+    }
+}

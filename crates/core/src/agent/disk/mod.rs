@@ -1,0 +1,281 @@
+//! One volume under one generation: takes its clients' I/O, and hands the pieces to the courier.
+
+mod reads;
+mod session;
+mod writes;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use baton_proto::admin::ExportedVolume;
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Answer, Epoch, Generation, Grant, Op, Outcome, Record, Refusal, Reply};
+use baton_proto::{ShardId, Time, VolumeId};
+
+use self::reads::Purpose;
+use self::session::Session;
+use self::writes::Write;
+use super::courier::{Courier, Flight};
+use super::job::{JobKey, Jobs};
+use super::limits::{IO_BYTES_MAX, SECTOR_BYTES};
+use super::piece;
+use super::route::{LOCATE_TAG, Route};
+use super::throttle::Throttle;
+use super::{Completion, Context, Event, Io, IoError, Standing};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    Unsent,
+    Sent,
+    Committed,
+    Refused,
+}
+
+/// What a request in flight is for.
+pub enum Errand {
+    Open,
+    Claim,
+    Read(JobKey, Purpose),
+    Write(JobKey),
+}
+
+pub struct Disk {
+    name: String,
+    grant: Grant,
+    size_blocks: u64,
+    pub claim: Claim,
+    session: Session,
+    pub jobs: Jobs,
+    throttle: Throttle,
+    /// Jobs that wait for the throttle, and have yet to be cut into pieces.
+    throttled: VecDeque<(JobKey, Io)>,
+    /// Pieces that wait for the session, the claim, or room in flight.
+    reads: VecDeque<(JobKey, Op)>,
+    writes: VecDeque<Write>,
+    /// Reads and writes take turns at that room.
+    reads_go_first: bool,
+    /// Blocks that are being read in order to write part of them.
+    widening: Vec<u32>,
+    pub courier: Courier<Errand>,
+}
+
+impl Disk {
+    pub fn new(cx: &mut Context, grant: Grant, volume: &ExportedVolume) -> Self {
+        let mut disk = Self {
+            name: volume.name.clone(),
+            grant,
+            size_blocks: volume.size_blocks,
+            claim: Claim::Unsent,
+            session: Session::new(cx),
+            jobs: Jobs::new(),
+            throttle: Throttle::default(),
+            throttled: VecDeque::new(),
+            reads: VecDeque::new(),
+            writes: VecDeque::new(),
+            reads_go_first: true,
+            widening: Vec::new(),
+            courier: Courier::new(cx, Route::new(volume.id, &volume.shards)),
+        };
+        disk.send_open(None);
+        disk
+    }
+
+    pub fn update(&mut self, cx: &mut Context, volume: &ExportedVolume) {
+        self.size_blocks = self.size_blocks.max(volume.size_blocks);
+        self.throttle.set_limits(volume.limits);
+        cx.shards_changed |= self.courier.route.add_shards(&volume.shards);
+    }
+
+    /// Drops its jobs unanswered.
+    pub fn close(self, cx: &mut Context) {
+        cx.stats.window_bytes -= self.jobs.window_bytes();
+    }
+
+    pub fn volume(&self) -> VolumeId {
+        self.courier.route.volume
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.grant.generation
+    }
+
+    pub fn exported(&self) -> ExportedVolume {
+        ExportedVolume {
+            id: self.volume(),
+            name: self.name.clone(),
+            size_blocks: self.size_blocks,
+            shards: self.courier.route.shards_target_first(),
+            limits: self.throttle.limits(),
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        if self.claim == Claim::Refused { Standing::Fenced } else { self.session.standing() }
+    }
+
+    pub fn submit(&mut self, cx: &mut Context, id: u64, io: Io) {
+        let (offset, length, data_bytes) = match &io {
+            Io::Read { offset, length } => (*offset, *length, *length),
+            Io::Write { offset, data } => (*offset, data.len() as u64, data.len() as u64),
+            Io::Zero { offset, length } | Io::Status { offset, length } => (*offset, *length, 0),
+            Io::Flush => {
+                return cx.events.push_back(Event::Done { id, result: Ok(Completion::Ok) });
+            }
+        };
+        match self.check_range(offset, length).filter(|_| data_bytes <= IO_BYTES_MAX) {
+            Some(bytes) => self.throttled.push_back((self.jobs.add(cx, id, bytes, data_bytes), io)),
+            None => cx.events.push_back(Event::Done { id, result: Err(IoError::Invalid) }),
+        }
+    }
+
+    /// Cuts up the jobs that the throttle allows, and says when it will allow the next.
+    pub fn admit(&mut self, cx: &Context) -> Option<Time> {
+        while self.throttle.ready_at() <= cx.now {
+            let (job, io) = self.throttled.pop_front()?;
+            self.throttle.charge(cx.now, self.jobs.get(job).data_bytes);
+            self.cut(job, &io);
+        }
+        self.throttled.front().map(|_| self.throttle.ready_at())
+    }
+
+    pub fn wants_to_write(&self) -> bool {
+        !self.writes.is_empty() && self.standing() != Standing::Fenced
+    }
+
+    pub fn send_claim(&mut self) {
+        if self.claim == Claim::Unsent {
+            self.claim = Claim::Sent;
+            self.courier.post(Op::Commit(Record::Claim(self.grant)), Errand::Claim);
+        }
+    }
+
+    /// Sends all that may be sent now, and says when to call again.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Time> {
+        self.advance_session(cx);
+        if self.standing() == Standing::Fenced {
+            self.refuse_writes(cx);
+        }
+        while self.courier.has_room() && self.start_piece(cx) {
+            self.reads_go_first ^= true;
+        }
+        self.courier.dispatch(cx)
+    }
+
+    /// Gives back the room that a burst made its queues take.
+    pub fn shrink_if_idle(&mut self) {
+        if self.jobs.window_bytes() == 0 {
+            self.jobs.shrink();
+            self.throttled.shrink_to_fit();
+            self.reads.shrink_to_fit();
+            self.writes.shrink_to_fit();
+            self.courier.shrink();
+        }
+    }
+
+    pub fn handle_serving(
+        &mut self,
+        cx: &mut Context,
+        target: ShardId,
+        epoch: Epoch,
+        shards: &[ShardId],
+    ) {
+        self.courier.route.hear(cx, target, (epoch, target), true);
+        let moved = self.courier.route.set_shards(epoch, shards);
+        self.note_moved(cx, moved);
+    }
+
+    /// Hands the reply back if it may be meant for another generation's disk.
+    pub fn handle_reply(&mut self, cx: &mut Context, from: ShardId, reply: Reply) -> Option<Reply> {
+        let flight = self.courier.settle(cx.now, &reply);
+        self.learn_route(cx, from, &reply, flight.is_some() || reply.tag == LOCATE_TAG);
+        let Some(Flight { number, op, errand }) = flight else { return Some(reply) };
+        if let Errand::Read(job, _) | Errand::Write(job) = errand {
+            let key = (reply.volume, reply.epoch, reply.target.unwrap_or(from));
+            cx.targets.record(key, &self.name, self.jobs.get(job).issued_at, cx.now);
+        }
+        match errand {
+            Errand::Open => self.opened(cx, &reply.answer),
+            Errand::Claim if took_effect(&reply.answer) => self.settle_claim(Claim::Committed),
+            Errand::Claim => self.settle_claim(Claim::Refused),
+            Errand::Read(job, purpose) => self.finish_read(cx, job, op, purpose, reply.answer),
+            Errand::Write(_) => self.finish_write(cx, Flight { number, op, errand }, &reply.answer),
+        }
+        None
+    }
+
+    /// A controller's word, or another disk's refusal, may have settled it already.
+    fn settle_claim(&mut self, claim: Claim) {
+        if self.claim == Claim::Sent {
+            self.claim = claim;
+        }
+    }
+
+    fn learn_route(&mut self, cx: &mut Context, from: ShardId, reply: &Reply, fresh: bool) {
+        let route = &mut self.courier.route;
+        let mut moved = route.add_shards(reply.target.as_slice());
+        if let Some(target) = reply.target {
+            route.hear(cx, from, (reply.epoch, target), fresh);
+        }
+        if let Answer::Route { shards } = &reply.answer {
+            moved |= if reply.target == Some(from) {
+                route.set_shards(reply.epoch, shards)
+            } else {
+                route.add_shards(shards)
+            };
+        }
+        self.note_moved(cx, moved);
+    }
+
+    fn note_moved(&self, cx: &mut Context, moved: bool) {
+        if moved {
+            cx.shards_changed = true;
+            cx.events.push_back(Event::Moved(self.generation()));
+        }
+    }
+
+    fn check_range(&self, offset: u64, length: u64) -> Option<Range<u64>> {
+        let end = offset.checked_add(length)?;
+        let is_aligned = offset.is_multiple_of(SECTOR_BYTES) && end.is_multiple_of(SECTOR_BYTES);
+        let fits = end <= self.size_blocks * BLOCK_BYTES as u64;
+        (length > 0 && is_aligned && fits).then_some(offset..end)
+    }
+
+    fn cut(&mut self, job: JobKey, io: &Io) {
+        let (grant, bytes) = (self.grant, self.jobs.get(job).bytes.clone());
+        let before = self.reads.len() + self.writes.len();
+        let write = |blocks, change| self.writes.push_back(Write { job, blocks, change });
+        match io {
+            Io::Read { .. } => {
+                let ops = piece::reads(&bytes).map(|blocks| Op::Read { grant, blocks });
+                self.reads.extend(ops.map(|op| (job, op)));
+            }
+            Io::Status { .. } => {
+                let ops = piece::ranges(&bytes).map(|blocks| Op::Allocation { grant, blocks });
+                self.reads.extend(ops.map(|op| (job, op)));
+            }
+            Io::Write { data, .. } => piece::changes(&bytes, Some(data), write),
+            Io::Zero { .. } => piece::changes(&bytes, None, write),
+            Io::Flush => unreachable!("a flush is answered when it is submitted"),
+        }
+        self.jobs.get(job).pieces = (self.reads.len() + self.writes.len() - before) as u32;
+    }
+
+    fn start_piece(&mut self, cx: &mut Context) -> bool {
+        (self.reads_go_first && self.start_read()) || self.start_write(cx) || self.start_read()
+    }
+}
+
+fn took_effect(answer: &Answer) -> bool {
+    matches!(answer, Answer::Committed { outcome: Outcome::Applied | Outcome::Repeated, .. })
+}
+
+impl From<Refusal> for IoError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Fenced | Refusal::Denied => Self::Fenced,
+            Refusal::Invalid => Self::Invalid,
+            Refusal::NoSpace => Self::NoSpace,
+            Refusal::Damaged => Self::Damaged,
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Reads need no order among themselves, and no claim: a destination reads before the switch.
+
+use baton_proto::{Answer, Op};
+
+use super::{Disk, Errand};
+use crate::agent::job::{JobKey, Part};
+use crate::agent::limits::READ_TRIES_MAX;
+use crate::agent::piece::Partial;
+use crate::agent::{Context, IoError, Standing};
+
+/// Why blocks are read, and how often they have arrived damaged.
+#[derive(Default)]
+pub struct Purpose {
+    /// The write that needs the rest of its block. Without one, the read is a client's.
+    pub partial: Option<Partial>,
+    pub failures: u8,
+}
+
+impl Disk {
+    /// Until the session is open, writes of the agent's last run may still land. A fenced disk
+    /// has none that can, and whether it may read is for the target to say.
+    pub(super) fn start_read(&mut self) -> bool {
+        if self.session.standing() == Standing::Opening {
+            return false;
+        }
+        let Some((job, op)) = self.reads.pop_front() else { return false };
+        self.courier.post(op, Errand::Read(job, Purpose::default()));
+        true
+    }
+
+    pub(super) fn finish_read(
+        &mut self,
+        cx: &mut Context,
+        job: JobKey,
+        op: Op,
+        mut purpose: Purpose,
+        answer: Answer,
+    ) {
+        let (Op::Read { blocks, .. } | Op::Allocation { blocks, .. }) = op else {
+            unreachable!("only reads have a purpose");
+        };
+        let data = match answer {
+            Answer::Allocated(runs) => {
+                return self.jobs.finish_piece(cx, job, Ok(Part::Allocated(runs)));
+            }
+            Answer::Refused(refusal) => Err(refusal.into()),
+            Answer::Data(payload)
+                if payload.data.len() == blocks.bytes() && payload.is_intact() =>
+            {
+                Ok(payload.data)
+            }
+            _ => {
+                cx.stats.corrupt_reads += 1;
+                purpose.failures += 1;
+                if purpose.failures < READ_TRIES_MAX {
+                    return self.courier.post(op, Errand::Read(job, purpose));
+                }
+                Err(IoError::Damaged)
+            }
+        };
+        match purpose.partial {
+            Some(partial) => self.finish_widening(cx, job, blocks, &partial, data),
+            None => self.jobs.finish_piece(cx, job, data.map(|data| Part::Data(blocks, data))),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A disk's session, which gives its writes their numbers.
+//!
+//! ```text
+//!  Opening ──▶ Open ──▶ Draining ──▶ Reopening ──▶ Open        any of them ──▶ Fenced
+//!                 a write      the writes before
+//!                 is refused   it are answered
+//! ```
+//!
+//! A copy of a refused write may still be on its way, and would land if room were found. Only a
+//! new session rules that out, so the client hears of the failure once one is open.
+
+use baton_proto::{Answer, Grant, Op, Outcome, Record, SessionId, Writer};
+use rand::RngExt;
+
+use super::writes::Write;
+use super::{Claim, Disk, Errand, took_effect};
+use crate::agent::piece::{Change, overlap};
+use crate::agent::{Context, IoError, Standing};
+
+pub struct Session {
+    id: SessionId,
+    phase: Phase,
+}
+
+enum Phase {
+    Opening,
+    Open { next_sequence: u64 },
+    Draining(Abandoned),
+    Reopening(Abandoned),
+    Fenced,
+}
+
+/// A refused write, and those numbered after it.
+struct Abandoned {
+    writes: Vec<Write>,
+    error: IoError,
+}
+
+impl Session {
+    pub fn new(cx: &mut Context) -> Self {
+        Self { id: SessionId(cx.rng.random()), phase: Phase::Opening }
+    }
+
+    pub fn standing(&self) -> Standing {
+        match self.phase {
+            Phase::Opening => Standing::Opening,
+            Phase::Open { .. } | Phase::Draining(_) | Phase::Reopening(_) => Standing::Open,
+            Phase::Fenced => Standing::Fenced,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open { .. })
+    }
+
+    pub fn next_writer(&mut self, grant: Grant) -> Writer {
+        let Phase::Open { next_sequence } = &mut self.phase else {
+            unreachable!("writes are numbered only in an open session");
+        };
+        *next_sequence += 1;
+        Writer { grant, session: self.id, sequence: *next_sequence - 1 }
+    }
+
+    /// Leaves it fenced, unless the caller gives it another phase.
+    fn end_phase(&mut self) -> Phase {
+        std::mem::replace(&mut self.phase, Phase::Fenced)
+    }
+}
+
+impl Disk {
+    pub(super) fn send_open(&mut self, previous: Option<SessionId>) {
+        let record = Record::Open { grant: self.grant, previous, session: self.session.id };
+        self.courier.post(Op::Commit(record), Errand::Open);
+    }
+
+    pub(super) fn opened(&mut self, cx: &mut Context, answer: &Answer) {
+        match (&self.session.phase, answer) {
+            (Phase::Opening | Phase::Reopening(_), _) if took_effect(answer) => {
+                if let Phase::Reopening(abandoned) = self.session.end_phase() {
+                    self.fail_or_retry(cx, abandoned);
+                }
+                self.session.phase = Phase::Open { next_sequence: 0 };
+            }
+            // That is an earlier run's. Once we have been open, any other session is a later run's.
+            (Phase::Opening, Answer::Committed { outcome: Outcome::SessionIs(current), .. }) => {
+                self.send_open(*current);
+            }
+            _ => self.fence(cx),
+        }
+    }
+
+    /// Why a write can't be given a number now, if it can't.
+    pub(super) fn check_writable(&self) -> Result<(), IoError> {
+        match &self.session.phase {
+            Phase::Open { .. } if self.claim != Claim::Refused => Ok(()),
+            Phase::Draining(abandoned) | Phase::Reopening(abandoned) => Err(abandoned.error),
+            _ => Err(IoError::Fenced),
+        }
+    }
+
+    pub(super) fn abandon_session(&mut self, cx: &mut Context, writes: Vec<Write>, error: IoError) {
+        let mut abandoned = Abandoned { writes, error };
+        match self.session.end_phase() {
+            Phase::Open { .. } => {}
+            Phase::Draining(later) => abandoned.writes.extend(later.writes),
+            // None of its writes can land any more.
+            _ => return self.fail_or_retry(cx, abandoned),
+        }
+        self.session.phase = Phase::Draining(abandoned);
+    }
+
+    pub(super) fn advance_session(&mut self, cx: &mut Context) {
+        if matches!(self.session.phase, Phase::Draining(_))
+            && !self.courier.flights().any(|flight| flight.errand.is_write())
+            && let Phase::Draining(abandoned) = self.session.end_phase()
+        {
+            let previous = self.session.id;
+            self.session = Session { phase: Phase::Reopening(abandoned), ..Session::new(cx) };
+            self.send_open(Some(previous));
+        }
+    }
+
+    pub(super) fn fence(&mut self, cx: &mut Context) {
+        if let Phase::Draining(abandoned) | Phase::Reopening(abandoned) = self.session.end_phase() {
+            for write in abandoned.writes {
+                self.jobs.finish_piece(cx, write.job, Err(abandoned.error));
+            }
+        }
+    }
+
+    /// A zeroing that was only caught up behind a refused write is tried again, since that is how
+    /// room is freed. But it may have landed once already, so not if a later write overlaps it.
+    fn fail_or_retry(&mut self, cx: &mut Context, Abandoned { mut writes, error }: Abandoned) {
+        let mut failed = Vec::new();
+        while let Some(write) = writes.pop() {
+            let was_refused = writes.is_empty();
+            let is_overlapped = failed.iter().any(|&later| overlap(later, write.blocks));
+            if matches!(write.change, Change::Zero) && !was_refused && !is_overlapped {
+                self.writes.push_front(write);
+            } else {
+                failed.push(write.blocks);
+                self.jobs.finish_piece(cx, write.job, Err(error));
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Numbers a disk's writes, and widens those that cover only part of a block.
+//!
+//! Writes land in the order of their numbers. So a partial write is right if its base is what
+//! its block holds just before its number: the latest write in flight that covers the block, or,
+//! if there is none, a read during which no other write to the block is given a number.
+
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Answer, Blocks, Op, Record};
+use bytes::Bytes;
+
+use super::reads::Purpose;
+use super::{Claim, Disk, Errand, took_effect};
+use crate::agent::courier::Flight;
+use crate::agent::job::{JobKey, Part};
+use crate::agent::piece::{Change, Partial};
+use crate::agent::{Context, IoError};
+
+/// A piece of a client's write or zeroing.
+pub struct Write {
+    pub job: JobKey,
+    pub blocks: Blocks,
+    pub change: Change,
+}
+
+impl Write {
+    fn of(flight: Flight<Errand>) -> Self {
+        match (flight.errand, flight.op) {
+            (Errand::Write(job), Op::Commit(Record::Write { blocks, payload, .. })) => {
+                Self { job, blocks, change: Change::Write(payload) }
+            }
+            (Errand::Write(job), Op::Commit(Record::Zero { blocks, .. })) => {
+                Self { job, blocks, change: Change::Zero }
+            }
+            _ => unreachable!("the flight is a write"),
+        }
+    }
+}
+
+impl Errand {
+    pub(super) fn is_write(&self) -> bool {
+        matches!(self, Self::Write(_))
+    }
+}
+
+impl Disk {
+    /// Starts the first write that waits, if it may go. None overtakes another, so that one left
+    /// by a client that has reconnected can't land on top of that client's later writes.
+    pub(super) fn start_write(&mut self, cx: &mut Context) -> bool {
+        let may_go = |write: &mut Write| {
+            let has_claim = match write.change {
+                // Until the claim is committed, the source may still change the rest of the block.
+                Change::Partial(_) => self.claim == Claim::Committed,
+                _ => matches!(self.claim, Claim::Sent | Claim::Committed),
+            };
+            let is_covered = |&block: &u32| write.blocks.range().contains(&block.into());
+            has_claim && self.session.is_open() && !self.widening.iter().any(is_covered)
+        };
+        let Some(write) = self.writes.pop_front_if(may_go) else { return false };
+        self.send_write(cx, write);
+        true
+    }
+
+    pub(super) fn finish_widening(
+        &mut self,
+        cx: &mut Context,
+        job: JobKey,
+        blocks: Blocks,
+        partial: &Partial,
+        base: Result<Bytes, IoError>,
+    ) {
+        self.widening.retain(|&block| block != blocks.first);
+        match base.and_then(|base| self.check_writable().map(|()| base)) {
+            Ok(base) => {
+                let change = Change::Write(partial.widen(Some(&base)));
+                self.send_write(cx, Write { job, blocks, change });
+            }
+            Err(error) => self.jobs.finish_piece(cx, job, Err(error)),
+        }
+    }
+
+    /// Numbers are dense. So a write that landed vouches for all before it, and one that is
+    /// refused stops all after it. Those before a refusal need answers of their own: they may have
+    /// landed in time.
+    pub(super) fn finish_write(
+        &mut self,
+        cx: &mut Context,
+        flight: Flight<Errand>,
+        answer: &Answer,
+    ) {
+        let number = flight.number;
+        if took_effect(answer) {
+            let earlier = self.courier.recall(0..number, Errand::is_write);
+            for write in earlier.into_iter().chain([flight]).map(Write::of) {
+                self.jobs.finish_piece(cx, write.job, Ok(Part::Changed));
+            }
+            return;
+        }
+        let later = self.courier.recall(number..u64::MAX, Errand::is_write);
+        let stopped = [flight].into_iter().chain(later).map(Write::of);
+        match answer {
+            Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
+                self.abandon_session(cx, stopped.collect(), (*refusal).into());
+            }
+            _ => {
+                self.fence(cx);
+                stopped
+                    .for_each(|write| self.jobs.finish_piece(cx, write.job, Err(IoError::Fenced)));
+            }
+        }
+    }
+
+    pub(super) fn refuse_writes(&mut self, cx: &mut Context) {
+        for write in self.writes.drain(..) {
+            self.jobs.finish_piece(cx, write.job, Err(IoError::Fenced));
+        }
+    }
+
+    fn send_write(&mut self, cx: &mut Context, Write { job, blocks, change }: Write) {
+        let payload = match change {
+            Change::Write(payload) => Some(payload),
+            Change::Zero => None,
+            Change::Partial(partial) => match self.base_in_flight(blocks.first) {
+                Some(base) => Some(partial.widen(base)),
+                None => return self.start_widening(cx, job, blocks, partial),
+            },
+        };
+        let writer = self.session.next_writer(self.grant);
+        let record = match payload {
+            Some(payload) => Record::Write { writer, blocks, payload },
+            None => Record::Zero { writer, blocks },
+        };
+        self.courier.post(Op::Commit(record), Errand::Write(job));
+    }
+
+    fn start_widening(&mut self, cx: &mut Context, job: JobKey, blocks: Blocks, partial: Partial) {
+        cx.stats.widening_reads += 1;
+        self.widening.push(blocks.first);
+        let purpose = Purpose { partial: Some(partial), failures: 0 };
+        self.courier.post(Op::Read { grant: self.grant, blocks }, Errand::Read(job, purpose));
+    }
+
+    /// What the writes in flight will leave in the block, if any covers it. `None` is zeros.
+    fn base_in_flight(&self, block: u32) -> Option<Option<&[u8]>> {
+        let covers = |blocks: &Blocks| blocks.range().contains(&block.into());
+        self.courier.flights().rev().find_map(|flight| match &flight.op {
+            Op::Commit(Record::Write { blocks, payload, .. }) if covers(blocks) => {
+                Some(payload.data.chunks(BLOCK_BYTES).nth((block - blocks.first) as usize))
+            }
+            Op::Commit(Record::Zero { blocks, .. }) if covers(blocks) => Some(None),
+            _ => None,
+        })
+    }
+}

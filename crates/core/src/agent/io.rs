@@ -1,0 +1,94 @@
+//! What a driver hands to the agent, and what it gets back.
+
+use std::ops::Range;
+
+use baton_proto::{Generation, VolumeId};
+use bytes::Bytes;
+
+/// One volume, as one generation's VM sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DiskKey {
+    pub volume: VolumeId,
+    pub generation: Generation,
+}
+
+/// Offsets and lengths are in bytes, and are multiples of 512.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Io {
+    Read {
+        offset: u64,
+        length: u64,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    /// TRIM and WRITE_ZEROES.
+    Zero {
+        offset: u64,
+        length: u64,
+    },
+    /// Which of these bytes may hold data.
+    Status {
+        offset: u64,
+        length: u64,
+    },
+    /// Answered at once, since each write is durable before it is acknowledged.
+    Flush,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Completion {
+    Ok,
+    Data(Bytes),
+    /// The runs of bytes that may hold data: in order, apart, and within the range asked about.
+    Allocated(Vec<Range<u64>>),
+}
+
+/// What waiting can't mend. A write that fails may have landed in part, but never lands later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IoError {
+    #[error("this generation no longer owns the volume")]
+    Fenced,
+    #[error("the request is empty, unaligned, too long, or past the volume's end")]
+    Invalid,
+    #[error("too few of the volume's replicas have room")]
+    NoSpace,
+    #[error("no replica has a good copy of these blocks")]
+    Damaged,
+    #[error("the write landed, but the VM moved on before all of its disks were claimed")]
+    Unconfirmed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Done {
+        id: u64,
+        result: Result<Completion, IoError>,
+    },
+    /// One of this generation's volumes has other replicas now, which a restart must know.
+    Moved(Generation),
+}
+
+/// Where an attachment's sessions stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Opening,
+    Open,
+    Fenced,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// Requests sent to a shard more than once.
+    pub resends: u64,
+    /// Requests sent by way of a replica other than the target.
+    pub relayed: u64,
+    pub locates: u64,
+    /// Blocks read in order to write part of them.
+    pub widening_reads: u64,
+    /// Answers whose data failed its checksums.
+    pub corrupt_reads: u64,
+    /// How much of the agent's window is in use now.
+    pub window_bytes: u64,
+}

@@ -1,0 +1,180 @@
+//! Clients' requests, from when they are submitted until each of their pieces is answered.
+
+use std::ops::Range;
+
+use baton_proto::{Blocks, Time};
+use bytes::{Bytes, BytesMut};
+use slab::Slab;
+
+use super::limits::REQUEST_BYTES;
+use super::piece::{bytes_of, intersection};
+use super::{Completion, Context, Event, IoError};
+
+#[derive(Clone, Copy)]
+pub struct JobKey(usize);
+
+pub struct Job {
+    id: u64,
+    pub bytes: Range<u64>,
+    pub issued_at: Time,
+    /// How many of its pieces are still unanswered.
+    pub pieces: u32,
+    /// The bytes that it carries to or from the disk.
+    pub data_bytes: u64,
+    gathered: Result<Gathered, IoError>,
+}
+
+/// What one piece came to.
+pub enum Part {
+    Changed,
+    Data(Blocks, Bytes),
+    Allocated(Vec<Blocks>),
+}
+
+enum Gathered {
+    Nothing,
+    /// A read of one piece, which needs no copy.
+    Whole(Bytes),
+    Parts(BytesMut),
+    Runs(Vec<Range<u64>>),
+}
+
+/// What becomes of a write that has landed, which depends on how the switch ends.
+enum Acknowledgements {
+    Held(Vec<Job>),
+    Released,
+    Void,
+}
+
+/// One disk's jobs.
+pub struct Jobs {
+    open: Slab<Job>,
+    acknowledgements: Acknowledgements,
+    window_bytes: u64,
+}
+
+impl Jobs {
+    pub fn new() -> Self {
+        let acknowledgements = Acknowledgements::Held(Vec::new());
+        Self { open: Slab::new(), acknowledgements, window_bytes: 0 }
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        self.window_bytes
+    }
+
+    pub fn add(&mut self, cx: &mut Context, id: u64, bytes: Range<u64>, data_bytes: u64) -> JobKey {
+        self.window_bytes += REQUEST_BYTES + data_bytes;
+        cx.stats.window_bytes += REQUEST_BYTES + data_bytes;
+        let gathered = Ok(Gathered::Nothing);
+        let job = Job { id, bytes, issued_at: cx.now, pieces: 0, data_bytes, gathered };
+        JobKey(self.open.insert(job))
+    }
+
+    pub fn get(&mut self, key: JobKey) -> &mut Job {
+        &mut self.open[key.0]
+    }
+
+    /// Even a job that has failed waits for all of its pieces, so that none lands after it ends.
+    pub fn finish_piece(&mut self, cx: &mut Context, key: JobKey, part: Result<Part, IoError>) {
+        let job = self.get(key);
+        job.gather(part);
+        job.pieces -= 1;
+        if job.pieces > 0 {
+            return;
+        }
+        let mut job = self.open.remove(key.0);
+        if matches!(job.gathered, Ok(Gathered::Nothing)) {
+            match &mut self.acknowledgements {
+                Acknowledgements::Held(held) => return held.push(job),
+                Acknowledgements::Released => {}
+                Acknowledgements::Void => job.gathered = Err(IoError::Unconfirmed),
+            }
+        }
+        self.answer(cx, job);
+    }
+
+    pub fn release_acknowledgements(&mut self, cx: &mut Context) {
+        for job in self.stop_holding(Acknowledgements::Released) {
+            self.answer(cx, job);
+        }
+    }
+
+    /// To acknowledge would promise that the source is fenced on every disk, and to refuse would
+    /// promise that the write never landed. Neither is known.
+    pub fn void_acknowledgements(&mut self, cx: &mut Context) {
+        for job in self.stop_holding(Acknowledgements::Void) {
+            self.answer(cx, Job { gathered: Err(IoError::Unconfirmed), ..job });
+        }
+    }
+
+    pub fn shrink(&mut self) {
+        self.open.shrink_to_fit();
+    }
+
+    fn stop_holding(&mut self, next: Acknowledgements) -> Vec<Job> {
+        match std::mem::replace(&mut self.acknowledgements, next) {
+            Acknowledgements::Held(held) => held,
+            _ => Vec::new(),
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Context, job: Job) {
+        self.window_bytes -= REQUEST_BYTES + job.data_bytes;
+        cx.stats.window_bytes -= REQUEST_BYTES + job.data_bytes;
+        cx.events.push_back(Event::Done { id: job.id, result: job.gathered.map(Gathered::finish) });
+    }
+}
+
+impl Job {
+    fn gather(&mut self, part: Result<Part, IoError>) {
+        let Ok(gathered) = &mut self.gathered else { return };
+        match part {
+            Err(error) => self.gathered = Err(error),
+            Ok(Part::Changed) => {}
+            Ok(Part::Data(blocks, data)) => {
+                let wanted = intersection(&self.bytes, &bytes_of(blocks));
+                let from = |start| (wanted.start - start) as usize..(wanted.end - start) as usize;
+                let data = data.slice(from(bytes_of(blocks).start));
+                if wanted == self.bytes {
+                    *gathered = Gathered::Whole(data);
+                } else if let Gathered::Parts(buffer) = gathered {
+                    buffer[from(self.bytes.start)].copy_from_slice(&data);
+                } else {
+                    let mut buffer = BytesMut::zeroed(self.data_bytes as usize);
+                    buffer[from(self.bytes.start)].copy_from_slice(&data);
+                    *gathered = Gathered::Parts(buffer);
+                }
+            }
+            Ok(Part::Allocated(runs)) => {
+                let runs = runs.into_iter().map(|run| intersection(&self.bytes, &bytes_of(run)));
+                let runs = runs.filter(|run| !run.is_empty());
+                match gathered {
+                    Gathered::Runs(all) => all.extend(runs),
+                    _ => *gathered = Gathered::Runs(runs.collect()),
+                }
+            }
+        }
+    }
+}
+
+impl Gathered {
+    fn finish(self) -> Completion {
+        match self {
+            Self::Nothing => Completion::Ok,
+            Self::Whole(data) => Completion::Data(data),
+            Self::Parts(buffer) => Completion::Data(buffer.freeze()),
+            Self::Runs(mut runs) => {
+                runs.sort_unstable_by_key(|run| run.start);
+                runs.dedup_by(|next, run| {
+                    let joins = next.start <= run.end;
+                    if joins {
+                        run.end = run.end.max(next.end);
+                    }
+                    joins
+                });
+                Completion::Allocated(runs)
+            }
+        }
+    }
+}

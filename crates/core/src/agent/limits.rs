@@ -1,0 +1,56 @@
+//! The agent's own sizes and timeouts.
+
+use std::time::Duration;
+
+use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX, SILENCE};
+
+const MIB: u64 = 1024 * 1024;
+
+/// Every offset and length is a multiple of this.
+pub const SECTOR_BYTES: u64 = 512;
+/// The longest read or write that a client may submit.
+pub const IO_BYTES_MAX: u64 = 32 * MIB;
+
+/// What all disks together hold of their clients' requests, give or take one request each.
+pub const AGENT_WINDOW_BYTES: u64 = 32 * MIB;
+/// What a request takes of the window besides its data, so that it also bounds their number.
+pub const REQUEST_BYTES: u64 = 8 * 1024;
+
+/// What one disk has on its way to a target. Volumes share a connection, and wait behind this.
+pub const FLIGHT_BYTES_MAX: usize = 4 * MIB as usize;
+pub const FLIGHTS_MAX: usize = 256;
+
+/// How often timers are looked at while anything is outstanding.
+pub const TICK: Duration = Duration::from_millis(50);
+/// A turn this late means that the agent itself was not running.
+pub const STALL: Duration = Duration::from_millis(150);
+/// After this long without a word from a shard that we wait for, it is pinged.
+pub const QUIET: Duration = Duration::from_millis(100);
+/// How long a connection may take to come back before its shard counts as unreachable.
+pub const REDIAL_GRACE: Duration = Duration::from_millis(50);
+
+/// The pause between rounds of `Locate`, which grows from the first of these to the second.
+pub const LOCATE_PAUSE_MIN: Duration = Duration::from_millis(10);
+pub const LOCATE_PAUSE_MAX: Duration = Duration::from_millis(200);
+
+/// How long a reachable target may sit on the oldest request before all are sent again.
+pub const PATIENCE_MIN: Duration = Duration::from_secs(1);
+pub const PATIENCE_MAX: Duration = Duration::from_secs(4);
+
+/// How often a read whose data fails its checksums is tried.
+pub const READ_TRIES_MAX: u8 = 3;
+/// The shards remembered for a volume: its members, and those heard of while they move.
+pub const SHARDS_MAX: usize = 8;
+/// How long a limited disk may save up its allowance.
+pub const BURST: Duration = Duration::from_millis(100);
+
+pub const UNEXPORTED_MAX: usize = 4096;
+pub const TARGET_ROWS_MAX: usize = 16 * 1024;
+
+const _: () = {
+    assert!(FLIGHT_BYTES_MAX >= IO_BLOCKS_MAX as usize * BLOCK_BYTES);
+    // A ping has time to be answered, even if the turn that sends it is almost a stall late.
+    assert!(QUIET.as_millis() + TICK.as_millis() + STALL.as_millis() < SILENCE.as_millis());
+    // A path is given up before its requests are repeated on it.
+    assert!(SILENCE.as_millis() < PATIENCE_MIN.as_millis());
+};

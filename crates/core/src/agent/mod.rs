@@ -1,0 +1,269 @@
+//! The host's side of the protocol: it turns a VM's I/O into requests, and sees each one through.
+//!
+//! ```text
+//!  Agent ─▶ Attachment ─▶ Disk ─────────▶ Courier ──────▶ Route ───────▶ Paths
+//!           the switch    the session,    sends until     which replica  which shards
+//!                         write order     it is answered  to send to     can be reached
+//! ```
+//!
+//! No I/O ever times out. It is held until the volume's replicas give it a final answer.
+
+mod attachment;
+mod courier;
+mod disk;
+mod io;
+mod job;
+mod limits;
+mod paths;
+mod piece;
+mod route;
+mod targets;
+mod throttle;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use baton_proto::admin::{CommandError, Export};
+use baton_proto::planted::Bug;
+use baton_proto::{Generation, Link, Message, Output, Party, Time, VolumeId};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rustc_hash::FxHashMap;
+
+use self::attachment::Attachment;
+use self::disk::Disk;
+pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
+use self::limits::{AGENT_WINDOW_BYTES, STALL, UNEXPORTED_MAX};
+pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
+use self::paths::Paths;
+pub use self::targets::TargetRow;
+use self::targets::Targets;
+
+pub struct Agent {
+    attachments: BTreeMap<Generation, Attachment>,
+    /// A volume is exported twice while its VM returns to a host that has yet to let it go.
+    generations: FxHashMap<VolumeId, Vec<Generation>>,
+    /// Only a courtesy to late commands: the fence is what makes them harmless.
+    unexported: BTreeSet<Generation>,
+    /// The attachments that have had input since the last turn.
+    stirred: Vec<Generation>,
+    wake_at: Option<Time>,
+    cx: Context,
+}
+
+/// What all of an agent's disks share.
+struct Context {
+    now: Time,
+    rng: Pcg64Mcg,
+    paths: Paths,
+    events: VecDeque<Event>,
+    targets: Targets,
+    stats: Stats,
+    /// Some disk's set of shards has changed since the last turn.
+    shards_changed: bool,
+}
+
+impl Agent {
+    /// `seed` must be fresh entropy on each start, since session ids come from it.
+    pub fn new(seed: u64, now: Time) -> Self {
+        Self {
+            attachments: BTreeMap::new(),
+            generations: FxHashMap::default(),
+            unexported: BTreeSet::new(),
+            stirred: Vec::new(),
+            wake_at: None,
+            cx: Context {
+                now,
+                rng: Pcg64Mcg::seed_from_u64(seed),
+                paths: Paths::default(),
+                events: VecDeque::new(),
+                targets: Targets::default(),
+                stats: Stats::default(),
+                shards_changed: false,
+            },
+        }
+    }
+
+    /// Serves an attachment, or takes in its new sizes, disks, limits and claims.
+    pub fn export(&mut self, now: Time, export: Export) -> Result<(), CommandError> {
+        self.cx.now = now;
+        let generation = export.grant.generation;
+        if self.unexported.contains(&generation) {
+            return Err(CommandError::Fenced);
+        }
+        Attachment::check(&export, self.attachments.get(&generation))?;
+        let attachment = self.attachments.entry(generation);
+        attachment.or_insert_with(|| Attachment::new(&export)).update(&mut self.cx, export);
+        self.stirred.push(generation);
+        self.index_volumes();
+        Ok(())
+    }
+
+    /// Stops serving a generation for good. What it has in flight is never answered.
+    pub fn unexport(&mut self, generation: Generation) {
+        if let Some(attachment) = self.attachments.remove(&generation) {
+            attachment.disks.into_iter().for_each(|disk| disk.close(&mut self.cx));
+            self.index_volumes();
+        }
+        self.unexported.insert(generation);
+        if self.unexported.len() > UNEXPORTED_MAX {
+            self.unexported.pop_first();
+        }
+    }
+
+    pub fn generations(&self) -> impl Iterator<Item = Generation> {
+        self.attachments.keys().copied()
+    }
+
+    pub fn standing(&self, generation: Generation) -> Option<Standing> {
+        self.attachments.get(&generation).map(Attachment::standing)
+    }
+
+    /// What to export again after a restart, with the placement as learnt since.
+    pub fn exported(&self, generation: Generation) -> Option<Export> {
+        self.attachments.get(&generation).map(Attachment::exported)
+    }
+
+    /// Whether the disk has room for another request. If not, stop reading from its clients.
+    ///
+    /// A disk may fill half of what the agent's window has free, as in a switch's shared buffer.
+    /// So busy disks get equal shares, and those that are stuck always leave room for the rest.
+    pub fn accepts(&self, key: DiskKey) -> bool {
+        let free_bytes = AGENT_WINDOW_BYTES.saturating_sub(self.cx.stats.window_bytes);
+        self.disk(key).is_none_or(|disk| disk.jobs.window_bytes() <= free_bytes / 2)
+    }
+
+    /// Starts an I/O, which ends in one [`Event::Done`] with this `id`.
+    pub fn submit(&mut self, now: Time, id: u64, key: DiskKey, io: Io) {
+        self.cx.now = now;
+        if Bug::DroppedRequest.is_planted() && self.cx.rng.random_ratio(1, 200) {
+            return;
+        }
+        let attachment = self.attachments.get_mut(&key.generation);
+        let Some(disk) = attachment.and_then(|attachment| attachment.disk_mut(key.volume)) else {
+            return self.cx.events.push_back(Event::Done { id, result: Err(IoError::Fenced) });
+        };
+        disk.submit(&mut self.cx, id, io);
+        self.stirred.push(key.generation);
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Party, message: Message) {
+        self.cx.now = now;
+        let Party::Shard(from) = from else { return };
+        self.cx.paths.hear(now, from);
+        match message {
+            Message::Reply(reply) => {
+                let (volume, mut unclaimed) = (reply.volume, Some(reply));
+                self.visit(volume, |disk, cx| {
+                    unclaimed = unclaimed.take().and_then(|r| disk.handle_reply(cx, from, r));
+                });
+            }
+            Message::Serving { volume, epoch, shards } => {
+                self.visit(volume, |disk, cx| disk.handle_serving(cx, from, epoch, &shards));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_link(&mut self, now: Time, party: Party, link: Link) {
+        if let Party::Shard(shard) = party {
+            self.cx.paths.handle_link(now, shard, link);
+        }
+    }
+
+    /// Call once after each batch of input, and by [`poll_timeout`](Self::poll_timeout).
+    pub fn turn(&mut self, now: Time) {
+        self.cx.now = now;
+        if std::mem::take(&mut self.cx.shards_changed) {
+            let disks = self.attachments.values().flat_map(|attachment| &attachment.disks);
+            let shards = disks.flat_map(|disk| disk.courier.route.shards()).copied().collect();
+            self.cx.paths.keep_only(now, &shards);
+        }
+        if self.wake_at.is_some_and(|at| now - at > STALL) {
+            // The silence was ours, and says nothing of anyone else.
+            self.cx.paths.restart_timers(now);
+            self.disks_mut().for_each(|disk| disk.courier.restart_timer(now));
+        }
+        let paths_changed = self.cx.paths.take_changed();
+        if paths_changed {
+            self.disks_mut().for_each(|disk| disk.courier.route.hurry());
+        }
+        if paths_changed || self.wake_at.is_some_and(|at| at <= now) {
+            self.advance_all();
+        } else {
+            self.advance_stirred();
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.paths.poll_output()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.events.pop_front()
+    }
+
+    /// `None` while nothing is outstanding.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    /// The targets that have answered reads and writes, oldest first.
+    pub fn targets(&self) -> impl Iterator<Item = &TargetRow> {
+        self.cx.targets.rows()
+    }
+
+    pub fn stats(&self) -> &Stats {
+        &self.cx.stats
+    }
+
+    fn advance_all(&mut self) {
+        self.wake_at = None;
+        self.stirred.extend(self.attachments.keys());
+        self.cx.paths.unwatch_all();
+        self.advance_stirred();
+        self.disks_mut().for_each(Disk::shrink_if_idle);
+        if self.cx.paths.check_watched(self.cx.now) {
+            self.wake_at = Some(self.cx.now);
+        }
+    }
+
+    fn advance_stirred(&mut self) {
+        self.stirred.sort_unstable();
+        self.stirred.dedup();
+        for generation in self.stirred.drain(..) {
+            if let Some(attachment) = self.attachments.get_mut(&generation) {
+                self.wake_at = earliest(self.wake_at, attachment.advance(&mut self.cx));
+            }
+        }
+    }
+
+    fn visit(&mut self, volume: VolumeId, mut visit: impl FnMut(&mut Disk, &mut Context)) {
+        for generation in self.generations.get(&volume).into_iter().flatten() {
+            let attachment = self.attachments.get_mut(generation);
+            let disk = attachment.and_then(|attachment| attachment.disk_mut(volume));
+            visit(disk.expect("the index names only disks that exist"), &mut self.cx);
+            self.stirred.push(*generation);
+        }
+    }
+
+    fn index_volumes(&mut self) {
+        self.cx.shards_changed = true;
+        self.generations.clear();
+        for disk in self.attachments.values().flat_map(|attachment| &attachment.disks) {
+            self.generations.entry(disk.volume()).or_default().push(disk.generation());
+        }
+    }
+
+    fn disk(&self, key: DiskKey) -> Option<&Disk> {
+        let attachment = self.attachments.get(&key.generation)?;
+        attachment.disks.iter().find(|disk| disk.volume() == key.volume)
+    }
+
+    fn disks_mut(&mut self) -> impl Iterator<Item = &mut Disk> {
+        self.attachments.values_mut().flat_map(|attachment| &mut attachment.disks)
+    }
+}
+
+fn earliest(a: Option<Time>, b: Option<Time>) -> Option<Time> {
+    a.into_iter().chain(b).min()
+}

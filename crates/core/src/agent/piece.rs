@@ -1,0 +1,104 @@
+//! Cuts a client's byte ranges into what nodes take: whole blocks, not too many at once.
+
+use std::ops::Range;
+
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
+use baton_proto::{Blocks, Payload};
+use bytes::{Bytes, BytesMut};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+
+/// What a write or a zeroing does to some blocks.
+pub enum Change {
+    Write(Payload),
+    Zero,
+    Partial(Partial),
+}
+
+/// New contents for part of one block.
+pub struct Partial {
+    at: usize,
+    data: Bytes,
+}
+
+impl Partial {
+    /// The whole block, given what it holds now. `None` is zeros.
+    pub fn widen(&self, base: Option<&[u8]>) -> Payload {
+        let mut block = BytesMut::from(base.unwrap_or(&ZEROS));
+        block[self.at..][..self.data.len()].copy_from_slice(&self.data);
+        Payload::new(block.freeze())
+    }
+}
+
+/// The blocks to read for these bytes.
+pub fn reads(bytes: &Range<u64>) -> impl Iterator<Item = Blocks> + use<> {
+    cut(covering(bytes), io_end)
+}
+
+/// The blocks to ask the allocation of.
+pub fn ranges(bytes: &Range<u64>) -> impl Iterator<Item = Blocks> + use<> {
+    cut(covering(bytes), range_end)
+}
+
+/// The changes that put `data` in these bytes. `None` is zeros.
+pub fn changes(bytes: &Range<u64>, data: Option<&Bytes>, mut emit: impl FnMut(Blocks, Change)) {
+    let slice = |data: &Bytes, part: Range<u64>| {
+        data.slice((part.start - bytes.start) as usize..(part.end - bytes.start) as usize)
+    };
+    let whole_start = bytes.start.next_multiple_of(BLOCK).min(bytes.end);
+    let whole_end = (bytes.end / BLOCK * BLOCK).max(whole_start);
+
+    let whole = whole_start / BLOCK..whole_end / BLOCK;
+    match data {
+        Some(data) => cut(whole, io_end).for_each(|blocks| {
+            emit(blocks, Change::Write(Payload::new(slice(data, bytes_of(blocks)))));
+        }),
+        None => cut(whole, range_end).for_each(|blocks| emit(blocks, Change::Zero)),
+    }
+    for part in [bytes.start..whole_start, whole_end..bytes.end] {
+        if !part.is_empty() {
+            let blocks = Blocks { first: (part.start / BLOCK) as u32, count: 1 };
+            let at = (part.start % BLOCK) as usize;
+            let data = match data {
+                Some(data) => slice(data, part),
+                None => Bytes::from_static(&ZEROS[..(part.end - part.start) as usize]),
+            };
+            emit(blocks, Change::Partial(Partial { at, data }));
+        }
+    }
+}
+
+pub fn bytes_of(blocks: Blocks) -> Range<u64> {
+    blocks.range().start * BLOCK..blocks.range().end * BLOCK
+}
+
+/// Empty if they have nothing in common.
+pub fn intersection(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
+pub fn overlap(a: Blocks, b: Blocks) -> bool {
+    !intersection(&a.range(), &b.range()).is_empty()
+}
+
+fn covering(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
+}
+
+fn io_end(first: u64) -> u64 {
+    (first + IO_BLOCKS_MAX).min((first + 1).next_multiple_of(EXTENT_BLOCKS))
+}
+
+fn range_end(first: u64) -> u64 {
+    first + RANGE_BLOCKS_MAX
+}
+
+/// Runs that make up `blocks`, none going past the `end` for its first block.
+fn cut(mut blocks: Range<u64>, end: fn(u64) -> u64) -> impl Iterator<Item = Blocks> {
+    std::iter::from_fn(move || {
+        let first = blocks.next()?;
+        blocks.start = end(first).min(blocks.end);
+        Some(Blocks { first: first as u32, count: (blocks.start - first) as u32 })
+    })
+}

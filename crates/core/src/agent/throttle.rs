@@ -1,0 +1,54 @@
+//! A disk's limits on requests and bytes a second.
+
+use std::time::Duration;
+
+use baton_proto::Time;
+use baton_proto::admin::Limits;
+
+use super::limits::BURST;
+
+/// Two token buckets. A request may overdraw them, so that one of any size gets its turn.
+#[derive(Default)]
+pub struct Throttle {
+    limits: Limits,
+    requests: Bucket,
+    bytes: Bucket,
+}
+
+/// Kept as the time at which it is back to zero tokens.
+#[derive(Default)]
+struct Bucket {
+    repaid_at: Duration,
+}
+
+impl Throttle {
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    /// Debts run up under other limits are forgiven.
+    pub fn set_limits(&mut self, limits: Limits) {
+        if limits != self.limits {
+            *self = Self { limits, ..Self::default() };
+        }
+    }
+
+    pub fn ready_at(&self) -> Time {
+        Time(0) + self.requests.repaid_at.max(self.bytes.repaid_at)
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: u64) {
+        self.requests.charge(now, 1, self.limits.iops);
+        self.bytes.charge(now, bytes, self.limits.bytes_per_s);
+    }
+}
+
+impl Bucket {
+    fn charge(&mut self, now: Time, tokens: u64, tokens_per_s: Option<u64>) {
+        if let Some(tokens_per_s) = tokens_per_s {
+            let full_since = (now - Time(0)).saturating_sub(BURST);
+            let cost = Duration::from_nanos(tokens * 1_000_000_000 / tokens_per_s.max(1));
+            self.repaid_at = self.repaid_at.max(full_since) + cost;
+        }
+    }
+}
