@@ -1,13 +1,16 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{self, Path};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
+
+use baton_api::{NodeMode, Status};
 
 use crate::error::{At, Error};
 use crate::layout::Layout;
 use crate::manifest::write_json;
 use crate::process::STOP_GRACE;
 use crate::subnet::{self, Reservation};
-use crate::{Manifest, Process, Program, Role, Shape, Signal, config};
+use crate::{Manifest, Process, Program, Role, Shape, Signal, config, http};
 
 /// For each process in turn, so that a large cluster fails only once it makes no progress.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -16,6 +19,8 @@ const READY_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Cluster {
     layout: Layout,
     processes: Vec<Process>,
+    /// Keeps a launch on another thread from starting anything after a stop.
+    stopped: Mutex<bool>,
     _reservation: Reservation,
     _lock: File,
 }
@@ -43,7 +48,13 @@ impl Cluster {
         config::write_all(&layout)?;
         let process = |it| Process::new(layout.entry(&it, &binary), layout.metrics(&it), program);
         let processes = layout.members().map(process).collect();
-        Ok(Self { layout, processes, _reservation: reservation, _lock: lock })
+        Ok(Self {
+            layout,
+            processes,
+            stopped: Mutex::new(false),
+            _reservation: reservation,
+            _lock: lock,
+        })
     }
 
     /// The second half of [`Cluster::start`].
@@ -51,14 +62,35 @@ impl Cluster {
         // Members would redial, but find the controllers at once if those are up first.
         for roles in [&[Role::Control][..], &[Role::Node, Role::Host]] {
             let wave = || self.processes.iter().filter(|process| roles.contains(&process.role()));
-            wave().try_for_each(Process::start)?;
+            for process in wave() {
+                let stopped = self.stopped.lock().unwrap_or_else(PoisonError::into_inner);
+                if *stopped {
+                    return Err(Error::Stopped(process.name().into()));
+                }
+                process.start()?;
+            }
             wave().try_for_each(|process| process.wait_ready(READY_TIMEOUT))?;
+        }
+        for controller in self.with_role(Role::Control) {
+            controller.wait_until(READY_TIMEOUT, || self.is_all_known_to(controller))?;
         }
         write_json(&Manifest::path(self.dir()), &self.manifest())
     }
 
+    /// A member is ready once it has connected, which is a moment before the controller can use it.
+    fn is_all_known_to(&self, controller: &Process) -> bool {
+        let url = format!("{}/v1/status", self.layout.api(controller.entry().address));
+        let status = http::get(&url, Some(self.token()));
+        status.and_then(|body| serde_json::from_str::<Status>(&body).ok()).is_some_and(|status| {
+            let Shape { nodes, hosts, .. } = self.layout.shape;
+            let up = status.nodes.iter().filter(|it| it.up || it.mode == NodeMode::Removed);
+            up.count() >= nodes && status.hosts_up >= hosts as u64
+        })
+    }
+
     /// Asks every process to end, paused ones too, and kills those that don't.
     pub fn stop(&self) {
+        *self.stopped.lock().unwrap_or_else(PoisonError::into_inner) = true;
         for process in &self.processes {
             let _ = process.ask_to_stop();
         }

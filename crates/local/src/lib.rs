@@ -15,16 +15,18 @@
 mod cluster;
 mod config;
 mod error;
+mod http;
 mod layout;
 mod manifest;
 mod process;
 mod subnet;
 mod usage;
 
+pub use baton_proto::Role;
 pub use cluster::Cluster;
 pub use error::Error;
 pub use layout::Shape;
-pub use manifest::{Entry, Manifest, Role};
+pub use manifest::{Entry, Manifest};
 pub use process::{Process, Program, die_with_launcher};
 pub use rustix::process::Signal;
 pub use usage::Usage;

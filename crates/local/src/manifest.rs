@@ -6,6 +6,7 @@ use std::net::Ipv4Addr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use baton_proto::Role;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -36,24 +37,6 @@ pub struct Entry {
     pub api: Option<String>,
     pub log: PathBuf,
     pub argv: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Control,
-    Node,
-    Host,
-}
-
-impl Role {
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Role::Control => "control",
-            Role::Node => "node",
-            Role::Host => "host",
-        }
-    }
 }
 
 impl Manifest {

@@ -1,24 +1,22 @@
 //! One process of a local cluster, across its restarts.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::net::{SocketAddrV4, TcpStream};
+use std::net::SocketAddrV4;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, io, thread};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::error::{At, Error};
-use crate::{Entry, Role, Usage};
+use crate::{Entry, Role, Usage, http};
 
 /// Holds the launcher's pid in the environment of what it starts.
 const LAUNCHER: &str = "BATON_LAUNCHER";
 const READY_POLL: Duration = Duration::from_millis(10);
-const READY_ANSWER: Duration = Duration::from_secs(1);
 const LOG_TAIL_LINES: usize = 15;
 /// How long a process has between SIGTERM and SIGKILL.
 pub(crate) const STOP_GRACE: Duration = Duration::from_secs(5);
@@ -155,8 +153,17 @@ impl Process {
     }
 
     pub fn wait_ready(&self, timeout: Duration) -> Result<(), Error> {
+        self.wait_until(timeout, || http::get(&self.url("/ready"), None).is_some())
+    }
+
+    /// Gives up at once if the process ends.
+    pub(crate) fn wait_until(
+        &self,
+        timeout: Duration,
+        ready: impl Fn() -> bool,
+    ) -> Result<(), Error> {
         let began = Instant::now();
-        while self.is_ready().ok() != Some(true) {
+        while !ready() {
             let (name, log) = (self.name().into(), self.log().into());
             if !self.is_running() {
                 return Err(Error::Ended { name, log, tail: self.log_tail() });
@@ -167,15 +174,6 @@ impl Process {
             thread::sleep(READY_POLL);
         }
         Ok(())
-    }
-
-    fn is_ready(&self) -> io::Result<bool> {
-        let mut stream = TcpStream::connect_timeout(&self.metrics.into(), READY_ANSWER)?;
-        stream.set_read_timeout(Some(READY_ANSWER))?;
-        stream.write_all(b"GET /ready HTTP/1.1\r\nHost: baton\r\nConnection: close\r\n\r\n")?;
-        let mut status = [0; b"HTTP/1.1 200".len()];
-        stream.read_exact(&mut status)?;
-        Ok(status.ends_with(b" 200"))
     }
 
     pub fn log_tail(&self) -> String {

@@ -1,0 +1,110 @@
+//! `baton attachment`
+
+use baton_api::{Attachment, Client};
+
+use crate::error::Error;
+use crate::hypervisor::{self, Dialect};
+use crate::output::{Output, Row, fields, or_dash};
+use crate::remote::Remote;
+
+const EXAMPLES: &str = "\
+Examples:
+  baton attachment create db --host h1 db-root db-data
+  baton attachment show db
+  qemu-system-x86_64 -m 4G $(baton attachment show db --only qemu)
+  baton attachment add-disk db db-logs
+  baton attachment delete db";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Attachments {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Attach volumes to a host, which becomes their owner
+    Create {
+        /// The VM
+        name: String,
+        #[arg(long)]
+        host: String,
+        /// The first is the lead volume, which stays for the attachment's life
+        #[arg(required = true, value_delimiter = ',')]
+        volumes: Vec<String>,
+    },
+    /// List every attachment
+    #[command(alias = "ls")]
+    List,
+    /// Show an attachment's exports, with QEMU options and libvirt XML for them
+    #[command(alias = "get")]
+    Show {
+        name: String,
+        /// Print nothing but what this hypervisor takes
+        #[arg(long, value_name = "HYPERVISOR", conflicts_with = "json")]
+        only: Option<Dialect>,
+    },
+    /// Detach a VM's volumes, even from a dead host; their data stays
+    #[command(alias = "rm")]
+    Delete { name: String },
+    /// Attach one more volume to a VM
+    AddDisk { name: String, volume: String },
+    /// Detach one of a VM's volumes; unplug it from the guest first
+    RemoveDisk { name: String, volume: String },
+}
+
+impl Attachments {
+    pub fn run(self) -> Result<(), Error> {
+        self.remote.call(async |api, out| self.verb.run(api, out).await)
+    }
+}
+
+impl Verb {
+    async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
+        match self {
+            Self::Create { name, host, volumes } => {
+                out.show(&api.attach(&name, &host, &volumes).await?, describe)
+            }
+            Self::List => out.list(api.all::<Attachment>().await?),
+            Self::Show { name, only } => out.show(&api.attachment(&name).await?, |attachment| {
+                let disks = hypervisor::disks(&attachment.volumes, &attachment.exports);
+                match only {
+                    Some(dialect) => dialect.spell(&disks),
+                    None => format!("{}\n\n{}", describe(attachment), hypervisor::advice(&disks)),
+                }
+            }),
+            Self::Delete { name } => {
+                api.detach(&name).await?;
+                out.done(format!("{name} is detached"))
+            }
+            Self::AddDisk { name, volume } => {
+                out.show(&api.add_disk(&name, &volume).await?, describe)
+            }
+            Self::RemoveDisk { name, volume } => {
+                out.show(&api.remove_disk(&name, &volume).await?, describe)
+            }
+        }
+    }
+}
+
+fn describe(attachment: &Attachment) -> String {
+    let facts = [
+        ("name", attachment.name.clone()),
+        ("host", attachment.host.clone()),
+        ("migration", or_dash(attachment.migration.as_ref())),
+    ];
+    let uris = attachment.volumes.iter().filter_map(|volume| attachment.exports.get(volume));
+    fields(facts.into_iter().chain(uris.map(|uri| ("export", uri.clone()))))
+}
+
+impl Row for Attachment {
+    const HEADER: &[&str] = &["NAME", "HOST", "VOLUMES", "MIGRATION"];
+
+    fn cells(&self) -> Vec<String> {
+        let migration = or_dash(self.migration.as_ref());
+        vec![self.name.clone(), self.host.clone(), self.volumes.join(","), migration]
+    }
+}

@@ -1,0 +1,86 @@
+//! What can go wrong in a command, and the exit code that tells a script which.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Usage(String),
+    #[error(transparent)]
+    Api(#[from] baton_api::Error),
+    #[error(
+        "no answer from {api}: {cause}. Is the controller running, and is that its API's address?"
+    )]
+    Unreachable { api: String, cause: String },
+    #[error("{0}")]
+    Conflict(String),
+    /// What was asked for goes on, but we have stopped waiting.
+    #[error("{0}")]
+    Unfinished(String),
+    #[error("interrupted")]
+    Interrupted,
+    #[error("qemu-img failed: {0}")]
+    QemuImg(String),
+    #[error("{path}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Local(#[from] baton_local::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// Another error, which a script has asked to get as JSON.
+    #[error("{0}")]
+    Json(Box<Error>),
+}
+
+impl Error {
+    pub fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::File { path: path.to_owned(), cause }
+    }
+
+    pub fn report(&self) -> ExitCode {
+        match self {
+            Self::Json(error) => eprintln!("{}", error.to_json()),
+            _ => eprintln!("error: {self}"),
+        }
+        ExitCode::from(self.exit_code())
+    }
+
+    /// In the shape of the API's errors.
+    fn to_json(&self) -> serde_json::Value {
+        let code = match self {
+            Self::Api(error) => error.code().map(|code| code.to_string()),
+            _ => None,
+        };
+        let retryable = self.exit_code() == TRY_AGAIN;
+        serde_json::json!({ "code": code, "message": self.to_string(), "retryable": retryable })
+    }
+
+    fn exit_code(&self) -> u8 {
+        match self {
+            Self::Usage(_) => USAGE,
+            Self::Conflict(_) => CONFLICT,
+            Self::Unreachable { .. } | Self::Unfinished(_) => TRY_AGAIN,
+            Self::Api(error) => match error.code().map(baton_api::Code::status) {
+                Some(400) => USAGE,
+                Some(401 | 403) => NOT_ALLOWED,
+                Some(404) => NOT_FOUND,
+                Some(409) => CONFLICT,
+                Some(429 | 503) => TRY_AGAIN,
+                Some(507) => NO_ROOM,
+                _ => FAILED,
+            },
+            Self::Json(error) => error.exit_code(),
+            _ => FAILED,
+        }
+    }
+}
+
+const FAILED: u8 = 1;
+const USAGE: u8 = 2;
+const NOT_FOUND: u8 = 3;
+const CONFLICT: u8 = 4;
+const NOT_ALLOWED: u8 = 5;
+const NO_ROOM: u8 = 6;
+const TRY_AGAIN: u8 = 7;

@@ -1,0 +1,49 @@
+//! `baton host`
+
+use baton_api::Host;
+
+use crate::error::Error;
+use crate::output::Row;
+use crate::remote::Remote;
+
+const EXAMPLES: &str = "\
+Examples:
+  baton host list";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Hosts {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// List every host
+    #[command(alias = "ls")]
+    List,
+    /// Show one host
+    #[command(alias = "get")]
+    Show { name: String },
+}
+
+impl Hosts {
+    pub fn run(self) -> Result<(), Error> {
+        match self.verb {
+            Verb::List => self.remote.call(async |api, out| out.list(api.all::<Host>().await?)),
+            Verb::Show { name } => {
+                self.remote.call(async |api, out| out.one(api.host(&name).await?))
+            }
+        }
+    }
+}
+
+impl Row for Host {
+    const HEADER: &[&str] = &["NAME", "STATE"];
+
+    fn cells(&self) -> Vec<String> {
+        vec![self.name.clone(), if self.up { "up" } else { "down" }.into()]
+    }
+}

@@ -1,0 +1,112 @@
+//! The `baton` binary: every role's process, a local cluster, and the command line.
+
+mod attachment;
+mod error;
+mod host;
+mod hypervisor;
+mod image;
+mod logging;
+mod migration;
+mod node;
+mod output;
+mod remote;
+mod size;
+mod status;
+mod up;
+mod volume;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::error::Error;
+use crate::remote::Remote;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXAMPLES: &str = "\
+Examples:
+  baton up --dir demo &
+  baton volume create web-root --size 20G --dir demo
+  baton attachment create web --host h1 web-root --dir demo
+  baton migration begin move-1 --attachment web --to h2 --dir demo
+  baton migration finish move-1 --dir demo
+  baton status --dir demo
+
+Exit codes:
+  0 done         1 failed                        2 bad arguments
+  3 not found    4 conflicts with what is there  5 not allowed
+  6 no room      7 no answer yet: safe to repeat";
+
+#[derive(Parser)]
+#[command(name = "baton", version, about, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, until interrupted
+    Up(Box<up::Up>),
+    /// Say what is wrong with the cluster, and what to do about it
+    #[command(after_help = status::EXAMPLES)]
+    Status(Remote),
+    /// Create, inspect and change volumes
+    Volume(volume::Volumes),
+    /// Give a VM its volumes on a host
+    Attachment(attachment::Attachments),
+    /// Move a VM's volumes to another host
+    Migration(migration::Migrations),
+    /// Run, inspect, drain and remove storage nodes
+    Node(node::Nodes),
+    /// Run and inspect host agents
+    Host(host::Hosts),
+    /// Print a shell's completion script
+    #[command(after_help = "Example:\n  source <(baton completions bash)")]
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => error.report(),
+    }
+}
+
+fn run(command: Command) -> Result<(), Error> {
+    match command {
+        Command::Up(up) => up.run(),
+        Command::Status(remote) => remote.call(status::show),
+        Command::Volume(volumes) => volumes.run(),
+        Command::Attachment(attachments) => attachments.run(),
+        Command::Migration(migrations) => migrations.run(),
+        Command::Node(nodes) => nodes.run(),
+        Command::Host(hosts) => hosts.run(),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);
+            output::print(String::from_utf8_lossy(&script).trim_end())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_has_examples_and_they_parse() {
+        let cli = Cli::command();
+        cli.clone().debug_assert();
+        for command in cli.get_subcommands().chain([&cli]) {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(help.contains("baton "), "`{command}` has no example");
+            for example in help.lines().filter(|line| line.starts_with("  baton ")) {
+                let words = example.split_whitespace().take_while(|word| !"&|#".contains(word));
+                Cli::try_parse_from(words).unwrap_or_else(|error| panic!("{example}: {error}"));
+            }
+        }
+    }
+}

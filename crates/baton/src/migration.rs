@@ -1,0 +1,101 @@
+//! `baton migration`
+
+use baton_api::{Client, Migration};
+
+use crate::error::Error;
+use crate::hypervisor::{self, Dialect};
+use crate::output::{Output, Row, fields};
+use crate::remote::Remote;
+
+const EXAMPLES: &str = "\
+Begin, migrate the VM with its hypervisor, then finish. The destination's first write moves
+ownership, so `switch` is needed only to force a VM off its host.
+
+Examples:
+  baton migration begin move-7 --attachment db --to h2
+  baton migration show move-7 --only qemu
+  baton migration finish move-7
+  baton migration abort move-7";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Migrations {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Export a VM's volumes on a second host, which may read them at once
+    #[command(alias = "create")]
+    Begin {
+        /// A new name for this migration
+        id: String,
+        #[arg(long, value_name = "VM")]
+        attachment: String,
+        #[arg(long, value_name = "HOST")]
+        to: String,
+    },
+    /// List every migration
+    #[command(alias = "ls")]
+    List,
+    /// Show a migration's state, and the destination's exports
+    #[command(alias = "get")]
+    Show {
+        id: String,
+        /// Print nothing but what this hypervisor takes on the destination
+        #[arg(long, value_name = "HYPERVISOR", conflicts_with = "json")]
+        only: Option<Dialect>,
+    },
+    /// Move ownership now, without the source's help
+    Switch { id: String },
+    /// Switch if need be, and detach the source, even a dead one
+    Finish { id: String },
+    /// Detach the destination, and leave ownership with the source
+    ///
+    /// If it is too late, this exits with 4: the destination owns the volumes, and the source VM
+    /// must not resume.
+    Abort { id: String },
+}
+
+impl Migrations {
+    pub fn run(self) -> Result<(), Error> {
+        self.remote.call(async |api, out| self.verb.run(api, out).await)
+    }
+}
+
+impl Verb {
+    async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
+        match self {
+            Self::Begin { id, attachment, to } => {
+                out.show(&api.begin_migration(&id, &attachment, &to).await?, describe)
+            }
+            Self::List => out.list(api.all::<Migration>().await?),
+            Self::Show { id, only: None } => out.show(&api.migration(&id).await?, describe),
+            Self::Show { id, only: Some(dialect) } => {
+                let migration = api.migration(&id).await?;
+                let volumes = api.attachment(&migration.attachment).await?.volumes;
+                out.show(&migration, |it| dialect.spell(&hypervisor::disks(&volumes, &it.exports)))
+            }
+            Self::Switch { id } => out.one(api.switch_migration(&id).await?),
+            Self::Finish { id } => out.one(api.finish_migration(&id).await?),
+            Self::Abort { id } => out.one(api.abort_migration(&id).await?),
+        }
+    }
+}
+
+fn describe(migration: &Migration) -> String {
+    let facts = ["id", "attachment", "from", "to", "state"].into_iter().zip(migration.cells());
+    fields(facts.chain(migration.exports.values().map(|uri| ("export", uri.clone()))))
+}
+
+impl Row for Migration {
+    const HEADER: &[&str] = &["ID", "ATTACHMENT", "FROM", "TO", "STATE"];
+
+    fn cells(&self) -> Vec<String> {
+        let Self { id, attachment, from, to, state, .. } = self;
+        vec![id.clone(), attachment.clone(), from.clone(), to.clone(), state.to_string()]
+    }
+}

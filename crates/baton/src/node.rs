@@ -1,0 +1,166 @@
+//! `baton node`
+
+use std::time::{Duration, Instant};
+
+use baton_api::{Client, Node, NodeMode};
+
+use crate::error::Error;
+use crate::output::{Output, Row};
+use crate::remote::Remote;
+use crate::size;
+
+const POLL: Duration = Duration::from_millis(200);
+
+const EXAMPLES: &str = "\
+Examples:
+  baton node list
+  baton node drain n4      # then restart it, and
+  baton node undrain n4
+  baton node remove n4     # then switch it off for good";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Nodes {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    #[command(flatten)]
+    Cluster(ClusterVerb),
+}
+
+#[derive(clap::Subcommand)]
+enum ClusterVerb {
+    /// List every node
+    #[command(alias = "ls")]
+    List,
+    /// Show one node
+    #[command(alias = "get")]
+    Show { name: String },
+    /// Move a node's targets away, so that it can be restarted with no stall
+    ///
+    /// This is refused if a volume would lose its majority. The node stays drained, across
+    /// restarts too, until `undrain`.
+    Drain {
+        name: String,
+        /// Stop waiting after this long; the drain goes on
+        #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+        timeout: u64,
+    },
+    /// End a drain or a removal, and wait until the node's replicas have caught up
+    Undrain {
+        name: String,
+        /// Stop waiting after this long; the node is undrained all the same
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        timeout: u64,
+    },
+    /// Move all of a node's replicas to other nodes, so that it can leave for good
+    Remove {
+        name: String,
+        /// Stop waiting after this long; the removal goes on [default: wait until it is done]
+        #[arg(long, value_name = "SECONDS")]
+        timeout: Option<u64>,
+    },
+}
+
+impl Nodes {
+    pub fn run(self) -> Result<(), Error> {
+        match self.verb {
+            Verb::Cluster(verb) => self.remote.call(async |api, out| verb.run(api, out).await),
+        }
+    }
+}
+
+impl ClusterVerb {
+    async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
+        match self {
+            Self::List => out.list(api.all::<Node>().await?),
+            Self::Show { name } => out.one(api.node(&name).await?),
+            Self::Drain { name, timeout } => {
+                let node = api.drain_node(&name).await?;
+                let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };
+                wait.watch(api, out, node, |node| (node.targets > 0).then_some(node.targets)).await
+            }
+            Self::Undrain { name, timeout } => {
+                let node = api.undrain_node(&name).await?;
+                let wait = Wait { doing: "catching up", unit: "extents", timeout_s: Some(timeout) };
+                let left = |node: &Node| {
+                    (!node.up || node.rebuilding_extents > 0).then_some(node.rebuilding_extents)
+                };
+                wait.watch(api, out, node, left).await
+            }
+            Self::Remove { name, timeout } => {
+                let node = api.remove_node(&name).await?;
+                let wait = Wait { doing: "removing", unit: "replicas", timeout_s: timeout };
+                let left = |node: &Node| (node.mode != NodeMode::Removed).then_some(node.replicas);
+                wait.watch(api, out, node, left).await
+            }
+        }
+    }
+}
+
+/// A wait for work that the cluster does by itself.
+struct Wait {
+    doing: &'static str,
+    unit: &'static str,
+    timeout_s: Option<u64>,
+}
+
+impl Wait {
+    /// Shows progress until `left` says that nothing is.
+    async fn watch(
+        self,
+        api: &Client,
+        out: Output,
+        mut node: Node,
+        left: impl Fn(&Node) -> Option<u64>,
+    ) -> Result<(), Error> {
+        let Self { doing, unit, timeout_s } = self;
+        let (name, mode, began) = (node.name.clone(), node.mode, Instant::now());
+        let bar = out.progress(format!("{doing} {name}"), 0, &format!("{{pos}} of {{len}} {unit}"));
+        let mut most = 0;
+        while let Some(left) = left(&node) {
+            most = left.max(most);
+            bar.set_length(most);
+            bar.set_position(most - left);
+            if node.mode != mode {
+                return Err(Error::Conflict(format!("someone else has made {name} {}", node.mode)));
+            }
+            if timeout_s.is_some_and(|timeout_s| began.elapsed().as_secs() >= timeout_s) {
+                return Err(Error::Unfinished(format!(
+                    "still {doing} {name}, with {left} {unit} left; see `baton status`, or repeat \
+                     this to go on waiting"
+                )));
+            }
+            tokio::time::sleep(POLL).await;
+            node = api.node(&name).await?;
+        }
+        bar.finish_and_clear();
+        out.one(node)
+    }
+}
+
+impl Row for Node {
+    const HEADER: &[&str] = &[
+        "NAME", "RACK", "STATE", "MODE", "USED", "CAPACITY", "REPLICAS", "TARGETS", "IOPS", "FLUSH",
+    ];
+
+    fn cells(&self) -> Vec<String> {
+        vec![
+            self.name.clone(),
+            self.rack.clone(),
+            if self.up { "up" } else { "down" }.into(),
+            self.mode.to_string(),
+            size::show(self.used_bytes),
+            size::show(self.capacity_bytes),
+            self.replicas.to_string(),
+            self.targets.to_string(),
+            self.requests_per_s.to_string(),
+            format!("{:.1} ms", self.flush_us as f64 / 1000.0),
+        ]
+    }
+}

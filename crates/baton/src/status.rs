@@ -1,0 +1,55 @@
+//! `baton status`
+
+use baton_api::{Client, Sample, Status};
+
+use crate::error::Error;
+use crate::output::{Output, fields, table};
+use crate::size;
+
+pub const EXAMPLES: &str = "\
+Examples:
+  baton status --dir demo
+  baton status --json | jq -r .health";
+
+/// How many volumes of each kind are named.
+const NAMES_MAX: usize = 5;
+
+pub async fn show(api: &Client, out: Output) -> Result<(), Error> {
+    out.show(&api.status().await?, describe)
+}
+
+fn describe(status: &Status) -> String {
+    let nodes = &status.nodes;
+    let up = nodes.iter().filter(|node| node.up).count();
+    let used = size::show(nodes.iter().map(|node| node.used_bytes).sum());
+    let capacity = size::show(nodes.iter().map(|node| node.capacity_bytes).sum());
+    let summary = [
+        ("health", status.health.to_string()),
+        ("nodes", format!("{up} of {} up", nodes.len())),
+        ("hosts", format!("{} of {} up", status.hosts_up, status.hosts)),
+        ("space", format!("{used} of {capacity}")),
+        ("volumes", format!("{} served", status.volumes)),
+    ];
+    let troubled = [
+        ("unavailable", &status.unavailable),
+        ("degraded", &status.degraded),
+        ("rebuilding", &status.rebuilding),
+    ];
+    let troubled = troubled.into_iter().filter(|(_, sample)| sample.count > 0);
+    let mut parts =
+        vec![fields(summary.into_iter().chain(troubled.map(|(kind, it)| (kind, name_some(it)))))];
+    for problem in &status.problems {
+        parts.push(format!("{}: {}\n  {}", problem.severity, problem.message, problem.advice));
+    }
+    parts.push(table(nodes));
+    if !status.migrations.is_empty() {
+        parts.push(table(&status.migrations));
+    }
+    parts.join("\n\n")
+}
+
+fn name_some(Sample { count, first }: &Sample) -> String {
+    let named = &first[..first.len().min(NAMES_MAX)];
+    let more = if *count > named.len() as u64 { " …" } else { "" };
+    format!("{count}: {}{more}", named.join(" "))
+}

@@ -1,0 +1,200 @@
+//! `baton volume`
+
+use baton_api::{Client, Event, Limits, Replica, Salvage, Volume, VolumeChange};
+
+use crate::error::Error;
+use crate::output::{Output, Row, fields, or_dash, table};
+use crate::remote::Remote;
+use crate::{image, size};
+
+const EXAMPLES: &str = "\
+Examples:
+  baton volume create db-data --size 500G
+  baton volume show db-data
+  baton volume grow db-data --size 1T
+  baton volume limit db-data --iops 5000 --bandwidth 200M
+  baton volume import web-root debian.qcow2 --host h1
+  baton volume export web-root backup.qcow2 --host h1";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Volumes {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Create a thin volume, with three replicas in three racks
+    Create {
+        name: String,
+        /// A multiple of 4K, such as 20G
+        #[arg(long, value_parser = size::parse)]
+        size: u64,
+    },
+    /// List every volume
+    #[command(alias = "ls")]
+    List,
+    /// Show a volume as its replicas describe it
+    #[command(alias = "get")]
+    Show { name: String },
+    /// Delete a volume that is not attached, and all its data
+    #[command(alias = "rm")]
+    Delete { name: String },
+    /// Make a volume larger, even while it is attached
+    Grow {
+        name: String,
+        /// The new size, such as 40G
+        #[arg(long, value_parser = size::parse)]
+        size: u64,
+    },
+    /// Limit a volume's requests and bandwidth; what is left out stays as it is
+    #[command(arg_required_else_help = true)]
+    Limit {
+        name: String,
+        /// Requests a second, or 0 for no limit
+        #[arg(long, value_name = "N", required_unless_present = "bandwidth")]
+        iops: Option<u64>,
+        /// Bytes a second, such as 200M, or 0 for no limit
+        #[arg(long, value_name = "SIZE", value_parser = size::parse)]
+        bandwidth: Option<u64>,
+    },
+    /// List a volume's changes of owner, target and placement, with the reason for each
+    History { name: String },
+    /// Create a volume from a raw or qcow2 image
+    Import(image::Import),
+    /// Write a volume that is not attached to a raw or qcow2 image
+    Export(image::Export),
+    /// Report a failed path, as a host agent does, and learn the volume's target
+    Republish {
+        name: String,
+        #[arg(long)]
+        host: String,
+        /// The epoch that the host saw
+        #[arg(long)]
+        epoch: u64,
+    },
+    /// Go on from one replica, when the other two are gone for good
+    ///
+    /// Acknowledged writes that only the other two had are lost, and the volume is left with no
+    /// owner. If either of them can be brought back, do that instead.
+    Salvage {
+        name: String,
+        /// The node whose replica survives
+        #[arg(long)]
+        node: String,
+        /// Confirm that acknowledged writes may be lost
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+impl Volumes {
+    pub fn run(self) -> Result<(), Error> {
+        self.remote.call(async |api, out| self.verb.run(api, out).await)
+    }
+}
+
+impl Verb {
+    async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
+        match self {
+            Self::Create { name, size } => out.one(api.create_volume(&name, size).await?),
+            Self::List => out.list(api.all::<Volume>().await?),
+            Self::Show { name } => out.show(&api.volume(&name).await?, describe),
+            Self::Delete { name } => {
+                api.delete_volume(&name).await?;
+                out.done(format!("{name} is deleted"))
+            }
+            Self::Grow { name, size } => {
+                let change = VolumeChange { size_bytes: Some(size), limits: None };
+                out.one(api.change_volume(&name, &change).await?)
+            }
+            Self::Limit { name, iops, bandwidth } => {
+                let old = api.volume(&name).await?.limits;
+                let merge = |new: Option<u64>, old| new.or(old).filter(|&limit| limit > 0);
+                let limits = Limits {
+                    iops: merge(iops, old.iops),
+                    bytes_per_s: merge(bandwidth, old.bytes_per_s),
+                };
+                let change = VolumeChange { size_bytes: None, limits: Some(limits) };
+                out.show(&api.change_volume(&name, &change).await?, describe)
+            }
+            Self::History { name } => out.show(&api.history(&name).await?, |it| table(&it.events)),
+            Self::Import(import) => import.run(api, out).await,
+            Self::Export(export) => export.run(api, out).await,
+            Self::Republish { name, host, epoch } => {
+                let route = api.republish(&name, &host, epoch).await?;
+                out.show(&route, |it| format!("{} serves {name}, in epoch {}", it.target, it.epoch))
+            }
+            Self::Salvage { name, node, accept_data_loss: false } => Err(Error::Usage(format!(
+                "salvaging {name} loses any acknowledged write that {node} lacks. If the other \
+                 two replicas are gone for good, repeat this with --accept-data-loss"
+            ))),
+            Self::Salvage { name, node, accept_data_loss } => {
+                out.show(&api.salvage(&name, &Salvage { node, accept_data_loss }).await?, describe)
+            }
+        }
+    }
+}
+
+fn describe(volume: &Volume) -> String {
+    let Volume { health, generation, epoch, limits, .. } = volume;
+    let reason = volume.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    let bandwidth = limits.bytes_per_s.map(|bytes| format!("{}/s", size::show(bytes)));
+    let facts = fields([
+        ("name", format!("{} (v{})", volume.name, volume.id)),
+        ("size", size::show(volume.size_bytes)),
+        ("used", size::show(volume.used_bytes)),
+        ("health", format!("{health}{reason}")),
+        ("attachment", or_dash(volume.attachment.as_ref())),
+        (
+            "owner",
+            or_dash(volume.owner.as_ref().map(|it| format!("{it}, generation {generation}"))),
+        ),
+        ("target", or_dash(volume.target.as_ref().map(|it| format!("{it}, epoch {epoch}")))),
+        ("iops limit", or_dash(limits.iops)),
+        ("bandwidth limit", or_dash(bandwidth)),
+    ]);
+    format!("{facts}\n\n{}", table(&volume.replicas))
+}
+
+impl Row for Volume {
+    const HEADER: &[&str] = &["NAME", "SIZE", "USED", "HEALTH", "ATTACHMENT", "OWNER", "TARGET"];
+
+    fn cells(&self) -> Vec<String> {
+        vec![
+            self.name.clone(),
+            size::show(self.size_bytes),
+            size::show(self.used_bytes),
+            self.health.to_string(),
+            or_dash(self.attachment.as_ref()),
+            or_dash(self.owner.as_ref()),
+            or_dash(self.target.as_ref()),
+        ]
+    }
+}
+
+impl Row for Replica {
+    const HEADER: &[&str] = &["REPLICA", "SHARD", "STATE"];
+
+    fn cells(&self) -> Vec<String> {
+        vec![self.node.clone(), self.shard.to_string(), self.state.to_string()]
+    }
+}
+
+impl Row for Event {
+    const HEADER: &[&str] = &["TIME", "CHANGE", "TO", "NUMBER", "REASON"];
+
+    fn cells(&self) -> Vec<String> {
+        let time = jiff::Timestamp::from_millisecond(self.at_ms.cast_signed()).ok();
+        vec![
+            or_dash(time.map(|time| format!("{time:.3}"))),
+            self.change.to_string(),
+            or_dash(self.to.as_ref()),
+            self.number.to_string(),
+            self.reason.clone(),
+        ]
+    }
+}

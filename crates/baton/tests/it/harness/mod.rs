@@ -1,0 +1,89 @@
+//! What the tests share: a cluster in a temporary folder, and ways to talk to it.
+
+mod api;
+mod command;
+
+use std::ops::Deref;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use baton_local::{Cluster, Program, Shape};
+use tempfile::TempDir;
+
+pub use api::Api;
+pub use command::{Ran, baton};
+
+pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
+pub const MIB: u64 = 1 << 20;
+pub const GIB: u64 = 1 << 30;
+/// Far more than anything should take, even on a busy machine.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A running cluster. If its test fails, the end of every log is printed.
+pub struct TestCluster {
+    /// With the admin token.
+    pub api: Api,
+    cluster: Cluster,
+    _dir: TempDir,
+}
+
+impl TestCluster {
+    /// Three nodes and two hosts.
+    pub fn start() -> Self {
+        Self::with(Shape::default())
+    }
+
+    pub fn with(shape: Shape) -> Self {
+        let dir = temporary_folder();
+        let cluster = Cluster::start(dir.path(), &shape, &Program::at(BATON));
+        let cluster = cluster.unwrap_or_else(|error| panic!("{error}"));
+        Self { api: Api::new(&cluster.api(), cluster.token()), cluster, _dir: dir }
+    }
+
+    /// Runs the command line, which finds this cluster through the environment.
+    pub fn baton(&self, words: &str) -> Ran {
+        let mut command = baton(words);
+        Ran::from(command.env("BATON_API", self.cluster.api()).env("BATON_TOKEN", self.token()))
+    }
+
+    /// Starts a process that is down, and waits until it is ready.
+    pub fn revive(&self, name: &str) {
+        let process = self.process(name);
+        process
+            .start()
+            .and_then(|()| process.wait_ready(PATIENCE))
+            .unwrap_or_else(|e| panic!("{e}"));
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for process in self.processes() {
+                eprintln!("--- {}\n{}", process.name(), process.log_tail());
+            }
+        }
+    }
+}
+
+/// Its name is short, because a socket's path must fit in 107 bytes.
+pub fn temporary_folder() -> TempDir {
+    TempDir::with_prefix("baton-").unwrap()
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
