@@ -1,0 +1,171 @@
+//! A process's data folder, which no other process, member or cluster may use.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+const LABEL_FILE: &str = "baton.toml";
+/// A process that has just been killed keeps its lock until the kernel has torn it down.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the data folder {} {problem}", path.display())]
+pub struct FolderError {
+    pub path: PathBuf,
+    pub problem: Problem,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Problem {
+    #[error("is in use by another process; stop that one, or give this one a folder of its own")]
+    InUse,
+    #[error(
+        "belongs to another cluster ({found}, not {ours}); use that cluster's credentials, or an \
+         empty folder"
+    )]
+    OtherCluster { found: String, ours: String },
+    #[error("belongs to {found}, not to {ours}; use that member's name, or an empty folder")]
+    OtherMember { found: String, ours: String },
+    #[error("has format version {found}, and this program knows only version {ours}")]
+    UnknownFormat { found: u32, ours: u32 },
+    #[error(
+        "has an unreadable {LABEL_FILE} ({0}); if the folder is this member's, delete that file"
+    )]
+    BadLabel(String),
+    #[error("can't be used: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// Says whose folder this is.
+#[derive(Serialize, Deserialize)]
+struct Label {
+    format: u32,
+    cluster: String,
+    member: String,
+}
+
+/// The part of the label that every later format keeps.
+#[derive(Deserialize)]
+struct Format {
+    format: u32,
+}
+
+/// The folder is this process's until the value is dropped.
+#[derive(Debug)]
+pub struct DataFolder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Locks the folder and checks its label. A new folder is made and labelled.
+    pub fn claim(
+        path: impl AsRef<Path>,
+        cluster: &str,
+        member: &str,
+        format: u32,
+    ) -> Result<Self, FolderError> {
+        let path = path.as_ref().to_owned();
+        let ours = Label { format, cluster: cluster.into(), member: member.into() };
+        match lock(&path).and_then(|lock| check_label(&path, ours).map(|()| lock)) {
+            Ok(lock) => Ok(Self { path, _lock: lock }),
+            Err(problem) => Err(FolderError { path, problem }),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+fn lock(path: &Path) -> Result<File, Problem> {
+    DirBuilder::new().recursive(true).mode(0o755).create(path)?;
+    let folder = File::open(path)?;
+    let start = Instant::now();
+    loop {
+        match folder.try_lock() {
+            Ok(()) => return Ok(folder),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+            Err(_) if start.elapsed() > LOCK_PATIENCE => return Err(Problem::InUse),
+            Err(_) => thread::sleep(Duration::from_millis(5)),
+        }
+    }
+}
+
+fn check_label(folder: &Path, ours: Label) -> Result<(), Problem> {
+    let path = folder.join(LABEL_FILE);
+    let text = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let text = toml::to_string(&ours).expect("a label is plain TOML");
+            write_atomically(&path, text.as_bytes())?;
+            // The folder itself may be new too.
+            return Ok(File::open(folder.join(".."))?.sync_all()?);
+        }
+        text => text?,
+    };
+    let bad = |error: toml::de::Error| Problem::BadLabel(error.message().into());
+    let Format { format } = toml::from_slice(&text).map_err(bad)?;
+    if format != ours.format {
+        return Err(Problem::UnknownFormat { found: format, ours: ours.format });
+    }
+    let found: Label = toml::from_slice(&text).map_err(bad)?;
+    if found.cluster != ours.cluster {
+        return Err(Problem::OtherCluster { found: found.cluster, ours: ours.cluster });
+    }
+    if found.member != ours.member {
+        return Err(Problem::OtherMember { found: found.member, ours: ours.member });
+    }
+    Ok(())
+}
+
+/// Replaces a file durably: after a power loss it has the old contents or the new, and once this
+/// returns, the new. Only one thread at a time may write a given file.
+pub fn write_atomically(path: impl AsRef<Path>, contents: &[u8]) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let draft = path.with_added_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(&draft, &path)?;
+    File::open(path.parent().ok_or(ErrorKind::InvalidInput)?)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn second_claim(cluster: &str, member: &str, format: u32) -> Result<DataFolder, Problem> {
+        let folder = tempfile::tempdir().unwrap();
+        drop(DataFolder::claim(&folder, "c1", "n1", 1).unwrap());
+        DataFolder::claim(&folder, cluster, member, format).map_err(|error| error.problem)
+    }
+
+    #[test]
+    fn a_folder_is_claimed_again_only_by_the_same_member_cluster_and_format() {
+        assert!(second_claim("c1", "n1", 1).is_ok());
+        assert!(matches!(second_claim("c2", "n1", 1), Err(Problem::OtherCluster { .. })));
+        assert!(matches!(second_claim("c1", "n2", 1), Err(Problem::OtherMember { .. })));
+        assert!(matches!(second_claim("c1", "n1", 2), Err(Problem::UnknownFormat { .. })));
+    }
+
+    #[test]
+    fn a_folder_in_use_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let _first = DataFolder::claim(&folder, "c1", "n1", 1).unwrap();
+        let error = DataFolder::claim(&folder, "c1", "n1", 1).unwrap_err();
+        assert!(matches!(error.problem, Problem::InUse), "{error}");
+    }
+
+    #[test]
+    fn a_later_format_is_named_even_if_its_label_has_changed() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(LABEL_FILE), "format = 7\nowner = 'n1'").unwrap();
+        let error = DataFolder::claim(&folder, "c1", "n1", 1).unwrap_err();
+        assert!(matches!(error.problem, Problem::UnknownFormat { found: 7, ours: 1 }), "{error}");
+    }
+}

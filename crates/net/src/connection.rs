@@ -1,0 +1,191 @@
+//! Moves messages through one socket: frames inside TLS inside TCP.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::mem;
+
+use baton_proto::limits::FRAME_BYTES_MAX;
+use baton_proto::{Identity, Message};
+use mio::net::TcpStream;
+
+use crate::fault::Fault;
+use crate::frame::{self, Deframer};
+use crate::greeting::Greeting;
+use crate::socket::{self, Delivery};
+use crate::tls::Tls;
+
+/// About the most that one system call reads or writes. It stays in the core's cache.
+pub(crate) const BATCH_BYTES: usize = 256 * 1024;
+/// More than a record, or all of a handshake, that an honest member sends.
+const UNTAKEN_BYTES_MAX: usize = 32 * 1024;
+/// How long a queue an idle connection may keep room for.
+const IDLE_QUEUE_MAX: usize = 64;
+
+/// The space that a thread's connections work in, one at a time.
+pub(crate) struct Scratch {
+    incoming: Box<[u8]>,
+    plain: Vec<u8>,
+    outgoing: Vec<u8>,
+    /// What the last read brought.
+    pub greeting: Option<Greeting>,
+    pub messages: Vec<Message>,
+}
+
+impl Scratch {
+    pub fn new() -> Self {
+        Self {
+            incoming: vec![0; BATCH_BYTES].into(),
+            plain: Vec::new(),
+            outgoing: Vec::new(),
+            greeting: None,
+            messages: Vec::new(),
+        }
+    }
+}
+
+pub(crate) struct Connection {
+    stream: TcpStream,
+    tls: Tls,
+    /// The start of a TLS record.
+    untaken: Vec<u8>,
+    deframer: Deframer,
+    greeted: bool,
+    /// Encoded only once the socket has room, so that until then payloads stay shared.
+    queue: VecDeque<Message>,
+    queued_bytes: usize,
+    /// Encrypted bytes for which the socket had no room.
+    unsent: Vec<u8>,
+    readable: bool,
+    writable: bool,
+    hung_up: bool,
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream, tls: Tls) -> Self {
+        Self {
+            stream,
+            tls,
+            untaken: Vec::new(),
+            deframer: Deframer::default(),
+            greeted: false,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            unsent: Vec::new(),
+            readable: true,
+            writable: true,
+            hung_up: false,
+        }
+    }
+
+    pub fn handle_ready(&mut self, event: &mio::event::Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable() || self.hung_up;
+    }
+
+    pub fn can_read(&self) -> bool {
+        self.readable
+    }
+
+    pub fn can_write(&self) -> bool {
+        self.writable && self.backlog_bytes() > 0
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.queued_bytes + self.unsent.len()
+    }
+
+    pub fn peer(&self) -> Result<Option<Identity>, Fault> {
+        self.tls.peer()
+    }
+
+    pub fn delivery(&self) -> io::Result<Delivery> {
+        socket::delivery(&self.stream)
+    }
+
+    /// Reads once, into `scratch.greeting` and `scratch.messages`, and returns how many bytes.
+    pub fn read(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
+        let Scratch { incoming, greeting, messages, .. } = scratch;
+        let (old, room) = incoming.split_at_mut(self.untaken.len());
+        old.copy_from_slice(&self.untaken);
+        let count = match self.stream.read(room) {
+            Ok(0) => return Err(Fault::Closed),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            count => count?,
+        };
+        // A short read has emptied the socket, and more bytes will bring another event. The end
+        // of the stream won't, if it came with these.
+        self.readable = count == room.len() || (self.hung_up && count > 0);
+
+        let input = &mut incoming[..self.untaken.len() + count];
+        let mut take_frame = |frame: &[u8]| {
+            match mem::replace(&mut self.greeted, true) {
+                true => messages.push(Message::decode(frame)?),
+                false => *greeting = Some(Greeting::decode(frame)?),
+            }
+            Ok(())
+        };
+        let take_plain = |plain: &[u8]| self.deframer.feed(plain, &mut take_frame);
+        let taken = self.tls.decrypt(input, &mut self.unsent, take_plain)?;
+        if input.len() - taken > UNTAKEN_BYTES_MAX {
+            return Err(Fault::BadGreeting);
+        }
+        self.untaken = input[taken..].to_vec();
+        Ok(count)
+    }
+
+    /// Queues the frame that must come first.
+    pub fn greet(&mut self, greeting: Greeting, scratch: &mut Scratch) -> Result<(), Fault> {
+        scratch.plain.clear();
+        frame::append(&mut scratch.plain, |buffer| greeting.encode(buffer));
+        let sealed = self.tls.encrypt(&scratch.plain, &mut self.untaken, &mut scratch.outgoing)?;
+        self.unsent.extend_from_slice(sealed);
+        Ok(())
+    }
+
+    pub fn enqueue(&mut self, message: Message) -> Result<(), Fault> {
+        let length = message.encoded_len();
+        if length > FRAME_BYTES_MAX {
+            return Err(Fault::HugeFrame(length));
+        }
+        self.queued_bytes += length;
+        self.queue.push_back(message);
+        Ok(())
+    }
+
+    /// Writes until all is sent or the socket is full, and returns how many bytes.
+    pub fn write(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
+        let mut total = 0;
+        if self.writable && !self.unsent.is_empty() {
+            total += write_once(&mut self.stream, &self.unsent)?;
+            self.unsent = self.unsent.split_off(total);
+            self.writable = self.unsent.is_empty();
+        }
+        while self.writable && !self.queue.is_empty() {
+            let Scratch { plain, outgoing, .. } = scratch;
+            plain.clear();
+            while plain.len() < BATCH_BYTES
+                && let Some(message) = self.queue.pop_front()
+            {
+                self.queued_bytes -= frame::append(plain, |buffer| message.encode(buffer));
+            }
+            let sealed = self.tls.encrypt(plain, &mut self.untaken, outgoing)?;
+            let count = write_once(&mut self.stream, sealed)?;
+            self.unsent = sealed[count..].to_vec();
+            self.writable = self.unsent.is_empty();
+            total += count;
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to(IDLE_QUEUE_MAX);
+        }
+        Ok(total)
+    }
+}
+
+/// A short write means that the socket is full, and that an event will tell when it isn't.
+fn write_once(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    match stream.write(bytes) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
+}

@@ -1,0 +1,211 @@
+//! Keeps trying to reach those that an endpoint wants a connection to.
+//!
+//! ```text
+//!         due               TCP connects
+//!  Waiting ──▶ Connecting ──────────────▶ Open   (also by a connection that the other end dialled)
+//!     ▲            │ refused, or silent     │ closed
+//!     └────────────┴────────────────────────┘
+//! ```
+
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use baton_proto::{ShardId, Time};
+use mio::Token;
+use mio::net::TcpStream;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg32;
+use rustc_hash::FxHashMap;
+
+use crate::{NEVER, entropy};
+
+/// TCP would repeat a lost SYN only after a second, and then ever more rarely.
+const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
+/// The wait doubles from nothing, since a dying process may still accept the first dial.
+const BACKOFF_MIN: Duration = Duration::from_millis(1);
+const BACKOFF_MAX: Duration = Duration::from_millis(128);
+/// After a refusal that only an operator can mend.
+const MISCONDUCT_BACKOFF: Duration = Duration::from_secs(1);
+/// A connection that ends sooner than this after it opened counts as a failure.
+const STEADY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Goal {
+    Shard(ShardId),
+    /// Which controller it is, its certificate will tell.
+    Controller(SocketAddr),
+}
+
+enum State {
+    Waiting { until: Time },
+    Connecting { token: Token, stream: TcpStream, until: Time },
+    Open(Token),
+}
+
+struct Dial {
+    state: State,
+    /// Attempts since the last connection was up.
+    failures: u32,
+    /// Connections in a row that were up only briefly.
+    flaps: u32,
+}
+
+pub(crate) struct Dials {
+    dials: FxHashMap<Goal, Dial>,
+    connecting: FxHashMap<Token, Goal>,
+    /// Nothing is due before this.
+    next: Time,
+    rng: Pcg32,
+}
+
+/// How a TCP connect ended.
+pub(crate) enum Connect {
+    Made(TcpStream, SocketAddr),
+    Refused,
+    Failed,
+}
+
+impl Dials {
+    pub fn new() -> Self {
+        let rng = Pcg32::seed_from_u64(entropy());
+        Self { dials: FxHashMap::default(), connecting: FxHashMap::default(), next: NEVER, rng }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.next
+    }
+
+    /// Returns whether the goal is new.
+    pub fn add(&mut self, goal: Goal) -> bool {
+        let is_new = !self.dials.contains_key(&goal);
+        if is_new {
+            let state = State::Waiting { until: Time(0) };
+            self.dials.insert(goal, Dial { state, failures: 0, flaps: 0 });
+            self.next = Time(0);
+        }
+        is_new
+    }
+
+    pub fn remove(&mut self, goal: Goal) {
+        self.set(goal, State::Waiting { until: NEVER });
+        self.dials.remove(&goal);
+    }
+
+    /// The connection that serves the goal, whether or not it is up yet.
+    pub fn connection(&self, goal: Goal) -> Option<Token> {
+        match self.dials.get(&goal)?.state {
+            State::Open(token) => Some(token),
+            _ => None,
+        }
+    }
+
+    /// The goals to dial now. Each then waits, as for an unknown address, unless it is
+    /// [`started`](Self::started) or [`failed`](Self::failed).
+    pub fn take_due(&mut self, now: Time) -> Vec<Goal> {
+        let mut due = Vec::new();
+        if now >= self.next {
+            self.next = NEVER;
+            for (goal, dial) in &self.dials {
+                match dial.state.deadline() {
+                    deadline if deadline <= now => due.push(*goal),
+                    deadline => self.next = self.next.min(deadline),
+                }
+            }
+            due.iter().for_each(|goal| self.set(*goal, State::Waiting { until: NEVER }));
+        }
+        due
+    }
+
+    /// Addresses have been learnt: tries again those that were waiting for one.
+    pub fn wake(&mut self) {
+        for dial in self.dials.values_mut() {
+            if let State::Waiting { until: until @ NEVER } = &mut dial.state {
+                (*until, self.next) = (Time(0), Time(0));
+            }
+        }
+    }
+
+    pub fn started(&mut self, now: Time, goal: Goal, token: Token, stream: TcpStream) {
+        let until = now + self.jitter(CONNECT_PATIENCE);
+        self.set(goal, State::Connecting { token, stream, until });
+        self.connecting.insert(token, goal);
+    }
+
+    /// Looks at a connecting socket that has had an event.
+    pub fn finish(&mut self, now: Time, token: Token) -> Option<(Goal, Connect)> {
+        let goal = self.connecting.remove(&token)?;
+        let dial = self.dials.get_mut(&goal)?;
+        let State::Connecting { stream, .. } = mem::replace(&mut dial.state, State::Open(token))
+        else {
+            unreachable!("only a connecting dial has its token listed");
+        };
+        let address = match stream.take_error() {
+            Ok(None) => stream.peer_addr(),
+            Ok(Some(error)) | Err(error) => Err(error),
+        };
+        Some(match address {
+            Ok(address) => (goal, Connect::Made(stream, address)),
+            Err(error) => (goal, self.failed(now, goal, &error)),
+        })
+    }
+
+    pub fn failed(&mut self, now: Time, goal: Goal, error: &io::Error) -> Connect {
+        self.back_off(now, goal, Duration::ZERO);
+        if error.kind() == ErrorKind::ConnectionRefused {
+            Connect::Refused
+        } else {
+            Connect::Failed
+        }
+    }
+
+    /// This connection is up, whoever dialled it, so any attempt of ours can end.
+    pub fn reached(&mut self, goal: Goal, token: Token) {
+        self.set(goal, State::Open(token));
+    }
+
+    /// `was_up_for` is `None` if the connection never got past its handshake.
+    pub fn closed(
+        &mut self,
+        now: Time,
+        goal: Goal,
+        was_up_for: Option<Duration>,
+        misconduct: bool,
+    ) {
+        if let (Some(dial), Some(span)) = (self.dials.get_mut(&goal), was_up_for) {
+            dial.flaps = if span < STEADY { dial.flaps.saturating_add(1) } else { 0 };
+            dial.failures = dial.flaps;
+        }
+        self.back_off(now, goal, if misconduct { MISCONDUCT_BACKOFF } else { Duration::ZERO });
+    }
+
+    fn back_off(&mut self, now: Time, goal: Goal, at_least: Duration) {
+        let Some(dial) = self.dials.get_mut(&goal) else { return };
+        let wait = (BACKOFF_MIN * ((1 << dial.failures.min(16)) / 2)).min(BACKOFF_MAX);
+        dial.failures = dial.failures.saturating_add(1);
+        let until = now + self.jitter(wait.max(at_least));
+        self.set(goal, State::Waiting { until });
+    }
+
+    fn set(&mut self, goal: Goal, state: State) {
+        let Some(dial) = self.dials.get_mut(&goal) else { return };
+        self.next = self.next.min(state.deadline());
+        if let State::Connecting { token, .. } = mem::replace(&mut dial.state, state) {
+            self.connecting.remove(&token);
+        }
+    }
+
+    fn jitter(&mut self, span: Duration) -> Duration {
+        span.mul_f32(self.rng.random_range(0.75..1.25))
+    }
+}
+
+impl State {
+    fn deadline(&self) -> Time {
+        match self {
+            State::Waiting { until } | State::Connecting { until, .. } => *until,
+            State::Open(_) => NEVER,
+        }
+    }
+}

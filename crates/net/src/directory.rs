@@ -1,0 +1,129 @@
+//! What a member has learnt from the controllers about the others: where shards listen, and who
+//! has been revoked. It is kept on disk, so that a member can restart while no controller runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fs, mem, thread};
+
+use baton_proto::admin::Listing;
+use baton_proto::{Identity, NodeId, ShardId, checksum};
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+/// A handle that a process's threads share.
+#[derive(Clone)]
+pub struct Directory(Arc<Shared>);
+
+struct Shared {
+    path: PathBuf,
+    contents: Mutex<Contents>,
+    /// Held while the file is written, which `contents` must not be.
+    file: Mutex<()>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Contents {
+    addresses: BTreeMap<ShardId, SocketAddr>,
+    names: BTreeMap<NodeId, String>,
+    revoked: BTreeSet<Identity>,
+    #[serde(skip)]
+    unsaved: bool,
+    /// A thread has been started to save, and has yet to look at the contents.
+    #[serde(skip)]
+    save_is_due: bool,
+}
+
+impl Directory {
+    /// An unreadable file counts as an empty one, since any controller can fill it again.
+    pub fn open(path: impl Into<PathBuf>) -> Self {
+        let path = path.into();
+        let contents = fs::read(&path).and_then(|bytes| Contents::decode(&bytes));
+        let contents = contents.unwrap_or_else(|error| {
+            if error.kind() != ErrorKind::NotFound {
+                warn!(path = %path.display(), %error, "starting without the saved directory");
+            }
+            Contents::default()
+        });
+        Self(Arc::new(Shared { path, contents: Mutex::new(contents), file: Mutex::new(()) }))
+    }
+
+    pub fn address(&self, shard: ShardId) -> Option<SocketAddr> {
+        self.contents().addresses.get(&shard).copied()
+    }
+
+    pub fn node_name(&self, node: NodeId) -> Option<String> {
+        self.contents().names.get(&node).cloned()
+    }
+
+    pub(crate) fn revoked(&self) -> Vec<Identity> {
+        self.contents().revoked.iter().cloned().collect()
+    }
+
+    /// Takes in listings, and saves them in the background.
+    pub fn list(&self, listings: Vec<Listing>) {
+        let mut contents = self.contents();
+        for Listing { shard, node_name, address } in listings {
+            contents.unsaved |= contents.addresses.insert(shard, address) != Some(address);
+            contents.names.insert(shard.node, node_name);
+        }
+        self.save_soon(contents);
+    }
+
+    pub(crate) fn revoke(&self, members: &[Identity]) {
+        let mut contents = self.contents();
+        for member in members {
+            contents.unsaved |= contents.revoked.insert(member.clone());
+        }
+        self.save_soon(contents);
+    }
+
+    /// Returns once all that has been learnt so far is durable.
+    pub fn save(&self) -> io::Result<()> {
+        let _file = self.0.file.lock().expect("no thread panics while it saves");
+        let mut contents = self.contents();
+        contents.save_is_due = false;
+        if !mem::take(&mut contents.unsaved) {
+            return Ok(());
+        }
+        let bytes = contents.encode();
+        drop(contents);
+        let result = baton_daemon::write_atomically(&self.0.path, &bytes);
+        self.contents().unsaved |= result.is_err();
+        result
+    }
+
+    /// Changes are rare, so each gets a thread, and none stands by in between.
+    fn save_soon(&self, mut contents: MutexGuard<Contents>) {
+        if contents.unsaved && !contents.save_is_due {
+            let directory = self.clone();
+            let save = move || {
+                if let Err(error) = directory.save() {
+                    warn!(path = %directory.0.path.display(), %error, "can't save the directory");
+                }
+            };
+            contents.save_is_due = thread::Builder::new().spawn(save).is_ok();
+        }
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.contents.lock().expect("no thread panics with the directory locked")
+    }
+}
+
+impl Contents {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("the directory is plain data");
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let intact =
+            bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
+        let (body, _) = intact.ok_or_else(|| io::Error::other("its checksum is wrong"))?;
+        postcard::from_bytes(body).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,433 @@
+//! All of one thread's connections. Nothing here blocks, and an idle connection costs no work.
+//!
+//! The caller owns the poll, so that it can wait for its own descriptors too. One turn:
+//!
+//! ```text
+//!  poll until poll_timeout ─▶ handle_ready ─▶ receive ─▶ poll_event ─▶ send ─▶ flush
+//! ```
+
+mod admit;
+mod watch;
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem;
+use std::net::{IpAddr, SocketAddr};
+
+use baton_proto::admin::AdminMessage;
+use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time};
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::connection::{BATCH_BYTES, Connection, Scratch};
+use crate::dial::{Dials, Goal};
+use crate::fault::Fault;
+use crate::greeting::{Hello, Refusal};
+use crate::{Credentials, Directory, NEVER, entropy, socket};
+
+/// The endpoint uses tokens from this one up. Those below are the caller's.
+pub const FIRST_TOKEN: usize = 1 << 48;
+const LISTENER: Token = Token(FIRST_TOKEN);
+
+/// How many times a turn each shard's or controller's connection is read. It is more than all the
+/// hosts get together, so that replicas can keep up with their targets.
+const MEMBER_READS_PER_TURN: usize = 4;
+const HOST_BYTES_PER_TURN: usize = 2 * BATCH_BYTES;
+/// What a read costs besides its bytes, so that many small ones use up a turn too.
+const READ_COST_BYTES: usize = 4 * 1024;
+/// A connection with more than this waiting to be sent is closed.
+const BACKLOG_BYTES_MAX: usize = 96 << 20;
+
+/// Where an endpoint is.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    /// It listens on this address, and connects from it.
+    pub address: IpAddr,
+    /// The port to listen on, if any. 0 picks a free one.
+    pub listen: Option<u16>,
+    /// Which of its node's shards this is; 0 for a host or a controller.
+    pub shard: u16,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Event {
+    Message(Party, Message),
+    Link(Party, Link),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub bytes_received: u64,
+    pub bytes_sent: u64,
+    /// Connections that came up.
+    pub opened: u64,
+    /// Connections ended by a bad certificate, another protocol version, or garbage.
+    pub rejected: u64,
+    /// Connections given up because their packets were being lost.
+    pub lossy: u64,
+    /// Connections closed because the other end took too little of what was sent.
+    pub overflowed: u64,
+}
+
+/// A connection, and its place in the endpoint.
+struct Line {
+    connection: Connection,
+    address: SocketAddr,
+    /// Set if we dialled.
+    goal: Option<Goal>,
+    stage: Stage,
+    /// When the socket connected or, once the line is up, when it came up.
+    since: Time,
+    watch: watch::Watch,
+    /// Whether it is in a queue to be read, and in the one to be written.
+    to_read: bool,
+    to_write: bool,
+}
+
+enum Stage {
+    /// The TLS handshake is under way.
+    Securing,
+    /// The other end has proved who it is, and its greeting is awaited.
+    Greeting(Identity),
+    Up {
+        identity: Identity,
+        party: Party,
+        hello: Hello,
+    },
+}
+
+/// The lines that may have something to read, by kind, each in the order of its turn.
+#[derive(Default)]
+struct Readable {
+    members: VecDeque<Token>,
+    hosts: VecDeque<Token>,
+    strangers: VecDeque<Token>,
+}
+
+pub struct Endpoint {
+    registry: Registry,
+    credentials: Credentials,
+    place: Place,
+    me: Party,
+    boot: BootId,
+    hellos: u64,
+    listener: Option<TcpListener>,
+    /// When to accept again: never, until an event says that someone is waiting.
+    accept_at: Time,
+    dials: Dials,
+    /// Sockets that have finished connecting, one way or the other.
+    connected: Vec<Token>,
+    directory: Option<Directory>,
+    revoked: FxHashSet<Identity>,
+
+    /// Tokens are never reused, so a queue may safely hold that of a closed line.
+    last_token: Token,
+    lines: FxHashMap<Token, Box<Line>>,
+    /// The lines that are up.
+    parties: FxHashMap<Party, Token>,
+    controllers: usize,
+    readable: Readable,
+    writable: Vec<Token>,
+    watched: Vec<Token>,
+    sweep_at: Time,
+    hosts_paused: bool,
+
+    /// The time that the caller gave last.
+    now: Time,
+    complain_at: Time,
+    scratch: Scratch,
+    events: VecDeque<Event>,
+    stats: Stats,
+}
+
+impl Endpoint {
+    pub fn new(registry: &Registry, credentials: &Credentials, place: Place) -> io::Result<Self> {
+        let listen = |port| socket::listen(SocketAddr::new(place.address, port));
+        let mut listener = place.listen.map(listen).transpose()?;
+        if let Some(listener) = &mut listener {
+            registry.register(listener, LISTENER, Interest::READABLE)?;
+        }
+        Ok(Self {
+            registry: registry.try_clone()?,
+            credentials: credentials.clone(),
+            place,
+            me: credentials.identity().party(place.shard),
+            boot: BootId(entropy()),
+            hellos: 0,
+            listener,
+            accept_at: NEVER,
+            dials: Dials::new(),
+            connected: Vec::new(),
+            directory: None,
+            revoked: FxHashSet::default(),
+            last_token: LISTENER,
+            lines: FxHashMap::default(),
+            parties: FxHashMap::default(),
+            controllers: 0,
+            readable: Readable::default(),
+            writable: Vec::new(),
+            watched: Vec::new(),
+            sweep_at: NEVER,
+            hosts_paused: false,
+            now: Time(0),
+            complain_at: Time(0),
+            scratch: Scratch::new(),
+            events: VecDeque::new(),
+            stats: Stats::default(),
+        })
+    }
+
+    /// Makes this a member's endpoint: it stays connected to every controller, keeps their
+    /// listings and revocations in `directory`, and finds shards there.
+    pub fn join(&mut self, directory: Directory, controllers: &[SocketAddr]) {
+        self.revoked.extend(directory.revoked());
+        self.directory = Some(directory);
+        for address in controllers {
+            self.dials.add(Goal::Controller(*address));
+        }
+        self.dials.wake();
+    }
+
+    /// When the next turn is due even if no descriptor is ready. It may be past, or [`NEVER`].
+    pub fn poll_timeout(&self) -> Time {
+        let Readable { members, hosts, strangers } = &self.readable;
+        let is_idle = members.is_empty()
+            && strangers.is_empty()
+            && (hosts.is_empty() || self.hosts_paused)
+            && self.writable.is_empty()
+            && self.events.is_empty();
+        match is_idle {
+            true => self.dials.poll_timeout().min(self.sweep_at).min(self.accept_at),
+            false => Time(0),
+        }
+    }
+
+    /// Notes that a socket is ready. Returns false if the event is for one of the caller's own.
+    pub fn handle_ready(&mut self, event: &mio::event::Event) -> bool {
+        let token = event.token();
+        if token < LISTENER {
+            return false;
+        } else if token == LISTENER {
+            self.accept_at = Time(0);
+        } else if let Some(line) = self.lines.get_mut(&token) {
+            line.connection.handle_ready(event);
+            line.schedule(token, &mut self.readable, &mut self.writable);
+        } else {
+            self.connected.push(token);
+        }
+        true
+    }
+
+    /// Reads a turn's worth: first from shards and controllers, then from hosts in rotation.
+    pub fn receive(&mut self, now: Time) {
+        self.now = now;
+        for _ in 0..MEMBER_READS_PER_TURN {
+            for _ in 0..self.readable.members.len() {
+                let token = self.readable.members.pop_front().expect("it was counted");
+                self.read(token);
+            }
+        }
+        let mut budget = if self.hosts_paused { 0 } else { HOST_BYTES_PER_TURN };
+        while budget > 0
+            && let Some(token) = self.readable.hosts.pop_front()
+        {
+            budget = budget.saturating_sub(self.read(token) + READ_COST_BYTES);
+        }
+        self.admit();
+        self.sweep();
+    }
+
+    /// All messages from a connection come after its [`Link::Up`] and before its [`Link::Down`].
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn handle_output(&mut self, output: Output) {
+        match output {
+            Output::Send(party, message) => self.send(party, message),
+            Output::Connect(shard) => self.connect(shard),
+            Output::Forget(shard) => self.forget(shard),
+        }
+    }
+
+    /// Queues a message for the next [`flush`](Self::flush), or drops it if the link is down.
+    pub fn send(&mut self, party: Party, message: Message) {
+        let Some(&token) = self.parties.get(&party) else { return };
+        let line = self.lines.get_mut(&token).expect("a party has a line");
+        match line.connection.enqueue(message) {
+            Err(fault) => self.close(token, fault),
+            Ok(()) if line.connection.backlog_bytes() > BACKLOG_BYTES_MAX => {
+                self.close(token, Fault::Overflow);
+            }
+            Ok(()) => line.schedule(token, &mut self.readable, &mut self.writable),
+        }
+    }
+
+    /// Ends a turn, with one write for each connection that has something to send.
+    pub fn flush(&mut self, now: Time) {
+        self.now = now;
+        let mut writable = mem::take(&mut self.writable);
+        for token in writable.drain(..) {
+            let Some(line) = self.lines.get_mut(&token) else { continue };
+            line.to_write = false;
+            match line.connection.write(&mut self.scratch) {
+                Ok(count) => {
+                    self.stats.bytes_sent += count as u64;
+                    self.watch(token);
+                }
+                Err(fault) => self.close(token, fault),
+            }
+        }
+        self.writable = writable;
+    }
+
+    /// While paused, hosts' connections aren't read, and hosts that are kept waiting get `Pong`s.
+    pub fn pause_hosts(&mut self, paused: bool) {
+        self.hosts_paused = paused;
+    }
+
+    /// Closes a member's connections, and refuses it from now on.
+    pub fn revoke(&mut self, member: Identity) {
+        if self.revoked.insert(member.clone()) {
+            let theirs = self.lines.iter().filter(|(_, line)| line.identity() == Some(&member));
+            for token in theirs.map(|(token, _)| *token).collect::<Vec<_>>() {
+                self.close(token, Fault::Refusing(Refusal::Revoked));
+            }
+        }
+    }
+
+    /// Closes the connection, which whoever wants it will dial again.
+    pub fn disconnect(&mut self, party: Party) {
+        if let Some(&token) = self.parties.get(&party) {
+            self.close(token, Fault::Unwanted);
+        }
+    }
+
+    pub fn is_up(&self, party: Party) -> bool {
+        self.parties.contains_key(&party)
+    }
+
+    /// Those whose link is up.
+    pub fn parties(&self) -> impl ExactSizeIterator<Item = Party> {
+        self.parties.keys().copied()
+    }
+
+    pub fn has_controller(&self) -> bool {
+        self.controllers > 0
+    }
+
+    /// What the party's certificate says, while its link is up.
+    pub fn identity(&self, party: Party) -> Option<&Identity> {
+        self.lines[self.parties.get(&party)?].identity()
+    }
+
+    pub fn local_address(&self) -> Option<SocketAddr> {
+        self.listener.as_ref()?.local_addr().ok()
+    }
+
+    pub fn stats(&self) -> &Stats {
+        &self.stats
+    }
+
+    fn connect(&mut self, shard: ShardId) {
+        let party = Party::Shard(shard);
+        if party != self.me
+            && self.dials.add(Goal::Shard(shard))
+            && let Some(&token) = self.parties.get(&party)
+        {
+            self.dials.reached(Goal::Shard(shard), token);
+            // The caller may have had no use for this news when it was fresh.
+            self.events.push_back(Event::Link(party, Link::Up));
+        }
+    }
+
+    /// A connection that is up stays, since the other end may want it.
+    fn forget(&mut self, shard: ShardId) {
+        let attempt = self.attempt(shard);
+        self.dials.remove(Goal::Shard(shard));
+        if let Some(token) = attempt {
+            self.close(token, Fault::Unwanted);
+        }
+    }
+
+    /// Reads a line once, and returns how many bytes came.
+    fn read(&mut self, token: Token) -> usize {
+        let Some(line) = self.lines.get_mut(&token) else { return 0 };
+        line.to_read = false;
+        let result = line.connection.read(&mut self.scratch);
+        let result = result.and_then(|count| self.take_in(token).map(|()| count));
+        self.scratch.greeting = None;
+        self.scratch.messages.clear();
+        let count = result.unwrap_or_else(|fault| {
+            self.close(token, fault);
+            0
+        });
+        self.stats.bytes_received += count as u64;
+        count
+    }
+
+    /// Acts on what a read has left in the scratch space.
+    fn take_in(&mut self, token: Token) -> Result<(), Fault> {
+        if self.lines[&token].party().is_none() {
+            self.advance(token)?;
+        }
+        let line = self.lines.get_mut(&token).expect("only a fault closes the line being read");
+        line.schedule(token, &mut self.readable, &mut self.writable);
+        let Some(party) = line.party() else { return Ok(()) };
+        let mut messages = mem::take(&mut self.scratch.messages);
+        for message in messages.drain(..) {
+            self.deliver(party, message);
+        }
+        self.scratch.messages = messages;
+        Ok(())
+    }
+
+    fn deliver(&mut self, from: Party, message: Message) {
+        use AdminMessage::{Directory, Revoked};
+        match (from, message, &self.directory) {
+            (Party::Control(_), Message::Admin(Directory(listings)), Some(directory)) => {
+                directory.list(listings);
+                self.dials.wake();
+            }
+            (Party::Control(_), Message::Admin(Revoked(members)), Some(directory)) => {
+                directory.revoke(&members);
+                members.into_iter().for_each(|member| self.revoke(member));
+            }
+            (_, Message::Admin(Directory(_) | Revoked(_)), _) => {}
+            // It may just have revoked itself.
+            (Party::Control(_), ..) if !self.is_up(from) => {}
+            (_, message, _) => self.events.push_back(Event::Message(from, message)),
+        }
+    }
+}
+
+impl Line {
+    fn party(&self) -> Option<Party> {
+        match self.stage {
+            Stage::Up { party, .. } => Some(party),
+            _ => None,
+        }
+    }
+
+    fn identity(&self) -> Option<&Identity> {
+        match &self.stage {
+            Stage::Securing => None,
+            Stage::Greeting(identity) | Stage::Up { identity, .. } => Some(identity),
+        }
+    }
+
+    /// Joins the queues for which it has work, unless it is in them already.
+    fn schedule(&mut self, token: Token, readable: &mut Readable, writable: &mut Vec<Token>) {
+        if self.connection.can_read() && !mem::replace(&mut self.to_read, true) {
+            match self.party() {
+                None => readable.strangers.push_back(token),
+                Some(Party::Host(_)) => readable.hosts.push_back(token),
+                Some(_) => readable.members.push_back(token),
+            }
+        }
+        if self.connection.can_write() && !mem::replace(&mut self.to_write, true) {
+            writable.push(token);
+        }
+    }
+}

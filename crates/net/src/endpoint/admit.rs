@@ -1,0 +1,295 @@
+//! How lines open and close: dialling, accepting, greetings, and keeping one line for each party.
+
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use baton_proto::{Identity, Link, NodeId, Party, Role, ShardId, Time};
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+use tracing::{debug, info, warn};
+
+use super::watch::{SWEEP_INTERVAL, Watch};
+use super::{Endpoint, Event, Line, Stage};
+use crate::connection::Connection;
+use crate::dial::{Connect, Goal};
+use crate::fault::Fault;
+use crate::greeting::{Greeting, Hello, Refusal};
+use crate::tls::Tls;
+use crate::{NEVER, socket};
+
+/// A step of a handshake takes as long as dozens of requests, so a storm of them is spread out.
+const HANDSHAKE_STEPS_PER_TURN: usize = 4;
+const ACCEPTS_PER_TURN: usize = 16;
+/// More than this many handshakes wait in the kernel's backlog.
+const HANDSHAKES_MAX: usize = 1024;
+/// Strangers must not be able to fill the log.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Endpoint {
+    /// A turn's worth of opening lines.
+    pub(super) fn admit(&mut self) {
+        for token in mem::take(&mut self.connected) {
+            if let Some((goal, connect)) = self.dials.finish(self.now, token) {
+                self.handle_connect(token, goal, connect);
+            }
+        }
+        for goal in self.dials.take_due(self.now) {
+            self.dial(goal);
+        }
+        for _ in 0..ACCEPTS_PER_TURN {
+            if self.now < self.accept_at {
+                break;
+            }
+            self.accept_at = self.accept();
+        }
+        for _ in 0..HANDSHAKE_STEPS_PER_TURN {
+            let Some(token) = self.readable.strangers.pop_front() else { break };
+            self.read(token);
+        }
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.lines.len() - self.parties.len() >= HANDSHAKES_MAX
+    }
+
+    fn dial(&mut self, goal: Goal) {
+        let address = match goal {
+            Goal::Controller(address) => Some(address),
+            Goal::Shard(shard) => self.directory.as_ref().and_then(|known| known.address(shard)),
+        };
+        let Some(address) = address else { return };
+        match socket::connect(self.place.address, address).and_then(|new| self.register(new)) {
+            Ok((token, stream)) => self.dials.started(self.now, goal, token, stream),
+            Err(error) => {
+                if self.may_complain() {
+                    warn!(from = %self.place.address, to = %address, %error, "can't dial");
+                }
+                self.dials.failed(self.now, goal, &error);
+            }
+        }
+    }
+
+    fn handle_connect(&mut self, token: Token, goal: Goal, connect: Connect) {
+        match (connect, goal) {
+            (Connect::Made(stream, address), _) => self.open(token, stream, address, Some(goal)),
+            (Connect::Refused, Goal::Shard(shard)) => {
+                self.events.push_back(Event::Link(Party::Shard(shard), Link::Refused));
+            }
+            _ => {}
+        }
+    }
+
+    /// Accepts one connection, and returns when to try for another.
+    fn accept(&mut self) -> Time {
+        let Some(listener) = self.listener.as_ref().filter(|_| !self.is_crowded()) else {
+            return self.now + SWEEP_INTERVAL;
+        };
+        match listener.accept().and_then(|(new, address)| Ok((self.register(new)?, address))) {
+            Ok(((token, stream), address)) => {
+                self.open(token, stream, address, None);
+                self.now
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => NEVER,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => self.now,
+            Err(error) => {
+                warn!(%error, "can't accept a connection");
+                self.now + SWEEP_INTERVAL
+            }
+        }
+    }
+
+    fn register(&mut self, mut stream: TcpStream) -> io::Result<(Token, TcpStream)> {
+        self.last_token.0 += 1;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut stream, self.last_token, interest)?;
+        Ok((self.last_token, stream))
+    }
+
+    fn open(&mut self, token: Token, stream: TcpStream, address: SocketAddr, goal: Option<Goal>) {
+        let tls = match goal {
+            Some(Goal::Shard(_)) => Tls::dialler(&self.credentials, Role::Node),
+            Some(Goal::Controller(_)) => Tls::dialler(&self.credentials, Role::Control),
+            None => Tls::acceptor(&self.credentials),
+        };
+        let mut line = Box::new(Line {
+            connection: Connection::new(stream, tls.expect("the credentials have been checked")),
+            address,
+            goal,
+            stage: Stage::Securing,
+            since: self.now,
+            watch: Watch::default(),
+            to_read: false,
+            to_write: false,
+        });
+        line.schedule(token, &mut self.readable, &mut self.writable);
+        self.lines.insert(token, line);
+        self.watch(token);
+    }
+
+    /// Moves a line that isn't up yet as far on as its last read allows.
+    pub(super) fn advance(&mut self, token: Token) -> Result<(), Fault> {
+        let line = &self.lines[&token];
+        let goal = line.goal;
+        let Some(identity) = line.connection.peer()? else { return Ok(()) };
+        if let Stage::Securing = line.stage {
+            self.line(token).stage = Stage::Greeting(identity.clone());
+            if let Some(goal) = goal {
+                check_answerer(goal, &identity)?;
+                self.say_hello(token)?;
+            }
+        }
+        let hello = match self.scratch.greeting {
+            None => return Ok(()),
+            Some(Greeting::Refused(refusal)) => return Err(Fault::Refused(refusal)),
+            Some(Greeting::Hello(hello)) => hello,
+        };
+        let party = identity.party(hello.shard);
+        if matches!(goal, Some(Goal::Shard(wanted)) if party != Party::Shard(wanted)) {
+            return Err(Fault::Impostor(identity));
+        }
+        self.judge(token, &identity, party, &hello).map_err(Fault::Refusing)?;
+        if goal.is_none() {
+            self.say_hello(token)?;
+        }
+        self.bring_up(token, identity, party, hello);
+        Ok(())
+    }
+
+    fn say_hello(&mut self, token: Token) -> Result<(), Fault> {
+        self.hellos += 1;
+        let line = self.lines.get_mut(&token).expect("the line is being read");
+        let to = if let Some(Goal::Shard(shard)) = line.goal { Some(shard) } else { None };
+        let hello = Hello { shard: self.place.shard, to, boot: self.boot, serial: self.hellos };
+        line.connection.greet(Greeting::Hello(hello), &mut self.scratch)
+    }
+
+    fn judge(
+        &self,
+        token: Token,
+        who: &Identity,
+        party: Party,
+        hello: &Hello,
+    ) -> Result<(), Refusal> {
+        if self.revoked.contains(who) {
+            return Err(Refusal::Revoked);
+        }
+        if party == self.me || hello.to.is_some_and(|shard| Party::Shard(shard) != self.me) {
+            return Err(Refusal::WrongNumber);
+        }
+        // A newer connection replaces an older one, but they may be heard from in either order.
+        let current = self.parties.get(&party).map(|token| &self.lines[token].stage);
+        if matches!(current, Some(Stage::Up { hello: current, .. }) if hello.precedes(current)) {
+            return Err(Refusal::Duplicate);
+        }
+        // If two shards' hellos have crossed, both ends keep the line that the lower one dialled.
+        if let Party::Shard(shard) = party
+            && let Some(ours) = self.attempt(shard).filter(|ours| *ours != token)
+            && matches!(self.lines[&ours].stage, Stage::Greeting(_))
+            && self.me < party
+        {
+            return Err(Refusal::Duplicate);
+        }
+        Ok(())
+    }
+
+    /// The line that we have dialled to that shard, if it isn't up yet.
+    pub(super) fn attempt(&self, shard: ShardId) -> Option<Token> {
+        self.dials
+            .connection(Goal::Shard(shard))
+            .filter(|token| self.lines[token].party().is_none())
+    }
+
+    fn bring_up(&mut self, token: Token, identity: Identity, party: Party, hello: Hello) {
+        let mut rivals = vec![self.parties.get(&party).copied()];
+        if let Party::Shard(shard) = party {
+            rivals.push(self.attempt(shard).filter(|ours| *ours != token));
+            self.dials.reached(Goal::Shard(shard), token);
+        }
+        for rival in rivals.into_iter().flatten() {
+            self.close(rival, Fault::Replaced);
+        }
+        let now = self.now;
+        let line = self.line(token);
+        debug!(peer = %identity, address = %line.address, "connected");
+        (line.stage, line.since) = (Stage::Up { identity, party, hello }, now);
+        self.parties.insert(party, token);
+        self.controllers += usize::from(matches!(party, Party::Control(_)));
+        self.stats.opened += 1;
+        self.events.push_back(Event::Link(party, Link::Up));
+    }
+
+    pub(super) fn close(&mut self, token: Token, fault: Fault) {
+        let Some(mut line) = self.lines.remove(&token) else { return };
+        self.report(&line, &fault);
+        let party = line.party();
+        match party {
+            Some(party) => {
+                self.parties.remove(&party);
+                self.controllers -= usize::from(matches!(party, Party::Control(_)));
+                self.events.push_back(Event::Link(party, Link::Down));
+            }
+            None => self.explain(&mut line, &fault),
+        }
+        let goal = if let Some(Party::Shard(shard)) = party {
+            Some(Goal::Shard(shard))
+        } else {
+            line.goal
+        };
+        if let Some(goal) = goal.filter(|goal| self.dials.connection(*goal) == Some(token)) {
+            let was_up_for = party.map(|_| self.now - line.since);
+            self.dials.closed(self.now, goal, was_up_for, fault.is_misconduct());
+        }
+    }
+
+    /// Tells the other end why it isn't admitted, for the sake of its log. If that fails, so be it.
+    fn explain(&mut self, line: &mut Line, fault: &Fault) {
+        let refusal = match fault {
+            Fault::Refusing(refusal) => Some(*refusal),
+            // It will get no further than our version.
+            Fault::Version(_) => Some(Refusal::WrongNumber),
+            Fault::Tls(_) => None,
+            _ => return,
+        };
+        if let (Some(refusal), None) = (refusal, line.goal) {
+            let _ = line.connection.greet(Greeting::Refused(refusal), &mut self.scratch);
+        }
+        let _ = line.connection.write(&mut self.scratch);
+    }
+
+    fn report(&mut self, line: &Line, fault: &Fault) {
+        self.stats.rejected += u64::from(fault.is_misconduct());
+        self.stats.lossy += u64::from(matches!(fault, Fault::Lossy));
+        self.stats.overflowed += u64::from(matches!(fault, Fault::Overflow));
+        let (peer, address) = (line.identity().map(tracing::field::display), line.address);
+        if (fault.is_misconduct() || matches!(fault, Fault::Overflow)) && self.may_complain() {
+            warn!(peer, %address, "closed a connection: {fault}");
+        } else if let Some(Party::Shard(_) | Party::Control(_)) = line.party() {
+            info!(peer, %address, "lost a connection: {fault}");
+        } else {
+            debug!(peer, %address, "lost a connection: {fault}");
+        }
+    }
+
+    fn may_complain(&mut self) -> bool {
+        let may = self.now >= self.complain_at;
+        if may {
+            self.complain_at = self.now + COMPLAINT_INTERVAL;
+        }
+        may
+    }
+
+    fn line(&mut self, token: Token) -> &mut Line {
+        self.lines.get_mut(&token).expect("the line is being read")
+    }
+}
+
+/// Whether the certificate of whoever answered is that of the member that we dialled.
+fn check_answerer(goal: Goal, identity: &Identity) -> Result<(), Fault> {
+    match (goal, identity.role) {
+        (Goal::Controller(_), Role::Control) => Ok(()),
+        (Goal::Shard(shard), Role::Node) if shard.node == NodeId::named(&identity.name) => Ok(()),
+        _ => Err(Fault::Impostor(identity.clone())),
+    }
+}

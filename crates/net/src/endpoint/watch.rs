@@ -1,0 +1,108 @@
+//! Gives up lines that aren't getting anywhere. Only those in a handshake, or with bytes that may
+//! not have arrived, are looked at.
+//!
+//! Silence alone proves nothing, as the other process may be stopped or busy, and a new connection
+//! would not help then. But its kernel acknowledges even so. If that stops, packets are being
+//! lost, and TCP will back off until a 3 s glitch lasts 6 s; a new connection is quicker.
+
+use std::mem;
+use std::time::Duration;
+
+use baton_proto::{Message, Time};
+use mio::Token;
+
+use super::{BACKLOG_BYTES_MAX, Endpoint, Line};
+use crate::NEVER;
+use crate::fault::Fault;
+use crate::socket::Delivery;
+
+pub(super) const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Long, so that diallers don't fill the backlog of a process that is stopped.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+/// When the places for handshakes are all taken, perhaps by strangers who say nothing.
+const CROWDED_HANDSHAKE_PATIENCE: Duration = Duration::from_millis(500);
+/// Of all lines together. Over this, the one with the most is closed.
+const TOTAL_BACKLOG_BYTES_MAX: usize = 2 * BACKLOG_BYTES_MAX;
+
+#[derive(Default)]
+pub(super) struct Watch {
+    listed: bool,
+    failing_since: Option<Time>,
+}
+
+impl Endpoint {
+    pub(super) fn watch(&mut self, token: Token) {
+        let line = self.lines.get_mut(&token).expect("only an open line is watched");
+        if !mem::replace(&mut line.watch.listed, true) {
+            self.watched.push(token);
+        }
+        self.sweep_at = self.sweep_at.min(self.now + SWEEP_INTERVAL);
+    }
+
+    pub(super) fn sweep(&mut self) {
+        if self.now >= self.sweep_at {
+            self.sweep_at = NEVER;
+            self.inspect_watched();
+            self.shed_backlog();
+            self.reassure_hosts();
+        }
+        if !self.readable.hosts.is_empty() {
+            self.sweep_at = self.sweep_at.min(self.now + SWEEP_INTERVAL);
+        }
+    }
+
+    fn inspect_watched(&mut self) {
+        let patience =
+            if self.is_crowded() { CROWDED_HANDSHAKE_PATIENCE } else { HANDSHAKE_PATIENCE };
+        for token in mem::take(&mut self.watched) {
+            let Some(line) = self.lines.get_mut(&token) else { continue };
+            line.watch.listed = false;
+            match line.inspect(self.now, patience) {
+                Ok(true) => self.watch(token),
+                Ok(false) => {}
+                Err(fault) => self.close(token, fault),
+            }
+        }
+    }
+
+    fn shed_backlog(&mut self) {
+        let backlog = |token: &Token| self.lines[token].connection.backlog_bytes();
+        if self.watched.iter().map(backlog).sum::<usize>() > TOTAL_BACKLOG_BYTES_MAX
+            && let Some(worst) = self.watched.iter().copied().max_by_key(backlog)
+        {
+            self.close(worst, Fault::Overflow);
+        }
+    }
+
+    /// A host that we aren't reading can't have its pings answered, and would think us dead.
+    fn reassure_hosts(&mut self) {
+        let waiting = self.readable.hosts.iter().filter_map(|token| self.lines.get(token)?.party());
+        for host in waiting.collect::<Vec<_>>() {
+            self.send(host, Message::Pong);
+        }
+    }
+}
+
+impl Line {
+    /// Returns whether the line still needs watching.
+    fn inspect(&mut self, now: Time, handshake_patience: Duration) -> Result<bool, Fault> {
+        let is_up = self.party().is_some();
+        // If there is something to read, it is we who are slow.
+        if !is_up && !self.to_read && now - self.since > handshake_patience {
+            return Err(Fault::SlowHandshake);
+        }
+        let failing_since = self.watch.failing_since.take().unwrap_or(now);
+        match self.connection.delivery()? {
+            Delivery::Complete => Ok(!is_up || self.connection.backlog_bytes() > 0),
+            Delivery::Pending => Ok(true),
+            // The retransmission has had its chance.
+            Delivery::Failing { round_trip } if now - failing_since > 2 * round_trip => {
+                Err(Fault::Lossy)
+            }
+            Delivery::Failing { .. } => {
+                self.watch.failing_since = Some(failing_since);
+                Ok(true)
+            }
+        }
+    }
+}

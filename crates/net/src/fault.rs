@@ -1,0 +1,57 @@
+//! Why a connection ends.
+
+use std::io;
+
+use baton_proto::limits::{FRAME_BYTES_MAX, PROTOCOL_VERSION};
+use baton_proto::{DecodeError, Identity};
+
+use crate::greeting::Refusal;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("the other end closed it")]
+    Closed,
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("its packets are being lost")]
+    Lossy,
+    #[error("the handshake took too long")]
+    SlowHandshake,
+    #[error("too much is waiting to be sent")]
+    Overflow,
+    #[error("a newer connection has replaced it")]
+    Replaced,
+    #[error("it is no longer wanted")]
+    Unwanted,
+    #[error("TLS failed: {0} (do both ends have credentials from the same cluster?)")]
+    Tls(#[from] rustls::Error),
+    #[error("the certificate names no member")]
+    Nameless,
+    #[error("{0} answered, in place of the member that was dialled")]
+    Impostor(Identity),
+    #[error("the other end speaks protocol version {0}, and this one version {PROTOCOL_VERSION}")]
+    Version(u32),
+    #[error("we refused it: {0}")]
+    Refusing(Refusal),
+    #[error("the other end refused it: {0}")]
+    Refused(Refusal),
+    #[error("a frame of {0} bytes is over the limit of {FRAME_BYTES_MAX}")]
+    HugeFrame(usize),
+    #[error("the handshake or the greeting is malformed")]
+    BadGreeting,
+    #[error("{0}")]
+    BadMessage(#[from] DecodeError),
+}
+
+impl Fault {
+    /// Whether someone is misconfigured or misbehaving, so that trying again at once won't help.
+    pub fn is_misconduct(&self) -> bool {
+        use Fault::*;
+        match self {
+            Closed | Io(_) | Lossy | SlowHandshake | Overflow | Replaced | Unwanted => false,
+            Refusing(refusal) | Refused(refusal) => *refusal != Refusal::Duplicate,
+            Tls(_) | Nameless | Impostor(_) | Version(_) => true,
+            HugeFrame(_) | BadGreeting | BadMessage(_) => true,
+        }
+    }
+}

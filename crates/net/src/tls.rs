@@ -1,0 +1,123 @@
+//! One end of a TLS session, on rustls's unbuffered API: the bytes live in buffers that all of a
+//! thread's connections share, so an idle connection holds none.
+
+use baton_proto::{Identity, Role};
+use rustls::client::UnbufferedClientConnection;
+use rustls::server::UnbufferedServerConnection;
+use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
+
+use crate::Credentials;
+use crate::credentials::{identity_in, server_name};
+use crate::fault::Fault;
+
+pub(crate) enum Tls {
+    Dialler(UnbufferedClientConnection),
+    Acceptor(UnbufferedServerConnection),
+}
+
+/// The two ends have the same methods, and no trait in common.
+macro_rules! either {
+    ($tls:expr, $end:ident => $body:expr) => {
+        match $tls {
+            Tls::Dialler($end) => $body,
+            Tls::Acceptor($end) => $body,
+        }
+    };
+}
+
+impl Tls {
+    pub fn dialler(credentials: &Credentials, to: Role) -> Result<Self, Fault> {
+        let name = server_name(to).try_into().expect("a role's name is a valid DNS name");
+        Ok(Self::Dialler(UnbufferedClientConnection::new(credentials.dialling.clone(), name)?))
+    }
+
+    pub fn acceptor(credentials: &Credentials) -> Result<Self, Fault> {
+        Ok(Self::Acceptor(UnbufferedServerConnection::new(credentials.accepting.clone())?))
+    }
+
+    /// Who the other end has proved to be. `None` until the handshake is over.
+    pub fn peer(&self) -> Result<Option<Identity>, Fault> {
+        if either!(self, end => end.is_handshaking()) {
+            return Ok(None);
+        }
+        let certificate = either!(self, end => end.peer_certificates()).and_then(<[_]>::first);
+        certificate.and_then(identity_in).map(Some).ok_or(Fault::Nameless)
+    }
+
+    /// Takes in the whole records at the start of `input`, and returns their length. What TLS has
+    /// to say for itself, a fatal alert included, is appended to `reply`.
+    pub fn decrypt(
+        &mut self,
+        input: &mut [u8],
+        reply: &mut Vec<u8>,
+        mut deliver: impl FnMut(&[u8]) -> Result<(), Fault>,
+    ) -> Result<usize, Fault> {
+        let mut taken = 0;
+        loop {
+            let rest = &mut input[taken..];
+            match either!(self, end => step(end.process_tls_records(rest), reply, &mut deliver)) {
+                Ok(Step::Again(count)) => taken += count,
+                Ok(Step::Idle(count)) => return Ok(taken + count),
+                Err(fault) => {
+                    either!(self, end => while end.wants_write() {
+                        step(end.process_tls_records(&mut []), reply, &mut deliver)?;
+                    });
+                    return Err(fault);
+                }
+            }
+        }
+    }
+
+    /// Encrypts into `output`, which only ever grows, and returns the part that it has filled.
+    /// `untaken` is what [`decrypt`](Self::decrypt) left over, which rustls must see again.
+    pub fn encrypt<'a>(
+        &mut self,
+        plain: &[u8],
+        untaken: &mut [u8],
+        output: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], Fault> {
+        // Each record of 16 KiB grows by 22 bytes, and a key update may go before them.
+        let room = plain.len() + plain.len() / 512 + 256;
+        if output.len() < room {
+            output.resize(room, 0);
+        }
+        let length = either!(self, end => match end.process_tls_records(untaken).state? {
+            ConnectionState::WriteTraffic(mut traffic) => traffic.encrypt(plain, output).ok(),
+            _ => None,
+        });
+        Ok(&output[..length.ok_or(Fault::Closed)?])
+    }
+}
+
+/// How many bytes of input a step has used, and whether another step could do more.
+enum Step {
+    Again(usize),
+    Idle(usize),
+}
+
+fn step<End>(
+    UnbufferedStatus { mut discard, state }: UnbufferedStatus<End>,
+    reply: &mut Vec<u8>,
+    deliver: &mut impl FnMut(&[u8]) -> Result<(), Fault>,
+) -> Result<Step, Fault> {
+    match state? {
+        ConnectionState::ReadTraffic(mut traffic) => {
+            while let Some(record) = traffic.next_record().transpose()? {
+                discard += record.discard;
+                deliver(record.payload)?;
+            }
+        }
+        ConnectionState::EncodeTlsData(mut data) => {
+            let start = reply.len();
+            while let Err(EncodeError::InsufficientSize(size)) = data.encode(&mut reply[start..]) {
+                reply.resize(start + size.required_size, 0);
+            }
+        }
+        ConnectionState::TransmitTlsData(data) => data.done(),
+        ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => {
+            return Ok(Step::Idle(discard));
+        }
+        _ => return Err(Fault::Closed),
+    }
+    Ok(Step::Again(discard))
+}
