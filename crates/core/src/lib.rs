@@ -3,4 +3,5 @@
 //! drive this same code.
 
 pub mod agent;
+pub mod shard;
 pub mod store;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload, Position};
+use crate::{BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload};
 use crate::{ReplicaId, Reply, Request, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub struct Beat {
     /// The sender's flushed position, once it has checked its disk against the receiver's mark.
     pub mark: Option<Mark>,
     pub health: Health,
+    /// The sender has a volume in common with the receiver, and so wants beats in return.
+    pub needed: bool,
 }
 
 /// What the sender of a beat knows of its receiver.
@@ -96,12 +98,15 @@ pub enum Body {
     Absent {
         applied: Index,
     },
+    /// This shard has erased that replica for good.
+    Gone,
     /// The receiver has been removed from the volume's members.
     Dismiss,
 
     Canvass {
         round: Round,
         last: Stamp,
+        whole: bool,
     },
     Ballot {
         round: Round,
@@ -132,8 +137,8 @@ pub struct Appended {
     pub applied: Index,
     /// It has no extent left to fetch.
     pub whole: bool,
-    /// The shard's flushed position, so that a witness's mark covers all that it has relied on.
-    pub flushed: Position,
+    /// As in a beat, so that a witness's mark covers every answer that it has relied on.
+    pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,8 @@ pub struct State {
     pub members: Vec<Member>,
     /// The highest id that any member has had.
     pub last_member: ReplicaId,
+    /// Where the history last began anew. A copy from before that is no base to catch up from.
+    pub salvaged_at: Index,
     /// The first entry of each recent epoch, oldest first.
     epochs: Vec<Stamp>,
 }
@@ -61,7 +63,29 @@ impl State {
             placement: Placement { version: 0, shards: founders.map(|(shard, _)| shard) },
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),
+            salvaged_at: 0,
             epochs: Vec::new(),
+        }
+    }
+
+    /// The state of a volume that goes on from one replica alone, with no owner.
+    ///
+    /// The lost members may have got further than this one, and may yet return. So each counter
+    /// leaps past anything that they can have reached.
+    pub fn salvaged(&self, epoch: Epoch, shard: ShardId, disk: DiskId) -> Self {
+        let mut ownership = Ownership::default();
+        ownership.withdraw(self.ownership.highest);
+        let applied = Stamp { epoch: Epoch(epoch.0 + 1000), index: self.applied.index + (1 << 36) };
+        let id = ReplicaId(self.last_member.0 + 1000);
+        Self {
+            applied,
+            size_blocks: self.size_blocks,
+            ownership,
+            placement: self.placement.clone(),
+            members: vec![Member { id, shard, disk, voter: true }],
+            last_member: id,
+            salvaged_at: applied.index,
+            epochs: vec![applied],
         }
     }
 

@@ -1,0 +1,127 @@
+//! The shard's side of the control plane: commands in, and a report out each second.
+
+use std::cmp::Reverse;
+
+use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Report};
+use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
+use baton_proto::{ControlId, Message, Output, Party, ReplicaId, State, Time, VolumeId};
+use roaring::RoaringBitmap;
+
+use super::Shard;
+use super::beats::on_the_beat;
+use super::context::Held;
+use super::identity::Witness;
+use crate::store::{Store, Vote};
+
+const LIST_PAGE: usize = 4096;
+const BUSIEST_MAX: usize = 8;
+
+impl<S: Store + 'static> Shard<S> {
+    pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
+        match message {
+            AdminMessage::Witness { boot, disk, mark }
+                if (boot, disk) == (self.cx.identity.boot, self.cx.identity.disk()) =>
+            {
+                self.hear_witness(Witness::Catalog, mark);
+            }
+            AdminMessage::Command { tag, command } => {
+                let done = AdminMessage::Done { tag, result: self.obey(command) };
+                let position = self.cx.store.sync();
+                self.cx().hold(position, Held::Done(control, done));
+            }
+            _ => {}
+        }
+    }
+
+    fn obey(&mut self, command: Command) -> Result<Done, CommandError> {
+        match command {
+            Command::Create { volume, state } => self.create(volume, *state)?,
+            Command::Remove { volume } => self.erase(volume),
+            Command::Salvage { volume } => self.salvage(volume)?,
+            Command::List { after } => {
+                let volumes = self.cx.store.volumes().into_iter().filter(|&volume| volume > after);
+                return Ok(Done::Volumes(volumes.take(LIST_PAGE).collect()));
+            }
+            _ => return Err(CommandError::Unsupported),
+        }
+        Ok(Done::Ok)
+    }
+
+    fn create(&mut self, volume: VolumeId, state: State) -> Result<(), CommandError> {
+        let cx = self.cx();
+        let me = state.members.iter().find(|m| (m.shard, m.disk) == (cx.id, cx.disk()));
+        let me = me.ok_or(CommandError::WrongDisk)?.id;
+        if me <= cx.store.tombstone(volume) {
+            return Err(CommandError::NoReplica);
+        }
+        if cx.store.state(volume).is_none() {
+            cx.store.install(volume, Vote { me, ..Vote::default() }, state, &RoaringBitmap::new());
+            self.load(volume);
+        }
+        Ok(())
+    }
+
+    pub(super) fn erase(&mut self, volume: VolumeId) {
+        self.unload(volume);
+        let store = &mut self.cx.store;
+        let up_to = match store.state(volume) {
+            Some(_) => store.vote(volume).me,
+            // A `Create` may still be on its way.
+            None => ReplicaId(REPLICAS as u64),
+        };
+        store.remove(volume, up_to);
+    }
+
+    fn salvage(&mut self, volume: VolumeId) -> Result<(), CommandError> {
+        let (shard, disk) = (self.cx.id, self.cx.identity.disk());
+        self.cx.store.state(volume).ok_or(CommandError::NoReplica)?;
+        self.unload(volume);
+        let store = &mut self.cx.store;
+        // Any of these may have been acknowledged, with its other copy on a lost replica.
+        for _ in store.unapplied(volume) {
+            store.apply(volume);
+        }
+        let old = store.state(volume).expect("checked above");
+        let state = old.salvaged(store.vote(volume).epoch, shard, disk);
+        tracing::warn!(%volume, from = old.applied.index, "going on from this replica alone");
+        let vote = Vote { me: state.last_member, epoch: state.applied.epoch, voted_for: None };
+        store.install(volume, vote, state, &RoaringBitmap::new());
+        self.load(volume);
+        Ok(())
+    }
+
+    /// The one pass over all replicas that is made each second.
+    pub(super) fn send_report(&mut self) {
+        let cx: &mut super::Context = &mut self.cx;
+        self.next_report = on_the_beat(cx.now + REPORT_INTERVAL);
+        let usage = cx.store.usage();
+        let mut report = Report {
+            boot: cx.identity.boot,
+            disk: cx.disk(),
+            mark: cx.identity.mark_for(Witness::Catalog, cx.store.flushed()),
+            health: cx.health,
+            used_bytes: usage.used_bytes,
+            capacity_bytes: usage.capacity_bytes,
+            ..Report::default()
+        };
+        for replica in self.replicas.values_mut() {
+            replica.add_to_report(cx, &mut report);
+        }
+        for &volume in &self.quarantined {
+            report.quarantined.add(volume);
+        }
+        report.busiest.sort_unstable_by_key(|&(volume, requests)| (Reverse(requests), volume));
+        report.busiest.truncate(BUSIEST_MAX);
+
+        let lately = Time(cx.now.0.saturating_sub(3 * REPORT_INTERVAL.as_micros() as u64));
+        let unneeded = cx.peers.prune(lately);
+        cx.outputs.extend(unneeded.into_iter().map(Output::Forget));
+        cx.identity.save(&mut cx.store);
+
+        for &control in &self.controllers {
+            let message = AdminMessage::Report(Box::new(report.clone()));
+            cx.send(Party::Control(control), Message::Admin(message));
+        }
+        self.report = report;
+    }
+}

@@ -1,0 +1,118 @@
+//! The shard's heartbeat: beats to its peers, what it makes of theirs, and its disk's standing.
+
+use baton_proto::limits::BEAT_INTERVAL;
+use baton_proto::peer::{Beat, Echo, PeerMessage};
+use baton_proto::{DiskId, Mark, ShardId, Time};
+use rand::RngExt;
+
+use super::Shard;
+use super::identity::Witness;
+use super::tuning::*;
+use crate::store::Store;
+
+/// The first beat at or after `time`. Alarms that need no precision are set to one, so that they
+/// never wake the shard by themselves.
+pub fn on_the_beat(time: Time) -> Time {
+    Time(time.0.next_multiple_of(BEAT_INTERVAL.as_micros() as u64))
+}
+
+impl<S: Store + 'static> Shard<S> {
+    /// Gives the disk a new identity, because it has lost some of what it once held. Its replicas
+    /// cease to be members, and their data is kept for their successors to start from.
+    pub fn quarantine(&mut self) {
+        tracing::error!(shard = %self.cx.id, "the disk has lost writes; it must catch up as new");
+        self.cx.stats.quarantines += 1;
+        let disk = DiskId(self.cx.rng.random());
+        self.cx.identity.renew(&mut self.cx.store, disk);
+        for volume in self.cx.store.volumes() {
+            self.load(volume);
+        }
+        self.cx.held.clear();
+        self.next_report = self.cx.now;
+    }
+
+    pub(super) fn keep_in_touch(&mut self) {
+        let now = self.cx.now;
+        if now >= self.next_beat {
+            self.next_beat = on_the_beat(Time(now.0 + 1));
+            self.cx.budget.hand_overs = HAND_OVERS_PER_BEAT;
+            self.check_disk();
+            self.cx.peers.tick(now);
+            for shard in self.cx.peers.shards() {
+                self.beat(shard);
+            }
+        }
+        if now >= self.next_report && self.cx.identity.is_durable(self.cx.store.flushed()) {
+            self.send_report();
+        }
+        if !self.cx.peers.changed.is_empty() {
+            let changed = std::mem::take(&mut self.cx.peers.changed);
+            for replica in self.replicas.values_mut() {
+                replica.handle_peers_changed(&mut self.cx, &changed);
+            }
+        }
+    }
+
+    pub(super) fn beat(&mut self, to: ShardId) {
+        let cx = self.cx();
+        let flushed = cx.store.flushed();
+        let Some(peer) = cx.peers.get(to).filter(|_| cx.identity.is_durable(flushed)) else {
+            return;
+        };
+        let beat = Beat {
+            boot: cx.identity.boot,
+            disk: cx.disk(),
+            sent: cx.now,
+            echo: peer.to_echo.map(|(life, sent)| {
+                let mark = cx.identity.testimony(life.disk);
+                Echo { boot: life.boot, disk: life.disk, sent, mark }
+            }),
+            mark: peer
+                .life
+                .and_then(|life| cx.identity.mark_for(Witness::Peer(life.disk), flushed)),
+            health: cx.health,
+            needed: peer.needed_at.is_some(),
+        };
+        cx.send_peer(to, PeerMessage::Beat(beat));
+    }
+
+    pub(super) fn handle_beat(&mut self, from: ShardId, beat: &Beat) {
+        let cx = self.cx();
+        if let Some(mark) = beat.mark {
+            cx.identity.witness(beat.disk, mark);
+        }
+        let echo = beat.echo.as_ref().filter(|e| (e.boot, e.disk) == (cx.identity.boot, cx.disk()));
+        let wants_echo = cx.peers.hear(cx.now, from, beat, echo.map(|echo| echo.sent));
+        if let Some(echo) = echo {
+            self.hear_witness(Witness::Peer(beat.disk), echo.mark);
+        }
+        if wants_echo {
+            self.beat(from);
+        }
+    }
+
+    pub(super) fn hear_witness(&mut self, witness: Witness, mark: Option<Mark>) {
+        if mark.is_some_and(|mark| !self.cx.identity.bears(mark)) {
+            self.quarantine();
+        } else if self.cx.identity.vouch(witness) {
+            for replica in self.replicas.values_mut() {
+                replica.handle_voucher(&mut self.cx);
+            }
+        }
+    }
+
+    fn check_disk(&mut self) {
+        let cx = &mut self.cx;
+        cx.health = cx.store.health(cx.now);
+        if cx.health.flush_us < SLOW_FLUSH_US {
+            self.slow_since = None;
+        } else {
+            self.slow_since.get_or_insert(cx.now);
+            if cx.store.usage().backlog_bytes == 0 {
+                // Another flush, or an idle disk would be judged by one bad moment.
+                cx.identity.save(&mut cx.store);
+            }
+        }
+        cx.disk_is_slow = self.slow_since.is_some_and(|since| cx.now - since >= SLOW_FOR);
+    }
+}

@@ -1,0 +1,65 @@
+//! How a shard shares its memory and its disk among volumes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_proto::{Time, VolumeId};
+
+use super::tuning::*;
+
+#[derive(Default)]
+pub struct Budget {
+    /// Entries that targets here keep for their followers.
+    pub log_bytes: usize,
+    /// Writes that wait to be admitted, and reads under way.
+    pub pending_bytes: usize,
+    /// Targets that wait for `log_bytes` to fall. They take turns.
+    pub blocked: VecDeque<VolumeId>,
+    /// How many more targets may hand over of their own accord before the next beat.
+    pub hand_overs: u32,
+    last_write: (VolumeId, Time),
+    shared_until: Time,
+}
+
+impl Budget {
+    pub fn has_log_room(&self) -> bool {
+        self.log_bytes < TARGET_LOG_BYTES
+    }
+
+    /// Notes that an entry went to the journal, as a target's or a follower's.
+    pub fn note_write(&mut self, now: Time, volume: VolumeId) {
+        let (last, at) = std::mem::replace(&mut self.last_write, (volume, now));
+        if last != volume {
+            self.shared_until = at + SHARED_FOR;
+        }
+    }
+
+    pub fn is_idle(&self, now: Time) -> bool {
+        now - self.last_write.1 > SHARED_FOR
+    }
+
+    pub fn volume_window_bytes(&self, now: Time) -> usize {
+        if now < self.shared_until { SHARED_WINDOW_BYTES } else { VOLUME_WINDOW_BYTES }
+    }
+}
+
+/// The pace of background repair. A read that waits for a repair is not subject to it.
+#[derive(Default)]
+pub struct RepairPace {
+    /// Volumes with flaws to go over. The first is finished before the next is begun.
+    pub queue: VecDeque<VolumeId>,
+    pub running: usize,
+    next_at: Time,
+}
+
+impl RepairPace {
+    /// When the next repair may start, if there is one and room for it.
+    pub fn next_at(&self) -> Option<Time> {
+        (!self.queue.is_empty() && self.running < REPAIRS_AT_ONCE).then_some(self.next_at)
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: usize) {
+        let micros = (bytes + PATCH_OVERHEAD_BYTES) as u64 * 1_000_000 / REPAIR_BYTES_PER_S;
+        self.next_at = self.next_at.max(now) + Duration::from_micros(micros);
+    }
+}

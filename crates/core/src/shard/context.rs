@@ -1,0 +1,120 @@
+//! All that a shard's replicas share: the store, the peers, the clock, budgets and the way out.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use baton_proto::admin::AdminMessage;
+use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
+use baton_proto::{ControlId, DiskId, Message, Output, Party, Position, Reply};
+use baton_proto::{ShardId, Stamp, Time, VolumeId};
+use rand::RngExt;
+use rand_pcg::Pcg64Mcg;
+
+use super::Stats;
+use super::budget::{Budget, RepairPace};
+use super::identity::{Identity, Witness};
+use super::peers::Peers;
+use crate::store::{Store, Ticket};
+
+/// Where a reply goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub party: Party,
+    pub tag: u64,
+    /// The shard that relayed the request.
+    pub via: Option<ShardId>,
+}
+
+/// Something that may happen only once the store has flushed.
+pub enum Held {
+    /// A vote or an acknowledgement: a promise that a power cut must not take back.
+    Send(ShardId, Envelope),
+    /// A replica's own log is durable up to here.
+    Logged(VolumeId, Stamp),
+    /// The answer to a command.
+    Done(ControlId, AdminMessage),
+}
+
+pub struct Context<S: ?Sized = dyn Store> {
+    pub id: ShardId,
+    pub now: Time,
+    pub identity: Identity,
+    pub peers: Peers,
+    pub budget: Budget,
+    pub repairs: RepairPace,
+    /// The store's, as of the last beat.
+    pub health: Health,
+    /// The disk has been slow for so long that targets should look for a better one.
+    pub disk_is_slow: bool,
+    pub stats: Stats,
+    pub outputs: VecDeque<Output>,
+    /// In order of position.
+    pub held: VecDeque<(Position, Held)>,
+    pub alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
+    /// Targets with something to send at the end of this turn.
+    pub dirty: Vec<VolumeId>,
+    pub rng: Pcg64Mcg,
+    pub last_ticket: Ticket,
+    pub store: S,
+}
+
+impl Context {
+    pub fn send(&mut self, to: Party, message: Message) {
+        self.outputs.push_back(Output::Send(to, message));
+    }
+
+    pub fn send_peer(&mut self, to: ShardId, message: PeerMessage) {
+        self.send(Party::Shard(to), Message::Peer(message));
+    }
+
+    pub fn send_envelope(&mut self, to: ShardId, mut envelope: Envelope) {
+        if let Body::Appended(appended) = &mut envelope.body
+            && let Some(life) = self.peers.life(to)
+        {
+            appended.mark = self.identity.mark_for(Witness::Peer(life.disk), self.store.flushed());
+        }
+        self.send_peer(to, PeerMessage::Replica(envelope));
+    }
+
+    pub fn send_once_flushed(&mut self, position: Position, to: ShardId, envelope: Envelope) {
+        if position <= self.store.flushed() {
+            self.send_envelope(to, envelope);
+        } else {
+            self.hold(position, Held::Send(to, envelope));
+        }
+    }
+
+    pub fn hold(&mut self, position: Position, held: Held) {
+        let at = self.held.partition_point(|(earlier, _)| *earlier <= position);
+        self.held.insert(at, (position, held));
+    }
+
+    pub fn reply(&mut self, caller: Caller, reply: Reply) {
+        match caller.via {
+            None => self.send(caller.party, Message::Reply(reply)),
+            Some(via) => self.send_peer(via, PeerMessage::Relayed { origin: caller.party, reply }),
+        }
+    }
+
+    /// Keeps beats going with this shard, until no replica has needed it for a while.
+    pub fn need_peer(&mut self, shard: ShardId) {
+        if shard != self.id && self.peers.need(self.now, shard) {
+            self.outputs.push_back(Output::Connect(shard));
+        }
+    }
+
+    pub fn disk(&self) -> DiskId {
+        self.identity.disk()
+    }
+
+    pub fn ticket(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+
+    /// A time between `least` and `most` from now.
+    pub fn jittered(&mut self, least: Duration, most: Duration) -> Time {
+        Time(self.rng.random_range((self.now + least).0..=(self.now + most).0))
+    }
+}

@@ -1,0 +1,318 @@
+//! One core's share of a storage node: thousands of replicas on one store, with no locks.
+//!
+//! A driver feeds it messages and link changes, calls [`Shard::turn`], and sends what
+//! [`Shard::poll_output`] yields. This module routes each event to the replica that it concerns;
+//! `replica` has the protocol for one volume.
+
+mod admin;
+mod beats;
+mod budget;
+mod context;
+mod identity;
+mod peers;
+mod replica;
+mod tuning;
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use baton_proto::admin::Report;
+use baton_proto::limits::HICCUP;
+use baton_proto::peer::{Envelope, PeerMessage};
+use baton_proto::{Answer, BootId, ControlId, DiskId, Epoch, Link, Message, Output, Party};
+use baton_proto::{Reply, Request, ShardId, Time, VolumeId};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rustc_hash::FxHashMap;
+
+use self::context::{Caller, Context, Held};
+use self::identity::Identity;
+use self::replica::{Fate, Replica};
+use self::tuning::*;
+use crate::store::{Store, StoreEvent};
+
+/// Counts since the shard started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub reads: u64,
+    pub writes: u64,
+    pub fenced_writes: u64,
+    pub relayed: u64,
+    /// Elections won.
+    pub elections: u64,
+    pub hand_overs: u64,
+    pub snapshots_installed: u64,
+    pub repaired_blocks: u64,
+    /// Reads refused because no replica had a good copy.
+    pub damaged_reads: u64,
+    /// Times that the disk was found to be old.
+    pub quarantines: u64,
+    /// Targets that stopped because an owner had seen an entry that they lack.
+    pub halts: u64,
+    /// Panics in the Raft library, each of which restarted one replica.
+    pub panics: u64,
+}
+
+pub struct Shard<S> {
+    replicas: FxHashMap<VolumeId, Box<Replica>>,
+    /// Volumes whose data is in the store, but belongs to no member on this disk.
+    quarantined: BTreeSet<VolumeId>,
+    controllers: BTreeSet<ControlId>,
+    report: Report,
+    next_beat: Time,
+    next_report: Time,
+    slow_since: Option<Time>,
+    cx: Context<S>,
+}
+
+impl<S: Store + 'static> Shard<S> {
+    /// `seed` must be fresh on each start, since ids are drawn from it.
+    pub fn new(id: ShardId, mut store: S, seed: u64, now: Time) -> Self {
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let identity = Identity::start(&mut store, BootId(rng.random()), DiskId(rng.random()));
+        let mut shard = Self {
+            replicas: FxHashMap::default(),
+            quarantined: BTreeSet::new(),
+            controllers: BTreeSet::new(),
+            report: Report::default(),
+            next_beat: now,
+            next_report: now,
+            slow_since: None,
+            cx: Context {
+                id,
+                now,
+                identity,
+                peers: Default::default(),
+                budget: Default::default(),
+                repairs: Default::default(),
+                health: store.health(now),
+                disk_is_slow: false,
+                stats: Stats::default(),
+                outputs: Default::default(),
+                held: Default::default(),
+                alarms: Default::default(),
+                dirty: Vec::new(),
+                rng,
+                last_ticket: 0,
+                store,
+            },
+        };
+        for volume in shard.cx.store.volumes() {
+            shard.load(volume);
+        }
+        shard
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Party, message: Message) {
+        self.observe(now);
+        match (from, message) {
+            (Party::Shard(shard), Message::Peer(message)) => self.handle_peer(shard, message),
+            (Party::Shard(_), _) => {}
+            (party, Message::Request(request)) => {
+                self.handle_request(Caller { party, tag: request.tag, via: None }, request);
+            }
+            (party, Message::Ping) => self.cx().send(party, Message::Pong),
+            (Party::Control(control), Message::Admin(message)) => {
+                self.handle_admin(control, message);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_link(&mut self, now: Time, party: Party, link: Link) {
+        self.observe(now);
+        match (party, link) {
+            (Party::Shard(shard), Link::Up) => self.beat(shard),
+            (Party::Shard(shard), Link::Refused) => self.cx.peers.refused(self.cx.now, shard),
+            (Party::Control(control), Link::Up) => {
+                self.controllers.insert(control);
+                self.next_report = self.cx.now;
+            }
+            (Party::Control(control), _) => drop(self.controllers.remove(&control)),
+            _ => {}
+        }
+    }
+
+    /// Does what is due, each kind of work within its budget, and starts the next flush.
+    pub fn turn(&mut self, now: Time) {
+        self.observe(now);
+        self.take_store_events();
+        self.release_held();
+        self.keep_in_touch();
+        self.ring_alarms();
+        self.admit_blocked();
+        self.start_repairs();
+        while let Some(volume) = self.cx.dirty.pop() {
+            self.with(volume, Replica::end_turn);
+        }
+        self.cx.store.submit(self.cx.now);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    /// When to call [`turn`](Self::turn) even if nothing has happened. It may have passed.
+    pub fn poll_timeout(&self) -> Time {
+        let cx = &self.cx;
+        let alarm = cx.alarms.peek().map(|Reverse((at, _))| *at);
+        let admission =
+            (cx.budget.has_log_room() && !cx.budget.blocked.is_empty()).then_some(cx.now);
+        let others = [alarm, admission, cx.repairs.next_at(), cx.store.poll_timeout()];
+        others.into_iter().flatten().fold(self.next_beat, Time::min)
+    }
+
+    /// While this is false, the driver leaves hosts' requests in their sockets.
+    pub fn accepts_host_input(&self) -> bool {
+        self.cx.budget.pending_bytes < PENDING_BYTES
+    }
+
+    pub fn stats(&self) -> &Stats {
+        &self.cx.stats
+    }
+
+    /// The latest second's.
+    pub fn report(&self) -> &Report {
+        &self.report
+    }
+
+    pub fn store(&self) -> &S {
+        &self.cx.store
+    }
+
+    pub fn store_mut(&mut self) -> &mut S {
+        &mut self.cx.store
+    }
+
+    pub fn into_store(self) -> S {
+        self.cx.store
+    }
+
+    fn cx(&mut self) -> &mut Context {
+        &mut self.cx
+    }
+
+    fn observe(&mut self, now: Time) {
+        if now - self.cx.now > HICCUP {
+            self.cx.peers.restart_timers(now);
+            self.slow_since = None;
+        }
+        self.cx.now = self.cx.now.max(now);
+    }
+
+    /// Gives an event to a replica, if there is one here, and then sees to its fate.
+    fn with(&mut self, volume: VolumeId, event: impl FnOnce(&mut Replica, &mut Context)) {
+        let Some(replica) = self.replicas.get_mut(&volume) else { return };
+        event(replica, &mut self.cx);
+        match replica.fate() {
+            Fate::Lives => {}
+            Fate::Reload => self.load(volume),
+            Fate::Dismissed => self.erase(volume),
+        }
+    }
+
+    /// Starts the volume's replica afresh from the store.
+    fn load(&mut self, volume: VolumeId) {
+        self.unload(volume);
+        if let Some(replica) = Replica::load(&mut self.cx, volume) {
+            self.replicas.insert(volume, Box::new(replica));
+        } else {
+            self.quarantined.insert(volume);
+        }
+    }
+
+    fn unload(&mut self, volume: VolumeId) {
+        self.quarantined.remove(&volume);
+        if let Some(replica) = self.replicas.remove(&volume) {
+            replica.retire(&mut self.cx);
+        }
+    }
+
+    fn handle_request(&mut self, caller: Caller, request: Request) {
+        let volume = request.volume;
+        if self.replicas.contains_key(&volume) {
+            self.with(volume, |replica, cx| replica.handle_request(cx, caller, request));
+        } else {
+            let answer = Answer::Route { shards: Vec::new() };
+            let reply = Reply { tag: caller.tag, volume, epoch: Epoch(0), target: None, answer };
+            self.cx().reply(caller, reply);
+        }
+    }
+
+    fn handle_peer(&mut self, sender: ShardId, message: PeerMessage) {
+        match message {
+            PeerMessage::Beat(beat) => self.handle_beat(sender, &beat),
+            PeerMessage::Replica(envelope) => self.handle_envelope(sender, envelope),
+            // A peer's socket can't be left unread, so the only way to push back is to drop it.
+            PeerMessage::Relay { .. } if !self.accepts_host_input() => {}
+            PeerMessage::Relay { origin: party, request } => {
+                self.handle_request(Caller { party, tag: request.tag, via: Some(sender) }, request);
+            }
+            PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
+        }
+    }
+
+    fn handle_envelope(&mut self, sender: ShardId, envelope: Envelope) {
+        let volume = envelope.volume;
+        match self.replicas.get(&volume).map(|replica| replica.id()) {
+            Some(id) if id == envelope.to => {}
+            Some(id) if id > envelope.to => return,
+            _ if !replica::join(&mut self.cx, sender, &envelope) => return,
+            _ => self.load(volume),
+        }
+        self.with(volume, |replica, cx| replica.handle_envelope(cx, sender, envelope));
+    }
+
+    fn take_store_events(&mut self) {
+        while let Some(event) = self.cx.store.poll_event(self.cx.now) {
+            let (StoreEvent::Read { volume, .. }
+            | StoreEvent::Gathered { volume, .. }
+            | StoreEvent::Merged { volume, .. }
+            | StoreEvent::Damaged { volume }) = event;
+            self.with(volume, |replica, cx| replica.handle_store_event(cx, event));
+        }
+    }
+
+    fn release_held(&mut self) {
+        let flushed = self.cx.store.flushed();
+        while let Some((_, held)) = self.cx.held.pop_front_if(|(at, _)| *at <= flushed) {
+            match held {
+                Held::Send(to, envelope) => self.cx().send_envelope(to, envelope),
+                Held::Logged(volume, stamp) => {
+                    self.with(volume, |r, cx| r.handle_logged(cx, stamp))
+                }
+                Held::Done(to, done) => self.cx().send(Party::Control(to), Message::Admin(done)),
+            }
+        }
+    }
+
+    fn ring_alarms(&mut self) {
+        for _ in 0..WAKES_PER_TURN {
+            match self.cx.alarms.peek() {
+                Some(&Reverse((at, volume))) if at <= self.cx.now => {
+                    self.cx.alarms.pop();
+                    self.with(volume, |replica, cx| replica.handle_alarm(cx, at));
+                }
+                _ => break,
+            }
+        }
+    }
+
+    fn admit_blocked(&mut self) {
+        for _ in 0..ADMISSIONS_PER_TURN {
+            let has_room = self.cx.budget.has_log_room();
+            let Some(volume) = self.cx.budget.blocked.pop_front_if(|_| has_room) else { break };
+            self.with(volume, Replica::unblock);
+        }
+    }
+
+    fn start_repairs(&mut self) {
+        for _ in 0..REPAIR_STEPS_PER_TURN {
+            if self.cx.repairs.next_at().is_none_or(|at| at > self.cx.now) {
+                break;
+            }
+            let Some(volume) = self.cx.repairs.queue.pop_front() else { break };
+            self.with(volume, Replica::repair_next);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Liveness, kept for each pair of shards and not for each volume.
+//!
+//! Only a round trip counts as hearing from a peer, so a link that works one way is lost at both
+//! ends.
+
+use std::collections::BTreeMap;
+
+use baton_proto::limits::{HICCUP, SILENCE};
+use baton_proto::peer::{Beat, Health};
+use baton_proto::{BootId, DiskId, Member, ShardId, Time};
+
+/// One run of a shard on one disk. A target that has a new life no longer leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    pub boot: BootId,
+    pub disk: DiskId,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Touch {
+    #[default]
+    Lost,
+    Recent,
+    /// Heard without a break for as long as it takes to lose a target. Only such peers elect one:
+    /// after a glitch, the old target has that long to be heard again.
+    Steady,
+}
+
+pub struct Peer {
+    /// As proved by a round trip.
+    pub life: Option<Life>,
+    pub touch: Touch,
+    pub health: Health,
+    /// Its last beat, to be echoed.
+    pub to_echo: Option<(Life, Time)>,
+    /// When a replica here last had it as a member, and when it last asked for beats.
+    pub needed_at: Option<Time>,
+    asked_at: Option<Time>,
+    /// When we sent the latest beat that has come back.
+    echoed: Time,
+    heard_at: Time,
+    unbroken_since: Time,
+}
+
+impl Peer {
+    fn judge(&self, now: Time) -> Touch {
+        let silence = now - self.heard_at;
+        if silence >= SILENCE {
+            Touch::Lost
+        } else if silence < HICCUP && now - self.unbroken_since >= SILENCE {
+            Touch::Steady
+        } else {
+            Touch::Recent
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Peers {
+    peers: BTreeMap<ShardId, Peer>,
+    /// Those whose life or touch has changed since the replicas were last told.
+    pub changed: Vec<ShardId>,
+}
+
+impl Peers {
+    pub fn get(&self, shard: ShardId) -> Option<&Peer> {
+        self.peers.get(&shard)
+    }
+
+    pub fn shards(&self) -> Vec<ShardId> {
+        self.peers.keys().copied().collect()
+    }
+
+    pub fn life(&self, shard: ShardId) -> Option<Life> {
+        self.get(shard)?.life
+    }
+
+    pub fn touch(&self, shard: ShardId) -> Touch {
+        self.get(shard).map_or(Touch::Lost, |peer| peer.touch)
+    }
+
+    /// The member's shard, if it is in touch and still has the member's disk.
+    pub fn reach(&self, member: &Member) -> Option<&Peer> {
+        let has_disk = |peer: &Peer| peer.life.is_some_and(|life| life.disk == member.disk);
+        self.get(member.shard).filter(|peer| peer.touch > Touch::Lost && has_disk(peer))
+    }
+
+    /// The member's shard is in touch, with another disk.
+    pub fn has_lost_disk(&self, member: &Member) -> bool {
+        self.touch(member.shard) > Touch::Lost && self.reach(member).is_none()
+    }
+
+    /// Returns whether the shard was not needed until now.
+    pub fn need(&mut self, now: Time, shard: ShardId) -> bool {
+        self.entry(shard).needed_at.replace(now).is_none()
+    }
+
+    /// Forgets peers that neither side has needed since `since`, and returns those that we have
+    /// just ceased to need.
+    pub fn prune(&mut self, since: Time) -> Vec<ShardId> {
+        let mut unneeded = Vec::new();
+        self.peers.retain(|shard, peer| {
+            unneeded.extend(peer.needed_at.take_if(|at| *at < since).map(|_| *shard));
+            peer.needed_at.is_some() || peer.asked_at >= Some(since)
+        });
+        unneeded
+    }
+
+    /// Takes in a beat, with the time at which we sent the one that it echoes. Returns whether the
+    /// peer's run is new to us, in which case it waits for an echo of its own.
+    pub fn hear(&mut self, now: Time, shard: ShardId, beat: &Beat, echoed: Option<Time>) -> bool {
+        let life = Life { boot: beat.boot, disk: beat.disk };
+        let peer = self.entry(shard);
+        let before = (peer.life, peer.touch);
+        let is_new = peer.to_echo.replace((life, beat.sent)).is_none_or(|(old, _)| old != life);
+        if beat.needed {
+            peer.asked_at = Some(now);
+        }
+        if let Some(sent) = echoed.filter(|&sent| sent > peer.echoed && sent <= now) {
+            if peer.life != Some(life) || peer.touch == Touch::Lost || now - peer.heard_at > HICCUP
+            {
+                peer.unbroken_since = now;
+            }
+            (peer.life, peer.health, peer.echoed) = (Some(life), beat.health, sent);
+            peer.heard_at = peer.heard_at.max(sent);
+            peer.touch = peer.judge(now);
+        }
+        let after = (peer.life, peer.touch);
+        if after != before {
+            self.changed.push(shard);
+        }
+        is_new || (before.1 == Touch::Lost && after.1 != Touch::Lost)
+    }
+
+    /// Its process is gone, so there is no need to wait out the silence.
+    pub fn refused(&mut self, now: Time, shard: ShardId) {
+        if let Some(peer) = self.peers.get_mut(&shard) {
+            peer.echoed = now;
+            if std::mem::take(&mut peer.touch) != Touch::Lost {
+                self.changed.push(shard);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.touch != Touch::Lost) {
+            let touch = peer.judge(now);
+            if std::mem::replace(&mut peer.touch, touch) != touch {
+                self.changed.push(*shard);
+            }
+        }
+    }
+
+    /// We were stalled ourselves, so the silence says nothing about anyone else.
+    pub fn restart_timers(&mut self, now: Time) {
+        for peer in self.peers.values_mut().filter(|peer| peer.touch != Touch::Lost) {
+            (peer.heard_at, peer.unbroken_since, peer.touch) = (now, now, Touch::Recent);
+        }
+    }
+
+    fn entry(&mut self, shard: ShardId) -> &mut Peer {
+        self.peers.entry(shard).or_insert_with(|| Peer {
+            life: None,
+            touch: Touch::Lost,
+            health: Health::default(),
+            to_echo: None,
+            needed_at: None,
+            asked_at: None,
+            echoed: Time(0),
+            heard_at: Time(0),
+            unbroken_since: Time(0),
+        })
+    }
+}

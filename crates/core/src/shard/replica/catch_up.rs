@@ -1,0 +1,78 @@
+//! How a replica that has fallen behind the target's log, or a new one, rejoins it.
+//!
+//! A snapshot carries no data: only the state, and which extents have changed. The replica marks
+//! those as having a gap and follows the log at once, so it counts toward a majority for new writes
+//! within one round trip. `repair` then fills the gaps.
+
+use baton_proto::peer::{Body, Envelope};
+use baton_proto::{Index, ReplicaId, ShardId, State};
+use roaring::RoaringBitmap;
+
+use super::Fate;
+use super::group::Group;
+use crate::shard::context::Context;
+use crate::store::Vote;
+
+/// Handles a message for a replica that this shard doesn't have. Returns whether it does now.
+pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
+    let &Envelope { volume, from, to: me, epoch, .. } = envelope;
+    let answer = |cx: &mut Context, body| {
+        cx.send_envelope(sender, Envelope { volume, from: me, to: from, epoch, body });
+        false
+    };
+    let applied = cx.store.state(volume).map_or(0, |state| state.applied.index);
+    let (state, since, changed) = match &envelope.body {
+        Body::Append { .. } | Body::Snapshot { .. } if me <= cx.store.tombstone(volume) => {
+            return answer(cx, Body::Gone);
+        }
+        Body::Append { .. } => return answer(cx, Body::Absent { applied }),
+        Body::Snapshot { state, since, changed } => (state, *since, changed),
+        _ => return false,
+    };
+    let is_ours = state.member(me).is_some_and(|m| (m.shard, m.disk) == (cx.id, cx.disk()));
+    if !is_ours || applied > state.applied.index {
+        return false;
+    }
+    // Whatever a former member applied here was committed, so it is a sound base, even on an old
+    // disk. Only a salvage breaks with the past.
+    let is_base = applied >= state.salvaged_at;
+    if since > if is_base { applied } else { 0 } {
+        return answer(cx, Body::Absent { applied });
+    }
+    if !is_base {
+        cx.store.remove(volume, ReplicaId(0));
+    }
+    let vote = Vote { me, epoch, voted_for: Some(from) };
+    cx.store.install(volume, vote, State::clone(state), changed);
+    cx.stats.snapshots_installed += 1;
+    true
+}
+
+/// Takes a snapshot from the current target, and answers it.
+pub fn install(
+    cx: &mut Context,
+    group: &mut Group,
+    target: ReplicaId,
+    (state, since, changed): (State, Index, &RoaringBitmap),
+) {
+    // We may have acknowledged some of our unapplied entries, which makes ours one of only two
+    // copies. So all that the snapshot shows to be committed are applied, not dropped.
+    let agrees = |&index: &Index| {
+        group.log().get(index).is_some_and(|e| state.epoch_at(index) == Some(e.stamp.epoch))
+    };
+    if let Some(committed) = (group.committed() + 1..).take_while(agrees).last() {
+        group.raft.raft_log.commit_to(committed);
+    }
+    while group.apply_next(cx, Index::MAX).is_some() {}
+
+    let snapshot = state.applied;
+    if group.applied < snapshot.index && since <= group.applied {
+        let vote = cx.store.vote(group.volume);
+        group.logged_at = cx.store.install(group.volume, vote, state, changed);
+        group.applied = snapshot.index;
+        group.whole = cx.store.flawed_extents(group.volume) == 0;
+        group.fate = Fate::Reload;
+        cx.stats.snapshots_installed += 1;
+    }
+    group.tell(cx, target, group.appended(group.applied, None));
+}

@@ -1,0 +1,169 @@
+//! Failover: when a replica stands, and when another agrees.
+//!
+//! Both must have lost the target themselves, and have heard each other steadily meanwhile. So no
+//! host's report moves a target, nor does one broken link, nor a glitch of everything at once.
+//! Raft keeps any election safe; these rules keep them rare and quick.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use baton_proto::peer::{Envelope, Round};
+use baton_proto::{Epoch, ReplicaId, ShardId, Stamp, Time};
+use raft::StateRole;
+use rustc_hash::FxBuildHasher;
+
+use super::group::Group;
+use crate::shard::context::Context;
+use crate::shard::peers::{Life, Touch};
+use crate::shard::tuning::*;
+
+/// The target that we last heard from.
+#[derive(Clone, Copy)]
+struct Followed {
+    id: ReplicaId,
+    shard: ShardId,
+    epoch: Epoch,
+    life: Option<Life>,
+}
+
+#[derive(Default)]
+pub struct Election {
+    followed: Option<Followed>,
+    /// When there was last an entry or a request.
+    active_at: Option<Time>,
+    stand_at: Option<Time>,
+    /// Until then an election is under way, ours or one that we back, and we start no other.
+    patient_until: Time,
+    tries: u32,
+}
+
+impl Election {
+    pub fn new(cx: &Context, group: &Group) -> Self {
+        let patience = match group.epoch() {
+            Epoch(0) if group.members[0].id == group.me => Duration::ZERO,
+            _ => FIRST_WORD_TIME,
+        };
+        Self { patient_until: cx.now + patience, ..Self::default() }
+    }
+
+    /// The target, unless we have lost it.
+    pub fn target(&self, cx: &Context, group: &Group) -> Option<(ReplicaId, ShardId)> {
+        let followed = self.followed.filter(|followed| followed.epoch == group.epoch())?;
+        let peer = cx.peers.get(followed.shard)?;
+        let lives = peer.touch > Touch::Lost && peer.life == followed.life;
+        lives.then_some((followed.id, followed.shard))
+    }
+
+    /// The target of the current epoch has spoken.
+    pub fn hear_target(&mut self, cx: &Context, group: &Group, id: ReplicaId, shard: ShardId) {
+        let (epoch, life) = (group.epoch(), cx.peers.life(shard));
+        let followed = Some(Followed { id, shard, epoch, life });
+        *self = Self { followed, active_at: self.active_at, ..Self::default() };
+    }
+
+    /// A volume that someone is using goes ahead of the idle ones.
+    pub fn note_activity(&mut self, now: Time) {
+        self.active_at = Some(now);
+        if self.tries == 0 {
+            self.stand_at = None;
+        }
+    }
+
+    /// Something has changed among the peers, so a failed try is worth repeating soon.
+    pub fn reset_backoff(&mut self) {
+        (self.tries, self.stand_at) = (0, None);
+    }
+
+    /// Sets the alarm for standing, if the target is lost and we could win.
+    pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
+        if !self.should_stand(cx, group) {
+            self.stand_at = None;
+            return;
+        }
+        let is_busy = self.active_at.is_some_and(|at| cx.now - at < BUSY_FOR);
+        let at = *self.stand_at.get_or_insert_with(|| match is_busy || group.epoch() == Epoch(0) {
+            true => cx.now,
+            false => cx.jittered(IDLE_ELECTIONS.0, IDLE_ELECTIONS.1),
+        });
+        group.wake_by(cx, at.max(self.patient_until));
+    }
+
+    pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
+        let is_due = self.stand_at.is_some_and(|at| at.max(self.patient_until) <= cx.now);
+        if is_due && self.should_stand(cx, group) {
+            self.stand(cx, group);
+        }
+    }
+
+    /// Decides whether a pre-vote goes on to the Raft library, which may then grant it.
+    pub fn hear_canvass(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        sender: ShardId,
+        (envelope, last, whole): (&Envelope, Stamp, bool),
+    ) -> bool {
+        if envelope.epoch <= group.epoch() {
+            // It is behind, and will learn the epoch from the refusal.
+            return true;
+        }
+        // A target that canvasses has said that it no longer leads.
+        self.followed.take_if(|followed| followed.id == envelope.from);
+        if self.target(cx, group).is_some() || cx.peers.touch(sender) < needed_touch(group) {
+            return false;
+        }
+        // Both survivors notice at about the same time. If each backed the other they would split
+        // the vote, so the better placed one answers by standing itself.
+        let rank = |last: Stamp, whole: bool, id: ReplicaId| {
+            let lot = FxBuildHasher.hash_one((group.volume, last.epoch, id));
+            (last, whole, if last.index == 0 { !id.0 } else { lot })
+        };
+        let outranks =
+            rank(group.log().last(), group.whole, group.me) > rank(last, whole, envelope.from);
+        if outranks && self.should_stand(cx, group) && cx.now >= self.patient_until {
+            self.stand(cx, group);
+            return false;
+        }
+        if group.log().last() <= last {
+            if group.raft.state == StateRole::PreCandidate {
+                group.follow(cx, group.epoch(), ReplicaId(raft::INVALID_ID));
+            }
+            self.be_patient(cx);
+        }
+        true
+    }
+
+    /// Decides whether a ballot goes on to the Raft library.
+    pub fn hear_ballot(&self, cx: &Context, group: &Group, round: Round, granted: bool) -> bool {
+        // The target may have come back while the pre-vote was on its way.
+        round == Round::Vote || !granted || self.should_stand(cx, group)
+    }
+
+    /// Gives a real election, which has just begun here, the time to finish.
+    pub fn be_patient(&mut self, cx: &mut Context) {
+        self.patient_until = cx.jittered(ELECTION_TIME, ELECTION_TIME * 3 / 2);
+    }
+
+    fn should_stand(&self, cx: &Context, group: &Group) -> bool {
+        !group.leads()
+            && self.target(cx, group).is_none()
+            && group.raft.promotable()
+            && group.reaches_majority(cx, |peer| peer.touch >= needed_touch(group))
+    }
+
+    fn stand(&mut self, cx: &mut Context, group: &mut Group) {
+        let wait = backoff(CANVASS_AFTER, self.tries);
+        self.stand_at = Some(cx.jittered(wait, wait * 2));
+        self.tries += 1;
+        // A lone voter wins on the spot, and the library wants a leader's log flushed.
+        let is_flushed = group.raft.raft_log.persisted == group.log().last().index;
+        if is_flushed || group.fellows().next().is_some() {
+            group.stand(cx);
+        }
+    }
+}
+
+/// A volume that has never had a target has none to wait for.
+fn needed_touch(group: &Group) -> Touch {
+    if group.log().last().index == 0 { Touch::Recent } else { Touch::Steady }
+}

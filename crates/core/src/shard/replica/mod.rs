@@ -1,0 +1,372 @@
+//! One volume on one shard.
+//!
+//! Every event ends in [`Replica::settle`], the one place where a replica changes role, applies
+//! what is committed, and sends what Raft has queued.
+//!
+//! ```text
+//!  unvouched ──▶ follower ◀──────▶ candidate ──▶ target ──▶ halted
+//!  (identity)       ▲    (election)                │    (an owner has seen more than it has)
+//!                   └──────── a later epoch ───────┘
+//! ```
+
+mod catch_up;
+mod election;
+mod group;
+mod log;
+mod repair;
+mod target;
+
+use baton_proto::admin::Report;
+use baton_proto::peer::{Body, Envelope, PeerMessage, Round, Space};
+use baton_proto::{Answer, Index, Op, Record, ReplicaId, Reply, Request, ShardId, Stamp};
+use baton_proto::{Time, VolumeId};
+use raft::StateRole;
+
+pub use self::catch_up::join;
+use self::election::Election;
+use self::group::Group;
+use self::repair::Repair;
+use self::target::Target;
+use super::context::{Caller, Context};
+use super::tuning::BACKLOG_BYTES;
+use crate::store::StoreEvent;
+
+/// What the shard must do with a replica after an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Lives,
+    /// Start it again from the store.
+    Reload,
+    /// It is no longer a member.
+    Dismissed,
+}
+
+pub struct Replica {
+    group: Group,
+    election: Election,
+    repair: Repair,
+    target: Option<Box<Target>>,
+    /// Enough witnesses agree that the disk is not old. Until then it neither votes nor answers.
+    vouched_for: bool,
+    halted: bool,
+}
+
+impl Replica {
+    pub fn load(cx: &mut Context, volume: VolumeId) -> Option<Self> {
+        let group = Group::load(cx, volume)?;
+        group.need_peers(cx);
+        let (election, repair) = (Election::new(cx, &group), Repair::default());
+        let mut replica =
+            Self { group, election, repair, target: None, vouched_for: false, halted: false };
+        replica.handle_voucher(cx);
+        Some(replica)
+    }
+
+    pub fn retire(mut self, cx: &mut Context) {
+        self.step_down(cx);
+        self.repair.retire(cx);
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        self.group.me
+    }
+
+    pub fn fate(&self) -> Fate {
+        self.group.fate
+    }
+
+    pub fn handle_request(&mut self, cx: &mut Context, caller: Caller, request: Request) {
+        if let Some(target) = &mut self.target {
+            if target.lacks(cx, &self.group, caller, &request) {
+                return self.halt(cx, caller, request.seen);
+            }
+            target.handle_request(cx, &mut self.group, caller, request);
+            return self.settle(cx);
+        }
+        match self.election.target(cx, &self.group) {
+            Some((_, to)) if request.relay && caller.via.is_none() && request.op != Op::Locate => {
+                cx.stats.relayed += 1;
+                cx.send_peer(to, PeerMessage::Relay { origin: caller.party, request });
+            }
+            target => {
+                self.group.route(cx, caller, target.map(|(_, shard)| shard));
+                self.election.note_activity(cx.now);
+                self.settle(cx);
+            }
+        }
+    }
+
+    pub fn handle_envelope(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
+        if self.is_active() {
+            let was_candidate = self.group.raft.state == StateRole::Candidate;
+            self.group.sender = Some((envelope.from, sender));
+            self.dispatch(cx, sender, envelope);
+            if !was_candidate && self.group.raft.state == StateRole::Candidate {
+                self.election.be_patient(cx);
+            }
+            self.settle(cx);
+            self.group.sender = None;
+        }
+    }
+
+    pub fn handle_logged(&mut self, cx: &mut Context, stamp: Stamp) {
+        self.group.handle_logged(stamp);
+        self.settle(cx);
+    }
+
+    pub fn handle_store_event(&mut self, cx: &mut Context, event: StoreEvent) {
+        let Self { group, repair, target, .. } = self;
+        match event {
+            StoreEvent::Read { ticket, result, .. } => {
+                let flawed = target.as_mut().and_then(|t| t.handle_read(cx, ticket, result));
+                if let Some(extent) = flawed {
+                    repair.start(cx, group, extent, false);
+                }
+            }
+            StoreEvent::Gathered { ticket, patch, .. } => {
+                repair.handle_gathered(cx, group, ticket, patch);
+            }
+            StoreEvent::Merged { ticket, .. } => self.repairing(cx, |repair, cx, group| {
+                repair.handle_merged(cx, group, ticket);
+            }),
+            StoreEvent::Damaged { .. } => repair.look_for_flaws(cx, group),
+        }
+        self.settle(cx);
+    }
+
+    pub fn handle_alarm(&mut self, cx: &mut Context, time: Time) {
+        if self.group.take_alarm(time) && self.is_active() {
+            match &mut self.target {
+                Some(target) => target.handle_alarm(cx, &mut self.group),
+                None => self.election.handle_alarm(cx, &mut self.group),
+            }
+            self.repairing(cx, Repair::handle_alarm);
+            self.settle(cx);
+        }
+    }
+
+    /// These shards have been lost, found or restarted. It only sets alarms, since the shard calls
+    /// it for thousands of replicas at once.
+    pub fn handle_peers_changed(&mut self, cx: &mut Context, changed: &[ShardId]) {
+        if !self.is_active() {
+            return;
+        }
+        let Self { group, election, repair, target, .. } = self;
+        if let Some(target) = target {
+            target.handle_peers_changed(cx, group, changed);
+        } else if election.target(cx, group).is_none() {
+            if group.members.iter().any(|member| changed.contains(&member.shard)) {
+                election.reset_backoff();
+            }
+            election.plan(cx, group);
+        }
+        if repair.is_waiting() {
+            repair.look_for_flaws(cx, group);
+        }
+    }
+
+    /// Another witness has vouched for the disk.
+    pub fn handle_voucher(&mut self, cx: &mut Context) {
+        if !self.vouched_for && cx.identity.is_vouched_for(self.group.fellows().map(|m| m.disk)) {
+            self.vouched_for = true;
+            self.election.plan(cx, &mut self.group);
+            if !self.group.whole {
+                self.repair.look_for_flaws(cx, &mut self.group);
+            }
+        }
+    }
+
+    pub fn repair_next(&mut self, cx: &mut Context) {
+        self.repairing(cx, Repair::next);
+        self.settle(cx);
+    }
+
+    /// The shard has room again, and it is this volume's turn.
+    pub fn unblock(&mut self, cx: &mut Context) {
+        if let Some(target) = &mut self.target {
+            target.unblock(cx, &mut self.group);
+            self.settle(cx);
+        }
+    }
+
+    /// Sends all of this turn's new entries and confirmations together.
+    pub fn end_turn(&mut self, cx: &mut Context) {
+        if let Some(target) = &mut self.target {
+            target.end_turn(cx, &mut self.group);
+        }
+    }
+
+    pub fn add_to_report(&mut self, cx: &mut Context, report: &mut Report) {
+        let group = &mut self.group;
+        group.need_peers(cx);
+        report.replicas += 1;
+        if !group.whole {
+            report.flawed_extents += cx.store.flawed_extents(group.volume);
+        }
+        match &mut self.target {
+            Some(target) => target.add_to_report(cx, group, report),
+            None if self.election.target(cx, group).is_none() => {
+                report.leaderless.add(group.volume)
+            }
+            None if group.log().weight_after(0) == 0 => group.free_buffers(),
+            None => {}
+        }
+    }
+
+    fn is_active(&self) -> bool {
+        self.vouched_for && !self.halted
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
+        let Self { group, election, repair, target, .. } = self;
+        let (from, epoch) = (envelope.from, envelope.epoch);
+        match (envelope.body, target) {
+            (Body::Fetch(want), _) => repair.handle_fetch(cx, group, from, want),
+            (Body::Patch(patch), _) => repair.handle_patch(cx, group, from, patch),
+            (Body::Dismiss, _) => group.fate = Fate::Dismissed,
+
+            // A deposed target learns of the later epoch from any answer.
+            (Body::Confirm { .. } | Body::Append { .. } | Body::Snapshot { .. }, _)
+                if epoch < group.epoch() =>
+            {
+                group.tell(cx, from, group.appended(0, None));
+            }
+            (Body::Confirm { round }, _) => {
+                group.send(
+                    cx,
+                    Envelope { epoch, ..group.envelope(from, Body::Confirmed { round }) },
+                );
+            }
+            (Body::Snapshot { state, since, changed }, _) => {
+                group.follow(cx, epoch, from);
+                election.hear_target(cx, group, from, sender);
+                catch_up::install(cx, group, from, (*state, since, &changed));
+            }
+            (body @ Body::Append { .. }, _) => {
+                self.handle_append(cx, sender, Envelope { body, ..envelope });
+            }
+
+            (Body::Canvass { round: Round::PreVote, .. }, Some(target)) => {
+                target.handle_stray(cx, group, from);
+            }
+            (body @ Body::Canvass { round, last, whole }, _) => {
+                let envelope = Envelope { body, ..envelope };
+                if round == Round::Vote {
+                    election.be_patient(cx);
+                } else if !election.hear_canvass(cx, group, sender, (&envelope, last, whole)) {
+                    return;
+                }
+                group.receive(cx, envelope);
+            }
+            (Body::Ballot { round, granted }, _)
+                if !election.hear_ballot(cx, group, round, granted) => {}
+
+            (body, Some(target)) if epoch == group.epoch() => {
+                target.handle_answer(cx, group, Envelope { body, ..envelope });
+            }
+            (body, _) => group.receive(cx, Envelope { body, ..envelope }),
+        }
+    }
+
+    fn handle_append(&mut self, cx: &mut Context, sender: ShardId, mut envelope: Envelope) {
+        let Body::Append { previous, entries, floor, .. } = &mut envelope.body else { return };
+        if !entries.iter().zip(previous.index + 1..).all(|(entry, at)| entry.stamp.index == at) {
+            return;
+        }
+        if cx.health.space == Space::Exhausted || cx.store.usage().backlog_bytes > BACKLOG_BYTES {
+            let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
+            entries.truncate(fits.count());
+        }
+        if !entries.is_empty() {
+            self.election.note_activity(cx.now);
+        }
+        self.group.floor = *floor;
+        let from = envelope.from;
+        self.group.receive(cx, envelope);
+        self.election.hear_target(cx, &self.group, from, sender);
+    }
+
+    /// Takes a step of repair, and tells the target if that has made us whole.
+    fn repairing(
+        &mut self,
+        cx: &mut Context,
+        step: impl FnOnce(&mut Repair, &mut Context, &mut Group),
+    ) {
+        let Self { group, repair, election, .. } = self;
+        let was_whole = group.whole;
+        step(repair, cx, group);
+        if group.whole != was_whole
+            && let Some((target, _)) = election.target(cx, group)
+        {
+            group.tell(cx, target, group.appended(group.committed(), None));
+        }
+    }
+
+    fn settle(&mut self, cx: &mut Context) {
+        if self.group.fate != Fate::Lives || !self.is_active() {
+            return;
+        }
+        if self.target.as_ref().is_some_and(|target| !target.still_leads(&self.group)) {
+            self.step_down(cx);
+            self.election.be_patient(cx);
+        }
+        if self.target.is_none() && self.group.leads() {
+            self.election = Election::default();
+            self.target = Some(Box::new(Target::new(cx, &mut self.group)));
+        }
+        let Self { group, election, repair, target, .. } = self;
+        if let Some(target) = target {
+            for (extent, verdict) in repair.verdicts.drain(..) {
+                target.handle_repaired(cx, group, extent, verdict);
+            }
+            target.settle(cx, group);
+        } else {
+            repair.verdicts.clear();
+            while group.apply_next(cx, Index::MAX).is_some() {}
+            group.send_messages(cx);
+            group.trim_log();
+            election.plan(cx, group);
+        }
+    }
+
+    fn step_down(&mut self, cx: &mut Context) {
+        if let Some(target) = self.target.take() {
+            let successor = self.election.target(cx, &self.group).map(|(_, shard)| shard);
+            target.resign(cx, &self.group, successor);
+            self.election.note_activity(cx.now);
+        }
+    }
+
+    /// The last defence against amnesia that no witness could see.
+    fn halt(&mut self, cx: &mut Context, caller: Caller, seen: Stamp) {
+        tracing::error!(
+            volume = %self.group.volume, ?seen,
+            "the owner has seen an entry that this target lacks; stopping",
+        );
+        cx.stats.halts += 1;
+        self.halted = true;
+        self.step_down(cx);
+        self.group.route(cx, caller, None);
+    }
+}
+
+impl Group {
+    fn reply(&self, cx: &mut Context, caller: Caller, target: Option<ShardId>, answer: Answer) {
+        let (volume, epoch) = (self.volume, self.epoch());
+        cx.reply(caller, Reply { tag: caller.tag, volume, epoch, target, answer });
+    }
+
+    /// Answers as the target.
+    fn answer(&self, cx: &mut Context, caller: Caller, answer: Answer) {
+        let here = cx.id;
+        self.reply(cx, caller, Some(here), answer);
+    }
+
+    fn route_here(&self, cx: &mut Context, caller: Caller) {
+        self.answer(cx, caller, Answer::Route { shards: self.shards() });
+    }
+
+    fn route(&self, cx: &mut Context, caller: Caller, target: Option<ShardId>) {
+        self.reply(cx, caller, target, Answer::Route { shards: self.shards() });
+    }
+}

@@ -1,0 +1,241 @@
+//! Fetching what a replica lacks from the others: the gaps that a snapshot left, and damage.
+//!
+//! A background pass goes over the flawed extents in order, at the shard's pace. A read that meets
+//! a flaw has its extent fetched at once. Either way each voter is asked in turn, until the extent
+//! is sound or nobody has any more to give.
+
+use baton_proto::peer::Space;
+use baton_proto::peer::{Body, Content, Patch, Want};
+use baton_proto::{Extent, Index, ReplicaId, Time};
+
+use super::group::Group;
+use crate::shard::context::Context;
+use crate::shard::tuning::*;
+use crate::store::Ticket;
+
+/// How the repair of an extent ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Sound,
+    /// A voter that might help can't be asked now.
+    Postponed,
+    /// Every voter has answered, and some of it is still lacking.
+    Hopeless,
+}
+
+struct Job {
+    want: Want,
+    /// An answer from a replica that has applied less than this proves nothing.
+    applied: Index,
+    asked: Vec<ReplicaId>,
+    answered: usize,
+    step: Step,
+    paced: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Fetching { from: ReplicaId, until: Time },
+    Merging(Ticket),
+}
+
+#[derive(Default)]
+enum Pass {
+    #[default]
+    None,
+    /// In the shard's queue; this is the next extent to look at.
+    At(Extent),
+    /// Every job has been started.
+    Ending,
+    Due(Time),
+}
+
+#[derive(Default)]
+pub struct Repair {
+    jobs: Vec<Job>,
+    pass: Pass,
+    /// This pass has left something that another might mend.
+    postponed: bool,
+    /// Other replicas' fetches, which the store is gathering.
+    gathering: Vec<(Ticket, ReplicaId)>,
+    /// Ended jobs, for the reads that wait on them.
+    pub verdicts: Vec<(Extent, Verdict)>,
+}
+
+impl Repair {
+    /// There may be new flaws, or new hope for old ones.
+    pub fn look_for_flaws(&mut self, cx: &mut Context, group: &mut Group) {
+        match self.pass {
+            Pass::At(_) | Pass::Ending => self.postponed = true,
+            Pass::None | Pass::Due(_) => {
+                (self.pass, self.postponed) = (Pass::At(0), false);
+                cx.repairs.queue.push_back(group.volume);
+            }
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.pass, Pass::Due(_))
+    }
+
+    /// The shard has room for one more background job, and it is this volume's turn.
+    pub fn next(&mut self, cx: &mut Context, group: &mut Group) {
+        let Pass::At(from) = self.pass else { return };
+        let can_fetch = cx.health.space == Space::Ample
+            && group.fellows().any(|fellow| cx.peers.reach(fellow).is_some());
+        match cx.store.next_flaw(group.volume, from) {
+            Some(want) if can_fetch => {
+                self.pass = Pass::At(want.extent + 1);
+                cx.repairs.queue.push_front(group.volume);
+                self.start(cx, group, want.extent, true);
+            }
+            left => {
+                self.postponed |= left.is_some();
+                self.pass = Pass::Ending;
+                self.maybe_end_pass(cx, group);
+            }
+        }
+    }
+
+    pub fn start(&mut self, cx: &mut Context, group: &mut Group, extent: Extent, paced: bool) {
+        if self.jobs.iter().all(|job| job.want.extent != extent) {
+            let want = Want { extent, gaps: Vec::new(), damaged: Vec::new() };
+            let step = Step::Merging(0);
+            cx.repairs.running += usize::from(paced);
+            self.proceed(
+                cx,
+                group,
+                Job { want, applied: 0, asked: vec![], answered: 0, step, paced },
+            );
+        }
+    }
+
+    pub fn handle_fetch(&mut self, cx: &mut Context, group: &Group, from: ReplicaId, want: Want) {
+        let ticket = cx.ticket();
+        self.gathering.push((ticket, from));
+        cx.store.gather(ticket, group.volume, want);
+    }
+
+    pub fn handle_gathered(
+        &mut self,
+        cx: &mut Context,
+        group: &Group,
+        ticket: Ticket,
+        patch: Patch,
+    ) {
+        for (_, to) in self.gathering.extract_if(.., |(waiting, _)| *waiting == ticket).take(1) {
+            return group.tell(cx, to, Body::Patch(patch));
+        }
+    }
+
+    pub fn handle_patch(&mut self, cx: &mut Context, group: &Group, from: ReplicaId, patch: Patch) {
+        let Some(job) = self.jobs.iter_mut().find(|job| job.want == patch.want) else { return };
+        let Step::Fetching { from: asked, .. } = job.step else { return };
+        // A slow answer from an earlier source is as good, or none might ever be in time.
+        job.answered += usize::from(from == asked && patch.applied >= job.applied);
+        let data = patch.blocks.iter().filter_map(|block| match &block.content {
+            Content::Data(payload) => Some(payload.data.len()),
+            _ => None,
+        });
+        cx.stats.repaired_blocks += data.clone().count() as u64;
+        if job.paced && !cx.budget.is_idle(cx.now) {
+            cx.repairs.charge(cx.now, data.sum());
+        }
+        let ticket = cx.ticket();
+        job.step = Step::Merging(ticket);
+        cx.store.merge(ticket, group.volume, patch);
+    }
+
+    pub fn handle_merged(&mut self, cx: &mut Context, group: &mut Group, ticket: Ticket) {
+        self.proceed_if(cx, group, |step| step == Step::Merging(ticket));
+    }
+
+    pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
+        let now = cx.now;
+        self.proceed_if(
+            cx,
+            group,
+            |step| matches!(step, Step::Fetching { until, .. } if until <= now),
+        );
+        for job in &self.jobs {
+            if let Step::Fetching { until, .. } = job.step {
+                group.wake_by(cx, until);
+            }
+        }
+        match self.pass {
+            Pass::Due(at) if at <= now => self.look_for_flaws(cx, group),
+            Pass::Due(at) => group.wake_by(cx, at),
+            _ => {}
+        }
+    }
+
+    pub fn retire(&self, cx: &mut Context) {
+        cx.repairs.running -= self.jobs.iter().filter(|job| job.paced).count();
+    }
+
+    fn proceed_if(&mut self, cx: &mut Context, group: &mut Group, ready: impl Fn(Step) -> bool) {
+        while let Some(at) = self.jobs.iter().position(|job| ready(job.step)) {
+            let job = self.jobs.swap_remove(at);
+            self.proceed(cx, group, job);
+        }
+    }
+
+    /// Asks the next voter for what the job's extent still lacks, or ends the job.
+    fn proceed(&mut self, cx: &mut Context, group: &mut Group, mut job: Job) {
+        let extent = job.want.extent;
+        let Some(want) = cx.store.next_flaw(group.volume, extent).filter(|w| w.extent == extent)
+        else {
+            return self.end(cx, group, &job, Verdict::Sound);
+        };
+        if want != job.want {
+            job = Job { want, applied: group.applied, asked: Vec::new(), answered: 0, ..job };
+        }
+        let sources = group.fellows().filter(|fellow| !job.asked.contains(&fellow.id));
+        let sources = sources.filter_map(|fellow| Some((fellow.id, cx.peers.reach(fellow)?)));
+        // Of the sound disks, the target's is the surest to have applied all that we lack.
+        let best = sources.min_by_key(|(id, peer)| {
+            (peer.health.flush_us >= SLOW_FLUSH_US, id.0 != group.raft.leader_id)
+        });
+        match best {
+            Some((from, _)) => {
+                let until = cx.now + FETCH_TIME;
+                job.asked.push(from);
+                job.step = Step::Fetching { from, until };
+                group.tell(cx, from, Body::Fetch(job.want.clone()));
+                group.wake_by(cx, until);
+                self.jobs.push(job);
+            }
+            None if job.answered == group.fellows().count() => {
+                tracing::error!(volume = %group.volume, extent, "no replica has a good copy");
+                self.end(cx, group, &job, Verdict::Hopeless);
+            }
+            None => self.end(cx, group, &job, Verdict::Postponed),
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context, group: &mut Group, job: &Job, verdict: Verdict) {
+        cx.repairs.running -= usize::from(job.paced);
+        self.postponed |= verdict == Verdict::Postponed;
+        self.verdicts.push((job.want.extent, verdict));
+        self.maybe_end_pass(cx, group);
+    }
+
+    fn maybe_end_pass(&mut self, cx: &mut Context, group: &mut Group) {
+        if !matches!(self.pass, Pass::Ending) || !self.jobs.is_empty() {
+            return;
+        }
+        let is_sound = cx.store.flawed_extents(group.volume) == 0;
+        // What nobody has must not keep a rebuilt replica from ever taking its place.
+        let whole = is_sound || !self.postponed;
+        if whole && !group.whole {
+            group.logged_at = cx.store.sync();
+        }
+        group.whole = whole;
+        self.pass = Pass::None;
+        if !is_sound {
+            let at = cx.now + if whole { REPAIR_AGAIN_AFTER.1 } else { REPAIR_AGAIN_AFTER.0 };
+            self.pass = Pass::Due(at);
+            group.wake_by(cx, at);
+        }
+    }
+}

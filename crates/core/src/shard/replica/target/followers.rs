@@ -1,0 +1,302 @@
+//! Keeping the other replicas up with the target's log, and falling silent once they are.
+
+use baton_proto::limits::SILENCE;
+use baton_proto::peer::{Body, Envelope, Space};
+use baton_proto::{Condition, Index, Member, ReplicaId, Time};
+use raft::{Progress, ProgressState};
+
+use crate::shard::beats::on_the_beat;
+use crate::shard::context::Context;
+use crate::shard::peers::{Life, Peer};
+use crate::shard::replica::group::Group;
+use crate::shard::tuning::*;
+
+/// What the target knows of another member, beyond the Raft library's progress.
+pub struct Follower {
+    pub member: Member,
+    /// The highest round of confirmation that it has answered.
+    pub confirmed: u64,
+    applied: Index,
+    whole: bool,
+    /// It has erased its replica.
+    gone: bool,
+    /// Its shard's, when it last answered. After a restart it must be told who the target is.
+    life: Option<Life>,
+    floor_told: Index,
+    /// The last snapshot sent: its index, and the index that it listed changes after.
+    snapshot: (Index, Index),
+    /// Since when we have waited for it to take in more.
+    waited_since: Time,
+    prodded_at: Time,
+    prods: u32,
+}
+
+pub struct Followers {
+    all: Vec<Follower>,
+    /// The last entry sent on, and when.
+    sent: (Index, Time),
+}
+
+impl Followers {
+    pub fn new(now: Time, group: &Group) -> Self {
+        let mut followers = Self { all: Vec::new(), sent: (group.log().last().index, now) };
+        followers.match_members(now, group);
+        followers
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Follower> {
+        self.all.iter()
+    }
+
+    pub fn get(&self, id: ReplicaId) -> Option<&Follower> {
+        self.iter().find(|follower| follower.member.id == id)
+    }
+
+    /// Returns the members that have been removed.
+    pub fn match_members(&mut self, now: Time, group: &Group) -> Vec<Member> {
+        for &member in group.members.iter().filter(|member| member.id != group.me) {
+            match self.get_mut(member.id) {
+                Some(follower) => follower.member = member,
+                None => self.all.push(Follower::new(now, member)),
+            }
+        }
+        let removed = self.all.extract_if(.., |f| group.member(f.member.id).is_none());
+        removed.map(|follower| follower.member).collect()
+    }
+
+    /// Each member's condition, the target's own included.
+    pub fn conditions<'a>(
+        &'a self,
+        cx: &'a Context,
+        group: &'a Group,
+    ) -> impl Iterator<Item = (Member, Condition)> + 'a {
+        let own = if group.whole { Condition::Current } else { Condition::CatchingUp };
+        let condition = move |id| self.get(id).map_or(own, |f| f.condition(cx, group));
+        group.members.iter().map(move |member| (*member, condition(member.id)))
+    }
+
+    /// Sends the new entries.
+    pub fn replicate(&mut self, cx: &mut Context, group: &mut Group) {
+        let last = group.log().last().index;
+        if last == self.sent.0 {
+            return;
+        }
+        for follower in &mut self.all {
+            if follower.progress(group).matched >= self.sent.0 {
+                follower.waited_since = cx.now;
+            }
+            if cx.peers.reach(&follower.member).is_some() {
+                follower.send_entries(cx, group);
+            }
+        }
+        self.sent = (last, cx.now);
+        group.wake_after(cx, RESEND_AFTER.0);
+    }
+
+    /// Returns whether the follower's condition may have changed.
+    pub fn handle_answer(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        envelope: Envelope,
+    ) -> bool {
+        let Some(follower) = self.get_mut(envelope.from) else { return false };
+        let before = follower.progress(group).state;
+        match &envelope.body {
+            Body::Appended(answer) if answer.index <= group.log().last().index => {
+                let was = (follower.whole, follower.life);
+                if let Some(mark) = answer.mark {
+                    cx.identity.witness(follower.member.disk, mark);
+                }
+                if answer.index > follower.progress(group).matched && answer.mismatch.is_none() {
+                    (follower.waited_since, follower.prods) = (cx.now, 0);
+                }
+                follower.applied = answer.applied;
+                follower.whole = answer.whole && answer.applied >= follower.snapshot.0;
+                follower.life = cx.peers.life(follower.member.shard);
+                group.receive(cx, envelope);
+                follower.catch_up(cx, group);
+                was != (follower.whole, follower.life) || before != follower.progress(group).state
+            }
+            &Body::Absent { applied } => {
+                follower.applied = applied;
+                if before != ProgressState::Snapshot || applied < follower.snapshot.1 {
+                    follower.send_snapshot(cx, group);
+                }
+                false
+            }
+            Body::Gone => !std::mem::replace(&mut follower.gone, true),
+            _ => false,
+        }
+    }
+
+    pub fn handle_confirmed(&mut self, from: ReplicaId, round: u64) {
+        if let Some(follower) = self.get_mut(from) {
+            follower.confirmed = follower.confirmed.max(round);
+        }
+    }
+
+    pub fn reset_backoff(&mut self) {
+        self.all.iter_mut().for_each(|follower| follower.prods = 0);
+    }
+
+    /// Has this follower, or with `None` each of them, hear from us now.
+    pub fn remind(&mut self, cx: &mut Context, group: &mut Group, id: Option<ReplicaId>) {
+        for follower in self.all.iter_mut().filter(|f| id.is_none_or(|id| id == f.member.id)) {
+            if follower.progress(group).state != ProgressState::Snapshot {
+                follower.prod(cx, group);
+            }
+        }
+        group.wake_after(cx, RESEND_AFTER.0);
+    }
+
+    /// Asks again of each follower that has kept us waiting, and sets the alarm for the next time.
+    /// Once all know all that we know, there is no alarm.
+    pub fn prod(&mut self, cx: &mut Context, group: &mut Group) {
+        group.floor = self.floor(cx, group);
+        for follower in &mut self.all {
+            if follower.next_prod(cx, group, self.sent.1).is_some_and(|at| at <= cx.now) {
+                follower.prod(cx, group);
+            }
+            if let Some(at) = follower.next_prod(cx, group, self.sent.1) {
+                group.wake_by(cx, on_the_beat(at));
+            }
+        }
+    }
+
+    /// How much of the log no follower needs. One that is lost gets a snapshot when it returns. So
+    /// does one that lags, once the shard is short of memory. The others set the volume's pace.
+    pub fn floor(&self, cx: &Context, group: &Group) -> Index {
+        let has_memory = cx.budget.log_bytes < LAGGARD_LOG_BYTES;
+        let needs = self.all.iter().filter_map(|follower| {
+            let (peer, progress) = (cx.peers.reach(&follower.member)?, follower.progress(group));
+            let waits = has_memory || follower.keeps_up(cx, group, peer);
+            waits.then_some(progress.matched.max(progress.pending_snapshot))
+        });
+        needs.fold(group.committed(), Index::min)
+    }
+
+    fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
+        self.all.iter_mut().find(|follower| follower.member.id == id)
+    }
+}
+
+impl Follower {
+    fn new(now: Time, member: Member) -> Self {
+        Self {
+            member,
+            confirmed: 0,
+            applied: 0,
+            whole: false,
+            gone: false,
+            life: None,
+            floor_told: 0,
+            snapshot: (0, 0),
+            waited_since: now,
+            prodded_at: now,
+            prods: 0,
+        }
+    }
+
+    pub fn progress<'a>(&self, group: &'a Group) -> &'a Progress {
+        group.raft.prs().get(self.member.id.0).expect("each member has a progress")
+    }
+
+    pub fn has_applied(&self, index: Index) -> bool {
+        self.applied >= index
+    }
+
+    pub fn condition(&self, cx: &Context, group: &Group) -> Condition {
+        let follows = self.progress(group).matched >= group.log().base().max(1);
+        match cx.peers.reach(&self.member) {
+            _ if self.gone || cx.peers.has_lost_disk(&self.member) => Condition::Lost,
+            None => Condition::Unreachable,
+            Some(peer) if self.whole && follows && self.life == peer.life => Condition::Current,
+            Some(_) => Condition::CatchingUp,
+        }
+    }
+
+    fn progress_mut<'a>(&self, group: &'a mut Group) -> &'a mut Progress {
+        group.raft.mut_prs().get_mut(self.member.id.0).expect("each member has a progress")
+    }
+
+    fn keeps_up(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
+        let flush_us = peer.health.flush_us;
+        let is_slow = flush_us >= SLOW_FLUSH_US && flush_us / SLOW_RATIO > cx.health.flush_us;
+        self.progress(group).state == ProgressState::Replicate
+            && cx.now - self.waited_since < SILENCE
+            && peer.health.space != Space::Exhausted
+            && !is_slow
+    }
+
+    fn next_prod(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
+        let peer = cx.peers.reach(&self.member).filter(|_| !self.gone)?;
+        let again = self.prodded_at + backoff(RESEND_AFTER, self.prods.saturating_sub(1));
+        if self.progress(group).matched < group.log().last().index || self.life != peer.life {
+            Some(again.max(self.waited_since + RESEND_AFTER.0))
+        } else if self.applied < group.committed() || self.floor_told < group.floor || !self.whole {
+            Some(again.max(sent_at + SETTLE_AFTER))
+        } else {
+            None
+        }
+    }
+
+    /// Sends an append even if there is nothing new. The answer shows whether any were lost.
+    fn prod(&mut self, cx: &mut Context, group: &mut Group) {
+        (self.prodded_at, self.floor_told) = (cx.now, group.floor);
+        self.prods += 1;
+        let base = group.log().base();
+        let progress = self.progress_mut(group);
+        match progress.state {
+            ProgressState::Replicate if progress.ins.full() => progress.ins.free_first_one(),
+            ProgressState::Snapshot => progress.become_probe(),
+            _ => progress.resume(),
+        }
+        if progress.next_idx <= base {
+            // Its answer will say how much it has, and so what a snapshot must list.
+            progress.become_probe();
+            progress.next_idx = base + 1;
+        }
+        group.raft.send_append(self.member.id.0);
+    }
+
+    fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
+        let (base, last) = (group.log().base(), group.log().last().index);
+        loop {
+            let progress = self.progress(group);
+            if progress.is_paused() || progress.next_idx > last {
+                return;
+            }
+            if progress.next_idx <= base {
+                return self.prod(cx, group);
+            }
+            group.raft.send_append(self.member.id.0);
+        }
+    }
+
+    /// After an answer: sends a snapshot if the log no longer reaches back to what it needs.
+    fn catch_up(&mut self, cx: &mut Context, group: &mut Group) {
+        let base = group.log().base();
+        let progress = self.progress_mut(group);
+        // A late rejection can take the library's `next_idx` below what is known to match.
+        progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        let needs_snapshot = match progress.state {
+            ProgressState::Snapshot => self.applied < self.snapshot.1,
+            _ => progress.next_idx <= base,
+        };
+        if needs_snapshot {
+            self.send_snapshot(cx, group);
+        }
+    }
+
+    fn send_snapshot(&mut self, cx: &mut Context, group: &mut Group) {
+        let state = Box::new(group.state(cx).clone());
+        let since = if self.applied < state.salvaged_at { 0 } else { self.applied };
+        let changed = cx.store.changed_since(group.volume, since);
+        self.snapshot = (state.applied.index, since);
+        (self.whole, self.prodded_at) = (false, cx.now);
+        self.progress_mut(group).become_snapshot(state.applied.index);
+        group.tell(cx, self.member.id, Body::Snapshot { state, since, changed });
+        group.wake_after(cx, RESEND_AFTER.0);
+    }
+}

@@ -1,0 +1,206 @@
+//! Moving a volume's members to where its placement says, and its target to another member.
+//!
+//! The target takes one step at a time, and each is an entry in the log. A replica on a lost disk
+//! is replaced in this way with no word from a controller.
+
+use baton_proto::peer::{Body, Space};
+use baton_proto::{Condition, Index, Member, Record, ReplicaId, ShardId, Time};
+
+use super::{Target, announce};
+use crate::shard::context::{Caller, Context};
+use crate::shard::peers::{Peer, Touch};
+use crate::shard::replica::group::Group;
+use crate::shard::tuning::*;
+
+#[derive(Default)]
+pub struct Reshaping {
+    /// Something has happened that may call for another step.
+    pub due: bool,
+    /// The entry of the last step. No other is taken until it is applied.
+    last: Index,
+    /// Removed members. They are told once the rest know that their votes are no longer needed.
+    removed: Vec<Member>,
+}
+
+pub struct HandOver {
+    to: ReplicaId,
+    until: Time,
+    told: bool,
+    pub caller: Option<Caller>,
+}
+
+enum Step {
+    Add(Member),
+    Promote(ReplicaId),
+    Remove(ReplicaId),
+}
+
+impl Target {
+    /// A replica that canvasses has lost us, or has been removed and doesn't know.
+    pub fn handle_stray(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
+        if group.member(from).is_some() {
+            self.followers.remind(cx, group, Some(from));
+        } else if from <= group.state(cx).last_member && self.is_reshaped(cx, group) {
+            group.tell(cx, from, Body::Dismiss);
+        }
+    }
+
+    pub(super) fn handle_new_members(&mut self, cx: &mut Context, group: &mut Group) {
+        tracing::info!(volume = %group.volume, members = ?group.members, "the members changed");
+        self.reshaping.removed.extend(self.followers.match_members(cx.now, group));
+        self.reshaping.last = self.reshaping.last.max(group.applied);
+        self.reshaping.due = true;
+        self.followers.remind(cx, group, None);
+        announce(cx, group);
+    }
+
+    pub(super) fn reshape(&mut self, cx: &mut Context, group: &mut Group) {
+        self.press_hand_over(cx, group);
+        if !self.reshaping.removed.is_empty() && self.is_reshaped(cx, group) {
+            for member in self.reshaping.removed.drain(..) {
+                cx.send_envelope(member.shard, group.envelope(member.id, Body::Dismiss));
+            }
+        }
+        let is_free = self.working && self.hand_over.is_none() && self.is_ready(group);
+        if !is_free
+            || group.applied < self.reshaping.last
+            || !std::mem::take(&mut self.reshaping.due)
+        {
+            return;
+        }
+        let mut members = group.members.clone();
+        match self.next_step(cx, group) {
+            None => return,
+            Some(Step::Remove(id)) if id == group.me => {
+                self.begin_hand_over(cx, group, None, |_, _| true);
+                return group.wake_after(cx, HAND_OVER_TIME);
+            }
+            Some(Step::Remove(id)) => members.retain(|member| member.id != id),
+            Some(Step::Add(member)) => members.push(member),
+            Some(Step::Promote(id)) => members.iter_mut().for_each(|m| m.voter |= m.id == id),
+        }
+        self.reshaping.last = group.propose(cx, Record::Members(members));
+        self.mark_dirty(cx, group);
+    }
+
+    /// A sound copy is given up only once the placement has three others.
+    fn next_step(&self, cx: &Context, group: &Group) -> Option<Step> {
+        let state = group.state(cx);
+        let placed = state.placement.shards;
+        let is_placed = |member: &Member| placed.contains(&member.shard);
+        let conditions = || self.followers.conditions(cx, group);
+        let current = || conditions().filter(|(_, c)| *c == Condition::Current).map(|(m, _)| m);
+
+        let useless =
+            conditions().find(|(m, c)| *c == Condition::Lost || !(m.voter || is_placed(m)));
+        if let Some((member, _)) = useless {
+            return Some(Step::Remove(member.id));
+        }
+        if let Some(learner) = current().find(|member| !member.voter) {
+            return Some(Step::Promote(learner.id));
+        }
+        for shard in placed.into_iter().filter(|s| group.members.iter().all(|m| m.shard != *s)) {
+            if let Some(life) = cx.peers.life(shard).filter(|_| cx.peers.touch(shard) > Touch::Lost)
+            {
+                let id = ReplicaId(state.last_member.0 + 1);
+                return Some(Step::Add(Member { id, shard, disk: life.disk, voter: false }));
+            }
+        }
+        let spare = group.members.iter().find(|member| !is_placed(member))?;
+        (current().filter(is_placed).count() == placed.len()).then_some(Step::Remove(spare.id))
+    }
+
+    /// Whether every follower in touch knows of the last step.
+    fn is_reshaped(&self, cx: &Context, group: &Group) -> bool {
+        let index = self.reshaping.last.max(self.first);
+        group.applied >= index
+            && self
+                .followers
+                .iter()
+                .all(|f| f.has_applied(index) || cx.peers.reach(&f.member).is_none())
+    }
+
+    pub(super) fn hand_over_on_request(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        caller: Caller,
+        to: Option<ShardId>,
+    ) {
+        let suits = |member: &Member, _: &Peer| to.is_none_or(|to| to == member.shard);
+        if !self.begin_hand_over(cx, group, Some(caller), suits) {
+            group.route_here(cx, caller);
+        }
+    }
+
+    /// Our disk is slow or full. Hands over if that would help, at the shard's pace.
+    pub(super) fn seek_better_disk(&mut self, cx: &mut Context, group: &mut Group) {
+        let (own, is_slow) = (cx.health, cx.disk_is_slow);
+        let is_better = move |peer: &Peer| {
+            let is_faster = peer.health.flush_us < own.flush_us / SLOW_RATIO;
+            peer.health.space == Space::Ample && (is_faster && is_slow || own.space != Space::Ample)
+        };
+        // With only one better disk, the new target would wait for ours all the same.
+        let better = group.fellows().filter_map(|m| cx.peers.reach(m)).filter(|p| is_better(p));
+        let helps = 2 * better.count() > 1 + group.fellows().count();
+        let is_paced = own.space == Space::Ample;
+        if helps
+            && (cx.budget.hand_overs > 0 || !is_paced)
+            && self.begin_hand_over(cx, group, None, |_, peer| is_better(peer))
+        {
+            cx.budget.hand_overs = cx.budget.hand_overs.saturating_sub(1);
+        }
+    }
+
+    fn begin_hand_over(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        caller: Option<Caller>,
+        suits: impl Fn(&Member, &Peer) -> bool,
+    ) -> bool {
+        if self.hand_over.is_some() {
+            return false;
+        }
+        let placed = group.state(cx).placement.shards;
+        let candidates = self.followers.iter().filter(|follower| {
+            let member = &follower.member;
+            member.voter
+                && placed.contains(&member.shard)
+                && follower.condition(cx, group) == Condition::Current
+                && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))
+        });
+        let candidates: Vec<_> = candidates.map(|follower| follower.member.id).collect();
+        let Some(&to) = candidates.get(group.volume.0 as usize % candidates.len().max(1)) else {
+            return false;
+        };
+        let until = cx.now + HAND_OVER_TIME;
+        self.hand_over = Some(HandOver { to, until, told: false, caller });
+        group.wake_by(cx, until);
+        true
+    }
+
+    /// Once the successor has the whole log, and every write in it has been answered, it may stand.
+    fn press_hand_over(&mut self, cx: &mut Context, group: &Group) {
+        let Some(hand_over) = self.hand_over.as_mut().filter(|h| !h.told) else { return };
+        let last = group.log().last().index;
+        let has_all =
+            self.followers.get(hand_over.to).is_some_and(|f| f.progress(group).matched == last);
+        if has_all && group.applied == last {
+            hand_over.told = true;
+            cx.stats.hand_overs += 1;
+            group.tell(cx, hand_over.to, Body::TakeOver);
+        }
+    }
+
+    pub(super) fn watch_hand_over(&mut self, cx: &mut Context, group: &mut Group) {
+        if let Some(HandOver { caller: Some(caller), .. }) =
+            self.hand_over.take_if(|h| h.until <= cx.now)
+        {
+            group.route_here(cx, caller);
+        }
+        if let Some(hand_over) = &self.hand_over {
+            group.wake_by(cx, hand_over.until);
+        }
+    }
+}

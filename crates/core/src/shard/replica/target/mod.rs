@@ -1,0 +1,350 @@
+//! The replica that serves a volume, for one epoch.
+//!
+//! A write's path: [`Target::handle_request`] queues it, `admit` proposes it, `followers` sends it
+//! on at the end of the turn while the store flushes it, and [`Target::settle`] applies it once
+//! two have it, which checks the fence and gives the answer.
+
+mod followers;
+mod members;
+mod queries;
+
+use std::collections::VecDeque;
+
+use baton_proto::admin::Report;
+use baton_proto::peer::{Body, Envelope, Space};
+use baton_proto::planted::Bug;
+use baton_proto::{Answer, Condition, Epoch, Index, Message, Op, Outcome, Party, Record};
+use baton_proto::{Refusal, Request, ShardId};
+
+use self::followers::Followers;
+use self::members::{HandOver, Reshaping};
+use self::queries::{Queries, Question};
+use super::group::Group;
+use crate::shard::context::{Caller, Context};
+
+pub struct Target {
+    epoch: Epoch,
+    /// This epoch's first entry. Until it is applied, the state may lack acknowledged writes.
+    first: Index,
+    /// Records not yet admitted to the log.
+    waiting: VecDeque<(Caller, Record)>,
+    /// Records in the log, not yet applied.
+    proposed: VecDeque<(Index, Caller)>,
+    followers: Followers,
+    queries: Queries,
+    reshaping: Reshaping,
+    hand_over: Option<HandOver>,
+    /// It is in touch with a majority.
+    working: bool,
+    /// It is in the shard's lists of those names.
+    blocked: bool,
+    dirty: bool,
+    /// Its share of the shard's `log_bytes`.
+    charged_bytes: usize,
+    /// Since the last report.
+    requests: u32,
+}
+
+impl Target {
+    pub fn new(cx: &mut Context, group: &mut Group) -> Self {
+        tracing::debug!(volume = %group.volume, epoch = %group.epoch(), "became the target");
+        cx.stats.elections += 1;
+        announce(cx, group);
+        group.wake_now(cx);
+        Self {
+            epoch: group.epoch(),
+            first: group.log().last().index,
+            waiting: VecDeque::new(),
+            proposed: VecDeque::new(),
+            followers: Followers::new(cx.now, group),
+            queries: Queries::default(),
+            reshaping: Reshaping::default(),
+            hand_over: None,
+            working: true,
+            blocked: false,
+            dirty: false,
+            charged_bytes: 0,
+            requests: 0,
+        }
+    }
+
+    pub fn still_leads(&self, group: &Group) -> bool {
+        group.leads() && group.epoch() == self.epoch
+    }
+
+    pub fn resign(mut self, cx: &mut Context, group: &Group, successor: Option<ShardId>) {
+        self.turn_away_all(cx, group, successor);
+        cx.budget.log_bytes -= self.charged_bytes;
+    }
+
+    /// Whether one of the volume's hosts has been acknowledged an entry that this log lacks.
+    pub fn lacks(&self, cx: &Context, group: &Group, caller: Caller, request: &Request) -> bool {
+        request.seen.epoch <= self.epoch
+            && !has_seen(cx, group, request)
+            && group.state(cx).ownership.hosts().any(|host| caller.party == Party::Host(host))
+    }
+
+    pub fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        caller: Caller,
+        request: Request,
+    ) {
+        let is_read = matches!(request.op, Op::Read { .. });
+        let trusts_itself = is_read && Bug::DeposedRead.is_planted();
+        if !(self.working && has_seen(cx, group, &request) || trusts_itself) {
+            return group.route(cx, caller, None);
+        }
+        if let Err(refusal) = check(caller.party, &request.op) {
+            return group.answer(cx, caller, Answer::Refused(refusal));
+        }
+        match request.op {
+            Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
+                self.take_write(cx, group, caller, record);
+            }
+            Op::Commit(record) if self.hand_over.is_some() => self.enqueue(cx, caller, record),
+            // A change of owner waits behind nobody's writes.
+            Op::Commit(record) => self.propose(cx, group, caller, record),
+            Op::Read { grant, blocks } => {
+                self.count_request(cx, group);
+                cx.stats.reads += 1;
+                self.ask(cx, group, caller, Question::Read { grant, blocks });
+            }
+            Op::Allocation { grant, blocks } => {
+                self.ask(cx, group, caller, Question::Allocation { grant, blocks });
+            }
+            Op::Describe => self.ask(cx, group, caller, Question::Describe),
+            Op::Locate => group.route_here(cx, caller),
+            Op::HandOver { to } => self.hand_over_on_request(cx, group, caller, to),
+        }
+    }
+
+    /// A message of this epoch from a follower.
+    pub fn handle_answer(&mut self, cx: &mut Context, group: &mut Group, envelope: Envelope) {
+        match envelope.body {
+            Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
+            _ => {
+                self.reshaping.due |= self.followers.handle_answer(cx, group, envelope);
+            }
+        }
+    }
+
+    pub fn handle_peers_changed(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        changed: &[ShardId],
+    ) {
+        let placed = group.state(cx).placement.shards;
+        if group.members.iter().map(|m| m.shard).chain(placed).any(|s| changed.contains(&s)) {
+            self.followers.reset_backoff();
+            group.wake_now(cx);
+        }
+    }
+
+    pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
+        let working = group.reaches_majority(cx, |_| true);
+        match (std::mem::replace(&mut self.working, working), working) {
+            (true, false) => self.turn_away_all(cx, group, None),
+            (false, true) => announce(cx, group),
+            _ => {}
+        }
+        self.reshaping.due = true;
+        self.watch_hand_over(cx, group);
+        self.followers.prod(cx, group);
+        self.retry_queries(cx, group);
+    }
+
+    pub fn unblock(&mut self, cx: &mut Context, group: &mut Group) {
+        self.blocked = false;
+        if self.may_admit(cx, group) {
+            self.admit_one(cx, group);
+        }
+    }
+
+    pub fn settle(&mut self, cx: &mut Context, group: &mut Group) {
+        while let Some(outcome) = group.apply_next(cx, Index::MAX) {
+            self.acknowledge(cx, group, outcome);
+        }
+        self.answer_queries(cx, group);
+        self.reshape(cx, group);
+        group.send_messages(cx);
+
+        group.floor = self.followers.floor(cx, group);
+        group.trim_log();
+        self.charge(cx, group);
+        self.admit(cx, group);
+    }
+
+    pub fn end_turn(&mut self, cx: &mut Context, group: &mut Group) {
+        self.dirty = false;
+        self.followers.replicate(cx, group);
+        self.seek_confirmation(cx, group);
+        group.send_messages(cx);
+    }
+
+    pub fn add_to_report(&mut self, cx: &Context, group: &mut Group, report: &mut Report) {
+        report.targets += 1;
+        if self.requests > 0 {
+            report.requests += u64::from(self.requests);
+            report.busiest.push((group.volume, std::mem::take(&mut self.requests)));
+        } else if self.charged_bytes == 0 {
+            group.free_buffers();
+            self.waiting.shrink_to_fit();
+            self.proposed.shrink_to_fit();
+        }
+        let current =
+            self.followers.conditions(cx, group).filter(|(_, c)| *c == Condition::Current);
+        if !self.working {
+            report.leaderless.add(group.volume);
+        } else if current.filter(|(member, _)| member.voter).count() < baton_proto::limits::REPLICAS
+        {
+            report.degraded.add(group.volume);
+        }
+    }
+
+    fn is_ready(&self, group: &Group) -> bool {
+        group.applied >= self.first
+    }
+
+    fn count_request(&mut self, cx: &mut Context, group: &mut Group) {
+        self.requests = self.requests.saturating_add(1);
+        if cx.disk_is_slow || cx.health.space != Space::Ample {
+            self.seek_better_disk(cx, group);
+        }
+    }
+
+    fn take_write(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
+        self.count_request(cx, group);
+        cx.stats.writes += 1;
+        let has_room = cx.health.space == Space::Ample
+            && group.reaches_majority(cx, |peer| peer.health.space == Space::Ample);
+        if has_room || self.hand_over.is_some() || matches!(record, Record::Zero { .. }) {
+            self.enqueue(cx, caller, record);
+        } else {
+            self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
+        }
+    }
+
+    fn enqueue(&mut self, cx: &mut Context, caller: Caller, record: Record) {
+        cx.budget.pending_bytes += record.weight();
+        self.waiting.push_back((caller, record));
+    }
+
+    fn may_admit(&self, cx: &Context, group: &Group) -> bool {
+        !self.waiting.is_empty()
+            && self.hand_over.is_none()
+            && group.log().weight_after(group.committed()) < cx.budget.volume_window_bytes(cx.now)
+    }
+
+    fn admit(&mut self, cx: &mut Context, group: &mut Group) {
+        while !self.blocked && self.may_admit(cx, group) {
+            if cx.budget.has_log_room() && cx.budget.blocked.is_empty() {
+                self.admit_one(cx, group);
+            } else {
+                self.blocked = true;
+                cx.budget.blocked.push_back(group.volume);
+            }
+        }
+    }
+
+    fn admit_one(&mut self, cx: &mut Context, group: &mut Group) {
+        if let Some((caller, record)) = self.waiting.pop_front() {
+            cx.budget.pending_bytes -= record.weight();
+            self.propose(cx, group, caller, record);
+            self.charge(cx, group);
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
+        self.proposed.push_back((group.propose(cx, record), caller));
+        self.mark_dirty(cx, group);
+    }
+
+    /// Answers whoever sent the entry that has just been applied.
+    fn acknowledge(&mut self, cx: &mut Context, group: &mut Group, outcome: Outcome) {
+        let index = group.applied;
+        match group.log().get(index).map(|entry| &entry.record) {
+            Some(Record::Write { .. } | Record::Zero { .. }) => {
+                cx.stats.fenced_writes += u64::from(outcome == Outcome::Fenced);
+            }
+            Some(Record::Members(_)) => self.handle_new_members(cx, group),
+            _ => self.reshaping.due = true,
+        }
+        if let Some((_, caller)) = self.proposed.pop_front_if(|(at, _)| *at == index) {
+            group.answer(cx, caller, Answer::Committed { index, outcome });
+        }
+    }
+
+    fn mark_dirty(&mut self, cx: &mut Context, group: &Group) {
+        if !std::mem::replace(&mut self.dirty, true) {
+            cx.dirty.push(group.volume);
+        }
+    }
+
+    /// A target without a majority can't drain its log, and must not hold up those that can.
+    fn charge(&mut self, cx: &mut Context, group: &Group) {
+        cx.budget.log_bytes -= self.charged_bytes;
+        self.charged_bytes = if self.working { group.log().weight_after(0) } else { 0 };
+        cx.budget.log_bytes += self.charged_bytes;
+    }
+
+    fn turn_away_all(&mut self, cx: &mut Context, group: &Group, successor: Option<ShardId>) {
+        cx.budget.pending_bytes -= self.waiting.iter().map(|(_, r)| r.weight()).sum::<usize>();
+        let proposed = self.proposed.drain(..).map(|(_, caller)| caller);
+        let waiting = self.waiting.drain(..).map(|(caller, _)| caller);
+        let hand_over = self.hand_over.take().and_then(|hand_over| hand_over.caller);
+        for caller in proposed.chain(waiting).chain(self.queries.abandon(cx)).chain(hand_over) {
+            group.route(cx, caller, successor);
+        }
+    }
+}
+
+/// Tells the volume's hosts where it is served, so that none has to wait for its own next try.
+fn announce(cx: &mut Context, group: &Group) {
+    let hosts: Vec<_> = group.state(cx).ownership.hosts().collect();
+    for host in hosts {
+        let (volume, epoch, shards) = (group.volume, group.epoch(), group.shards());
+        cx.send(Party::Host(host), Message::Serving { volume, epoch, shards });
+    }
+}
+
+/// Whether the log has the latest entry that the sender was acknowledged, as far as we can tell.
+fn has_seen(cx: &Context, group: &Group, request: &Request) -> bool {
+    let (seen, last) = (request.seen, group.log().last());
+    if seen.epoch >= last.epoch || seen.index > last.index {
+        return seen.epoch == last.epoch && seen.index <= last.index;
+    }
+    let epoch = match group.log().get(seen.index) {
+        Some(entry) => Some(entry.stamp.epoch),
+        None => group.state(cx).epoch_at(seen.index),
+    };
+    // What was acknowledged before a salvage has been given up on purpose.
+    epoch.is_none_or(|epoch| epoch == seen.epoch)
+}
+
+/// What can be refused without a look at the volume.
+fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
+    use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
+
+    let (grant, is_well_formed) = match op {
+        Op::Locate => return Ok(()),
+        Op::Commit(Record::Noop | Record::Members(_)) => return Err(Refusal::Denied),
+        Op::Commit(record) => (record.grant(), record.is_well_formed()),
+        Op::Read { grant, blocks } => {
+            let fits = (1..=IO_BLOCKS_MAX).contains(&blocks.count.into());
+            (Some(*grant), fits && blocks.in_one_extent())
+        }
+        Op::Allocation { grant, blocks } => {
+            (Some(*grant), (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()))
+        }
+        Op::Describe | Op::HandOver { .. } => (None, true),
+    };
+    match sender {
+        Party::Control(_) => {}
+        Party::Host(host) if grant.is_some_and(|grant| grant.host == host) => {}
+        _ => return Err(Refusal::Denied),
+    }
+    if is_well_formed { Ok(()) } else { Err(Refusal::Invalid) }
+}

@@ -1,0 +1,249 @@
+//! Reads, and every other answer that doesn't pass through the log.
+//!
+//! Each is worked out from the applied state while, at the same time, a majority is asked whether
+//! the epoch still stands. It is sent when both are done. A confirmation counts only if it was
+//! asked for after the request came, so no clock is involved.
+
+use baton_proto::peer::Body;
+use baton_proto::planted::Bug;
+use baton_proto::{Answer, Blocks, Description, Extent, Grant, Payload, Refusal, Time};
+
+use super::Target;
+use crate::shard::context::{Caller, Context};
+use crate::shard::replica::group::Group;
+use crate::shard::replica::repair::Verdict;
+use crate::shard::tuning::*;
+use crate::store::{Flawed, Ticket};
+
+#[derive(Clone, Copy)]
+pub enum Question {
+    Read {
+        grant: Grant,
+        blocks: Blocks,
+    },
+    Allocation {
+        grant: Grant,
+        blocks: Blocks,
+    },
+    Describe,
+    /// A refusal is final too, so a deposed target must not give one.
+    Refuse(Refusal),
+}
+
+enum Work {
+    /// The target is not ready yet, or is handing over.
+    NotBegun,
+    /// With `last_try`, repair has already done all that it can.
+    Reading {
+        ticket: Ticket,
+        last_try: bool,
+    },
+    Repairing,
+    /// For a replica that may have a good copy.
+    Postponed,
+    Done(Answer),
+}
+
+struct Query {
+    caller: Caller,
+    question: Question,
+    /// The first round of confirmation that began after it came.
+    round: u64,
+    work: Work,
+}
+
+#[derive(Default)]
+pub struct Queries {
+    pending: Vec<Query>,
+    /// The last round begun, and when the last was begun that is still unanswered.
+    round: u64,
+    unanswered_since: Option<Time>,
+}
+
+impl Question {
+    fn weight(self) -> usize {
+        size_of::<Query>() + if let Self::Read { blocks, .. } = self { blocks.bytes() } else { 0 }
+    }
+
+    fn extent(self) -> Option<Extent> {
+        if let Self::Read { blocks, .. } = self { Some(blocks.extent()) } else { None }
+    }
+}
+
+impl Queries {
+    pub fn abandon(&mut self, cx: &mut Context) -> impl Iterator<Item = Caller> + use<> {
+        let pending = std::mem::take(&mut self.pending);
+        cx.budget.pending_bytes -= pending.iter().map(|q| q.question.weight()).sum::<usize>();
+        pending.into_iter().map(|query| query.caller)
+    }
+}
+
+impl Target {
+    pub(super) fn ask(
+        &mut self,
+        cx: &mut Context,
+        group: &Group,
+        caller: Caller,
+        question: Question,
+    ) {
+        cx.budget.pending_bytes += question.weight();
+        let round = self.queries.round + 1;
+        self.queries.pending.push(Query { caller, question, round, work: Work::NotBegun });
+        self.mark_dirty(cx, group);
+    }
+
+    /// Returns the extent, if it must be repaired first.
+    pub fn handle_read(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        result: Result<Payload, Flawed>,
+    ) -> Option<Extent> {
+        let (query, last_try) =
+            self.queries.pending.iter_mut().find_map(|query| match query.work {
+                Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
+                _ => None,
+            })?;
+        query.work = match result {
+            Ok(payload) => Work::Done(Answer::Data(payload)),
+            Err(Flawed) if last_try => {
+                cx.stats.damaged_reads += 1;
+                Work::Done(Answer::Refused(Refusal::Damaged))
+            }
+            Err(Flawed) => Work::Repairing,
+        };
+        query.question.extent().filter(|_| matches!(query.work, Work::Repairing))
+    }
+
+    pub fn handle_repaired(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        extent: Extent,
+        verdict: Verdict,
+    ) {
+        for query in &mut self.queries.pending {
+            let (Work::Repairing, Question::Read { blocks, .. }) = (&query.work, query.question)
+            else {
+                continue;
+            };
+            if blocks.extent() == extent {
+                query.work = match verdict {
+                    Verdict::Postponed => Work::Postponed,
+                    _ => read(cx, group, blocks, verdict == Verdict::Hopeless),
+                };
+            }
+        }
+        if verdict == Verdict::Postponed {
+            // A follower may have the block, and not know yet that it is committed.
+            self.followers.remind(cx, group, None);
+        }
+    }
+
+    /// Begins what can be begun, and sends what is both done and confirmed.
+    pub(super) fn answer_queries(&mut self, cx: &mut Context, group: &Group) {
+        if self.queries.pending.is_empty() {
+            return;
+        }
+        if self.is_ready(group) && self.hand_over.is_none() {
+            for at in 0..self.queries.pending.len() {
+                if let Query { work: Work::NotBegun, question, .. } = self.queries.pending[at] {
+                    self.queries.pending[at].work = self.begin(cx, group, question);
+                }
+            }
+        }
+        let confirmed = self.confirmed_round(group);
+        if confirmed >= self.queries.round {
+            self.queries.unanswered_since = None;
+        }
+        let is_final = |q: &mut Query| q.round <= confirmed && matches!(q.work, Work::Done(_));
+        for query in self.queries.pending.extract_if(.., is_final) {
+            cx.budget.pending_bytes -= query.question.weight();
+            if let Work::Done(answer) = query.work {
+                group.answer(cx, query.caller, answer);
+            }
+        }
+    }
+
+    /// Begins one round for all of this turn's queries.
+    pub(super) fn seek_confirmation(&mut self, cx: &mut Context, group: &mut Group) {
+        if self.queries.pending.last().is_some_and(|query| query.round > self.queries.round) {
+            self.queries.round += 1;
+            let since = *self.queries.unanswered_since.get_or_insert(cx.now);
+            let hedge = cx.now - since >= HEDGE_AFTER;
+            self.send_confirms(cx, group, hedge);
+        }
+    }
+
+    pub(super) fn retry_queries(&mut self, cx: &mut Context, group: &mut Group) {
+        if self.queries.pending.is_empty() {
+            self.queries = Queries { round: self.queries.round, ..Queries::default() };
+            return;
+        }
+        for query in &mut self.queries.pending {
+            if let Work::Postponed = query.work {
+                query.work = Work::NotBegun;
+            }
+        }
+        if self.confirmed_round(group) < self.queries.round {
+            self.send_confirms(cx, group, true);
+        }
+    }
+
+    /// Asks as few as make a majority, the last to answer first; or, to `hedge`, all.
+    fn send_confirms(&mut self, cx: &mut Context, group: &mut Group, hedge: bool) {
+        let reachable = |f: &&super::followers::Follower| cx.peers.reach(&f.member).is_some();
+        let mut voters: Vec<_> =
+            self.followers.iter().filter(|f| f.member.voter).filter(reachable).collect();
+        if !hedge {
+            voters.sort_by_key(|follower| std::cmp::Reverse(follower.confirmed));
+            voters.truncate(group.fellows().count().div_ceil(2));
+        }
+        for follower in voters {
+            group.tell(cx, follower.member.id, Body::Confirm { round: self.queries.round });
+        }
+        group.wake_after(cx, HEDGE_AFTER);
+    }
+
+    fn confirmed_round(&self, group: &Group) -> u64 {
+        if Bug::DeposedRead.is_planted() || group.fellows().next().is_none() {
+            return u64::MAX;
+        }
+        let confirmed = |id| self.followers.get(id).map_or(0, |follower| follower.confirmed);
+        let rounds = group.fellows().map(|fellow| confirmed(fellow.id));
+        let stands = |round: &u64| group.has_majority(|fellow| confirmed(fellow.id) >= *round);
+        rounds.filter(stands).max().unwrap_or(0)
+    }
+
+    fn begin(&self, cx: &mut Context, group: &Group, question: Question) -> Work {
+        let state = group.state(cx);
+        Work::Done(match question {
+            Question::Read { grant, .. } | Question::Allocation { grant, .. }
+                if !state.ownership.may_read(grant) =>
+            {
+                Answer::Refused(Refusal::Fenced)
+            }
+            Question::Read { blocks, .. } | Question::Allocation { blocks, .. }
+                if !state.contains(blocks) =>
+            {
+                Answer::Refused(Refusal::Invalid)
+            }
+            Question::Read { blocks, .. } => return read(cx, group, blocks, false),
+            Question::Allocation { blocks, .. } => {
+                Answer::Allocated(cx.store.allocated(group.volume, blocks))
+            }
+            Question::Describe => Answer::Description(Box::new(Description {
+                state: state.clone(),
+                replicas: self.followers.conditions(cx, group).collect(),
+                used_bytes: cx.store.used_bytes(group.volume),
+            })),
+            Question::Refuse(refusal) => Answer::Refused(refusal),
+        })
+    }
+}
+
+fn read(cx: &mut Context, group: &Group, blocks: Blocks, last_try: bool) -> Work {
+    let ticket = cx.ticket();
+    cx.store.read(ticket, group.volume, blocks);
+    Work::Reading { ticket, last_try }
+}
