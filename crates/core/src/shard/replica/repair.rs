@@ -123,8 +123,8 @@ impl Repair {
         ticket: Ticket,
         patch: Patch,
     ) {
-        for (_, to) in self.gathering.extract_if(.., |(waiting, _)| *waiting == ticket).take(1) {
-            return group.tell(cx, to, Body::Patch(patch));
+        if let Some(at) = self.gathering.iter().position(|(waiting, _)| *waiting == ticket) {
+            group.tell(cx, self.gathering.swap_remove(at).1, Body::Patch(patch));
         }
     }
 

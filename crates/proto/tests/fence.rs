@@ -1,0 +1,126 @@
+//! The fence's races, each as a short story. The model check in `sim` covers every ordering.
+
+use baton_proto::Outcome::{Applied, Early, Fenced, Repeated, SessionIs, TooLate};
+use baton_proto::{Generation, Grant, HostId, Ownership, SessionId, Writer};
+
+const SESSION: SessionId = SessionId(7);
+
+fn grant(host: &str, generation: u64) -> Grant {
+    Grant { generation: Generation(generation), host: HostId::named(host) }
+}
+
+fn write(grant: Grant, sequence: u64) -> Writer {
+    Writer { grant, session: SESSION, sequence }
+}
+
+fn begin(volume: &mut Ownership, to: Grant) {
+    assert_eq!(volume.offer(to), Applied);
+    assert_eq!(volume.open(to, None, SESSION), Applied);
+}
+
+fn attached_to(owner: Grant) -> Ownership {
+    let mut volume = Ownership::default();
+    begin(&mut volume, owner);
+    assert_eq!(volume.claim(owner), Applied);
+    volume
+}
+
+#[test]
+fn the_source_writes_until_the_claim_and_never_after() {
+    let (a, b) = (grant("a", 1), grant("b", 2));
+    let mut volume = attached_to(a);
+    begin(&mut volume, b);
+    assert!(volume.may_read(b));
+    assert_eq!(volume.write(write(b, 0)), Early);
+    assert_eq!(volume.write(write(a, 0)), Applied);
+
+    assert_eq!(volume.claim(b), Applied);
+    assert_eq!(volume.write(write(a, 1)), Fenced);
+    assert_eq!(volume.write(write(b, 0)), Applied);
+}
+
+#[test]
+fn a_source_whose_answer_was_lost_still_learns_that_its_write_landed() {
+    let (a, b) = (grant("a", 1), grant("b", 2));
+    let mut volume = attached_to(a);
+    assert_eq!(volume.write(write(a, 0)), Applied);
+    begin(&mut volume, b);
+    volume.claim(b);
+    assert_eq!(volume.write(write(a, 0)), Repeated);
+}
+
+#[test]
+fn what_the_first_vm_left_in_a_buffer_is_refused_after_the_way_back() {
+    let (a, b, a_again) = (grant("a", 1), grant("b", 2), grant("a", 3));
+    let mut volume = attached_to(a);
+    for next in [b, a_again] {
+        begin(&mut volume, next);
+        volume.claim(next);
+    }
+    assert_eq!(volume.write(write(a, 0)), Fenced);
+    assert_eq!(volume.offer(a), Fenced);
+    assert_eq!(volume.claim(a), Fenced);
+}
+
+#[test]
+fn of_a_claim_and_an_abort_the_first_in_the_log_wins() {
+    let (a, b) = (grant("a", 1), grant("b", 2));
+    let mut claimed = attached_to(a);
+    begin(&mut claimed, b);
+    let mut aborted = claimed.clone();
+
+    assert_eq!(claimed.claim(b), Applied);
+    assert_eq!(claimed.withdraw(b.generation), TooLate);
+
+    assert_eq!(aborted.withdraw(b.generation), Applied);
+    assert_eq!(aborted.claim(b), Fenced);
+    assert_eq!(aborted.write(write(a, 0)), Applied);
+}
+
+#[test]
+fn an_abort_that_overtakes_its_offer_still_cancels_it() {
+    let (a, b) = (grant("a", 1), grant("b", 2));
+    let mut volume = attached_to(a);
+    volume.withdraw(b.generation);
+    assert_eq!(volume.offer(b), Fenced);
+}
+
+#[test]
+fn another_host_cannot_use_a_generation() {
+    let mut volume = attached_to(grant("a", 1));
+    assert_eq!(volume.write(write(grant("thief", 1), 0)), Fenced);
+    assert!(!volume.may_read(grant("thief", 1)));
+}
+
+#[test]
+fn writes_land_once_and_in_order() {
+    let a = grant("a", 1);
+    let mut volume = attached_to(a);
+    assert_eq!(volume.write(write(a, 1)), Early);
+    assert_eq!(volume.write(write(a, 0)), Applied);
+    assert_eq!(volume.write(write(a, 1)), Applied);
+    assert_eq!(volume.write(write(a, 0)), Repeated);
+}
+
+#[test]
+fn a_restarted_agent_fences_its_own_earlier_run() {
+    let (a, restarted) = (grant("a", 1), SessionId(8));
+    let mut volume = attached_to(a);
+    assert_eq!(volume.open(a, None, restarted), SessionIs(Some(SESSION)));
+    assert_eq!(volume.open(a, Some(SESSION), restarted), Applied);
+
+    assert_eq!(volume.write(write(a, 0)), SessionIs(Some(restarted)));
+    assert_eq!(volume.open(a, None, SESSION), SessionIs(Some(restarted)));
+}
+
+#[test]
+fn a_source_reads_until_it_is_released() {
+    let (a, b) = (grant("a", 1), grant("b", 2));
+    let mut volume = attached_to(a);
+    begin(&mut volume, b);
+    volume.claim(b);
+    assert!(volume.may_read(a));
+    volume.release(a.generation);
+    assert!(!volume.may_read(a));
+    assert_eq!(volume.write(write(b, 0)), Applied);
+}
