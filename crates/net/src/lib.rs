@@ -23,3 +23,6 @@ pub use clock::{NEVER, entropy, now, until};
 pub use credentials::{ClusterId, Credentials, PkiError};
 pub use directory::Directory;
 pub use endpoint::{Endpoint, Event, FIRST_TOKEN, Place, Stats};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,160 @@
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread;
+
+use baton_proto::BootId;
+use baton_proto::admin::AdminMessage;
+use baton_proto::limits::{FRAME_BYTES_MAX, PROTOCOL_VERSION};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+
+use super::*;
+use crate::credentials::server_name;
+use crate::frame;
+use crate::greeting::{Greeting, Hello};
+
+/// Sends bytes of the test's choice inside TLS, and returns all that comes back until the close.
+fn converse(config: ClientConfig, node: &mut Member, bytes: Vec<u8>) -> Vec<u8> {
+    let name = server_name(Role::Node).try_into().unwrap();
+    let tls = ClientConnection::new(config.into(), name).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(node.address()).unwrap());
+    let client = thread::spawn(move || {
+        let mut answer = Vec::new();
+        let _ = stream.write_all(&bytes).and_then(|()| stream.read_to_end(&mut answer));
+        answer
+    });
+    run_until([node], |_| client.is_finished());
+    client.join().unwrap()
+}
+
+fn config_of(cluster: &Cluster, name: &str) -> ClientConfig {
+    (*cluster.credentials(Role::Host, name).dialling).clone()
+}
+
+fn hello() -> Vec<u8> {
+    let hello = Greeting::Hello(Hello { shard: 0, to: None, boot: BootId(1), serial: 1 });
+    let mut bytes = Vec::new();
+    frame::append(&mut bytes, |buffer| hello.encode(buffer));
+    bytes
+}
+
+fn assert_unharmed(host: &mut Member, node: &mut Member) {
+    host.endpoint.send(node.party, Message::Ping);
+    run_until([host, node], |[_, node]| !node.messages.is_empty());
+    assert_eq!((&host.links[..], &node.messages[..]), (&[Link::Up][..], &[Message::Ping][..]));
+}
+
+#[test]
+fn a_dialler_with_another_clusters_certificate_is_refused() {
+    let (cluster, other) = (Cluster::new(), Cluster::new());
+    let mut node = cluster.start(Role::Node, "n1");
+    let mut config = config_of(&cluster, "h1");
+    config.client_auth_cert_resolver = config_of(&other, "h1").client_auth_cert_resolver;
+    assert_eq!(converse(config, &mut node, hello()), []);
+    assert_eq!((node.rejected(), node.links.len()), (1, 0));
+}
+
+#[test]
+fn a_dialler_with_no_certificate_is_refused() {
+    let cluster = Cluster::new();
+    let mut node = cluster.start(Role::Node, "n1");
+    let mut roots = rustls::RootCertStore::empty();
+    let authority =
+        rustls::pki_types::pem::PemObject::from_pem_file(cluster.folder.path().join("n1/ca.pem"));
+    roots.add(authority.unwrap()).unwrap();
+    let config =
+        ClientConfig::builder_with_provider(config_of(&cluster, "h1").crypto_provider().clone());
+    let config =
+        config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    assert_eq!(converse(config.with_no_client_auth(), &mut node, hello()), []);
+    assert_eq!((node.rejected(), node.links.len()), (1, 0));
+}
+
+#[test]
+fn a_dialler_talks_only_to_the_shard_that_it_wanted() {
+    let (cluster, other) = (Cluster::new(), Cluster::new());
+    let wanted = cluster.start(Role::Node, "n1").shard();
+    let impostors = [
+        (other.credentials(Role::Node, "n1"), 0),
+        (cluster.credentials(Role::Host, "n1"), 0),
+        (cluster.credentials(Role::Node, "n2"), 0),
+        (cluster.credentials(Role::Node, "n1"), 1),
+    ];
+    for (i, (credentials, shard)) in impostors.into_iter().enumerate() {
+        let place = Place { address: LOOPBACK, listen: Some(0), shard };
+        let mut impostor = cluster.start_at(&credentials, place);
+        let mut host = cluster.start(Role::Host, &format!("h{i}"));
+        host.dial_at(wanted, impostor.address());
+        run_until([&mut host, &mut impostor], |[host, _]| host.rejected() > 0);
+        assert!(host.links.is_empty() && impostor.links.is_empty(), "impostor {i}");
+    }
+}
+
+#[test]
+fn another_protocol_version_is_refused_and_told_ours() {
+    let cluster = Cluster::new();
+    let mut node = cluster.start(Role::Node, "n1");
+    let mut bytes = hello();
+    bytes[4..8].copy_from_slice(&(PROTOCOL_VERSION + 1).to_le_bytes());
+    let answer = converse(config_of(&cluster, "h1"), &mut node, bytes);
+    assert_eq!(answer[4..8], PROTOCOL_VERSION.to_le_bytes());
+    assert_eq!((node.rejected(), node.links.len()), (1, 0));
+}
+
+#[test]
+fn a_members_garbage_or_huge_frame_costs_only_its_own_connection() {
+    let huge = (FRAME_BYTES_MAX as u32 + 1).to_le_bytes();
+    for bad in [&huge[..], &[2, 0, 0, 0, 0x7f, 0x7f]] {
+        let cluster = Cluster::new();
+        let (mut host, mut node) = host_and_node(&cluster);
+        converse(config_of(&cluster, "h2"), &mut node, [&hello(), bad].concat());
+        assert_eq!(node.rejected(), 1);
+        assert_unharmed(&mut host, &mut node);
+    }
+}
+
+#[test]
+fn strangers_who_send_garbage_or_nothing_keep_no_member_out() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
+    let mut strangers: Vec<_> =
+        (0..300).map(|_| TcpStream::connect(node.address()).unwrap()).collect();
+    for (i, stranger) in strangers.iter_mut().take(200).enumerate() {
+        stranger.write_all(&[[22, 3, 3, 0, 9], [i as u8; 5]][i % 2]).unwrap();
+        stranger.write_all(&[0; 9000]).unwrap();
+    }
+    connect(&mut host, &mut node);
+    assert_unharmed(&mut host, &mut node);
+    assert!(node.rejected() >= 190 && node.links == [Link::Up]);
+}
+
+#[test]
+fn a_revoked_member_is_cut_off_and_stays_out_after_a_restart() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    let mut control = cluster.start(Role::Control, "c1");
+    node.endpoint.join(node.directory.clone(), &[control.address()]);
+    run_until([&mut node, &mut control], |[_, control]| control.is_up());
+
+    let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]);
+    control.endpoint.send(node.party, Message::Admin(revoked));
+    run_until([&mut host, &mut node, &mut control], |[host, ..]| host.rejected() == 1);
+    node.directory.save().unwrap();
+
+    let mut node = cluster.start(Role::Node, "n1");
+    host.dial(&node);
+    run_until([&mut host, &mut node], |[_, node]| node.rejected() == 1);
+    assert_eq!(host.links, [Link::Up, Link::Down]);
+}
+
+#[test]
+fn only_a_controller_can_revoke_or_list() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    let listing = Listing { shard: node.shard(), node_name: "n1".into(), address: node.address() };
+    let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]);
+    for message in [AdminMessage::Directory(vec![listing]), revoked] {
+        host.endpoint.send(node.party, Message::Admin(message));
+    }
+    assert_unharmed(&mut host, &mut node);
+    assert_eq!(node.directory.address(node.shard()), None);
+}
