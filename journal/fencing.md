@@ -1,0 +1,53 @@
+# Fencing: what reservations taught us, and where the check goes
+
+## The problem
+
+For a few seconds two hosts hold one disk, and one of them may wake from a pause with writes in
+flight. The brief points to SCSI and NVMe persistent reservations.
+
+## What we took from them, and what not
+
+Reservations have the right shape: the target, not the initiator, enforces who may write, and a
+newcomer can preempt without the old holder's help. Three things about them are wrong for us.
+
+- **A write doesn't carry the generation.** It is judged by which initiator sent it. After A→B→A, a
+  write that A's first VM left in a buffer is A's write again. So each of our writes carries its
+  generation, and an export is bound to one generation for life.
+- **A plain preempt doesn't wait for commands in flight.** We put writes and changes of owner in one
+  log, so there is no "in flight" between the check and the write.
+- **A preempted host may register again.** Ours can't: only a controller offers, `highest` never
+  falls, and a generation is bound to one host's certificate.
+
+Fencing tokens, as lock services hand them out, have the remaining gap: the resource learns of a
+new token only when its holder first uses it. A VM with three disks could then be fenced on one and
+not on the others. The lead volume's log decides for all of them, and the destination acknowledges
+nothing until every claim is committed.
+
+## Where to check: at the end of the log, or at apply
+
+The starting design has the target check each write against the state at the end of its log, before
+appending. That needs a second, speculative copy of the ownership state, rolled back when the log
+is. It also leaves refusals outside the log, and each of those would then need its own proof that
+the epoch still stands: a deposed target that tells the true owner EPERM destroys a file system.
+
+We check when a committed entry is applied instead (`Ownership::write`). Every answer to a record,
+refusals and duplicates included, is then a function of the committed log, and there is one copy of
+the state. The cost is that a zombie's writes and a failover's resends take journal space before
+they are found out. Both are bounded by the host's window, and both are rare. This was chosen by
+reasoning; there was no speed to be had either way.
+
+## Two details that the first sketch lacked
+
+- **Former owners are remembered** (the last four). A source whose write landed just before the
+  switch, and whose answer was lost, resends it. Telling it EPERM would be a wrong answer: the data
+  is there. It now gets `Repeated`.
+- **Running out of space can't use up a sequence number,** or a resend would look like a duplicate
+  and be acknowledged. So the refusal stays outside the log, under a confirmed epoch, and the host
+  opens a new session before it reports ENOSPC.
+
+## Partial blocks
+
+The design had nodes journal a partial block whole. Only the owner writes, so its agent can widen a
+512-byte write by reading the block first, and nodes then see only whole blocks. That takes a read
+and a wait out of apply, which can stay synchronous and in memory. A sub-block write costs two round
+trips; guests with 4 KiB file system blocks rarely make one.
