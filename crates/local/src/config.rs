@@ -1,8 +1,10 @@
-//! Each member's config file, written afresh at every start.
+//! Each member's config file and credentials, written afresh at every start.
 
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 
+use baton_net::Authority;
+use baton_proto::Identity;
 use serde_json::json;
 
 use crate::Role;
@@ -13,12 +15,25 @@ pub fn write_all(layout: &Layout) -> Result<(), Error> {
     for folder in [layout.configs(), layout.logs()] {
         DirBuilder::new().recursive(true).mode(0o700).create(&folder).at(&folder)?;
     }
+    let authority = authority(layout)?;
     for member in layout.members() {
+        let identity = Identity::new(member.role, &member.name);
+        authority.issue(&identity, &[], layout.credentials(&member))?;
         let (path, data) = (layout.config(&member), layout.data(&member));
         fs::write(&path, text(layout, &member)).at(&path)?;
         fs::create_dir_all(&data).at(&data)?;
     }
     Ok(())
+}
+
+fn authority(layout: &Layout) -> Result<Authority, Error> {
+    let folder = layout.authority();
+    if folder.exists() {
+        return Ok(Authority::load(folder)?);
+    }
+    let authority = Authority::generate()?;
+    authority.save(folder)?;
+    Ok(authority)
 }
 
 fn text(layout: &Layout, member: &Member) -> String {

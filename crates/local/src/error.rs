@@ -27,6 +27,8 @@ pub enum Error {
     Started(String),
     #[error("{0} is not running")]
     Stopped(String),
+    #[error(transparent)]
+    Pki(#[from] baton_net::PkiError),
     #[error("{path}: {cause}")]
     Io { path: PathBuf, cause: io::Error },
 }

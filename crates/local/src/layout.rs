@@ -162,6 +162,10 @@ impl Layout {
         self.dir.join(&member.name)
     }
 
+    pub fn authority(&self) -> PathBuf {
+        self.dir.join("authority")
+    }
+
     pub fn credentials(&self, member: &Member) -> PathBuf {
         self.dir.join("credentials").join(&member.name)
     }
