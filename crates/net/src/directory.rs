@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, mem, thread};
@@ -28,6 +28,7 @@ struct Shared {
 struct Contents {
     addresses: BTreeMap<ShardId, SocketAddr>,
     names: BTreeMap<NodeId, String>,
+    machines: BTreeSet<IpAddr>,
     revoked: BTreeSet<Identity>,
     #[serde(skip)]
     unsaved: bool,
@@ -58,6 +59,11 @@ impl Directory {
         self.contents().names.get(&node).cloned()
     }
 
+    /// Whether some node has been listed at this address.
+    pub(crate) fn has_node_at(&self, address: IpAddr) -> bool {
+        self.contents().machines.contains(&address)
+    }
+
     pub(crate) fn revoked(&self) -> Vec<Identity> {
         self.contents().revoked.iter().cloned().collect()
     }
@@ -68,6 +74,7 @@ impl Directory {
         for Listing { shard, node_name, address } in listings {
             contents.unsaved |= contents.addresses.insert(shard, address) != Some(address);
             contents.names.insert(shard.node, node_name);
+            contents.machines.insert(address.ip());
         }
         self.save_soon(contents);
     }

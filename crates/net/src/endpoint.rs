@@ -76,6 +76,9 @@ struct Line {
     address: SocketAddr,
     /// Set if we dialled.
     goal: Option<Goal>,
+    /// Its handshake goes first, as it is ours or seems to be a node's. After a glitch, a target
+    /// must be heard again before its replicas replace it, however many hosts are dialling too.
+    urgent: bool,
     stage: Stage,
     /// When the socket connected or, once the line is up, when it came up.
     since: Time,
@@ -421,6 +424,7 @@ impl Line {
     fn schedule(&mut self, token: Token, readable: &mut Readable, writable: &mut Vec<Token>) {
         if self.connection.can_read() && !mem::replace(&mut self.to_read, true) {
             match self.party() {
+                None if self.urgent => readable.strangers.push_front(token),
                 None => readable.strangers.push_back(token),
                 Some(Party::Host(_)) => readable.hosts.push_back(token),
                 Some(_) => readable.members.push_back(token),

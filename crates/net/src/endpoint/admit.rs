@@ -17,11 +17,11 @@ use crate::dial::{Connect, Goal};
 use crate::fault::Fault;
 use crate::greeting::{Greeting, Hello, Refusal};
 use crate::tls::Tls;
-use crate::{NEVER, socket};
+use crate::{Directory, NEVER, socket};
 
 /// A step of a handshake takes as long as dozens of requests, so a storm of them is spread out.
 const HANDSHAKE_STEPS_PER_TURN: usize = 4;
-const ACCEPTS_PER_TURN: usize = 16;
+const ACCEPTS_PER_TURN: usize = 32;
 /// More than this many handshakes wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 1024;
 /// Strangers must not be able to fill the log.
@@ -113,10 +113,12 @@ impl Endpoint {
             Some(Goal::Controller(_)) => Tls::dialler(&self.credentials, Role::Control),
             None => Tls::acceptor(&self.credentials),
         };
+        let is_node = |known: &Directory| known.has_node_at(address.ip());
         let mut line = Box::new(Line {
             connection: Connection::new(stream, tls.expect("the credentials have been checked")),
             address,
             goal,
+            urgent: goal.is_some() || self.directory.as_ref().is_some_and(is_node),
             stage: Stage::Securing,
             since: self.now,
             watch: Watch::default(),

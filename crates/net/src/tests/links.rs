@@ -85,6 +85,28 @@ fn a_stopped_process_keeps_its_connection_and_is_not_dialled_over_and_over() {
     assert_eq!(stopped.incoming().map_while(Result::ok).count(), 1);
 }
 
+#[test]
+fn a_shard_gets_through_a_storm_of_hosts_handshakes_ahead_of_them() {
+    let cluster = Cluster::new();
+    let mut node = cluster.start(Role::Node, "n1");
+    let mut hosts: Vec<_> = (0..100).map(|i| cluster.start(Role::Host, &format!("h{i}"))).collect();
+    for host in &mut hosts {
+        host.dial(&node);
+        run_until([host], |[host]| host.endpoint.stats().bytes_sent > 0);
+    }
+    let place = Place { address: [127, 0, 0, 2].into(), listen: Some(0), shard: 0 };
+    let mut peer = cluster.start_at(&cluster.credentials(Role::Node, "n2"), place);
+    let listing = Listing { shard: peer.shard(), node_name: "n2".into(), address: peer.address() };
+    node.directory.list(vec![listing]);
+    connect(&mut peer, &mut node);
+
+    let answered = hosts.iter_mut().map(|host| {
+        host.turn();
+        host.endpoint.stats().bytes_received > 0
+    });
+    assert!(answered.filter(|answered| *answered).count() < 50);
+}
+
 /// A proxy whose kernel can be made to drop all that a dialler sends it, without a word.
 struct Switch {
     listener: TcpListener,

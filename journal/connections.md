@@ -1,0 +1,38 @@
+# Connections: one non-blocking endpoint for each thread
+
+**Problem.** Every write crosses the network layer six times (host to target, to two replicas, and
+back), and IOPS per busy core is one of the three figures that count. A shard may have 600 hosts,
+nearly all idle, and 600 agents must fit on one machine.
+
+**Options** (reasoned, not measured against each other).
+
+| | For | Against |
+| --- | --- | --- |
+| tokio, a task for each connection | Least code | A wake-up and a channel between each socket and the shard; no place to set a turn's budgets |
+| mio, in the shard's own loop | Sends gather until the end of a turn, then cost one write for each connection | Scheduling is ours to write |
+| io_uring for sockets | Fewer system calls | Needs the mio path anyway where it is forbidden; a ring can keep a killed process's sockets open |
+
+We took mio. The caller owns the poll, so the disk and the NBD sockets wait in the same call.
+
+**TLS.** rustls with `ring`, since aws-lc needs more than gcc to build. The price is no post-quantum
+key exchange. We use the unbuffered API: the buffered one reads 4 KiB at a time into a buffer that
+each connection keeps, while this one works in three buffers that a thread's connections share. It
+still copies each record once more than it must. `dangerous_into_kernel_connection` would save
+that, but then the record layer and key updates would be our own code, so we left it.
+
+**Messages are queued, not their bytes.** Encoding waits until the socket has room. Until then a
+payload is shared with the log and the other replica's queue, and a stopped peer costs little.
+
+**Certificates** (rcgen, P-256) name their member in a URI, because members' names need not be valid
+DNS names. They never expire and handshakes never read the calendar, so a clock that jumps can't
+cut a member off. A member leaves by being revoked. That list only grows, so a controller that is
+behind can't let anyone back in.
+
+**Two shards, one connection.** Either may dial, as either may be the one that notices a loss. The
+acceptor has the last word, and if two hellos cross, the lower shard's wins. That alone is not
+enough: the loser's hello may be read after the winner is up, and would then replace it with a
+connection that is already dead. So hellos are numbered, and an older one never replaces a newer. A
+test runs 199 interleavings and demands exactly one `Link::Up` at each end.
+
+**The monitoring port** is a thread and `httparse`. axum would bring a runtime to each of 600
+agents, and `tiny_http` a pool of threads that has no upper bound.

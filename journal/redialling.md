@@ -1,0 +1,38 @@
+# Redialling: ask the kernel whether packets are lost
+
+**Problem.** TCP doubles its timeout from 200 ms, so it retries at about 0.2, 0.6, 1.4, 3.0 and 6.2 s:
+a 3 s glitch can last 6. A new connection mends that. But a peer that is stopped, busy or pushing
+back is silent too, and dialling it again and again only fills its backlog and costs handshakes.
+
+**Options.**
+
+- *Redial after any silence.* It can't tell the two apart.
+- *`TCP_USER_TIMEOUT`.* It also fires on a zero window, so back-pressure would cut connections.
+- *`TCP_RTO_MAX_MS`.* Its floor is one second, which is the whole budget, and it needs Linux 6.15. We
+  set it anyway, to bound the backoff of window probes.
+- *`TCP_INFO`.* A stopped process's kernel still acknowledges. So a connection is given up when TCP
+  has timed out and is still unanswered 100 ms later. Only connections with bytes in flight are
+  looked at. We chose this.
+
+A connect is given up after about 200 ms, since a lost SYN is repeated only after a second. So
+members must be less than about 150 ms of round trip apart, which liveness demands already. A
+handshake, though, is waited for for 10 s, which spares a stopped peer's backlog.
+
+**The end that gives up may not be the end that can dial.** A controller that closes a host's
+connection during a glitch has its reset lost too. So diallers have TCP keep-alive at one second,
+which costs the process no wake-up.
+
+**Shards first.** After a total glitch two replicas elect a new target once they have heard each
+other for 400 ms without it. Were the target's handshakes to queue behind those of 600 hosts, the
+storm itself could change targets. So handshakes that we dialled, or that come from a node's
+address, go to the front. This came from reading the election rule, not from a failure.
+
+**A killed process** resets its connections. The redial is at once, then after 1, 2, 4… ms, since the
+dying listener may still take the first. But Linux frees a process's memory before it closes its
+sockets. Measured with a process that only touches memory, from SIGKILL to the peer's end of file:
+
+| Resident | 4 KiB pages | Transparent huge pages |
+| --- | --- | --- |
+| 128 MiB | 17 ms | 2 ms |
+| 512 MiB | 84 ms | 4 ms |
+| 2 GiB | 277 ms | 12 ms |
