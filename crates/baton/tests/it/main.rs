@@ -2,4 +2,10 @@
 
 mod api;
 mod bad_input;
+mod fencing;
+mod garbage;
+mod guest;
 mod harness;
+mod libvirt;
+mod live_migration;
+mod outside_clients;

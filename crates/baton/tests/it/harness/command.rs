@@ -1,8 +1,10 @@
 //! Running programs, and judging how they ended.
 
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
-use super::BATON;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{BATON, wait_until};
 
 /// `baton`, with arguments that hold no spaces, and no cluster from our own environment.
 pub fn baton(words: &str) -> Command {
@@ -10,6 +12,41 @@ pub fn baton(words: &str) -> Command {
     command.args(words.split_whitespace());
     command.env_remove("BATON_API").env_remove("BATON_TOKEN").env_remove("BATON_CA");
     command
+}
+
+/// Runs a program, with arguments that hold no spaces.
+pub fn run(words: &str) -> Ran {
+    let mut words = words.split_whitespace();
+    Ran::from(Command::new(words.next().unwrap()).args(words).env("LC_ALL", "C"))
+}
+
+/// A program that runs until this is dropped, or the thread that started it is killed.
+pub struct Background(Child);
+
+impl Background {
+    /// `more` are arguments that may hold spaces.
+    pub fn start(words: &str, more: &[&str]) -> Self {
+        let mut command = Command::new("setpriv");
+        command.arg("--pdeathsig=KILL").args(words.split_whitespace()).args(more);
+        Self(command.stdin(Stdio::null()).spawn().unwrap())
+    }
+
+    pub fn kill(&self) {
+        kill_process(Pid::from_child(&self.0), Signal::KILL).unwrap();
+    }
+
+    #[track_caller]
+    pub fn wait_for_success(&mut self) {
+        wait_until("the program ended", || self.0.try_wait().unwrap().is_some());
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
 }
 
 /// A program that has run to its end.

@@ -8,10 +8,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use baton_local::{Cluster, Program, Shape};
+use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 pub use api::Api;
-pub use command::{Ran, baton};
+pub use command::{Background, Ran, baton, run};
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 pub const MIB: u64 = 1 << 20;
@@ -77,6 +78,13 @@ impl Drop for TestCluster {
 /// Its name is short, because a socket's path must fit in 107 bytes.
 pub fn temporary_folder() -> TempDir {
     TempDir::with_prefix("baton-").unwrap()
+}
+
+/// Incompressible bytes, the same for the same seed.
+pub fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand_pcg::Pcg64::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
 }
 
 #[track_caller]

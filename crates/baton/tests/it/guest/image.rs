@@ -1,0 +1,112 @@
+//! The guest's kernel and disks, before and after a run.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use baton_api::Exports;
+use tempfile::TempDir;
+
+use crate::harness::{MIB, Ran, TestCluster, run, temporary_folder};
+
+/// The name of the guest's attachment.
+pub const VM: &str = "vm";
+/// Each volume, with its file system's block size. The small blocks make agents widen writes.
+const DISKS: [(&str, u32); 2] = [("root", 4096), ("data", 1024)];
+const DISK_BYTES: u64 = 256 * MIB;
+/// In the order in which they must be loaded.
+const MODULES: [&str; 6] = [
+    "virtio_ring",
+    "virtio",
+    "virtio_pci_legacy_dev",
+    "virtio_pci_modern_dev",
+    "virtio_pci",
+    "virtio_blk",
+];
+pub const KERNEL_ARGUMENTS: &str = "console=ttyS0 quiet panic=-1 no_timer_check";
+
+/// A Linux guest that writes numbered records to two ext4 disks, and fsyncs each: see `init.sh`.
+pub struct Guest {
+    dir: TempDir,
+}
+
+impl Guest {
+    /// Formats the disks, and leaves them attached to `h1`.
+    pub fn install(cluster: &TestCluster) -> Self {
+        let guest = Self { dir: temporary_folder() };
+        guest.pack_initrd();
+        let attachment = cluster.api.vm(VM, "h1", &DISKS.map(|(volume, _)| volume), DISK_BYTES);
+        for (volume, block_bytes) in DISKS {
+            let (image, kib) = (guest.path(volume), DISK_BYTES / 1024);
+            run(&format!("/sbin/mkfs.ext4 -q -N 65536 -b {block_bytes} {image} {kib}k")).ok();
+            let export = &attachment.exports[volume];
+            run(&format!("qemu-img convert -n -f raw -O raw {image} {export}")).ok();
+        }
+        guest
+    }
+
+    /// A file of the guest's own, which lasts as long as it does.
+    pub fn path(&self, name: &str) -> String {
+        self.dir.path().join(name).display().to_string()
+    }
+
+    pub fn kernel(&self) -> String {
+        kernel_folder().join("vmlinuz").display().to_string()
+    }
+
+    pub fn initrd(&self) -> String {
+        self.path("initrd")
+    }
+
+    fn pack_initrd(&self) {
+        let root = PathBuf::from(self.path("initrd.d"));
+        for folder in ["bin", "dev", "modules"] {
+            fs::create_dir_all(root.join(folder)).unwrap();
+        }
+        let add = |from: &Path, to: &str| {
+            let copied = fs::copy(from, root.join(to));
+            copied.unwrap_or_else(|error| panic!("{from:?}: {error}; run `make setup`"));
+        };
+        add(Path::new("/bin/busybox"), "bin/busybox");
+        add(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/it/guest/init.sh"), "init");
+        for (rank, module) in MODULES.iter().enumerate() {
+            add(&kernel_folder().join(format!("{module}.ko")), &format!("modules/{rank}.ko"));
+        }
+        let pack = format!("find . | busybox cpio -o -H newc -F {}", self.initrd());
+        Ran::from(Command::new("sh").args(["-c", &pack]).current_dir(root)).ok();
+    }
+
+    /// Every byte of both disks.
+    pub fn contents(&self, exports: &Exports) -> [Vec<u8>; 2] {
+        DISKS.map(|(volume, _)| fs::read(self.download(exports, volume)).unwrap())
+    }
+
+    /// After a power cut: once its journal is replayed, each file system is clean and holds the
+    /// first `synced` records.
+    pub fn assert_intact(&self, exports: &Exports, synced: u64) {
+        for (volume, _) in DISKS {
+            let (image, files) = (self.download(exports, volume), temporary_folder());
+            run(&format!("/sbin/e2fsck -p -E journal_only {image}")).ok();
+            run(&format!("/sbin/e2fsck -f -n {image}")).ok();
+            let dump = format!("rdump / {}", files.path().display());
+            Ran::from(Command::new("/sbin/debugfs").args(["-R", &dump, &image])).ok();
+            for n in 1..=synced {
+                let record: String = (n..=n + 1000).map(|line| format!("{line}\n")).collect();
+                let found = fs::read_to_string(files.path().join(n.to_string()));
+                assert!(found.is_ok_and(|found| found == record), "{volume} lost record {n}");
+            }
+        }
+    }
+
+    fn download(&self, exports: &Exports, volume: &str) -> String {
+        let image = self.path(volume);
+        run(&format!("qemu-img convert -f raw -O raw {} {image}", exports[volume])).ok();
+        image
+    }
+}
+
+/// Where `scripts/setup.sh` unpacks it.
+fn kernel_folder() -> PathBuf {
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    cache.unwrap_or_else(|| env::home_dir().unwrap().join(".cache")).join("baton/guest-kernel")
+}

@@ -1,0 +1,9 @@
+//! A real Linux guest, for tests that put a hypervisor on top of Baton.
+
+mod console;
+mod image;
+mod qemu;
+
+pub use console::Console;
+pub use image::{Guest, KERNEL_ARGUMENTS, VM};
+pub use qemu::Qemu;

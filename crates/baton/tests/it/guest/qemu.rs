@@ -1,0 +1,132 @@
+//! One QEMU process, and its monitor.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+
+use serde_json::{Value, json};
+
+use super::{Console, Guest, KERNEL_ARGUMENTS};
+use crate::harness::{Background, PATIENCE, wait_until};
+
+/// In bytes a second: too slow for a migration ever to end, and no limit to speak of.
+const CRAWL: u64 = 64 * 1024;
+const FULL_SPEED: u64 = 1 << 32;
+
+pub struct Qemu {
+    pub console: Console,
+    monitor: BufReader<UnixStream>,
+    /// Where it waits for a guest, if it was started for that.
+    incoming: String,
+    process: Background,
+}
+
+impl Qemu {
+    /// `disks` are options, as the command line prints them.
+    pub fn boot(guest: &Guest, disks: &str) -> Self {
+        Self::start(guest, "boot", disks)
+    }
+
+    /// Waits for the guest to arrive by the migration of this name.
+    pub fn receive(guest: &Guest, migration: &str, disks: &str) -> Self {
+        let mut qemu = Self::start(guest, migration, &format!("{disks} -incoming defer"));
+        qemu.ask("migrate-incoming", json!({ "uri": qemu.incoming }));
+        qemu
+    }
+
+    fn start(guest: &Guest, name: &str, options: &str) -> Self {
+        let [console, socket, incoming] =
+            ["console", "qmp", "incoming"].map(|kind| guest.path(&format!("{name}.{kind}")));
+        let (kernel, initrd) = (guest.kernel(), guest.initrd());
+        let words = format!(
+            "qemu-system-x86_64 -accel tcg -m 128 -nodefaults -display none -no-reboot {options} \
+             -serial file:{console} -qmp unix:{socket},server=on,wait=off \
+             -kernel {kernel} -initrd {initrd} -append"
+        );
+        let process = Background::start(&words, &[KERNEL_ARGUMENTS]);
+
+        let mut stream = None;
+        wait_until("QEMU opened its monitor", || {
+            stream = UnixStream::connect(&socket).ok();
+            stream.is_some()
+        });
+        let monitor = BufReader::new(stream.unwrap());
+        monitor.get_ref().set_read_timeout(Some(PATIENCE)).unwrap();
+        let (console, incoming) = (Console(console), format!("unix:{incoming}"));
+        let mut qemu = Self { console, monitor, incoming, process };
+        qemu.tell("qmp_capabilities");
+        qemu
+    }
+
+    /// Starts a migration that goes on until it is cancelled or sped up.
+    pub fn start_copying_to(&mut self, destination: &Self) {
+        let pause = json!({ "capability": "pause-before-switchover", "state": true });
+        self.ask("migrate-set-capabilities", json!({ "capabilities": [pause] }));
+        self.ask("migrate-set-parameters", json!({ "max-bandwidth": CRAWL }));
+        self.ask("migrate", json!({ "uri": destination.incoming }));
+        self.wait_for_migration("active");
+    }
+
+    /// Returns when the guest is stopped here, with its I/O drained.
+    pub fn finish_copying(&mut self) {
+        let hurry = json!({ "max-bandwidth": FULL_SPEED, "downtime-limit": 2000 });
+        self.ask("migrate-set-parameters", hurry);
+        self.wait_for_migration("pre-switchover");
+    }
+
+    pub fn switch_over(&mut self) {
+        self.ask("migrate-continue", json!({ "state": "pre-switchover" }));
+        self.wait_for_migration("completed");
+    }
+
+    pub fn cancel_migration(&mut self) {
+        self.tell("migrate_cancel");
+        self.wait_for_migration("cancelled");
+    }
+
+    #[track_caller]
+    fn wait_for_migration(&mut self, status: &str) {
+        wait_until(&format!("the migration was {status}"), || {
+            let migration = self.tell("query-migrate");
+            assert_ne!(migration["status"], "failed", "{migration}");
+            migration["status"] == status
+        });
+    }
+
+    /// Any error that the guest would have seen leaves this at `io-error`.
+    pub fn status(&mut self) -> Value {
+        self.tell("query-status")["status"].take()
+    }
+
+    /// Ends it in an orderly way, which flushes the disks once more.
+    pub fn quit(mut self) {
+        writeln!(self.monitor.get_ref(), "{}", json!({ "execute": "quit" })).unwrap();
+        self.process.wait_for_success();
+    }
+
+    /// Returns the last record that the guest had synced.
+    pub fn cut_power(mut self) -> u64 {
+        assert_eq!(self.status(), "running");
+        drop(self.process);
+        self.console.synced()
+    }
+
+    #[track_caller]
+    pub fn tell(&mut self, command: &str) -> Value {
+        self.ask(command, json!({}))
+    }
+
+    #[track_caller]
+    fn ask(&mut self, command: &str, arguments: Value) -> Value {
+        let request = json!({ "execute": command, "arguments": arguments });
+        writeln!(self.monitor.get_ref(), "{request}").unwrap();
+        // The greeting and events come between the answers.
+        for line in (&mut self.monitor).lines() {
+            let mut message: Value = serde_json::from_str(&line.unwrap()).unwrap();
+            assert!(message.get("error").is_none(), "{request}: {message}");
+            if let Some(answer) = message.get_mut("return") {
+                return answer.take();
+            }
+        }
+        panic!("QEMU ended before it answered {request}");
+    }
+}

@@ -1,0 +1,167 @@
+//! The recipe of docs/HYPERVISORS.md, between two real libvirt daemons.
+
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs, thread};
+
+use baton_api::{Attachment, Migration, MigrationState, Page};
+
+use crate::guest::{Console, Guest, KERNEL_ARGUMENTS, VM};
+use crate::harness::{BATON, Background, Ran, TestCluster, run, wait_until};
+
+const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/baton-virsh-migrate");
+
+/// A libvirt daemon that takes itself for a machine of its own.
+struct Hypervisor {
+    host: &'static str,
+    uri: String,
+    daemon: Background,
+}
+
+impl Hypervisor {
+    /// In its namespaces it has its own host name, is not root and so keeps to its own folder, and
+    /// takes its guests with it when it is killed. The shell stays, to reap them.
+    fn start(guest: &Guest, host: &'static str, number: u8) -> Self {
+        let home = guest.path(host);
+        fs::create_dir_all(format!("{home}/libvirt")).unwrap();
+        let uuid = format!("host_uuid = \"ba701000-0000-4000-8000-0000000000{number:02x}\"\n");
+        fs::write(format!("{home}/libvirt/libvirtd.conf"), uuid).unwrap();
+        let qemu = "stdio_handler = \"file\"\nsecurity_driver = \"none\"\nmax_core = 0\n";
+        fs::write(format!("{home}/libvirt/qemu.conf"), qemu).unwrap();
+
+        let isolated = format!(
+            "env HOME={home} XDG_CONFIG_HOME={home} XDG_CACHE_HOME={home} XDG_RUNTIME_DIR={home} \
+             unshare --map-root-user --uts --pid --mount-proc --kill-child sh -c"
+        );
+        let script = format!(
+            "hostname {host}.invalid; unshare --map-user=65534 --map-group=65534 /usr/sbin/libvirtd; :"
+        );
+        let daemon = Background::start(&isolated, &[&script]);
+        let uri = format!("qemu+unix:///session?socket={home}/libvirt/libvirt-sock");
+        let socket = format!("{home}/libvirt/libvirt-sock");
+        wait_until("libvirt opened its socket", || Path::new(&socket).exists());
+        Self { host, uri, daemon }
+    }
+
+    fn virsh(&self, words: &str) -> Ran {
+        run(&format!("virsh --connect {} {words}", self.uri))
+    }
+
+    fn wait_until_copying(&self) {
+        wait_until("the guest's memory was being copied", || {
+            self.virsh(&format!("domjobinfo {VM}")).stdout.contains("Memory processed")
+        });
+    }
+}
+
+struct Scene {
+    console: Console,
+    guest: Guest,
+    cluster: TestCluster,
+}
+
+impl Scene {
+    /// The guest is defined and writing on the first hypervisor.
+    fn start() -> (Self, Hypervisor, Hypervisor) {
+        let cluster = TestCluster::start();
+        let guest = Guest::install(&cluster);
+        let [h1, h2] = [("h1", 1), ("h2", 2)].map(|(host, n)| Hypervisor::start(&guest, host, n));
+
+        let disks = cluster.baton(&format!("attachment show {VM} --only libvirt")).ok();
+        let (kernel, initrd, console) = (guest.kernel(), guest.initrd(), guest.path("console"));
+        let domain = format!(
+            "<domain type='qemu'>
+               <name>{VM}</name>
+               <memory unit='MiB'>128</memory>
+               <os>
+                 <type arch='x86_64'>hvm</type>
+                 <kernel>{kernel}</kernel>
+                 <initrd>{initrd}</initrd>
+                 <cmdline>{KERNEL_ARGUMENTS}</cmdline>
+               </os>
+               <on_reboot>destroy</on_reboot>
+               <devices>
+                 {disks}
+                 <serial type='file'><source path='{console}' append='on'/></serial>
+               </devices>
+             </domain>"
+        );
+        fs::write(guest.path("domain.xml"), domain).unwrap();
+        h1.virsh(&format!("define {}", guest.path("domain.xml"))).ok();
+        h1.virsh(&format!("start {VM}")).ok();
+        let console = Console(console);
+        console.wait_for_more_records();
+        (Self { console, guest, cluster }, h1, h2)
+    }
+
+    fn migrate(&self, from: &Hypervisor, to: &Hypervisor, options: &str) -> Ran {
+        let bin = Path::new(BATON).parent().unwrap().display();
+        let channel = format!("unix://{}", self.guest.path(&format!("{}.incoming", to.host)));
+        Ran::from(
+            Command::new(SCRIPT)
+                .args([VM, to.host, &to.uri, "--migrateuri", &channel])
+                .args(options.split_whitespace())
+                .env("PATH", format!("{bin}:{}", env::var("PATH").unwrap()))
+                .env("LIBVIRT_DEFAULT_URI", &from.uri)
+                .env("BATON_API", self.cluster.api())
+                .env("BATON_TOKEN", self.cluster.token()),
+        )
+    }
+
+    fn assert_nothing_lost(&self, on: &Hypervisor, migrations: &[MigrationState]) {
+        self.console.wait_for_more_records();
+        on.virsh(&format!("destroy {VM}")).ok();
+
+        let found = self.cluster.api.get("migrations").ok::<Page<Migration>>().items;
+        assert_eq!(found.iter().map(|it| it.state).collect::<Vec<_>>(), migrations);
+        let attachment: Attachment = self.cluster.api.get(&format!("attachments/{VM}")).ok();
+        assert_eq!(attachment.host, on.host);
+        self.guest.assert_intact(&attachment.exports, self.console.synced());
+
+        // The next boot must find its disks too.
+        let saved = on.virsh(&format!("dumpxml {VM}")).ok();
+        for export in attachment.exports.values() {
+            assert!(saved.contains(baton_api::socket_of(export).unwrap()), "{saved}");
+        }
+    }
+}
+
+#[test]
+fn virsh_moves_a_guest_there_and_back() {
+    let (scene, h1, h2) = Scene::start();
+    scene.migrate(&h1, &h2, "").ok();
+    scene.console.wait_for_more_records();
+    scene.migrate(&h2, &h1, "").ok();
+    scene.assert_nothing_lost(&h1, &[MigrationState::Finished; 2]);
+}
+
+#[test]
+fn a_migration_that_is_cancelled_or_loses_its_destination_is_aborted() {
+    let (scene, h1, h2) = Scene::start();
+    let fail_by = |fault: &(dyn Fn() + Sync)| {
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                h1.wait_until_copying();
+                fault();
+            });
+            scene.migrate(&h1, &h2, "--bandwidth 1").failed(1, "is aborted");
+        });
+    };
+    fail_by(&|| drop(h1.virsh(&format!("domjobabort {VM}")).ok()));
+    scene.console.wait_for_more_records();
+    fail_by(&|| h2.daemon.kill());
+    scene.assert_nothing_lost(&h1, &[MigrationState::Aborted; 2]);
+}
+
+#[test]
+fn a_guest_paused_by_a_restart_of_its_agent_resumes_unharmed() {
+    let (scene, h1, _h2) = Scene::start();
+    scene.cluster.process("h1").kill().unwrap();
+    // Before 9.2, libvirt gives QEMU no reconnect delay. Since then, this takes that long.
+    wait_until("the guest was paused", || {
+        h1.virsh(&format!("domstate --reason {VM}")).ok().contains("paused (I/O error)")
+    });
+    scene.cluster.revive("h1");
+    h1.virsh(&format!("resume {VM}")).ok();
+    scene.assert_nothing_lost(&h1, &[]);
+}
