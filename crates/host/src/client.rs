@@ -1,0 +1,228 @@
+//! One NBD client's connection.
+
+use std::io::{self, Read};
+
+use baton_core::agent::Completion;
+use baton_proto::{Generation, VolumeId};
+use bytes::{Buf, Bytes};
+use mio::net::UnixStream;
+use mio::{Interest, Registry, Token};
+
+use crate::nbd::{Command, Errno, Handshake, Offered, Outbox, ProtocolError};
+use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
+
+/// A client that leaves this much of its replies unread is not read from either.
+const UNSENT_BYTES_MAX: usize = 2 * 1024 * 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Protocol(#[from] ProtocolError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Where a client's requests go.
+pub trait Intake {
+    fn has_room(&self, volume: VolumeId) -> bool;
+    /// The request is answered later, through [`Client::reply`].
+    fn take(&mut self, terms: &Terms, request: Request, data: Bytes);
+}
+
+enum Phase {
+    Handshake(Handshake),
+    Transmission(Terms),
+}
+
+pub struct Client {
+    pub generation: Generation,
+    stream: UnixStream,
+    phase: Phase,
+    /// Read from the socket, but not yet taken: part of a message, or requests that lack room.
+    unread: Vec<u8>,
+    /// `unread` may hold a whole message.
+    is_held_up: bool,
+    /// A write whose data is still arriving, straight into the buffer that will be sent on.
+    receiving: Option<(Request, Vec<u8>)>,
+    /// The socket may have more to read.
+    is_readable: bool,
+    /// The client has shut its side, and no further event will say so.
+    is_shut: bool,
+    /// It has sent all that it will, and is closed once that is answered.
+    is_leaving: bool,
+    unanswered: usize,
+    outbox: Outbox,
+    awaits_writable: bool,
+}
+
+impl Client {
+    pub fn new(
+        generation: Generation,
+        mut stream: UnixStream,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        registry.register(&mut stream, token, Interest::READABLE)?;
+        let mut outbox = Outbox::default();
+        Ok(Self {
+            generation,
+            stream,
+            phase: Phase::Handshake(Handshake::greet(&mut outbox.tail)),
+            unread: Vec::new(),
+            is_held_up: false,
+            receiving: None,
+            is_readable: false,
+            is_shut: false,
+            is_leaving: false,
+            unanswered: 0,
+            outbox,
+            awaits_writable: false,
+        })
+    }
+
+    pub fn terms_mut(&mut self) -> Option<&mut Terms> {
+        match &mut self.phase {
+            Phase::Transmission(terms) => Some(terms),
+            Phase::Handshake(_) => None,
+        }
+    }
+
+    pub fn handle_ready(&mut self, event: &mio::event::Event) {
+        self.is_readable |= event.is_readable();
+        self.is_shut |= event.is_read_closed();
+    }
+
+    pub fn has_input(&self) -> bool {
+        !self.is_leaving && (self.is_readable || self.is_held_up)
+    }
+
+    /// Whether more of its input may be taken now.
+    pub fn may_proceed(&self, has_room: impl Fn(VolumeId) -> bool) -> bool {
+        let has_room = match &self.phase {
+            Phase::Transmission(terms) => has_room(terms.volume),
+            Phase::Handshake(_) => true,
+        };
+        self.receiving.is_some() || (has_room && self.outbox.len() < UNSENT_BYTES_MAX)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_leaving && self.unanswered == 0 && self.outbox.is_empty()
+    }
+
+    /// Takes in what one read of the socket brings, so that each client has its turn. All clients
+    /// share `scratch`, and an idle one holds no buffer.
+    pub fn receive(
+        &mut self,
+        scratch: &mut [u8],
+        disks: &[Offered],
+        intake: &mut impl Intake,
+    ) -> Result<(), ClientError> {
+        if self.receiving.is_some() {
+            return Ok(self.receive_data(intake)?);
+        }
+        let unread = std::mem::take(&mut self.unread);
+        let mut length = unread.len();
+        scratch[..length].copy_from_slice(&unread);
+        if !self.is_held_up {
+            let result = self.stream.read(&mut scratch[length..]);
+            length += self.note_read(result, scratch.len() - length)?;
+        }
+        let mut input = &scratch[..length];
+        while !self.is_leaving {
+            self.is_held_up = !input.is_empty() && !self.may_proceed(|v| intake.has_room(v));
+            if self.is_held_up || !self.take_message(&mut input, disks, intake)? {
+                break;
+            }
+        }
+        self.unread = input.to_vec();
+        if self.receiving.is_some() && self.is_readable {
+            self.receive_data(intake)?;
+        }
+        Ok(())
+    }
+
+    pub fn reply(&mut self, request: &Request, result: Result<Completion, Errno>) {
+        let Phase::Transmission(terms) = &self.phase else {
+            unreachable!("requests come after the handshake");
+        };
+        terms.reply(request, result, &mut self.outbox);
+        self.unanswered -= 1;
+    }
+
+    /// Asks to hear of room in the socket only while it lacks some. Otherwise each reply that the
+    /// client reads would wake us.
+    pub fn send(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.outbox.write_to(&mut self.stream)?;
+        if self.awaits_writable == self.outbox.is_empty() {
+            self.awaits_writable ^= true;
+            let both = Interest::READABLE | Interest::WRITABLE;
+            let interest = if self.awaits_writable { both } else { Interest::READABLE };
+            registry.reregister(&mut self.stream, token, interest)?;
+        }
+        Ok(())
+    }
+
+    /// Says whether `input` held a whole message.
+    fn take_message(
+        &mut self,
+        input: &mut &[u8],
+        disks: &[Offered],
+        intake: &mut impl Intake,
+    ) -> Result<bool, ProtocolError> {
+        if let Phase::Handshake(handshake) = &mut self.phase {
+            match handshake.step(input, disks, &mut self.outbox.tail)? {
+                None => return Ok(false),
+                Some(Step::Continue) => {}
+                Some(Step::Transmit(terms)) => self.phase = Phase::Transmission(terms),
+                Some(Step::Close) => self.is_leaving = true,
+            }
+            return Ok(true);
+        }
+        let Some(request) = decode_request(input)? else { return Ok(false) };
+        input.advance(REQUEST_BYTES);
+        if request.command == Command::Disconnect {
+            self.is_leaving = true;
+        } else {
+            let mut data = Vec::with_capacity(request.payload_bytes());
+            data.extend_from_slice(&input[..request.payload_bytes().min(input.len())]);
+            input.advance(data.len());
+            self.take_once_whole(request, data, intake);
+        }
+        Ok(true)
+    }
+
+    fn receive_data(&mut self, intake: &mut impl Intake) -> io::Result<()> {
+        if let Some((request, mut data)) = self.receiving.take() {
+            let wanted = request.payload_bytes() - data.len();
+            assert_eq!(data.capacity(), request.payload_bytes(), "it would take the next request");
+            let result = rustix::io::read(&self.stream, rustix::buffer::spare_capacity(&mut data));
+            self.note_read(result.map_err(io::Error::from), wanted)?;
+            self.take_once_whole(request, data, intake);
+        }
+        Ok(())
+    }
+
+    fn take_once_whole(&mut self, request: Request, data: Vec<u8>, intake: &mut impl Intake) {
+        match &self.phase {
+            Phase::Transmission(terms) if data.len() == request.payload_bytes() => {
+                self.unanswered += 1;
+                intake.take(terms, request, data.into());
+            }
+            _ => self.receiving = Some((request, data)),
+        }
+    }
+
+    /// A short read has emptied the socket, which spares the call that would say so.
+    fn note_read(&mut self, result: io::Result<usize>, wanted: usize) -> io::Result<usize> {
+        let length = match result {
+            Ok(0) => {
+                self.is_leaving = true;
+                0
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            other => other?,
+        };
+        self.is_readable = length == wanted || (self.is_shut && length > 0);
+        Ok(length)
+    }
+}

@@ -1,0 +1,52 @@
+//! A host agent's settings.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// As in its certificate.
+    pub name: String,
+    /// Where it connects from, and serves its metrics.
+    pub address: IpAddr,
+    /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
+    pub credentials: PathBuf,
+    /// Where it keeps its exports, to serve them again after a restart.
+    pub data: PathBuf,
+    pub metrics_port: u16,
+    pub controllers: Vec<SocketAddr>,
+    /// The folder for the exports' sockets, which no other agent may share. By default it is
+    /// within `data`. VMs hold on to these paths, so change it only while nothing is attached.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sockets: Option<PathBuf>,
+    /// The name or number of a group that may use the exports, besides the agent's own user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub socket_group: Option<String>,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum ConfigError {
+    #[error("`controllers` is empty: list at least one, such as \"10.0.0.1:7401\"")]
+    NoControllers,
+    #[error("`metrics_port` may not be 0")]
+    MetricsPort,
+    #[error("`socket_group` needs `sockets` too: a folder that the group can reach")]
+    GroupWithoutFolder,
+}
+
+impl Config {
+    pub fn check(&self) -> Result<(), ConfigError> {
+        if self.controllers.is_empty() {
+            Err(ConfigError::NoControllers)
+        } else if self.metrics_port == 0 {
+            Err(ConfigError::MetricsPort)
+        } else if self.socket_group.is_some() && self.sockets.is_none() {
+            Err(ConfigError::GroupWithoutFolder)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Controllers' commands: which attachments this host serves.
+
+use std::collections::VecDeque;
+use std::io;
+
+use baton_core::agent::{Agent, Standing};
+use baton_proto::admin::{Command, CommandError, Done, Export};
+use baton_proto::{Generation, HostId, Party, Time};
+use tracing::{error, info};
+
+use crate::archive::{Archive, Revision};
+use crate::frontend::Frontend;
+
+/// A controller repeats its command for as long as a volume is unavailable.
+const WAITING_PER_GENERATION_MAX: usize = 16;
+
+/// A controller, and its tag for the command.
+pub type Caller = (Party, u64);
+
+/// An `Export` that waits to be saved, and for its sessions to open.
+struct Waiting {
+    caller: Caller,
+    generation: Generation,
+    revision: Revision,
+    /// This command made the export, so no VM knows of it yet.
+    is_new: bool,
+}
+
+pub struct Exports {
+    host: HostId,
+    archive: Archive,
+    saved: Revision,
+    waiting: Vec<Waiting>,
+    answers: VecDeque<(Caller, Result<Done, CommandError>)>,
+}
+
+impl Exports {
+    pub fn new(host: HostId, archive: Archive) -> Self {
+        Self { host, archive, saved: 0, waiting: Vec::new(), answers: VecDeque::new() }
+    }
+
+    /// Serves again what an earlier run saved.
+    pub fn restore(
+        &self,
+        saved: Vec<Export>,
+        agent: &mut Agent,
+        frontend: &mut Frontend,
+    ) -> io::Result<()> {
+        let serve = |export| self.serve(baton_net::now(), export, agent, frontend);
+        saved.into_iter().try_for_each(serve).map_err(io::Error::other)
+    }
+
+    pub fn handle_command(
+        &mut self,
+        now: Time,
+        caller: Caller,
+        command: Command,
+        agent: &mut Agent,
+        frontend: &mut Frontend,
+    ) {
+        let result = match command {
+            Command::Export(export) => {
+                let generation = export.grant.generation;
+                let is_new = agent.standing(generation).is_none();
+                if is_new {
+                    info!(%generation, attachment = export.attachment, "exporting");
+                }
+                match self.serve(now, *export, agent, frontend) {
+                    Ok(()) => {
+                        let revision = self.save(generation, agent);
+                        return self.wait(Waiting { caller, generation, revision, is_new });
+                    }
+                    Err(error) => Err(error),
+                }
+            }
+            Command::Unexport { generation } => {
+                self.remove(generation, agent, frontend);
+                Ok(Done::Ok)
+            }
+            _ => Err(CommandError::Unsupported),
+        };
+        self.answers.push_back((caller, result));
+    }
+
+    pub fn save(&mut self, generation: Generation, agent: &Agent) -> Revision {
+        self.archive.set(generation, agent.exported(generation))
+    }
+
+    pub fn take_in_saves(&mut self) {
+        while let Some((revision, result)) = self.archive.poll_saved() {
+            self.saved = revision;
+            let Err(error) = result else { continue };
+            error!(%error, "can't save the exports");
+            let error = CommandError::Failed(format!("the host can't save its exports: {error}"));
+            let failed = self.waiting.extract_if(.., |waiting| waiting.revision <= revision);
+            self.answers.extend(failed.map(|waiting| (waiting.caller, Err(error.clone()))));
+        }
+    }
+
+    /// The controller's connection has closed, and it will ask again.
+    pub fn forget(&mut self, controller: Party) {
+        self.waiting.retain(|waiting| waiting.caller.0 != controller);
+    }
+
+    /// Answers the commands that need wait no longer.
+    pub fn conclude(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
+        for waiting in std::mem::take(&mut self.waiting) {
+            let result = match agent.standing(waiting.generation) {
+                Some(Standing::Open) if waiting.revision <= self.saved => {
+                    let socket = frontend.socket(waiting.generation).display().to_string();
+                    Ok(Done::Exported { socket })
+                }
+                Some(Standing::Open | Standing::Opening) => {
+                    self.waiting.push(waiting);
+                    continue;
+                }
+                Some(Standing::Fenced) | None => {
+                    if waiting.is_new {
+                        // A late copy of a command, for a generation that is over.
+                        self.remove(waiting.generation, agent, frontend);
+                    }
+                    Err(CommandError::Fenced)
+                }
+            };
+            self.answers.push_back((waiting.caller, result));
+        }
+    }
+
+    pub fn poll_answer(&mut self) -> Option<(Caller, Result<Done, CommandError>)> {
+        self.answers.pop_front()
+    }
+
+    fn serve(
+        &self,
+        now: Time,
+        export: Export,
+        agent: &mut Agent,
+        frontend: &mut Frontend,
+    ) -> Result<(), CommandError> {
+        let generation = export.grant.generation;
+        if export.grant.host != self.host {
+            return Err(CommandError::Failed(format!("{generation} is another host's")));
+        }
+        agent.export(now, export)?;
+        let export = agent.exported(generation).expect("it was just exported");
+        frontend.open(&export).map_err(|error| {
+            let socket = frontend.socket(generation);
+            CommandError::Failed(format!("can't listen on {}: {error}", socket.display()))
+        })
+    }
+
+    fn wait(&mut self, new: Waiting) {
+        let is_like = |waiting: &Waiting| waiting.generation == new.generation;
+        if self.waiting.iter().filter(|waiting| is_like(waiting)).count()
+            >= WAITING_PER_GENERATION_MAX
+            && let Some(oldest) = self.waiting.iter().position(is_like)
+        {
+            self.waiting.remove(oldest);
+        }
+        self.waiting.push(new);
+    }
+
+    /// Nobody waits for this to be saved. If a restart undoes it, the fence still stands, and the
+    /// controllers are told of the export again.
+    fn remove(&mut self, generation: Generation, agent: &mut Agent, frontend: &mut Frontend) {
+        if agent.standing(generation).is_some() {
+            info!(%generation, "no longer exporting");
+        }
+        agent.unexport(generation);
+        frontend.close(generation);
+        self.save(generation, agent);
+    }
+}

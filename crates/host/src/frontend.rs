@@ -1,0 +1,277 @@
+//! The NBD server: a socket for each generation, its clients, and their requests in the agent.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+
+use baton_core::agent::{Agent, Completion, DiskKey, IoError};
+use baton_proto::admin::Export;
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Generation, Time, VolumeId};
+use bytes::Bytes;
+use mio::net::UnixListener;
+use mio::{Interest, Registry, Token};
+use rustc_hash::FxHashMap;
+use tracing::{debug, warn};
+
+use crate::client::{Client, ClientError, Intake};
+use crate::metrics::Metrics;
+use crate::nbd::{Errno, Offered, Request, Terms};
+use crate::sockets::Sockets;
+
+/// One read takes a batch of small requests. It must hold any of the handshake's options.
+const SCRATCH_BYTES: usize = 64 * 1024;
+/// So that one VM can't use up the descriptors of all.
+const CLIENTS_PER_GENERATION_MAX: usize = 256;
+
+struct Door {
+    token: Token,
+    listener: UnixListener,
+    disks: Vec<Offered>,
+}
+
+/// A request that the agent has yet to answer.
+struct Pending {
+    client: Token,
+    key: DiskKey,
+    request: Request,
+    received_at: Time,
+}
+
+#[derive(Default)]
+struct Requests {
+    pending: FxHashMap<u64, Pending>,
+    last_id: u64,
+    /// Those that never reached the agent.
+    refused: Vec<(u64, Errno)>,
+}
+
+pub struct Frontend {
+    registry: Registry,
+    sockets: Sockets,
+    metrics: Metrics,
+    doors: BTreeMap<Generation, Door>,
+    clients: FxHashMap<Token, Client>,
+    last_token: Token,
+    requests: Requests,
+    /// The clients that have input, and those that may have replies to send.
+    with_input: Vec<Token>,
+    with_output: Vec<Token>,
+    scratch: Box<[u8]>,
+}
+
+impl Frontend {
+    /// It uses the tokens above `last_token`.
+    pub fn new(registry: Registry, last_token: Token, sockets: Sockets, metrics: Metrics) -> Self {
+        Self {
+            registry,
+            sockets,
+            metrics,
+            doors: BTreeMap::new(),
+            clients: FxHashMap::default(),
+            last_token,
+            requests: Requests::default(),
+            with_input: Vec::new(),
+            with_output: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES].into(),
+        }
+    }
+
+    pub fn socket(&self, generation: Generation) -> PathBuf {
+        self.sockets.path(generation)
+    }
+
+    /// Listens for this export's clients, or takes in its new disks and sizes.
+    pub fn open(&mut self, export: &Export) -> io::Result<()> {
+        let generation = export.grant.generation;
+        let disks = export.volumes.iter().map(|volume| Offered {
+            name: volume.name.clone(),
+            volume: volume.id,
+            size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
+        });
+        let disks: Vec<_> = disks.collect();
+        self.keep_clients_of(generation, &disks);
+        if let Some(door) = self.doors.get_mut(&generation) {
+            door.disks = disks;
+            return Ok(());
+        }
+        let (token, mut listener) = (self.next_token(), self.sockets.bind(generation)?);
+        self.registry.register(&mut listener, token, Interest::READABLE)?;
+        self.doors.insert(generation, Door { token, listener, disks });
+        Ok(())
+    }
+
+    /// Closes the generation's socket and connections, and answers nothing more on them.
+    pub fn close(&mut self, generation: Generation) {
+        if self.doors.remove(&generation).is_some() {
+            self.sockets.unlink(generation);
+            self.clients.retain(|_, client| client.generation != generation);
+            self.keep_clients_of(generation, &[]);
+        }
+    }
+
+    pub fn handle_ready(&mut self, event: &mio::event::Event) {
+        let token = event.token();
+        let Some(client) = self.clients.get_mut(&token) else { return self.accept(token) };
+        if event.is_write_closed() || event.is_error() {
+            // What it left unread must stay so. It may have reconnected and written newer data.
+            return self.drop_client(token);
+        }
+        let had_input = client.has_input();
+        client.handle_ready(event);
+        if client.has_input() && !had_input {
+            self.with_input.push(token);
+        }
+        if event.is_writable() {
+            self.with_output.push(token);
+        }
+    }
+
+    /// Whether [`receive`](Self::receive) has work to do without waiting for an event.
+    pub fn can_receive(&self, agent: &Agent) -> bool {
+        let mut clients = self.with_input.iter().filter_map(|token| self.clients.get(token));
+        clients.any(|client| may_proceed(client, agent))
+    }
+
+    /// Gives each client that has input one turn.
+    pub fn receive(&mut self, now: Time, agent: &mut Agent) {
+        let mut with_input = std::mem::take(&mut self.with_input);
+        // Whoever comes first gets the room that there is.
+        let shift = with_input.len().min(1);
+        with_input.rotate_left(shift);
+        with_input.retain(|&token| self.receive_from(token, now, agent));
+        self.with_input = with_input;
+        for (id, errno) in std::mem::take(&mut self.requests.refused) {
+            self.reply(now, id, Err(errno));
+        }
+    }
+
+    /// If the client has gone, its request was still seen through, and only the reply is dropped.
+    pub fn finish(&mut self, now: Time, id: u64, result: Result<Completion, IoError>) {
+        self.reply(now, id, result.map_err(Errno::from));
+    }
+
+    pub fn send(&mut self) {
+        self.with_output.sort_unstable();
+        self.with_output.dedup();
+        while let Some(token) = self.with_output.pop() {
+            let Some(client) = self.clients.get_mut(&token) else { continue };
+            if client.send(&self.registry, token).is_err() || client.is_finished() {
+                self.drop_client(token);
+            }
+        }
+        self.metrics.set_served(self.doors.len(), self.clients.len());
+    }
+
+    /// Says whether the client still has input.
+    fn receive_from(&mut self, token: Token, now: Time, agent: &mut Agent) -> bool {
+        let Some(client) = self.clients.get_mut(&token) else { return false };
+        if !may_proceed(client, agent) {
+            return true;
+        }
+        let generation = client.generation;
+        let mut intake = ToAgent { agent, requests: &mut self.requests, now, generation, token };
+        match client.receive(&mut self.scratch, &self.doors[&generation].disks, &mut intake) {
+            Ok(()) => {
+                self.with_output.push(token);
+                return client.has_input();
+            }
+            Err(ClientError::Protocol(error)) => warn!(%generation, %error, "closing a client"),
+            Err(ClientError::Io(error)) => debug!(%generation, %error, "lost a client"),
+        }
+        self.drop_client(token);
+        false
+    }
+
+    fn reply(&mut self, now: Time, id: u64, result: Result<Completion, Errno>) {
+        let Some(pending) = self.requests.pending.remove(&id) else { return };
+        let error = result.as_ref().err().copied();
+        self.metrics.observe(&pending.request, error, now - pending.received_at);
+        if let Some(client) = self.clients.get_mut(&pending.client) {
+            client.reply(&pending.request, result);
+            self.with_output.push(pending.client);
+        }
+    }
+
+    fn accept(&mut self, token: Token) {
+        let door = self.doors.iter().find(|(_, door)| door.token == token);
+        let Some((&generation, _)) = door else { return };
+        loop {
+            match self.doors[&generation].listener.accept() {
+                Ok((stream, _)) => self.welcome(generation, stream),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) => return warn!(%generation, %error, "can't accept a client"),
+            }
+        }
+    }
+
+    fn welcome(&mut self, generation: Generation, stream: mio::net::UnixStream) {
+        let clients = self.clients.values().filter(|client| client.generation == generation);
+        if clients.count() >= CLIENTS_PER_GENERATION_MAX {
+            return warn!(%generation, "turning away a client: the attachment has too many");
+        }
+        let token = self.next_token();
+        match Client::new(generation, stream, &self.registry, token) {
+            Ok(client) => {
+                self.clients.insert(token, client);
+                self.with_output.push(token);
+            }
+            Err(error) => warn!(%generation, %error, "can't serve a client"),
+        }
+    }
+
+    /// Drops the generation's clients and requests that have a disk other than these.
+    fn keep_clients_of(&mut self, generation: Generation, disks: &[Offered]) {
+        let find = |volume| disks.iter().find(|disk| disk.volume == volume);
+        self.clients.retain(|_, client| {
+            match (client.generation == generation, client.terms_mut()) {
+                (true, Some(terms)) => {
+                    find(terms.volume).inspect(|disk| terms.size_bytes = disk.size_bytes).is_some()
+                }
+                _ => true,
+            }
+        });
+        let is_kept = |key: DiskKey| key.generation != generation || find(key.volume).is_some();
+        self.requests.pending.retain(|_, pending| is_kept(pending.key));
+    }
+
+    fn drop_client(&mut self, token: Token) {
+        self.clients.remove(&token);
+    }
+
+    fn next_token(&mut self) -> Token {
+        self.last_token.0 += 1;
+        self.last_token
+    }
+}
+
+fn may_proceed(client: &Client, agent: &Agent) -> bool {
+    client.may_proceed(|volume| agent.accepts(DiskKey { volume, generation: client.generation }))
+}
+
+/// Hands one client's requests to the agent.
+struct ToAgent<'a> {
+    agent: &'a mut Agent,
+    requests: &'a mut Requests,
+    now: Time,
+    generation: Generation,
+    token: Token,
+}
+
+impl Intake for ToAgent<'_> {
+    fn has_room(&self, volume: VolumeId) -> bool {
+        self.agent.accepts(DiskKey { volume, generation: self.generation })
+    }
+
+    fn take(&mut self, terms: &Terms, request: Request, data: Bytes) {
+        self.requests.last_id += 1;
+        let id = self.requests.last_id;
+        let key = DiskKey { volume: terms.volume, generation: self.generation };
+        let pending = Pending { client: self.token, key, request, received_at: self.now };
+        self.requests.pending.insert(id, pending);
+        match terms.io(&request, data) {
+            Ok(io) => self.agent.submit(self.now, id, key, io),
+            Err(errno) => self.requests.refused.push((id, errno)),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The host agent's process: NBD in, sessions out.
+//!
+//! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
+//! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). Two more threads sleep
+//! most of the time: one saves the exports (`archive`), and one serves metrics.
+
+mod archive;
+mod client;
+mod config;
+mod exports;
+mod frontend;
+mod metrics;
+mod monitor;
+pub mod nbd;
+mod server;
+mod sockets;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use baton_daemon::{DataFolder, FolderError};
+use baton_net::{Credentials, PkiError};
+use baton_proto::{Identity, Role};
+
+pub use crate::config::{Config, ConfigError};
+use crate::server::Server;
+
+/// Rises with each incompatible change to what the data folder holds.
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Credentials(#[from] PkiError),
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error("can't keep sockets in {}: {source}", folder.display())]
+    Sockets { folder: PathBuf, source: io::Error },
+    #[error(
+        "can't restore the exports in {}: {source}; without that file, a controller sends them anew",
+        path.display()
+    )]
+    Exports { path: PathBuf, source: io::Error },
+    #[error("can't serve metrics on {address}: {source}")]
+    Metrics { address: SocketAddr, source: io::Error },
+    #[error("can't wait for events: {0}")]
+    Poll(#[from] io::Error),
+}
+
+/// Serves until the process is ended. There is nothing to do first: what was acknowledged is on
+/// the replicas, and clients send the rest again.
+pub fn run(config: Config) -> Result<(), Error> {
+    config.check()?;
+    let identity = Identity::new(Role::Host, &config.name);
+    let credentials = Credentials::load_as(&config.credentials, &identity)?;
+    let cluster = credentials.cluster().to_string();
+    let _claimed = DataFolder::claim(&config.data, &cluster, &config.name, FORMAT_VERSION)?;
+    let mut server = Server::new(&config, &credentials)?;
+    loop {
+        server.turn()?;
+    }
+}

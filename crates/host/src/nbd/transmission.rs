@@ -1,0 +1,209 @@
+//! Requests and their replies.
+
+use std::ops::Range;
+
+use baton_core::agent::{Completion, IO_BYTES_MAX, Io, IoError};
+use baton_proto::VolumeId;
+use bytes::{Buf, BufMut, Bytes};
+
+use super::{Outbox, ProtocolError};
+
+pub const REQUEST_BYTES: usize = 28;
+pub const ALLOCATION_CONTEXT_ID: u32 = 1;
+/// Block status may answer for a prefix, and this one keeps the reply to 2 MiB at the very worst.
+const STATUS_BYTES_MAX: u32 = 1 << 30;
+
+const REQUEST_MAGIC: u32 = 0x2560_9513;
+const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
+const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
+
+const HAS_FLAGS: u16 = 1 << 0;
+const SEND_FLUSH: u16 = 1 << 2;
+const SEND_FUA: u16 = 1 << 3;
+const SEND_TRIM: u16 = 1 << 5;
+const SEND_WRITE_ZEROES: u16 = 1 << 6;
+const SEND_DF: u16 = 1 << 7;
+const CAN_MULTI_CONN: u16 = 1 << 8;
+const SEND_FAST_ZERO: u16 = 1 << 11;
+
+/// FUA, NO_HOLE, DF, REQ_ONE and FAST_ZERO. Every write is durable, every volume thin, every reply
+/// one chunk and every zeroing fast, so only REQ_ONE changes anything.
+const COMMAND_FLAGS: u16 = 0b1_1111;
+const COMMAND_FLAG_REQ_ONE: u16 = 1 << 3;
+
+const CHUNK_FLAG_DONE: u16 = 1 << 0;
+const CHUNK_DATA: u16 = 1;
+const CHUNK_BLOCK_STATUS: u16 = 5;
+const CHUNK_ERROR: u16 = 1 << 15 | 1;
+
+const STATE_DATA: u32 = 0;
+const STATE_HOLE_OF_ZEROS: u32 = 0b11;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Read,
+    Write,
+    Disconnect,
+    Flush,
+    Trim,
+    WriteZeroes,
+    BlockStatus,
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub command: Command,
+    flags: u16,
+    cookie: u64,
+    offset: u64,
+    pub length: u32,
+}
+
+impl Request {
+    /// The data that follows it.
+    pub fn payload_bytes(&self) -> usize {
+        if self.command == Command::Write { self.length as usize } else { 0 }
+    }
+}
+
+/// The request that `input` starts with, once its [`REQUEST_BYTES`] are there.
+pub fn decode_request(input: &[u8]) -> Result<Option<Request>, ProtocolError> {
+    let Some(mut header) = input.get(..REQUEST_BYTES) else { return Ok(None) };
+    if header.get_u32() != REQUEST_MAGIC {
+        return Err(ProtocolError::Magic);
+    }
+    let flags = header.get_u16();
+    let command = match header.get_u16() {
+        0 => Command::Read,
+        1 => Command::Write,
+        2 => Command::Disconnect,
+        3 => Command::Flush,
+        4 => Command::Trim,
+        6 => Command::WriteZeroes,
+        7 => Command::BlockStatus,
+        _ => Command::Unknown,
+    };
+    let (cookie, offset, length) = (header.get_u64(), header.get_u64(), header.get_u32());
+    let request = Request { command, flags, cookie, offset, length };
+    if request.payload_bytes() as u64 > IO_BYTES_MAX {
+        return Err(ProtocolError::TooLong(length));
+    }
+    Ok(Some(request))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Errno {
+    Perm = 1,
+    Io = 5,
+    Inval = 22,
+    NoSpc = 28,
+}
+
+impl From<IoError> for Errno {
+    fn from(error: IoError) -> Self {
+        match error {
+            IoError::Fenced => Self::Perm,
+            IoError::Invalid => Self::Inval,
+            IoError::NoSpace => Self::NoSpc,
+            IoError::Damaged | IoError::Unconfirmed => Self::Io,
+        }
+    }
+}
+
+/// What a client and the server have agreed on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub volume: VolumeId,
+    pub size_bytes: u64,
+    pub structured: bool,
+    /// The client may ask for block status.
+    pub allocation: bool,
+}
+
+impl Terms {
+    /// Never read-only, not even before the switch: QEMU would refuse to start on it.
+    pub(super) fn flags(&self) -> u16 {
+        let flags = HAS_FLAGS | SEND_FLUSH | SEND_FUA | SEND_TRIM | CAN_MULTI_CONN;
+        flags | SEND_WRITE_ZEROES | SEND_FAST_ZERO | if self.structured { SEND_DF } else { 0 }
+    }
+
+    /// What the request asks of the agent.
+    pub fn io(&self, request: &Request, data: Bytes) -> Result<Io, Errno> {
+        let (offset, length) = (request.offset, u64::from(request.length));
+        let fits = offset.checked_add(length).is_some_and(|end| end <= self.size_bytes);
+        match request.command {
+            Command::Flush => Ok(Io::Flush),
+            _ if request.flags & !COMMAND_FLAGS != 0 => Err(Errno::Inval),
+            Command::Write | Command::WriteZeroes if !fits => Err(Errno::NoSpc),
+            _ if !fits => Err(Errno::Inval),
+            Command::Read => Ok(Io::Read { offset, length }),
+            Command::Write => Ok(Io::Write { offset, data }),
+            Command::Trim | Command::WriteZeroes => Ok(Io::Zero { offset, length }),
+            Command::BlockStatus if self.allocation => {
+                Ok(Io::Status { offset, length: status_bytes(request).end - offset })
+            }
+            Command::BlockStatus | Command::Disconnect | Command::Unknown => Err(Errno::Inval),
+        }
+    }
+
+    pub fn reply(&self, request: &Request, result: Result<Completion, Errno>, out: &mut Outbox) {
+        let has_payload = matches!(request.command, Command::Read | Command::BlockStatus);
+        let structured = self.structured && has_payload;
+        match result {
+            Ok(Completion::Ok) => simple(request, 0, out),
+            Ok(Completion::Data(data)) => {
+                if structured {
+                    chunk(request, CHUNK_DATA, 8 + data.len(), out);
+                    out.tail.put_u64(request.offset);
+                } else {
+                    simple(request, 0, out);
+                }
+                out.push(data);
+            }
+            Ok(Completion::Allocated(runs)) => {
+                let mut extents = extents(status_bytes(request), &runs);
+                if request.flags & COMMAND_FLAG_REQ_ONE != 0 {
+                    extents.truncate(1);
+                }
+                chunk(request, CHUNK_BLOCK_STATUS, 4 + 8 * extents.len(), out);
+                out.tail.put_u32(ALLOCATION_CONTEXT_ID);
+                extents.into_iter().flatten().for_each(|field| out.tail.put_u32(field));
+            }
+            Err(errno) if structured => {
+                chunk(request, CHUNK_ERROR, 6, out);
+                out.tail.put_u32(errno as u32);
+                out.tail.put_u16(0);
+            }
+            Err(errno) => simple(request, errno as u32, out),
+        }
+    }
+}
+
+fn status_bytes(request: &Request) -> Range<u64> {
+    request.offset..request.offset + u64::from(request.length.min(STATUS_BYTES_MAX))
+}
+
+/// The length and state of each run, and of each hole around them.
+fn extents(bytes: Range<u64>, runs: &[Range<u64>]) -> Vec<[u32; 2]> {
+    let ends =
+        runs.iter().flat_map(|run| [(run.start, STATE_HOLE_OF_ZEROS), (run.end, STATE_DATA)]);
+    let mut start = bytes.start;
+    let extent = |(end, state)| [(end - std::mem::replace(&mut start, end)) as u32, state];
+    let extents = ends.chain([(bytes.end, STATE_HOLE_OF_ZEROS)]).map(extent);
+    extents.filter(|&[length, _]| length > 0).collect()
+}
+
+fn simple(request: &Request, error: u32, out: &mut Outbox) {
+    out.tail.put_u32(SIMPLE_REPLY_MAGIC);
+    out.tail.put_u32(error);
+    out.tail.put_u64(request.cookie);
+}
+
+fn chunk(request: &Request, kind: u16, length: usize, out: &mut Outbox) {
+    out.tail.put_u32(STRUCTURED_REPLY_MAGIC);
+    out.tail.put_u16(CHUNK_FLAG_DONE);
+    out.tail.put_u16(kind);
+    out.tail.put_u64(request.cookie);
+    out.tail.put_u32(length as u32);
+}

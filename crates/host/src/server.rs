@@ -1,0 +1,155 @@
+//! The thread that does all I/O.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use baton_core::agent::{self, Agent};
+use baton_net::{Credentials, Directory, Endpoint, NEVER, Place};
+use baton_proto::admin::AdminMessage;
+use baton_proto::{HostId, Link, Message, Party, Time};
+use mio::{Events, Poll, Token, Waker};
+use tracing::info;
+
+use crate::archive::Archive;
+use crate::exports::Exports;
+use crate::frontend::Frontend;
+use crate::metrics::Metrics;
+use crate::monitor::Monitor;
+use crate::sockets::Sockets;
+use crate::{Config, Error};
+
+/// How the other threads say that they have something for this one.
+const WAKER: Token = Token(0);
+const EVENTS_PER_TURN: usize = 256;
+
+pub struct Server {
+    poll: Poll,
+    events: Events,
+    endpoint: Endpoint,
+    agent: Agent,
+    frontend: Frontend,
+    exports: Exports,
+    metrics: Metrics,
+    monitor: Monitor,
+}
+
+impl Server {
+    pub fn new(config: &Config, credentials: &Credentials) -> Result<Self, Error> {
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let wake = move || waker.wake().expect("an eventfd can always be written");
+
+        let directory = Directory::open(config.data.join("directory"));
+        let place = Place { address: config.address, listen: None, shard: 0 };
+        let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.join(directory.clone(), &config.controllers);
+
+        let mut registry = prometheus_client::registry::Registry::default();
+        let metrics = Metrics::new(&mut registry);
+        let folder = config.sockets.clone().unwrap_or_else(|| config.data.join("sockets"));
+        let sockets = Sockets::prepare(&folder, config.socket_group.as_deref())
+            .map_err(|source| Error::Sockets { folder, source })?;
+        let mut frontend =
+            Frontend::new(poll.registry().try_clone()?, WAKER, sockets, metrics.clone());
+
+        let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
+        let path = config.data.join("exports.json");
+        let exports = Archive::open(&path, directory.clone(), wake.clone())
+            .and_then(|(archive, saved)| {
+                let exports = Exports::new(HostId::named(&config.name), archive);
+                exports.restore(saved, &mut agent, &mut frontend).map(|()| exports)
+            })
+            .map_err(|source| Error::Exports { path, source })?;
+
+        let address = SocketAddr::new(config.address, config.metrics_port);
+        let monitor = Monitor::start(address, registry, directory, wake)
+            .map_err(|source| Error::Metrics { address, source })?;
+        info!(name = config.name, attachments = agent.generations().count(), "serving");
+
+        agent.turn(baton_net::now());
+        let events = Events::with_capacity(EVENTS_PER_TURN);
+        let mut server =
+            Self { poll, events, endpoint, agent, frontend, exports, metrics, monitor };
+        server.send(baton_net::now());
+        Ok(server)
+    }
+
+    pub fn turn(&mut self) -> io::Result<()> {
+        self.wait()?;
+        self.endpoint.receive(baton_net::now());
+        // Read after the answers, and before the requests, so that `/targets` errs on the safe side.
+        let now = baton_net::now();
+        while let Some(event) = self.endpoint.poll_event() {
+            self.handle_network(now, event);
+        }
+        self.frontend.receive(now, &mut self.agent);
+        self.agent.turn(now);
+        while let Some(event) = self.agent.poll_event() {
+            match event {
+                agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
+                agent::Event::Moved(generation) => _ = self.exports.save(generation, &self.agent),
+            }
+        }
+        self.send(now);
+        self.metrics.set_stats(self.agent.stats());
+        self.monitor.set_ready(self.endpoint.has_controller());
+        Ok(())
+    }
+
+    fn wait(&mut self) -> io::Result<()> {
+        let deadline = match self.frontend.can_receive(&self.agent) {
+            true => Time(0),
+            false => self.endpoint.poll_timeout().min(self.agent.poll_timeout().unwrap_or(NEVER)),
+        };
+        // After a pause, news of clients that have gone must come before their input is read.
+        while let Err(error) = self.poll.poll(&mut self.events, baton_net::until(deadline)) {
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+        }
+        for event in &self.events {
+            if event.token() == WAKER {
+                self.exports.take_in_saves();
+                self.monitor.answer_questions(&self.agent);
+            } else if !self.endpoint.handle_ready(event) {
+                self.frontend.handle_ready(event);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_network(&mut self, now: Time, event: baton_net::Event) {
+        use baton_net::Event;
+        match event {
+            Event::Link(controller @ Party::Control(_), Link::Up) => {
+                let joins =
+                    AdminMessage::HostJoins { generations: self.agent.generations().collect() };
+                self.endpoint.send(controller, Message::Admin(joins));
+            }
+            Event::Link(controller @ Party::Control(_), _) => self.exports.forget(controller),
+            Event::Link(party, link) => self.agent.handle_link(now, party, link),
+            Event::Message(controller @ Party::Control(_), message) => match message {
+                Message::Admin(AdminMessage::Command { tag, command }) => {
+                    let (agent, frontend) = (&mut self.agent, &mut self.frontend);
+                    self.exports.handle_command(now, (controller, tag), command, agent, frontend);
+                }
+                Message::Ping => self.endpoint.send(controller, Message::Pong),
+                _ => {}
+            },
+            Event::Message(party, message) => self.agent.handle_message(now, party, message),
+        }
+    }
+
+    fn send(&mut self, now: Time) {
+        self.exports.conclude(&mut self.agent, &mut self.frontend);
+        while let Some(((controller, tag), result)) = self.exports.poll_answer() {
+            self.endpoint.send(controller, Message::Admin(AdminMessage::Done { tag, result }));
+        }
+        while let Some(output) = self.agent.poll_output() {
+            self.endpoint.handle_output(output);
+        }
+        self.frontend.send();
+        self.endpoint.flush(now);
+    }
+}

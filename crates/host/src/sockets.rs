@@ -1,0 +1,130 @@
+//! Where the exports' sockets are, and who may open them.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, symlink};
+use std::path::{Path, PathBuf};
+
+use baton_proto::{Generation, HostId};
+use mio::net::UnixListener;
+use nix::unistd::{Group, geteuid};
+
+/// What `sockaddr_un` has room for, less the longest name that we give a socket.
+const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.sock".len();
+
+pub struct Sockets {
+    folder: PathBuf,
+    group: Option<u32>,
+}
+
+impl Sockets {
+    /// Readies the folder, and clears it of an earlier run's sockets.
+    pub fn prepare(folder: &Path, group: Option<&str>) -> io::Result<Self> {
+        let group = group.map(group_id).transpose()?;
+        fs::create_dir_all(folder)?;
+        restrict(folder, group, 0o750)?;
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "sock") {
+                fs::remove_file(path)?;
+            }
+        }
+        let folder = folder.canonicalize()?;
+        let folder = if suits_a_uri(&folder) { folder } else { shortcut_to(&folder)? };
+        Ok(Self { folder, group })
+    }
+
+    /// The same in every run, since a VM reconnects to it.
+    pub fn path(&self, generation: Generation) -> PathBuf {
+        self.folder.join(format!("{generation}.sock"))
+    }
+
+    pub fn bind(&self, generation: Generation) -> io::Result<UnixListener> {
+        self.unlink(generation);
+        let listener = UnixListener::bind(self.path(generation))?;
+        restrict(&self.path(generation), self.group, 0o660)?;
+        Ok(listener)
+    }
+
+    /// A socket that stays behind refuses connections, and goes at the next start.
+    pub fn unlink(&self, generation: Generation) {
+        fs::remove_file(self.path(generation)).ok();
+    }
+}
+
+fn group_id(group: &str) -> io::Result<u32> {
+    if let Ok(id) = group.parse() {
+        return Ok(id);
+    }
+    let unknown = || io::Error::other(format!("there is no group named {group:?}"));
+    Ok(Group::from_name(group)?.ok_or_else(unknown)?.gid.as_raw())
+}
+
+/// With no group, the owner's part of `mode` alone.
+fn restrict(path: &Path, group: Option<u32>, mode: u32) -> io::Result<()> {
+    chown(path, None, group)?;
+    let mode = if group.is_some() { mode } else { mode & 0o700 };
+    fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+/// Short enough for a socket, and with nothing that a URI or QEMU's options would have to escape.
+fn suits_a_uri(folder: &Path) -> bool {
+    let bytes = folder.as_os_str().as_bytes();
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-".contains(byte);
+    bytes.len() <= FOLDER_BYTES_MAX && bytes.iter().all(is_plain)
+}
+
+/// A link to `folder` with a short name that depends on nothing else.
+fn shortcut_to(folder: &Path) -> io::Result<PathBuf> {
+    let user = geteuid().as_raw();
+    let links = PathBuf::from(format!("/tmp/baton-sockets-{user}"));
+    DirBuilder::new().recursive(true).mode(0o711).create(&links)?;
+    // Anyone could have made it first, to lead our VMs to sockets of their own.
+    let metadata = fs::symlink_metadata(&links)?;
+    if !metadata.is_dir() || metadata.uid() != user || metadata.mode() & 0o022 != 0 {
+        let advice = "is not ours alone: remove it, or set `sockets` to a short path";
+        return Err(io::Error::other(format!("{} {advice}", links.display())));
+    }
+    let link = links.join(format!("{:016x}", HostId::named(&folder.to_string_lossy()).0));
+    if fs::read_link(&link).ok().as_deref() != Some(folder) {
+        symlink(folder, &link)?;
+    }
+    Ok(link)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    fn mode(path: &Path) -> u32 {
+        fs::metadata(path).unwrap().mode() & 0o777
+    }
+
+    #[test]
+    fn sockets_are_closed_to_other_users_unless_a_group_is_named() {
+        let group = nix::unistd::getegid().to_string();
+        for (group, modes) in [(None, (0o700, 0o600)), (Some(&*group), (0o750, 0o660))] {
+            let dir = tempfile::tempdir().unwrap();
+            let sockets = Sockets::prepare(dir.path(), group).unwrap();
+            sockets.bind(Generation(7)).unwrap();
+            assert_eq!((mode(dir.path()), mode(&sockets.path(Generation(7)))), modes);
+        }
+    }
+
+    #[test]
+    fn a_deep_folder_gets_a_short_path_that_survives_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let deep = dir.path().join("a folder with a long name ".repeat(8));
+        let generation = Generation(u64::MAX);
+        let first = Sockets::prepare(&deep, None).unwrap();
+        drop(first.bind(generation).unwrap());
+
+        let second = Sockets::prepare(&deep, None).unwrap();
+        let _listener = second.bind(generation).unwrap();
+        UnixStream::connect(first.path(generation)).unwrap();
+        fs::remove_file(second.folder).unwrap();
+    }
+}
