@@ -45,7 +45,9 @@ def ceph(folder, options):
         quietly([script, "up", conf.parent])
         through_nbd, native = [], []
         for name in VOLUMES:
-            quietly(["rbd", "create", "--size", f"{options.volume_mib}M", name])
+            # With an object map, qemu-nbd would look up each read's holes first, which is slow.
+            features = "--image-feature=layering,exclusive-lock"
+            quietly(["rbd", "create", features, f"--size={options.volume_mib}M", name])
             socket = folder / f"{name}.sock"
             serve = ["qemu-nbd", "--persistent", "--format=raw", "--cache=none", "--socket", socket]
             stack.enter_context(running([*serve, f"rbd:rbd/{name}"], until=socket))

@@ -1,0 +1,19 @@
+# Comparing with Ceph fairly
+
+**The problem.** A ratio against another system is easy to flatter by setting that system up badly.
+`make compare` gives Ceph the benefit of each doubt:
+
+- It may use every core, where Baton has three nodes of two. Its OSDs may cache all the data.
+- It is measured both through NBD, as Baton is, and with librbd inside fio. Both ratios are printed.
+- Busy cores are the whole machine's, from `/proc/stat`, so neither side can hide work in the kernel
+  or in a client.
+- One system exists at a time, and each round starts with a different one.
+
+**A handicap that we nearly shipped.** With `rbd create`'s default features, Ceph through qemu-nbd
+read 5,800 IOPS at 8 × 32, against 34,700 through librbd. To send sparse replies, qemu-nbd asks for
+each read's block status, which the rbd driver looks up only if the image has `fast-diff`. Without
+that feature the same job read 50,000. (Measured once each, for 3 s, on a machine busy with builds:
+enough to show the cause, and not figures to quote.)
+
+**Python,** because the work is starting programs and taking medians of their JSON. Ceph's own
+packages need it anyway.
