@@ -101,3 +101,35 @@ impl Writer {
         self.directory.save()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{Grant, HostId};
+
+    use super::*;
+
+    #[test]
+    fn a_restart_finds_what_was_reported_saved() {
+        let folder = tempfile::tempdir().unwrap();
+        let (wake, woken) = mpsc::channel();
+        let open = || {
+            let (wake, directory) =
+                (wake.clone(), Directory::open(folder.path().join("directory")));
+            Archive::open(&folder.path().join("exports"), directory, move || _ = wake.send(()))
+                .unwrap()
+        };
+        let export = |generation| Export {
+            attachment: "vm".into(),
+            grant: Grant { generation: Generation(generation), host: HostId(u64::MAX) },
+            claimed: true,
+            volumes: Vec::new(),
+        };
+
+        let (mut archive, _) = open();
+        archive.set(Generation(1), Some(export(1)));
+        archive.set(Generation(2), Some(export(2)));
+        let last = archive.set(Generation(1), None);
+        woken.iter().find(|()| archive.poll_saved().unwrap().0 == last);
+        assert_eq!(open().1, [export(2)]);
+    }
+}

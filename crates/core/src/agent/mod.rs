@@ -18,6 +18,8 @@ mod paths;
 mod piece;
 mod route;
 mod targets;
+#[cfg(test)]
+mod tests;
 mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -1,5 +1,8 @@
 //! One NBD client's connection.
 
+#[cfg(test)]
+mod tests;
+
 use std::io::{self, Read};
 
 use baton_core::agent::Completion;

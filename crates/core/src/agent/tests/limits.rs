@@ -1,0 +1,81 @@
+use super::*;
+use crate::agent::limits::{AGENT_WINDOW_BYTES, FLIGHT_BYTES_MAX};
+
+#[test]
+fn requests_that_are_empty_unaligned_too_long_or_past_the_end_are_invalid() {
+    let mut story = Story::owner(1);
+    let end = SIZE_BLOCKS * 4 * KIB;
+    let bad = [(0, 0), (1, 512), (0, 513), (0, 33 * MIB), (end, 512), (u64::MAX - 511, 1024)];
+    for (offset, length) in bad {
+        let read = story.submit(1, Io::Read { offset, length });
+        assert_eq!(story.result(read), Some(Err(IoError::Invalid)), "{offset}+{length}");
+    }
+}
+
+#[test]
+fn a_volume_that_has_grown_takes_writes_past_its_old_end() {
+    let mut story = Story::owner(1);
+    story.export.volumes[0].size_blocks += 1;
+    story.export_again();
+    let write = story.write(1, SIZE_BLOCKS * 4 * KIB, 4 * KIB, 1);
+    story.serve();
+    story.commit(1, &Record::Grow { blocks: SIZE_BLOCKS + 1 });
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
+fn a_disk_can_be_taken_away_and_the_lead_cannot() {
+    let mut story = Story::owner(3);
+    story.export.volumes.remove(1);
+    story.export_again();
+    let writes = [2, 3].map(|volume| story.write(volume, 0, 4 * KIB, 1));
+    story.serve();
+    assert_eq!(story.result(writes[0]), Some(Err(IoError::Fenced)));
+    assert!(story.is_acknowledged(writes[1]));
+
+    story.export.volumes.remove(0);
+    assert!(story.agent.export(story.now, story.export.clone()).is_err());
+}
+
+#[test]
+fn stuck_volumes_are_pushed_back_and_leave_room_for_others() {
+    let mut story = Story::owner(21);
+    for volume in 1..=20 {
+        while story.agent.accepts(key(volume)) {
+            story.write(volume, 0, 64 * KIB, 1);
+        }
+    }
+    assert!(story.agent.stats().window_bytes <= AGENT_WINDOW_BYTES + 20 * 72 * KIB);
+    assert!(story.agent.accepts(key(21)));
+}
+
+#[test]
+fn a_huge_write_goes_out_a_window_at_a_time_and_shares_it_with_reads() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 32 * MIB, 1);
+    assert_eq!(story.wire.len() * 256 * 1024, FLIGHT_BYTES_MAX);
+    let read = story.submit(1, Io::Read { offset: 0, length: 512 });
+    story.serve();
+    story.serve();
+    assert!(story.result(read).is_some() && story.result(write).is_none());
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
+fn a_limited_volume_gets_its_rate_and_a_short_burst() {
+    let by_requests = Limits { iops: Some(100), bytes_per_s: None };
+    let by_bytes = Limits { iops: None, bytes_per_s: Some(400 * KIB) };
+    for limits in [by_requests, by_bytes] {
+        let mut story = Story::owner(1);
+        story.export.volumes[0].limits = limits;
+        story.export_again();
+        (0..200).for_each(|_| _ = story.write(1, 0, 4 * KIB, 1));
+        assert_eq!(story.wire.len(), 11);
+        story.serve();
+        story.wait_ms(1000);
+        story.serve();
+        assert_eq!(story.done.len(), 111);
+    }
+}

@@ -1,0 +1,165 @@
+use super::*;
+
+#[test]
+fn an_idle_volume_costs_no_timer_and_no_message() {
+    let mut story = Story::owner(2);
+    story.alive.clear();
+    story.wait_ms(100);
+    story.link(1, Link::Down);
+    assert_eq!((story.agent.poll_timeout(), story.sent().len()), (None, 0));
+}
+
+#[test]
+fn writes_are_held_without_a_target_and_resent_the_moment_that_there_is_one() {
+    let mut story = Story::owner(1);
+    let writes = [1, 2].map(|byte| story.write(1, 0, 4 * KIB, byte));
+    story.lose_all();
+    story.elect(0);
+    story.link(1, Link::Refused);
+    for _ in 0..6000 {
+        assert_eq!(story.payloads(), NOTHING);
+        story.serve();
+        story.wait_ms(10);
+    }
+    assert!((2 * 300..2 * 600).contains(&story.agent.stats().locates), "each 100 to 200 ms");
+    assert!(story.done.is_empty());
+
+    story.elect(3);
+    story.announce(1);
+    assert_eq!(story.payloads(), ["n3: v1 write#0 0+1", "n3: v1 write#1 0+1"]);
+    story.serve();
+    assert!(writes.iter().all(|&write| story.is_acknowledged(write)));
+}
+
+#[test]
+fn an_idle_volume_finds_a_target_that_moved_without_waiting() {
+    for old_target_is_gone in [false, true] {
+        let mut story = Story::owner(1);
+        if old_target_is_gone {
+            story.link(1, Link::Refused);
+        }
+        story.elect(2);
+        story.wait_ms(60_000);
+        let write = story.write(1, 0, 4 * KIB, 1);
+        story.serve_all();
+        assert!(story.is_acknowledged(write));
+    }
+}
+
+#[test]
+fn a_quiet_target_that_has_been_replaced_is_left_before_it_counts_as_silent() {
+    let mut story = Story::owner(1);
+    story.alive = vec![2, 3];
+    story.elect(2);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(150);
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
+fn an_older_epochs_word_is_ignored() {
+    let mut story = Story::owner(1);
+    story.elect(2);
+    story.announce(1);
+    (story.epoch, story.target) = (Epoch(1), shard(1));
+    story.announce(1);
+    story.write(1, 0, 4 * KIB, 1);
+    assert_eq!(story.sent(), ["n2: v1 write#0 0+1"]);
+}
+
+#[test]
+fn a_silent_target_is_reached_through_another_replica_until_it_is_heard_again() {
+    let mut story = Story::owner(1);
+    story.alive = vec![2, 3];
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(390);
+    story.serve();
+    assert_eq!(story.payloads(), NOTHING);
+    story.wait_ms(60);
+    story.serve();
+    assert_eq!(story.payloads(), ["n2 (relay): v1 write#0 0+1"]);
+    story.serve();
+    assert!(story.is_acknowledged(write));
+
+    story.receive(shard(1), Message::Pong);
+    story.write(1, 0, 4 * KIB, 2);
+    assert_eq!(story.payloads(), ["n1: v1 write#1 0+1"]);
+}
+
+#[test]
+fn a_connection_that_comes_right_back_is_not_gone_around() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.lose_all();
+    story.link(1, Link::Down);
+    story.serve_all();
+    story.link(1, Link::Up);
+    story.serve();
+    assert_eq!(story.payloads(), ["n1: v1 write#0 0+1"]);
+    assert_eq!(story.agent.stats().relayed, 0);
+}
+
+#[test]
+fn an_agent_that_was_stalled_itself_blames_no_path() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.now = story.now + Duration::from_secs(10);
+    story.turn();
+    assert_eq!(story.sent(), ["n1: v1 write#0 0+1"]);
+}
+
+#[test]
+fn a_slow_target_is_not_sent_everything_twice() {
+    let mut story = Story::owner(1);
+    for _ in 0..20 {
+        story.write(1, 0, 4 * KIB, 1);
+        story.wait_ms(1500);
+        while let Some(locate) = story.wire.iter().position(|(_, sent)| sent.op == Op::Locate) {
+            story.serve_one(locate);
+        }
+        story.serve_all();
+    }
+    assert_eq!(story.agent.stats().resends, 1, "only until it has learnt how slow");
+}
+
+#[test]
+fn many_requests_turned_away_together_are_resent_once() {
+    let mut story = Story::owner(1);
+    (0..100).for_each(|byte| _ = story.write(1, 0, 4 * KIB, byte));
+    story.elect(2);
+    story.serve_all();
+    assert_eq!((story.done.len(), story.agent.stats().resends), (100, 100));
+}
+
+#[test]
+fn new_members_are_dialled_and_remembered_and_old_ones_forgotten() {
+    let mut story = Story::owner(1);
+    let (volume, members) = (VolumeId(1), vec![shard(1), shard(2), shard(4)]);
+    let serving = Message::Serving { volume, epoch: story.epoch, shards: members.clone() };
+    story.agent.handle_message(story.now, Party::Shard(shard(1)), serving);
+    story.agent.turn(story.now);
+
+    let outputs: Vec<_> = std::iter::from_fn(|| story.agent.poll_output()).collect();
+    assert_eq!(outputs, [Output::Forget(shard(3)), Output::Connect(shard(4))]);
+    assert_eq!(story.agent.poll_event(), Some(Event::Moved(GRANT.generation)));
+    assert_eq!(story.agent.exported(GRANT.generation).unwrap().volumes[0].shards, members);
+}
+
+#[test]
+fn each_target_is_recorded_with_when_its_requests_were_first_issued() {
+    let mut story = Story::owner(1);
+    let start = story.now;
+    story.sectors(1, 1);
+    story.wait_ms(5);
+    story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(5);
+    story.elect(2);
+    story.serve_all();
+
+    let ms = |time: Time| (time - start).as_millis();
+    let row =
+        |row: &TargetRow| (row.epoch, row.target, ms(row.first_answered), ms(row.last_issued));
+    let rows: Vec<_> = story.agent.targets().map(row).collect();
+    assert_eq!(rows, [(Epoch(1), shard(1), 0, 0), (Epoch(2), shard(2), 10, 5)]);
+}

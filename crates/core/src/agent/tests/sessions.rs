@@ -1,0 +1,131 @@
+use super::*;
+
+const NO_SPACE: Answer = Answer::Refused(Refusal::NoSpace);
+
+#[test]
+fn nothing_is_served_before_the_session_is_open() {
+    let mut story = Story::owner(1);
+    story.restart();
+    story.submit(1, Io::Read { offset: 0, length: 512 });
+    story.write(1, 0, 4 * KIB, 1);
+    for _ in ["learns the last session", "replaces it"] {
+        assert_eq!(story.agent.standing(GRANT.generation), Some(Standing::Opening));
+        assert_eq!(story.sent(), ["n1: v1 open"]);
+        story.serve();
+    }
+    assert_eq!(story.sent(), ["n1: v1 read 0+1", "n1: v1 write#0 0+1"]);
+}
+
+#[test]
+fn a_write_from_before_a_restart_never_lands_after_it() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.write(1, 0, 4 * KIB, 2);
+    let late = story.lose_all();
+
+    story.restart();
+    story.write(1, 0, 4 * KIB, 3);
+    story.serve_all();
+    story.wire.extend(late);
+    story.serve_all();
+    assert_eq!(story.sectors(1, 1), [3]);
+}
+
+#[test]
+fn an_agent_whose_session_was_replaced_does_not_take_it_back() {
+    let mut story = Story::owner(1);
+    let previous = story.volumes[&VolumeId(1)].state.ownership.owner.as_ref().unwrap().session;
+    story.commit(1, &Record::Open { grant: GRANT, previous, session: SessionId(9) });
+
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.serve();
+    assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
+    assert_eq!(story.sent(), NOTHING);
+}
+
+#[test]
+fn a_former_owner_that_restarts_is_refused_writes_and_may_still_read() {
+    let mut story = Story::owner(1);
+    story.take_over(1);
+    story.restart();
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.serve_all();
+    assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
+    assert_eq!(story.sectors(1, 1), [0]);
+}
+
+#[test]
+fn a_write_that_landed_just_before_the_fence_is_still_acknowledged() {
+    let mut story = Story::owner(1);
+    let in_time = story.write(1, 0, 4 * KIB, 1);
+    let (to, request) = story.wire.pop_front().unwrap();
+    story.execute(to, &request);
+    story.take_over(1);
+
+    let too_late = story.write(1, 0, 4 * KIB, 2);
+    story.serve();
+    assert_eq!(story.result(too_late), Some(Err(IoError::Fenced)));
+    story.wait_ms(1100);
+    story.serve_all();
+    assert!(story.is_acknowledged(in_time));
+}
+
+#[test]
+fn a_full_volume_is_reported_only_once_the_write_can_no_longer_land() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    let copy = story.answer_one(0, NO_SPACE);
+    assert_eq!((story.result(write), story.sent()), (None, vec!["n1: v1 open".into()]));
+
+    story.serve();
+    assert_eq!(story.result(write), Some(Err(IoError::NoSpace)));
+    story.deliver(shard(1), &copy);
+    assert_eq!(story.sectors(1, 1), [0]);
+}
+
+#[test]
+fn a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again() {
+    let mut story = Story::owner(1);
+    let ahead = story.write(1, 0, 4 * KIB, 1);
+    let refused = story.write(1, 4 * KIB, 4 * KIB, 2);
+    let trim = story.submit(1, Io::Zero { offset: MIB, length: MIB });
+    let behind = story.write(1, 8 * KIB, 4 * KIB, 3);
+    story.answer_one(1, NO_SPACE);
+    let meanwhile = story.write(1, 12 * KIB, 4 * KIB, 4);
+
+    story.serve();
+    assert_eq!(story.sent(), ["n1: v1 open"]);
+    story.serve();
+    assert_eq!(story.sent(), ["n1: v1 zero#0 256+256", "n1: v1 write#1 3+1"]);
+    story.serve();
+    assert!([ahead, trim, meanwhile].iter().all(|&id| story.is_acknowledged(id)));
+    assert!([refused, behind].iter().all(|&id| story.result(id) == Some(Err(IoError::NoSpace))));
+}
+
+#[test]
+fn a_generation_that_was_unexported_stays_so() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.agent.unexport(GRANT.generation);
+    story.serve_all();
+    assert_eq!(story.result(write), None);
+    assert_eq!(story.agent.stats().window_bytes, 0);
+    assert_eq!(story.agent.export(story.now, story.export.clone()), Err(CommandError::Fenced));
+}
+
+#[test]
+fn what_a_vm_left_behind_is_refused_after_it_returns_to_the_same_host() {
+    let mut story = Story::owner(1);
+    let stale = story.write(1, 0, 4 * KIB, 1);
+    story.take_over(1);
+    story.export.grant.generation = Generation(4);
+    story.commit(1, &Record::Offer(story.export.grant));
+    story.commit(1, &Record::Claim(story.export.grant));
+    story.export_again();
+
+    let key = DiskKey { generation: Generation(4), ..key(1) };
+    story.agent.submit(story.now, 99, key, Io::Write { offset: 0, data: vec![2; 4096].into() });
+    story.serve_all();
+    assert_eq!(story.result(stale), Some(Err(IoError::Fenced)));
+    assert!(story.is_acknowledged(99));
+}

@@ -1,0 +1,138 @@
+use super::*;
+
+#[test]
+fn a_long_unaligned_write_is_cut_at_the_limits_and_reads_back() {
+    let mut story = Story::owner(1);
+    let (offset, data) = (MIB - 8 * KIB - 512, (0..300 * KIB).map(|i| (i / 509) as u8));
+    let data = Bytes::from_iter(data);
+    story.submit(1, Io::Write { offset, data: data.clone() });
+    let pieces = ["write#0 254+2", "write#1 256+64", "write#2 320+8", "read 253+1", "read 328+1"];
+    assert_eq!(story.sent(), pieces.map(|piece| format!("n1: v1 {piece}")));
+    story.serve_all();
+    assert_eq!(story.read(1, offset, 300 * KIB), data);
+}
+
+#[test]
+fn two_writes_to_parts_of_one_block_both_survive_and_share_one_read() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 512, 1);
+    story.write(1, 1024, 512, 2);
+    assert_eq!(story.sent(), ["n1: v1 read 0+1"]);
+    story.serve();
+    assert_eq!(story.sent(), ["n1: v1 write#0 0+1", "n1: v1 write#1 0+1"]);
+    story.serve();
+    assert_eq!(story.sectors(1, 4), [1, 0, 2, 0]);
+}
+
+#[test]
+fn a_whole_write_waits_for_a_partial_one_that_has_read_its_block() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 512, 1);
+    story.write(1, 0, 8 * KIB, 2);
+    assert_eq!(story.sent(), ["n1: v1 read 0+1"]);
+    story.serve_all();
+    assert_eq!(story.sectors(1, 2), [2, 2]);
+}
+
+#[test]
+fn a_partial_write_builds_on_the_latest_write_or_trim_in_flight() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 8 * KIB, 1);
+    story.submit(1, Io::Zero { offset: 0, length: 4 * KIB });
+    story.write(1, 3584, 1024, 2);
+    story.serve();
+    assert_eq!(story.sectors(1, 10), [0, 0, 0, 0, 0, 0, 0, 2, 2, 1]);
+}
+
+#[test]
+fn zeroing_part_of_a_block_keeps_the_rest() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.serve();
+    story.submit(1, Io::Zero { offset: 512, length: 1024 });
+    story.serve_all();
+    assert_eq!(story.sectors(1, 4), [1, 0, 0, 1]);
+}
+
+#[test]
+fn a_lost_write_is_sent_again_with_those_behind_it_and_only_once() {
+    let mut story = Story::owner(1);
+    let writes = [1, 2, 3].map(|byte| story.write(1, 0, 4 * KIB, byte));
+    story.wire.pop_front();
+    story.serve_all();
+    assert!(writes.iter().all(|&write| story.is_acknowledged(write)));
+    assert_eq!(story.agent.stats().resends, 3);
+    assert_eq!(story.sectors(1, 1), [3]);
+}
+
+#[test]
+fn an_acknowledgement_covers_earlier_writes_and_is_presented_from_then_on() {
+    let mut story = Story::owner(1);
+    let writes = [1, 2].map(|byte| story.write(1, 0, 4 * KIB, byte));
+    let (to, request) = story.wire.pop_front().unwrap();
+    story.execute(to, &request);
+    story.serve();
+    assert!(writes.iter().all(|&write| story.is_acknowledged(write)));
+
+    story.submit(1, Io::Read { offset: 0, length: 512 });
+    assert_eq!(story.wire[0].1.seen, story.volumes[&VolumeId(1)].state.applied);
+}
+
+#[test]
+fn data_that_fails_its_checksum_is_asked_for_again_and_never_served() {
+    let corrupt = Answer::Data(Payload { data: vec![1; BLOCK_BYTES].into(), sums: vec![0] });
+    let mut story = Story::owner(1);
+    let read = story.submit(1, Io::Read { offset: 0, length: 512 });
+    for _ in 0..3 {
+        story.answer_one(0, corrupt.clone());
+    }
+    assert_eq!(story.result(read), Some(Err(IoError::Damaged)));
+}
+
+#[test]
+fn block_status_is_merged_and_kept_within_the_range_asked_about() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 8 * KIB, 1);
+    story.write(1, 1024 * MIB - 4 * KIB, 8 * KIB, 1);
+    story.serve();
+    let status = story.submit(1, Io::Status { offset: 512, length: 2048 * MIB });
+    story.wire.make_contiguous().reverse();
+    story.serve();
+    let runs = vec![512..8 * KIB, 1024 * MIB - 4 * KIB..1024 * MIB + 4 * KIB];
+    assert_eq!(story.result(status), Some(Ok(Completion::Allocated(runs))));
+}
+
+#[test]
+fn overlapping_writes_land_in_order_however_messages_are_lost_repeated_or_reordered() {
+    for seed in 0..200 {
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let mut story = Story::destination(1);
+        let mut expected = [0; 32];
+        let mut writes = Vec::new();
+        for byte in 1..=40 {
+            let first = rng.random_range(0..32);
+            let sectors = first..rng.random_range(first..32).min(first + 17) + 1;
+            let (offset, length) = (first as u64 * 512, sectors.len() as u64 * 512);
+            let byte = if rng.random_ratio(1, 5) { 0 } else { byte };
+            expected[sectors].fill(byte);
+            writes.push(match byte {
+                0 => story.submit(1, Io::Zero { offset, length }),
+                _ => story.write(1, offset, length, byte),
+            });
+            while !story.wire.is_empty() && rng.random_ratio(3, 4) {
+                let index = rng.random_range(0..story.wire.len());
+                match rng.random_range(0..8) {
+                    0 => drop(story.wire.remove(index)),
+                    1 => story.wire.push_back(story.wire[index].clone()),
+                    _ => story.serve_one(index),
+                }
+            }
+        }
+        for _ in 0..100 {
+            story.serve_all();
+            story.wait_ms(100);
+        }
+        assert!(writes.iter().all(|&write| story.is_acknowledged(write)), "seed {seed}");
+        assert_eq!(story.sectors(1, 32), expected, "seed {seed}");
+    }
+}

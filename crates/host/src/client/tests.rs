@@ -1,0 +1,214 @@
+//! A connection over a real socket pair, with this test as both the client and the agent.
+
+use std::io::Write;
+
+use baton_core::agent::Io;
+use bytes::BufMut;
+
+use super::*;
+
+const SIZE_BYTES: u64 = 1 << 30;
+const READ: u16 = 0;
+const WRITE: u16 = 1;
+const DISCONNECT: u16 = 2;
+const TRIM: u16 = 4;
+const BLOCK_STATUS: u16 = 7;
+
+#[derive(Default)]
+struct Taken {
+    requests: Vec<(Request, Result<Io, Errno>)>,
+    room: usize,
+}
+
+impl Intake for Taken {
+    fn has_room(&self, _: VolumeId) -> bool {
+        self.requests.len() < self.room
+    }
+
+    fn take(&mut self, terms: &Terms, request: Request, data: Bytes) {
+        self.requests.push((request, terms.io(&request, data)));
+    }
+}
+
+struct Pair {
+    poll: mio::Poll,
+    server: Client,
+    peer: UnixStream,
+    taken: Taken,
+}
+
+impl Pair {
+    fn greeted() -> Self {
+        let poll = mio::Poll::new().unwrap();
+        let (ours, peer) = UnixStream::pair().unwrap();
+        let server = Client::new(Generation(1), ours, poll.registry(), Token(1)).unwrap();
+        let mut pair = Self { poll, server, peer, taken: Taken { room: 100, ..Taken::default() } };
+        assert_eq!(pair.replies(), b"NBDMAGICIHAVEOPT\0\x03");
+        pair.say(&3u32.to_be_bytes()).unwrap();
+        pair
+    }
+
+    fn transmitting() -> Self {
+        let mut pair = Self::greeted();
+        pair.say(&option(1, b"disk")).unwrap();
+        assert_eq!(pair.replies()[..8], SIZE_BYTES.to_be_bytes());
+        pair
+    }
+
+    fn say(&mut self, bytes: &[u8]) -> Result<(), ClientError> {
+        self.peer.write_all(bytes).unwrap();
+        let mut events = mio::Events::with_capacity(4);
+        self.poll.poll(&mut events, Some(std::time::Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| self.server.handle_ready(event));
+        let disks = [Offered { name: "disk".into(), volume: VolumeId(1), size_bytes: SIZE_BYTES }];
+        while self.server.has_input() && self.server.may_proceed(|v| self.taken.has_room(v)) {
+            self.server.receive(&mut [0; 32 * 1024], &disks, &mut self.taken)?;
+        }
+        Ok(())
+    }
+
+    fn replies(&mut self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        while !self.server.outbox.is_empty() {
+            self.server.send(self.poll.registry(), Token(1)).unwrap();
+            self.peer.read_to_end(&mut bytes).unwrap_err();
+        }
+        bytes
+    }
+
+    /// The kind of each reply to an option.
+    fn ask(&mut self, code: u32, data: &[u8]) -> Vec<u32> {
+        self.say(&option(code, data)).unwrap();
+        let (replies, mut kinds) = (self.replies(), Vec::new());
+        let mut rest = &replies[..];
+        while !rest.is_empty() {
+            assert_eq!((rest.get_u64(), rest.get_u32()), (0x3_e889_0455_65a9, code));
+            kinds.push(rest.get_u32());
+            let length = rest.get_u32();
+            rest.advance(length as usize);
+        }
+        kinds
+    }
+
+    fn answer_last(&mut self, result: Result<Completion, Errno>) {
+        let (request, _) = self.taken.requests.pop().unwrap();
+        self.server.reply(&request, result);
+    }
+
+    fn ios(&self) -> Vec<Result<Io, Errno>> {
+        self.taken.requests.iter().map(|(_, io)| io.clone()).collect()
+    }
+}
+
+fn option(code: u32, data: &[u8]) -> Vec<u8> {
+    [b"IHAVEOPT", &code.to_be_bytes()[..], &(data.len() as u32).to_be_bytes(), data].concat()
+}
+
+fn request(command: u16, offset: u64, length: u32) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    bytes.put_u32(0x2560_9513);
+    bytes.put_u32(command.into());
+    bytes.put_u64(77);
+    bytes.put_u64(offset);
+    bytes.put_u32(length);
+    bytes
+}
+
+#[test]
+fn a_bad_option_is_refused_and_the_handshake_goes_on() {
+    let mut pair = Pair::greeted();
+    assert_eq!(pair.ask(99, b"whatever"), [1 << 31 | 1]);
+    assert_eq!(pair.ask(7, b"\xff\xff\xff\xffdisk\0\0"), [1 << 31 | 3]);
+    assert_eq!(pair.ask(7, b"\0\0\0\x04none\0\0"), [1 << 31 | 6]);
+    assert_eq!(pair.ask(3, b""), [2, 1]);
+    assert!(pair.server.terms_mut().is_none());
+    assert_eq!(pair.ask(7, b"\0\0\0\x04disk\0\0"), [3, 3, 1]);
+    assert!(pair.server.terms_mut().is_some());
+}
+
+#[test]
+fn garbage_and_huge_lengths_end_the_connection() {
+    let error = |mut pair: Pair, bytes: &[u8]| match pair.say(bytes) {
+        Err(ClientError::Protocol(error)) => error,
+        other => panic!("{other:?}"),
+    };
+    let huge_option = b"IHAVEOPT\0\0\0\x07\xff\xff\xff\xff";
+    let too_long = ProtocolError::TooLong(u32::MAX);
+    assert_eq!(error(Pair::greeted(), &[9; 16]), ProtocolError::Magic);
+    assert_eq!(error(Pair::greeted(), huge_option), too_long);
+    assert_eq!(error(Pair::transmitting(), &[9; 28]), ProtocolError::Magic);
+    assert_eq!(error(Pair::transmitting(), &request(WRITE, 0, u32::MAX)), too_long);
+}
+
+#[test]
+fn requests_are_the_same_however_their_bytes_are_split() {
+    let data = Bytes::from_iter((0..40_960).map(|i| i as u8));
+    let stream = [&request(WRITE, 512, 40_960), &data[..], &request(READ, 0, 512)].concat();
+    let ios = [Ok(Io::Write { offset: 512, data }), Ok(Io::Read { offset: 0, length: 512 })];
+    for size in [1, 27, 28, 29, 4096, 40_988, 50_000] {
+        let mut pair = Pair::transmitting();
+        stream.chunks(size).for_each(|part| pair.say(part).unwrap());
+        assert_eq!(pair.ios(), ios, "in parts of {size}");
+    }
+}
+
+#[test]
+fn a_write_past_the_end_is_out_of_space_and_other_bad_requests_are_invalid() {
+    let mut pair = Pair::transmitting();
+    pair.say(&[request(WRITE, SIZE_BYTES, 512), vec![0; 512]].concat()).unwrap();
+    for (command, offset) in [(READ, SIZE_BYTES), (TRIM, u64::MAX), (BLOCK_STATUS, 0), (42, 0)] {
+        pair.say(&request(command, offset, 512)).unwrap();
+    }
+    let expected = [Errno::NoSpc, Errno::Inval, Errno::Inval, Errno::Inval, Errno::Inval];
+    assert_eq!(pair.ios(), expected.map(Err));
+}
+
+#[test]
+fn requests_that_lack_room_wait_and_none_is_lost() {
+    let mut pair = Pair::transmitting();
+    pair.say(&request(READ, 0, 512).repeat(2000)).unwrap();
+    assert_eq!(pair.ios().len(), 100);
+    pair.taken.room = usize::MAX;
+    pair.say(&[]).unwrap();
+    assert_eq!(pair.ios().len(), 2000);
+}
+
+#[test]
+fn a_client_that_leaves_its_replies_unread_is_not_read_from() {
+    let mut pair = Pair::transmitting();
+    let data = Bytes::from_iter((0..4 << 20).map(|i| (i / 511) as u8));
+    pair.say(&request(READ, 0, 4 << 20)).unwrap();
+    pair.answer_last(Ok(Completion::Data(data.clone())));
+    pair.server.send(pair.poll.registry(), Token(1)).unwrap();
+    pair.say(&request(READ, 0, 512)).unwrap();
+    assert_eq!(pair.ios().len(), 0);
+
+    assert!(pair.replies()[16..] == data);
+    pair.say(&[]).unwrap();
+    assert_eq!(pair.ios().len(), 1);
+}
+
+#[test]
+fn a_client_that_disconnects_is_answered_first() {
+    let mut pair = Pair::transmitting();
+    pair.say(&[request(TRIM, 0, 512), request(DISCONNECT, 0, 0)].concat()).unwrap();
+    assert!(!pair.server.is_finished());
+    pair.answer_last(Err(Errno::Perm));
+    assert_eq!(pair.replies(), b"\x67\x44\x66\x98\0\0\0\x01\0\0\0\0\0\0\0\x4d");
+    assert!(pair.server.is_finished());
+}
+
+#[test]
+fn block_status_covers_the_range_with_holes_and_data() {
+    let mut pair = Pair::greeted();
+    let select = b"\0\0\0\x04disk\0\0\0\x01\0\0\0\x0fbase:allocation";
+    assert_eq!(pair.ask(10, select), [1 << 31 | 3], "it needs structured replies first");
+    assert_eq!(pair.ask(8, b""), [1]);
+    assert_eq!(pair.ask(10, select), [4, 1]);
+    pair.ask(7, b"\0\0\0\x04disk\0\0");
+
+    pair.say(&request(BLOCK_STATUS, 512, 65_536)).unwrap();
+    pair.answer_last(Ok(Completion::Allocated(vec![512..4096, 8192..12_288])));
+    let fields: Vec<_> = pair.replies()[24..].chunks(4).map(|mut field| field.get_u32()).collect();
+    assert_eq!(fields, [3584, 0, 4096, 3, 4096, 0, 53_760, 3]);
+}

@@ -1,0 +1,53 @@
+# The host agent's protocol
+
+The agent (`crates/core/src/agent`) must hold a VM's I/O through any outage, land each write once,
+and make the switch in two commits. These choices were made by reasoning, before any measurement;
+the figures are in `host-process.md`.
+
+## Partial blocks: one queue, and the base from the write in flight
+
+Nodes take whole 4 KiB blocks, so a 512 B write is a read, a patch and a write. It goes wrong if any
+other write to the block lands between the read and the write.
+
+- *A lock for each block, with a list of the writes parked on it.* Unrelated writes pass each other.
+  But on paper a large write that is parked on two blocks could be put back ahead of the second
+  block's widened write, which would then overwrite it with a stale base; and a 1 GiB trim could be
+  parked for ever under a stream of small writes.
+- *One queue, whose head waits while it overlaps a block that is being read* (chosen). Reads for
+  different blocks still run side by side. No write overtakes another, which also means that one
+  left behind by a client that has reconnected can't land on that client's newer data.
+
+Writes land in the order of their numbers, so a partial write whose block is covered by a write in
+flight takes its base from that write and reads nothing. Eight sequential 512 B writes cost one read.
+
+## Rounds, so that doubt costs one resend
+
+When a target steps down it turns away everything that it holds, and each of those answers is a
+reason to resend. A tag therefore carries the round in which it was sent. Only the first doubt of
+the current round counts, while a final answer counts from any round. Every doubt takes the same
+path: stop sending, ask the replicas with `Locate`, and resend once the target has spoken for itself
+or a newer epoch is known. Hearsay about the same epoch is not enough, or a follower that still
+believes in a lost target would make the agent send its payloads there every few milliseconds.
+
+An epoch is adopted only together with a target. A candidate's higher epoch may never have one, and
+an agent that adopted it would ignore the working target for good.
+
+A target that answers pings but not requests is sent them again after 1 s, or four times as long as
+it last took, up to 4 s. A fixed timeout would double the load on a target just when it is overloaded.
+
+## Refusals
+
+- `Fenced` on write *n* ends *n* and all after it. Earlier ones wait for their own answers: they may
+  have landed just in time, and EPERM for a write that a reader can see would be a wrong answer.
+- `NoSpace` lets the earlier writes finish, opens a new session, and only then fails the rest. Trims
+  caught behind it are tried again, since they are how room is freed.
+- If the lead volume's claim is committed and another's is then refused, writes that landed on the
+  lead get EIO. An acknowledgement would claim that the source is fenced everywhere, and EPERM that
+  the write never landed. It takes a second forced move in the middle of the first one's switch.
+
+## Windows
+
+A disk may hold half of what is free in the agent's 32 MiB window: the dynamic threshold that
+switches use for shared buffers. A fixed share for each disk wastes the window when one disk is busy,
+and first come, first served lets one unavailable volume stop the whole host. A disk with nothing in
+the window may always take one request, so the bound is 32 MiB and one request for each disk.
