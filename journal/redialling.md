@@ -27,6 +27,14 @@ other for 400 ms without it. Were the target's handshakes to queue behind those 
 storm itself could change targets. So handshakes that we dialled, or that come from a node's
 address, go to the front. This came from reading the election rule, not from a failure.
 
+**A wrong guess: that the libraries' defaults were the fast curves.** A throwaway program put 600
+hosts' endpoints and 12 shards' in one process, 7,200 links in all, and dropped every packet for 3 s
+with nftables. Two seconds after the glitch only 4,404 links were back, and 45 s of CPU had gone.
+perf showed P-384, which is the default of rcgen's keys and of rustls's key exchange on `ring`. With
+P-256 and X25519 all 7,200 were back after 0.37 to 0.89 s (six runs, on a machine that was compiling
+meanwhile), with packets dropped on input or on output. The glitch itself costs about two cores of
+dialling. Session resumption would spare the signatures as well, and has not been tried.
+
 **A killed process** resets its connections. The redial is at once, then after 1, 2, 4… ms, since the
 dying listener may still take the first. But Linux frees a process's memory before it closes its
 sockets. Measured with a process that only touches memory, from SIGKILL to the peer's end of file:

@@ -21,6 +21,9 @@ const AUTHORITY_KEY_FILE: &str = "ca.key";
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
+/// Not the library's default, P-384, which makes every handshake many times dearer.
+static ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     pem: String,
@@ -30,7 +33,7 @@ pub struct Authority {
 impl Authority {
     /// The authority of a new cluster.
     pub fn generate() -> Result<Self, PkiError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(ALGORITHM)?;
         let certificate = own_params().self_signed(&key)?;
         let (pem, cluster) = (certificate.pem(), ClusterId::of(certificate.der()));
         Ok(Self { issuer: Issuer::new(own_params(), key), pem, cluster })
@@ -83,7 +86,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(ALGORITHM)?;
         let certificate = params.signed_by(&key, &self.issuer)?;
 
         let folder = folder.as_ref();

@@ -92,8 +92,12 @@ impl Credentials {
             deprecated,
             reason = "ring has no post-quantum exchange, but builds with gcc alone"
         )]
-        let provider =
-            CryptoProvider { cipher_suites: vec![suite], ..provider::default_provider() };
+        let provider = CryptoProvider {
+            cipher_suites: vec![suite],
+            // The default, P-384, makes a handshake many times dearer, and storms bring thousands.
+            kx_groups: vec![provider::kx_group::X25519],
+            ..provider::default_provider()
+        };
         let authority: CertificateDer = read_pem(&folder.join(AUTHORITY_FILE))?;
         let certificate_path = folder.join(CERTIFICATE_FILE);
         let certificate = read_pem(&certificate_path)?;
