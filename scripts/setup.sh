@@ -35,8 +35,10 @@ update_lists() {
     lists_updated=1
 }
 
+# Prints nothing for a package that isn't installed.
 installed_version() {
-    dpkg-query -W -f '${db:Status-Status} ${Version}\n' "$1" 2>/dev/null | sed -n 's/^installed //p'
+    dpkg-query -W -f '${db:Status-Status} ${Version}\n' "$1" 2>/dev/null |
+        sed -n 's/^installed //p' || true
 }
 
 # QEMU's packages work only with their own release, but a machine may have qemu-utils from
