@@ -94,6 +94,10 @@ impl Process {
         &self.entry.log
     }
 
+    pub fn metrics(&self) -> SocketAddrV4 {
+        self.metrics
+    }
+
     /// The URL of a path on its metrics port, such as `/ready`.
     pub fn url(&self, path: &str) -> String {
         format!("http://{}{path}", self.metrics)
@@ -233,7 +237,7 @@ impl Process {
         let _ = self.kill();
     }
 
-    fn wait_gone(&self) {
+    pub fn wait_gone(&self) {
         drop(self.life.ended.wait_while(self.life.lock(), |run| run.alive));
     }
 

@@ -8,11 +8,13 @@ pub struct Usage {
     /// Zero while it is down.
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
+    /// Sent to storage.
+    pub written_bytes: u64,
 }
 
 impl Usage {
     /// One run's usage. A process that has ended but is not yet reaped still tells its CPU time.
-    pub(crate) fn of(pid: u32) -> Option<Self> {
+    pub fn of(pid: u32) -> Option<Self> {
         let process = procfs::process::Process::new(pid.cast_signed()).ok()?;
         let (stat, status) = (process.stat().ok()?, process.status().ok()?);
         let ticks = stat.utime + stat.stime;
@@ -20,6 +22,7 @@ impl Usage {
             cpu: Duration::from_millis(ticks * 1000 / procfs::ticks_per_second()),
             rss_bytes: status.vmrss.unwrap_or(0) * 1024,
             peak_rss_bytes: status.vmhwm.unwrap_or(0) * 1024,
+            written_bytes: process.io().map_or(0, |io| io.write_bytes),
         })
     }
 
@@ -28,6 +31,7 @@ impl Usage {
             cpu: self.cpu + run.cpu,
             rss_bytes: run.rss_bytes,
             peak_rss_bytes: self.peak_rss_bytes.max(run.peak_rss_bytes),
+            written_bytes: self.written_bytes + run.written_bytes,
         }
     }
 }
