@@ -19,6 +19,12 @@ pub enum Error {
     /// What was asked for goes on, but we have stopped waiting.
     #[error("{0}")]
     Unfinished(String),
+    #[error("a promise was broken")]
+    Violated,
+    #[error("part of the workload could not be carried out")]
+    Incomplete,
+    #[error(transparent)]
+    Bench(#[from] baton_bench::Error),
     #[error("interrupted")]
     Interrupted,
     #[error("qemu-img failed: {0}")]
@@ -59,7 +65,8 @@ impl Error {
 
     fn exit_code(&self) -> u8 {
         match self {
-            Self::Usage(_) => USAGE,
+            Self::Usage(_) | Self::Bench(baton_bench::Error::Workload { .. }) => USAGE,
+            Self::Incomplete | Self::Bench(_) => INCOMPLETE,
             Self::Conflict(_) => CONFLICT,
             Self::Unreachable { .. } | Self::Unfinished(_) => TRY_AGAIN,
             Self::Api(error) => match error.code().map(baton_api::Code::status) {
@@ -84,3 +91,5 @@ const CONFLICT: u8 = 4;
 const NOT_ALLOWED: u8 = 5;
 const NO_ROOM: u8 = 6;
 const TRY_AGAIN: u8 = 7;
+/// So that 1 from a benchmark always means a broken promise.
+const INCOMPLETE: u8 = 8;

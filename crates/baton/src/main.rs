@@ -1,6 +1,7 @@
 //! The `baton` binary: every role's process, a local cluster, and the command line.
 
 mod attachment;
+mod bench;
 mod error;
 mod host;
 mod hypervisor;
@@ -63,6 +64,10 @@ enum Command {
     Node(node::Nodes),
     /// Run and inspect host agents
     Host(host::Hosts),
+    /// Run a fleet of scripted VMs through a workload, and check every answer
+    Bench(Box<bench::Bench>),
+    /// Play this machine's share of the VMs, for a `baton bench` on a running cluster
+    BenchWorker(bench::Worker),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(baton completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -84,6 +89,8 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Migration(migrations) => migrations.run(),
         Command::Node(nodes) => nodes.run(),
         Command::Host(hosts) => hosts.run(),
+        Command::Bench(bench) => bench.run(),
+        Command::BenchWorker(worker) => worker.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);

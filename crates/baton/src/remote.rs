@@ -1,7 +1,7 @@
 //! How a command finds its cluster.
 
 use std::error::Error as _;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, iter};
 
@@ -58,7 +58,7 @@ impl Remote {
         let (apis, token) = self.find()?;
         let mut failure = None;
         for (index, api) in apis.iter().enumerate() {
-            let client = self.client(api, &token)?;
+            let client = client(api, &token, self.ca.as_deref())?;
             let paging = Paging { after: None, limit: Some(1) };
             let is_last = index + 1 == apis.len();
             match tokio::time::timeout(PROBE, client.page::<Host>(&paging)).await {
@@ -86,18 +86,18 @@ impl Remote {
             (None, apis, Some(token)) => Ok((apis.to_vec(), token.clone())),
         }
     }
+}
 
-    fn client(&self, api: &str, token: &str) -> Result<Client, Error> {
-        match (api.split_once("://"), &self.ca) {
-            (Some(("http", _)), _) => Ok(Client::new(api, token)),
-            (Some(("https", _)), Some(ca)) => {
-                Ok(Client::with_authority(api, token, &fs::read(ca).map_err(Error::file(ca))?)?)
-            }
-            (Some(("https", _)), None) => {
-                Err(Error::Usage(format!("set BATON_CA to the cluster's ca.pem, to trust {api}")))
-            }
-            _ => Err(Error::Usage(format!("{api:?} is not a URL such as https://10.0.0.1:7400"))),
+pub fn client(api: &str, token: &str, ca: Option<&Path>) -> Result<Client, Error> {
+    match (api.split_once("://"), ca) {
+        (Some(("http", _)), _) => Ok(Client::new(api, token)),
+        (Some(("https", _)), Some(ca)) => {
+            Ok(Client::with_authority(api, token, &fs::read(ca).map_err(Error::file(ca))?)?)
         }
+        (Some(("https", _)), None) => {
+            Err(Error::Usage(format!("set BATON_CA to the cluster's ca.pem, to trust {api}")))
+        }
+        _ => Err(Error::Usage(format!("{api:?} is not a URL such as https://10.0.0.1:7400"))),
     }
 }
 

@@ -1,0 +1,302 @@
+//! What a run found. `docs/BENCHMARK.md` explains each field.
+
+mod summary;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use baton_local::Usage;
+use serde::Serialize;
+
+use crate::clock::{Micros, SECOND, seconds};
+use crate::tally::{Latencies, Spread, Tally};
+use crate::workload::MIB;
+use crate::{Violation, Workload};
+
+pub use summary::milliseconds;
+
+const PAGE: &str = include_str!("page.html");
+
+/// All that the coordinator gathers for the report.
+#[derive(Default)]
+pub struct Findings {
+    pub setup: Micros,
+    pub timed: Range<Micros>,
+    pub workers: usize,
+    pub tally: Tally,
+    pub violations: Vec<Violation>,
+    pub failures: Vec<String>,
+    pub happenings: Vec<Happening>,
+    pub moves: Moves,
+    pub move_us: Spread,
+    /// When each new target first answered a host, if it did.
+    pub target_changes: Vec<Option<Micros>>,
+    pub max_target_changes: usize,
+    pub epoch_rises: u64,
+    /// At the start of the timed part, and at its end.
+    pub usage: Option<(Usages, Usages)>,
+    pub peak_disk_bytes: Option<u64>,
+}
+
+pub struct Usages {
+    pub roles: Roles<Vec<Usage>>,
+    pub driver: Vec<Usage>,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    name: String,
+    seed: u64,
+    duration_s: f64,
+    pub violations: Vec<Violation>,
+    /// What could not be carried out.
+    pub failures: Vec<String>,
+    offered_iops: f64,
+    achieved_iops: f64,
+    mib_per_s: f64,
+    #[serde(flatten)]
+    all: Class,
+    classes: BTreeMap<String, Class>,
+    handoff_us: Quantiles<u64>,
+    move_ms: Quantiles<f64>,
+    moves: Moves,
+    stall_ms: Quantiles<f64>,
+    target_changes: usize,
+    max_target_changes: usize,
+    epoch_rises: u64,
+    fenced_writes: u64,
+    errors: u64,
+    #[serde(flatten)]
+    cost: Cost,
+    peak_disk_mib: Option<f64>,
+    setup_s: f64,
+    driver: Driver,
+    events: Vec<Happening>,
+    seconds: Vec<Second>,
+    /// Each one's start in seconds, and its length in microseconds.
+    handoffs: Vec<(f64, Micros)>,
+}
+
+#[derive(Serialize)]
+struct Class {
+    write_us: Quantiles<u64>,
+    read_us: Quantiles<u64>,
+}
+
+#[derive(Serialize)]
+struct Quantiles<T> {
+    count: u64,
+    p50: T,
+    p99: T,
+    p999: T,
+    max: T,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Moves {
+    pub finished: u64,
+    pub aborted: u64,
+    pub failed: u64,
+}
+
+/// Unknown for a cluster that the run did not start.
+#[derive(Default, Serialize)]
+struct Cost {
+    cpu_s: Option<Roles<f64>>,
+    rss_mib: Option<Roles<f64>>,
+    iops_per_busy_core: Option<f64>,
+    disk_written_mib: Option<f64>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Roles<T> {
+    pub nodes: T,
+    pub hosts: T,
+    pub control: T,
+}
+
+#[derive(Serialize)]
+struct Driver {
+    workers: usize,
+    lateness_us: Quantiles<u64>,
+    cpu_s: Option<f64>,
+    checked_requests: u64,
+    read_back_mib: f64,
+}
+
+/// An event as it was played. Times count from the start of the timed part.
+#[derive(Serialize)]
+pub struct Happening {
+    pub event: &'static str,
+    pub on: Vec<String>,
+    pub from_s: f64,
+    pub to_s: f64,
+}
+
+#[derive(Serialize)]
+struct Second {
+    iops: u64,
+    write_p99_us: u64,
+    read_p99_us: u64,
+    target_changes: usize,
+}
+
+impl Report {
+    pub(crate) fn new(workload: &Workload, mut findings: Findings) -> Self {
+        let (tally, start, duration_s) =
+            (&findings.tally, findings.timed.start, workload.duration_s);
+        let (mut all, none) = (Latencies::default(), Default::default());
+        tally.classes.values().for_each(|class| all.add(class));
+        let class = |(index, class): (usize, &crate::workload::Class)| {
+            (class.class.clone(), Class::of(tally.classes.get(&index).unwrap_or(&none)))
+        };
+        let done: u64 = tally.seconds.values().map(|second| second.done).sum();
+        let bytes: u64 = tally.seconds.values().map(|second| second.bytes).sum();
+        let handoffs = tally
+            .handoffs
+            .iter()
+            .map(|it| (seconds(it.start.saturating_sub(start)), it.end - it.start));
+        let handoff_us =
+            Spread::from(handoffs.clone().map(|(_, length)| (length, 1)).collect::<Vec<_>>());
+        findings.violations.sort_by(|a, b| (a.promise, &a.volume).cmp(&(b.promise, &b.volume)));
+        findings.happenings.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
+        let usage = findings.usage.as_ref();
+        Self {
+            name: workload.name.clone(),
+            seed: workload.seed,
+            duration_s,
+            offered_iops: round((all.writes.count() + all.reads.count()) as f64 / duration_s),
+            achieved_iops: round(done as f64 / duration_s),
+            mib_per_s: round(mib(bytes) / duration_s),
+            all: Class::of(&all),
+            classes: workload.vms.iter().enumerate().map(class).collect(),
+            handoff_us: Quantiles::in_us(&handoff_us),
+            move_ms: Quantiles::in_ms(&findings.move_us),
+            moves: findings.moves,
+            stall_ms: Quantiles::in_ms(&tally.stalls),
+            target_changes: findings.target_changes.len(),
+            max_target_changes: findings.max_target_changes,
+            epoch_rises: findings.epoch_rises,
+            fenced_writes: tally.fenced_writes,
+            errors: tally.errors,
+            cost: usage.map(|(before, after)| Cost::of(before, after, done)).unwrap_or_default(),
+            peak_disk_mib: findings.peak_disk_bytes.map(mib),
+            setup_s: round(seconds(findings.setup)),
+            driver: Driver {
+                workers: findings.workers,
+                lateness_us: Quantiles::in_us(&tally.lateness),
+                cpu_s: usage.map(|(before, after)| cpu_s(&before.driver, &after.driver)),
+                checked_requests: tally.checked_ops,
+                read_back_mib: mib(tally.read_back_bytes),
+            },
+            seconds: (0..duration_s.ceil() as u64)
+                .map(|index| Second::of(index, &findings))
+                .collect(),
+            handoffs: handoffs.collect(),
+            events: findings.happenings,
+            violations: findings.violations,
+            failures: findings.failures,
+        }
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("every key is a string") + "\n"
+    }
+
+    /// One page that needs nothing else.
+    pub fn to_html(&self) -> String {
+        // No name in the report can then end the script that holds it.
+        PAGE.replace("REPORT_JSON", &self.to_json().replace('<', "\\u003c"))
+    }
+}
+
+impl Class {
+    fn of(latencies: &Latencies) -> Self {
+        Self {
+            write_us: Quantiles::in_us(&latencies.writes),
+            read_us: Quantiles::in_us(&latencies.reads),
+        }
+    }
+}
+
+impl<T> Quantiles<T> {
+    fn of(spread: &Spread, unit: impl Fn(Micros) -> T) -> Self {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|it| unit(spread.quantile(it)));
+        Self { count: spread.count(), p50, p99, p999, max }
+    }
+}
+
+impl Quantiles<u64> {
+    fn in_us(spread: &Spread) -> Self {
+        Self::of(spread, |micros| micros)
+    }
+}
+
+impl Quantiles<f64> {
+    fn in_ms(spread: &Spread) -> Self {
+        Self::of(spread, |micros| micros as f64 / 1000.0)
+    }
+}
+
+impl Cost {
+    fn of(before: &Usages, after: &Usages, requests: u64) -> Self {
+        let (before, after) = (&before.roles, &after.roles);
+        let cpu = Roles {
+            nodes: cpu_s(&before.nodes, &after.nodes),
+            hosts: cpu_s(&before.hosts, &after.hosts),
+            control: cpu_s(&before.control, &after.control),
+        };
+        let [nodes, hosts, control] = [&after.nodes, &after.hosts, &after.control]
+            .map(|all| mib(all.iter().map(|usage| usage.peak_rss_bytes).max().unwrap_or(0)));
+        let written = |nodes: &[Usage]| nodes.iter().map(|usage| usage.written_bytes).sum::<u64>();
+        Self {
+            cpu_s: Some(cpu),
+            rss_mib: Some(Roles { nodes, hosts, control }),
+            iops_per_busy_core: Some(
+                (requests as f64 / (cpu.nodes + cpu.hosts + cpu.control)).round(),
+            ),
+            disk_written_mib: Some(mib(
+                written(&after.nodes).saturating_sub(written(&before.nodes))
+            )),
+        }
+    }
+}
+
+impl Second {
+    fn of(index: u64, findings: &Findings) -> Self {
+        let none = Default::default();
+        let second = findings.tally.seconds.get(&index).unwrap_or(&none);
+        let changes = findings.target_changes.iter().flatten();
+        let is_in = |time: &&Micros| time.saturating_sub(findings.timed.start) / SECOND == index;
+        Self {
+            iops: second.done,
+            write_p99_us: second.latencies.writes.quantile(0.99),
+            read_p99_us: second.latencies.reads.quantile(0.99),
+            target_changes: changes.filter(is_in).count(),
+        }
+    }
+}
+
+impl fmt::Display for Happening {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.on.len() {
+            0 => write!(f, "{}", self.event),
+            1..=8 => write!(f, "{}: {}", self.event, self.on.join(" ")),
+            count => write!(f, "{}: {} and {} more", self.event, self.on[..4].join(" "), count - 4),
+        }
+    }
+}
+
+fn cpu_s(before: &[Usage], after: &[Usage]) -> f64 {
+    let total = |all: &[Usage]| all.iter().map(|usage| usage.cpu.as_secs_f64()).sum::<f64>();
+    round(total(after) - total(before))
+}
+
+fn mib(bytes: u64) -> f64 {
+    round(bytes as f64 / MIB as f64)
+}
+
+fn round(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}

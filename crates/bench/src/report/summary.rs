@@ -1,0 +1,102 @@
+//! The table and the verdict that end a run.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Cost, Moves, Quantiles, Report};
+use crate::clock::Micros;
+
+/// The report has the rest.
+const SHOWN_MAX: usize = 5;
+
+pub fn milliseconds(micros: Micros) -> String {
+    format!("{:.2} ms", micros as f64 / 1000.0)
+}
+
+fn row<T: Copy>(
+    f: &mut Formatter,
+    name: &str,
+    of: &Quantiles<T>,
+    ms: impl Fn(T) -> f64,
+) -> fmt::Result {
+    let [p50, p99, p999, max] = [of.p50, of.p99, of.p999, of.max].map(ms);
+    match of.count {
+        0 => Ok(()),
+        count => writeln!(f, "{name:<18}{count:>9}{p50:>10.2}{p99:>10.2}{p999:>10.2}{max:>10.2}"),
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        self.table(f)?;
+        writeln!(f)?;
+        self.totals(f)?;
+        writeln!(f)?;
+        self.verdict(f)
+    }
+}
+
+impl Report {
+    fn table(&self, f: &mut Formatter) -> fmt::Result {
+        let from_us = |micros: u64| micros as f64 / 1000.0;
+        let title = format!("{}, in ms", self.name);
+        writeln!(
+            f,
+            "{title:<18}{:>9}{:>10}{:>10}{:>10}{:>10}",
+            "count", "p50", "p99", "p99.9", "max"
+        )?;
+        row(f, "write", &self.all.write_us, from_us)?;
+        for (name, class) in self.classes.iter().filter(|_| self.classes.len() > 1) {
+            row(f, &format!("  {name}"), &class.write_us, from_us)?;
+        }
+        row(f, "read", &self.all.read_us, from_us)?;
+        row(f, "handoff", &self.handoff_us, from_us)?;
+        row(f, "a move's calls", &self.move_ms, |ms| ms)?;
+        row(f, "a disk's stall", &self.stall_ms, |ms| ms)?;
+        row(f, "driver's lateness", &self.driver.lateness_us, from_us)
+    }
+
+    fn totals(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { achieved_iops, offered_iops, mib_per_s, fenced_writes, errors, .. } = self;
+        writeln!(f, "load     {achieved_iops:.0} of {offered_iops:.0} IOPS, {mib_per_s:.1} MiB/s")?;
+        let Moves { finished, aborted, failed } = self.moves;
+        writeln!(f, "moves    {finished} finished, {aborted} aborted, {failed} failed")?;
+        let (changes, most) = (self.target_changes, self.max_target_changes);
+        writeln!(f, "targets  {changes} changes, at most {most} on one volume")?;
+        writeln!(f, "refused  {fenced_writes} writes of earlier owners; {errors} other errors")?;
+        if let Cost {
+            cpu_s: Some(cpu),
+            iops_per_busy_core: Some(iops),
+            disk_written_mib: Some(written),
+            ..
+        } = self.cost
+        {
+            let [nodes, hosts, control] =
+                [cpu.nodes, cpu.hosts, cpu.control].map(|it| it / self.duration_s);
+            write!(
+                f,
+                "cores    {nodes:.2} in nodes, {hosts:.2} in hosts, {control:.2} in control"
+            )?;
+            writeln!(f, "; {iops} IOPS per busy core")?;
+            let peak = self.peak_disk_mib.unwrap_or(0.0);
+            writeln!(f, "disks    {written:.0} MiB written, {peak:.0} MiB in use at most")?;
+        }
+        Ok(())
+    }
+
+    fn verdict(&self, f: &mut Formatter) -> fmt::Result {
+        for violation in self.violations.iter().take(SHOWN_MAX) {
+            writeln!(f, "{:?} on {}: {}", violation.promise, violation.volume, violation.what)?;
+            violation.operations.iter().try_for_each(|operation| writeln!(f, "    {operation}"))?;
+        }
+        self.failures.iter().take(SHOWN_MAX).try_for_each(|failure| writeln!(f, "{failure}"))?;
+        let (checked, read_back) = (self.driver.checked_requests, self.driver.read_back_mib);
+        match (self.violations.len(), self.failures.len()) {
+            (0, 0) => write!(
+                f,
+                "PASSED: every promise held, over {checked} requests and {read_back:.0} MiB read back"
+            ),
+            (0, failures) => write!(f, "INCOMPLETE: {failures} things could not be carried out"),
+            (violations, _) => write!(f, "FAILED: {violations} violations"),
+        }
+    }
+}

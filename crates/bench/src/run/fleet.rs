@@ -1,0 +1,190 @@
+//! The VMs as the coordinator sees them: their volumes, where they are, and who plays them.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use baton_api::{Exports, MigrationState};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Mutex;
+
+use super::Run;
+use super::stage::Stage;
+use super::workers::Workers;
+use crate::protocol::{Order, Place};
+use crate::{Error, Workload};
+
+/// How many VMs are set up, described or deleted at a time.
+const VMS_AT_ONCE: usize = 128;
+const DESCRIBE_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Fleet {
+    pub vms: Vec<Vm>,
+    /// For each host, how many drains are emptying it.
+    pub draining: RefCell<Vec<usize>>,
+}
+
+pub struct Vm {
+    pub id: usize,
+    pub name: String,
+    class: usize,
+    pub per_s: f64,
+    pub worker: usize,
+    pub volumes: Vec<Volume>,
+    pub host: Cell<usize>,
+    /// The destination of the move under way.
+    pub bound_for: Cell<Option<usize>>,
+    /// Held through each move. It holds whether one has failed, after which none is tried.
+    pub turn: Mutex<bool>,
+    /// Moves that wait for their turn.
+    pub queued: Cell<usize>,
+    pub moves: Cell<usize>,
+}
+
+pub struct Volume {
+    pub name: String,
+    size: u64,
+    /// As its replicas last told it.
+    pub epoch: Cell<u64>,
+    pub replicas: RefCell<Vec<usize>>,
+}
+
+impl Vm {
+    pub fn place(&self, host: usize, exports: &Exports) -> Result<Place, Error> {
+        let exports = self.volumes.iter().map(|volume| exports.get(&volume.name).cloned());
+        let missing = || Error::Impossible(format!("the API left out an export of {}", self.name));
+        Ok(Place { host, exports: exports.collect::<Option<_>>().ok_or_else(missing)? })
+    }
+
+    /// The id of its latest migration.
+    pub fn migration(&self) -> String {
+        format!("{}-m{}", self.name, self.moves.get())
+    }
+}
+
+impl Fleet {
+    pub fn new(workload: &Workload, stage: &Stage, workers: &Workers) -> Self {
+        // A running cluster may hold other runs' volumes.
+        let own = format!("bench-{:08x}-", rand::random::<u32>());
+        let prefix = if stage.cluster.is_some() { "" } else { &own };
+        // Each worker's requests a second, and its disks.
+        let mut burdens = vec![(0.0, 0); workers.count()];
+        let all_disks: usize = workload.vms.iter().map(|it| it.count * it.volumes_gib.len()).sum();
+        let mut vms = Vec::new();
+        for (class, spec) in workload.vms.iter().enumerate() {
+            for per_s in spec.rates() {
+                let (id, host) = (vms.len(), vms.len() % stage.hosts.len());
+                let reaches = |it: &usize| workers.all()[*it].hosts.contains(&stage.hosts[host]);
+                let burden = |worker: &usize| {
+                    let (rate, disks): (f64, usize) = burdens[*worker];
+                    let is_full = disks > all_disks / workers.count();
+                    (is_full, if per_s > 0.0 { (rate * 1000.0) as usize } else { disks })
+                };
+                let worker = (0..workers.count()).filter(reaches).min_by_key(burden);
+                let worker = worker.expect("each host has a worker");
+                burdens[worker].0 += per_s;
+                burdens[worker].1 += spec.volumes_gib.len();
+
+                let name = format!("{prefix}vm{id}");
+                let volume = |(disk, size)| {
+                    let (epoch, replicas) = Default::default();
+                    Volume { name: format!("{name}-d{disk}"), size, epoch, replicas }
+                };
+                let (volumes, host) =
+                    (spec.volumes().enumerate().map(volume).collect(), host.into());
+                let (bound_for, turn, queued, moves) = Default::default();
+                vms.push(Vm {
+                    id,
+                    name,
+                    class,
+                    per_s,
+                    worker,
+                    volumes,
+                    host,
+                    bound_for,
+                    turn,
+                    queued,
+                    moves,
+                });
+            }
+        }
+        Self { vms, draining: vec![0; stage.hosts.len()].into() }
+    }
+
+    pub fn volumes(&self) -> impl Iterator<Item = &Volume> {
+        self.vms.iter().flat_map(|vm| &vm.volumes)
+    }
+
+    /// Those that are on these hosts, or on their way there.
+    pub fn on<'a>(&'a self, hosts: &[usize]) -> Vec<&'a Vm> {
+        let places = |vm: &Vm| vm.bound_for.get().into_iter().chain([vm.host.get()]);
+        self.vms.iter().filter(|vm| places(vm).any(|host| hosts.contains(&host))).collect()
+    }
+}
+
+impl Run {
+    async fn for_each_vm(&self, work: impl AsyncFn(&Vm) -> Result<(), Error>) -> Result<(), Error> {
+        self.watch.count_to(self.fleet.vms.len() as u64);
+        let results =
+            stream::iter(&self.fleet.vms).map(|vm| work(vm)).buffer_unordered(VMS_AT_ONCE);
+        results.inspect(|_| self.watch.count_one()).try_collect().await
+    }
+
+    pub async fn create_fleet(&self) -> Result<(), Error> {
+        let api = &self.stage.api;
+        self.for_each_vm(async |vm| {
+            let creations = vm.volumes.iter().map(|it| api.create_volume(&it.name, it.size));
+            try_join_all(creations.map(|call| self.call("creating a volume", call))).await?;
+            let volumes: Vec<_> = vm.volumes.iter().map(|volume| &volume.name).collect();
+            let attach = api.attach(&vm.name, &self.stage.hosts[vm.host.get()], &volumes);
+            let place =
+                vm.place(vm.host.get(), &self.call("attaching a VM", attach).await?.exports)?;
+            let boot = Order::Boot { vm: vm.id, class: vm.class, per_s: vm.per_s, place };
+            self.patiently("connecting a VM", self.workers.all()[vm.worker].order(boot))
+                .await
+                .map(drop)
+        })
+        .await
+    }
+
+    pub async fn describe_fleet(&self) -> Result<(), Error> {
+        self.for_each_vm(async |vm| self.owners(vm).await.map(drop)).await
+    }
+
+    /// Each volume's owner, as its replicas tell it. Notes its epoch and replicas too.
+    pub async fn owners(&self, vm: &Vm) -> Result<Vec<Option<String>>, Error> {
+        let describe = async |volume: &Volume| loop {
+            let described = self.stage.api.volume(&volume.name).await?;
+            if described.target.is_some() {
+                let node = |name| self.stage.nodes.iter().position(|node| node == name);
+                volume
+                    .replicas
+                    .replace(described.replicas.iter().filter_map(|it| node(&it.node)).collect());
+                volume.epoch.set(described.epoch);
+                return Ok(described.owner);
+            }
+            tokio::time::sleep(DESCRIBE_PAUSE).await;
+        };
+        let calls = vm.volumes.iter().map(|it| self.call(&it.name, describe(it)));
+        try_join_all(calls).await
+    }
+
+    /// For a cluster that outlives the run, however far the run came.
+    pub async fn delete_fleet(&self) -> Result<(), Error> {
+        let api = &self.stage.api;
+        self.for_each_vm(async |vm| {
+            let id = vm.migration();
+            if let Ok(migration) = self.call("finding a move", api.migration(&id)).await
+                && matches!(migration.state, MigrationState::Open | MigrationState::Switched)
+            {
+                self.call("finishing a move", api.finish_migration(&id)).await?;
+            }
+            self.call("detaching a VM", api.detach(&vm.name)).await?;
+            for volume in &vm.volumes {
+                self.call("deleting a volume", api.delete_volume(&volume.name)).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}

@@ -1,0 +1,284 @@
+//! The coordinator: it sets the stage, plays the events, and gathers the verdict.
+//!
+//! ```text
+//! start ─▶ create and attach ─▶ fill ─▶ warm-up ─▶ timed part ─▶ read back ─▶ judge
+//! ```
+//!
+//! All of it is one task, whose many futures share a [`Run`] without locks.
+
+mod events;
+mod faults;
+mod fleet;
+mod moves;
+mod network;
+mod scratch;
+mod stage;
+mod watch;
+mod workers;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use baton_api::Client;
+use futures_util::future::try_join_all;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
+
+use crate::check::epochs::{self, Service};
+use crate::check::{Context, Violation};
+use crate::clock::{Clock, Micros, SECOND, micros};
+use crate::error::Doing;
+use crate::protocol::{Answer, Order};
+use crate::report::{Findings, Report};
+use crate::tally::Tally;
+use crate::{Error, Workload};
+
+use faults::Faults;
+use fleet::Fleet;
+use stage::Stage;
+use watch::Watch;
+use workers::Workers;
+
+/// How long anything may take while no fault is in its way.
+const PATIENCE: Micros = 25 * SECOND;
+/// Time for every worker to hear when the load begins.
+const NOTICE: Micros = SECOND / 5;
+
+pub struct Options {
+    pub site: Site,
+    /// Without it, a local run starts as many as its load and its descriptors need.
+    pub workers: Option<usize>,
+}
+
+pub enum Site {
+    /// A cluster of the run's own, in a new folder under `dir`.
+    Local { dir: Option<PathBuf>, keep: bool },
+    /// A running cluster, whose machines' workers will dial `listen`.
+    Running { api: Client, listen: SocketAddr },
+}
+
+struct Run {
+    workload: Workload,
+    clock: Clock,
+    stage: Stage,
+    workers: Workers,
+    fleet: Fleet,
+    faults: Faults,
+    watch: Watch,
+    /// Each call to the API holds a descriptor.
+    calls: Semaphore,
+    /// What the agents have told of each volume's targets.
+    services: RefCell<HashMap<String, Vec<Service>>>,
+    findings: RefCell<Findings>,
+}
+
+/// Call it while the process has only one thread: it may move into a network namespace.
+pub fn run(workload: Workload, options: Options) -> Result<Report, Error> {
+    let is_local = matches!(options.site, Site::Local { .. });
+    let mut actions = workload.events.iter().map(|event| &event.action);
+    if let Some(fault) = actions.clone().find(|action| action.is_fault() && !is_local) {
+        let name = fault.name();
+        return Err(Error::Impossible(format!("{name} needs a cluster that the run has started")));
+    }
+    if actions.any(|action| action.drops_packets()) {
+        network::isolate()?;
+    }
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(4).enable_all().build().doing("start threads")?;
+    runtime.block_on(async {
+        let [mut interrupt, mut terminate] = [SignalKind::interrupt(), SignalKind::terminate()]
+            .map(|kind| signal(kind).expect("these signals can be caught"));
+        tokio::select! {
+            report = async { Run::start(workload, options).await?.conduct().await } => report,
+            _ = interrupt.recv() => Err(Error::Interrupted),
+            _ = terminate.recv() => Err(Error::Interrupted),
+        }
+    })
+}
+
+impl Run {
+    async fn start(workload: Workload, options: Options) -> Result<Self, Error> {
+        let (clock, watch) = (Clock::start(), Watch::new());
+        watch.phase("starting");
+        let (stage, workers) = Stage::set(&workload, options).await?;
+        workers.plan(clock, &workload).await?;
+        let fleet = Fleet::new(&workload, &stage, &workers);
+        let calls = Semaphore::new(workers::descriptors() / 2);
+        let (faults, services, findings) = Default::default();
+        Ok(Self {
+            workload,
+            clock,
+            stage,
+            workers,
+            fleet,
+            faults,
+            watch,
+            calls,
+            services,
+            findings,
+        })
+    }
+
+    async fn conduct(self) -> Result<Report, Error> {
+        let outcome = self.play().await;
+        self.check_processes();
+        if self.stage.cluster.is_none() {
+            self.watch.phase("deleting the volumes");
+            self.note_failure("cleaning up", self.delete_fleet().await);
+        }
+        outcome?;
+        Ok(Report::new(&self.workload, self.findings.take()))
+    }
+
+    async fn play(&self) -> Result<(), Error> {
+        self.watch.phase("creating and attaching the volumes");
+        let began = self.clock.now();
+        self.create_fleet().await?;
+        self.findings.borrow_mut().setup = self.clock.now() - began;
+
+        self.watch.phase("filling the working sets");
+        self.workers.order_all(Order::Fill).await?;
+        let is_filled = self.settle().await?;
+        self.describe_fleet().await?;
+        let before: Vec<_> = self.fleet.volumes().map(|volume| volume.epoch.get()).collect();
+
+        if is_filled && self.load().await? {
+            self.watch.phase("reading everything back");
+            self.workers.order_all(Order::ReadBack).await?;
+            self.settle().await?;
+        }
+        let ended = self.clock.now();
+
+        self.watch.phase("checking the record");
+        self.note_failure("describing the volumes", self.describe_fleet().await);
+        self.gather_services(0..self.stage.hosts.len()).await;
+        self.judge_targets(&before);
+        self.judge_histories(ended).await
+    }
+
+    /// The warm-up and the timed part. Returns whether every request was answered.
+    async fn load(&self) -> Result<bool, Error> {
+        self.watch.phase("warming up");
+        let (warmup, duration) = (micros(self.workload.warmup_s), micros(self.workload.duration_s));
+        let mut start = self.clock.now() + NOTICE;
+        let mut timed = start + warmup..start + warmup + duration;
+        let mut old_disks = HashMap::new();
+        if self.wants_old_disks() {
+            // The load breaks off while they are copied, so that the copying is not timed.
+            let served = self.requests_served().await;
+            self.workers.order_all(Order::Load { span: start..timed.start, timed: 0..0 }).await?;
+            self.watching(self.clock.sleep_until(timed.start)).await?;
+            self.settle().await?;
+            self.watch.phase("copying disks");
+            old_disks = self.copy_old_disks(&served).await?;
+            start = self.clock.now() + 5 * NOTICE;
+            timed = start..start + duration;
+        }
+        self.findings.borrow_mut().timed = timed.clone();
+        self.workers
+            .order_all(Order::Load { span: start..timed.end, timed: timed.clone() })
+            .await?;
+        let timing = async {
+            self.clock.sleep_until(timed.start).await;
+            self.watch.phase("timed part");
+            let before = self.usage();
+            self.clock.sleep_until(timed.end).await;
+            self.findings.borrow_mut().usage = before.zip(self.usage());
+            self.watch.phase("waiting for the last events and answers");
+        };
+        self.watching(async { tokio::join!(timing, self.play_events(&old_disks)) }).await?;
+        self.settle().await
+    }
+
+    fn judge_targets(&self, epochs_before: &[u64]) {
+        let (services, mut findings) = (self.services.borrow(), self.findings.borrow_mut());
+        for (volume, &before) in self.fleet.volumes().zip(epochs_before) {
+            let services = services.get(&volume.name).map_or(&[][..], Vec::as_slice);
+            findings.violations.extend(epochs::check(services));
+            let changes =
+                epochs::changes(before, volume.epoch.get(), services, findings.timed.start);
+            findings.max_target_changes = findings.max_target_changes.max(changes.len());
+            findings.target_changes.extend(changes);
+            findings.epoch_rises += volume.epoch.get().saturating_sub(before);
+        }
+    }
+
+    async fn judge_histories(&self, ended: Micros) -> Result<(), Error> {
+        let replicas = self.fleet.volumes().map(|it| (it.name.clone(), it.replicas.take()));
+        let (hosts, outages) = (self.stage.hosts.clone(), self.faults.outages());
+        let context = Context { hosts, outages, replicas: replicas.collect(), ended };
+        let (mut tally, mut violations) = (Tally::default(), Vec::<Violation>::new());
+        for answer in self.workers.order_all(Order::Judge(context)).await? {
+            let Answer::Verdict(theirs, found) = answer else { return Err(Error::WorkerLost) };
+            tally.add(*theirs);
+            violations.extend(found);
+        }
+        let mut findings = self.findings.borrow_mut();
+        findings.tally = tally;
+        findings.violations.extend(violations);
+        findings.workers = self.workers.count();
+        Ok(())
+    }
+
+    /// An agent's record of targets ends with its process, so this comes before every kill too.
+    async fn gather_services(&self, hosts: impl IntoIterator<Item = usize>) {
+        let awake = hosts.into_iter().filter(|host| self.faults.is_host_up(*host));
+        let fetches = awake.map(|host| self.workers.services(&self.stage.hosts[host]));
+        let gathered =
+            self.note_failure("fetching an agent's targets", try_join_all(fetches).await);
+        let mut services = self.services.borrow_mut();
+        for service in gathered.into_iter().flatten().flatten() {
+            services.entry(service.volume.clone()).or_default().push(service);
+        }
+    }
+
+    fn timed(&self) -> Range<Micros> {
+        self.findings.borrow().timed.clone()
+    }
+
+    /// Something that could not be done fails the run, which goes on so that the record is checked.
+    fn note_failure<T>(&self, what: &str, result: Result<T, Error>) -> Option<T> {
+        result.map_err(|error| self.fail(format!("{what}: {error}"))).ok()
+    }
+
+    fn fail(&self, failure: String) {
+        let failures = &mut self.findings.borrow_mut().failures;
+        if !failures.contains(&failure) {
+            self.watch.say(&failure);
+            failures.push(failure);
+        }
+    }
+
+    /// Waits for as long as faults give a reason to, and [`PATIENCE`] more.
+    async fn patiently<T, E>(
+        &self,
+        what: &str,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Error>
+    where
+        Error: From<E>,
+    {
+        let (began, mut work) = (self.clock.now(), pin!(work));
+        while self.clock.now() < self.faults.calm_from().max(began).saturating_add(PATIENCE) {
+            if let Ok(done) = tokio::time::timeout(Duration::from_secs(1), &mut work).await {
+                return Ok(done?);
+            }
+        }
+        Err(Error::GaveUp(what.into()))
+    }
+
+    /// A call to the API, which the client repeats until it has a final answer.
+    async fn call<T>(
+        &self,
+        what: &str,
+        call: impl Future<Output = Result<T, baton_api::Error>>,
+    ) -> Result<T, Error> {
+        let _permit = self.calls.acquire().await;
+        self.patiently(what, call).await
+    }
+}

@@ -1,0 +1,110 @@
+//! The cluster that a run plays on, and the workers that play on it.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_api::{Client, Node};
+use baton_local::{Cluster, Process, Program, Role, Shape};
+
+use super::scratch::Scratch;
+use super::workers::{self, Workers};
+use super::{Options, Site};
+use crate::{Error, Workload};
+
+pub struct Stage {
+    pub api: Client,
+    pub hosts: Vec<String>,
+    pub nodes: Vec<String>,
+    /// Each node's rack.
+    pub racks: Vec<String>,
+    /// Absent if the cluster was already running.
+    pub cluster: Option<Arc<Local>>,
+}
+
+/// The processes end before their folder is removed.
+pub struct Local {
+    pub cluster: Cluster,
+    pub scratch: Scratch,
+}
+
+impl Local {
+    /// Processes are counted from 0 within their role.
+    pub fn process(&self, role: Role, index: usize) -> &Process {
+        self.cluster.with_role(role).nth(index).expect("it was drawn from this cluster")
+    }
+}
+
+impl Stage {
+    pub async fn set(workload: &Workload, options: Options) -> Result<(Self, Workers), Error> {
+        match options.site {
+            Site::Local { dir, keep } => {
+                let workers = options.workers.unwrap_or_else(|| workers::needed(workload));
+                Self::start(workload, dir, keep, workers).await
+            }
+            Site::Running { api, listen } => {
+                Self::join(workload, api, listen, options.workers.unwrap_or(1)).await
+            }
+        }
+    }
+
+    async fn start(
+        workload: &Workload,
+        dir: Option<PathBuf>,
+        keep: bool,
+        workers: usize,
+    ) -> Result<(Self, Workers), Error> {
+        let crate::workload::Shape { nodes, racks, cores_per_node, hosts } = workload.cluster;
+        let shape = Shape { nodes, racks, hosts, cores_per_node, ..Shape::default() };
+        let local = blocking(move || {
+            let scratch = Scratch::new(dir, keep)?;
+            let cluster = Cluster::start(scratch.path(), &shape, &Program::current()?)?;
+            Ok::<_, Error>(Arc::new(Local { cluster, scratch }))
+        });
+        let local = local.await?;
+        let cluster = &local.cluster;
+        let names = |role| cluster.with_role(role).map(|it| it.name().to_owned()).collect();
+        let racks = cluster.with_role(Role::Node).filter_map(|node| node.entry().rack).collect();
+        let agents =
+            cluster.with_role(Role::Host).map(|it| format!("{}={}", it.name(), it.metrics()));
+        let loopback = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        let workers = Workers::gather(loopback, workers, Some(agents.collect())).await?;
+        let api = persistent(Client::new(&cluster.api(), cluster.token()));
+        let (hosts, nodes) = (names(Role::Host), names(Role::Node));
+        Ok((Self { api, hosts, nodes, racks, cluster: Some(local) }, workers))
+    }
+
+    async fn join(
+        workload: &Workload,
+        api: Client,
+        listen: SocketAddr,
+        workers: usize,
+    ) -> Result<(Self, Workers), Error> {
+        let (nodes, racks) =
+            api.all::<Node>().await?.into_iter().map(|it| (it.name, it.rack)).unzip();
+        let workers = Workers::gather(listen, workers, None).await?;
+        let hosts = Vec::from_iter(workers.hosts().cloned().collect::<BTreeSet<_>>());
+        let (found, wanted) = (hosts.len(), workload.cluster.hosts);
+        if found != wanted {
+            let problem = format!("the workload has {wanted} hosts, but the workers reach {found}");
+            return Err(Error::Impossible(problem));
+        }
+        Ok((Self { api: persistent(api), hosts, nodes, racks, cluster: None }, workers))
+    }
+
+    /// Only faults ask, and a run with faults has a cluster of its own.
+    pub fn local(&self) -> &Arc<Local> {
+        self.cluster.as_ref().expect("the cluster is the run's own")
+    }
+}
+
+/// When to give up depends on the faults, so the run decides that and not the client.
+fn persistent(api: Client) -> Client {
+    api.retrying_for(Duration::MAX)
+}
+
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("the work does not panic")
+}

@@ -1,0 +1,271 @@
+//! The thread that drives a worker's VMs: one epoll loop, with a timer good to microseconds.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, mem, panic, process, thread};
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use rustc_hash::FxHashMap;
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use super::Answers;
+use super::vm::Vm;
+use super::wires::Wires;
+use crate::check::{self, Context};
+use crate::clock::{Micros, SECOND};
+use crate::history::{Kind, Purpose};
+use crate::protocol::{Answer, Call, HostState, Order, Plan, Progress};
+use crate::stamp::Stamper;
+use crate::tally::Tally;
+use crate::traffic::{self, Access, Mix};
+use crate::workload::MIB;
+
+const WAKER: Token = Token(usize::MAX);
+const TIMER: Token = Token(usize::MAX - 1);
+/// Requests that are made before replies get their turn, when the engine has fallen behind.
+const ARRIVALS_PER_TURN: usize = 64;
+/// The requests in flight of a fill or a read-back, each of up to 1 MiB.
+const SWEEP_DEPTH: usize = 8;
+const RECEIVE_BYTES: usize = 256 * 1024;
+
+pub enum Input {
+    Order(Call, Order),
+    Dialled { vm: usize, disk: usize, tenure: u32, stream: UnixStream },
+}
+
+#[derive(Clone)]
+pub struct Handle(mpsc::Sender<Input>, Arc<Waker>);
+
+impl Handle {
+    pub fn send(&self, input: Input) {
+        let _ = self.0.send(input);
+        let _ = self.1.wake();
+    }
+}
+
+struct Engine {
+    plan: Plan,
+    mixes: Vec<Arc<Mix>>,
+    vms: FxHashMap<usize, Vm>,
+    wires: Wires,
+    /// Each loaded VM's next arrival.
+    due: BinaryHeap<Reverse<(Micros, usize)>>,
+    load: Range<Micros>,
+    timed: Range<Micros>,
+    /// What a fill or a read-back has yet to ask of each (VM, disk).
+    sweep: VecDeque<(usize, usize, Access)>,
+    tally: Tally,
+}
+
+pub fn start(plan: Plan, answers: Answers) -> io::Result<Handle> {
+    let poll = Poll::new()?;
+    let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+    poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
+    let (sender, inputs) = mpsc::channel();
+    let handle = Handle(sender, Arc::new(Waker::new(poll.registry(), WAKER)?));
+    let wires = Wires {
+        clock: plan.clock,
+        registry: poll.registry().try_clone()?,
+        connections: Default::default(),
+        stamper: Stamper::new(),
+        progress: Progress::default(),
+        away: Default::default(),
+        sweeping: 0,
+        outgoing: Vec::new(),
+        answers,
+        engine: handle.clone(),
+        runtime: tokio::runtime::Handle::current(),
+    };
+    let mixes = plan.classes.iter().cloned().map(Mix::new).map(Arc::new).collect();
+    let (vms, due, load, timed, sweep, tally) = Default::default();
+    let engine = Engine { plan, mixes, vms, wires, due, load, timed, sweep, tally };
+    thread::Builder::new().name("engine".into()).spawn(move || {
+        let _ = panic::catch_unwind(panic::AssertUnwindSafe(|| engine.run(poll, &timer, &inputs)));
+        // It ends only by a panic. The coordinator must not be left waiting.
+        process::exit(1)
+    })?;
+    Ok(handle)
+}
+
+impl Engine {
+    fn run(mut self, mut poll: Poll, timer: &OwnedFd, inputs: &mpsc::Receiver<Input>) {
+        let (mut events, mut scratch) = (Events::with_capacity(256), vec![0; RECEIVE_BYTES]);
+        let mut armed = None;
+        loop {
+            self.make_due_requests();
+            self.continue_sweep();
+            let next = self.due.peek().map(|Reverse((due, _))| *due);
+            let is_behind = next.is_some_and(|due| due <= self.wires.clock.now());
+            if let Some(due) = next.filter(|_| !is_behind && next != armed) {
+                set_timer(timer, self.plan.clock.origin + due.cast_signed());
+                armed = next;
+            }
+            match poll.poll(&mut events, is_behind.then_some(Duration::ZERO)) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                polled => polled.expect("epoll works"),
+            }
+            for event in &events {
+                let Token(link) = event.token();
+                // An earlier event may have closed it.
+                let Some(connection) = self.wires.connections.get_mut(link) else { continue };
+                if event.is_writable() {
+                    connection.flush(&self.wires.registry);
+                }
+                if event.is_readable() || event.is_read_closed() {
+                    let vm = self.vms.get_mut(&connection.vm).expect("a connection has a VM");
+                    vm.receive(link, event.is_read_closed(), &mut scratch, &mut self.wires);
+                }
+            }
+            for input in inputs.try_iter() {
+                self.take(input);
+                self.make_due_requests();
+            }
+        }
+    }
+
+    fn make_due_requests(&mut self) {
+        for _ in 0..ARRIVALS_PER_TURN {
+            let now = self.wires.clock.now();
+            let Some(&Reverse((due, id))) = self.due.peek().filter(|it| it.0.0 <= now) else {
+                return;
+            };
+            self.due.pop();
+            let vm = self.vms.get_mut(&id).expect("only booted VMs are due");
+            if vm.arrive(due, &mut self.wires) && self.timed.contains(&due) {
+                self.tally.lateness.record(now - due);
+            }
+            self.due
+                .extend(vm.arrivals.next(&self.load, &mut vm.rng).map(|due| Reverse((due, id))));
+        }
+    }
+
+    fn continue_sweep(&mut self) {
+        while self.wires.sweeping < SWEEP_DEPTH
+            && let Some((vm, disk, access)) = self.sweep.pop_front()
+        {
+            let purpose =
+                if access.kind == Kind::Write { Purpose::Fill } else { Purpose::ReadBack };
+            self.wires.sweeping += 1;
+            let (vm, wires) = self.vm(vm);
+            vm.enqueue(disk, wires.request(access, purpose), wires);
+        }
+    }
+
+    fn vm(&mut self, id: usize) -> (&mut Vm, &mut Wires) {
+        (self.vms.get_mut(&id).expect("the VM was booted here"), &mut self.wires)
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Dialled { vm, disk, tenure, stream } => {
+                let (vm, wires) = self.vm(vm);
+                vm.connect(disk, tenure, stream, wires);
+            }
+            Input::Order(call, order) => {
+                if let Some(answer) = self.obey(call, order) {
+                    self.wires.answer(call, answer);
+                }
+            }
+        }
+    }
+
+    /// Returns the answer, unless a VM will give it.
+    fn obey(&mut self, call: Call, order: Order) -> Option<Answer> {
+        match order {
+            Order::Boot { vm: id, class, per_s, place } => {
+                let tag = self.plan.nonce.wrapping_add((id as u64) << 16);
+                let rng = traffic::stream(self.plan.seed, "vm", id);
+                let vm = Vm::new(id, class, self.mixes[class].clone(), per_s, tag, rng);
+                self.vms.entry(id).or_insert(vm).boot(call, place, &mut self.wires);
+                return None;
+            }
+            Order::Move { vm, step } => {
+                let (vm, wires) = self.vm(vm);
+                vm.step(call, step, wires);
+                return None;
+            }
+            Order::Host { hosts, state } => self.change_hosts(&hosts, state),
+            Order::Fill => self.plan_sweep(|vm, disk| {
+                let runs = 0..vm.mix.class.working_set_mib;
+                runs.map(|run| vm.disks[disk].pattern.fill(run)).collect()
+            }),
+            Order::Load { span, timed } => {
+                (self.load, self.timed) = (span, timed);
+                for vm in self.vms.values_mut() {
+                    let first = vm.arrivals.next(&self.load, &mut vm.rng);
+                    self.due.extend(first.map(|due| Reverse((due, vm.id))));
+                }
+            }
+            Order::ReadBack => self.plan_sweep(|vm, disk| {
+                vm.history.disks[disk].written().into_iter().flat_map(reads_of).collect()
+            }),
+            Order::Progress => {
+                let pending = self.wires.progress.pending;
+                let fresh = Progress { pending, ..Progress::default() };
+                let mut progress = mem::replace(&mut self.wires.progress, fresh);
+                progress.pending += (self.sweep.len() + self.due.len()) as u64;
+                return Some(Answer::Progress(Box::new(progress)));
+            }
+            Order::Judge(context) => return Some(self.judge(&context)),
+        }
+        Some(Answer::Done)
+    }
+
+    fn change_hosts(&mut self, hosts: &[usize], state: HostState) {
+        let now = self.wires.clock.now();
+        for &host in hosts {
+            match state {
+                HostState::Up => self.wires.away.remove(&host),
+                _ => self.wires.away.insert(host, (state, now)),
+            };
+        }
+        for vm in self.vms.values_mut() {
+            if vm.seats.iter().any(|seat| hosts.contains(&seat.host)) {
+                vm.hosts_change(hosts, state, &mut self.wires);
+            }
+        }
+    }
+
+    /// The disks take turns, so that a sweep keeps many shards busy.
+    fn plan_sweep(&mut self, accesses: impl Fn(&Vm, usize) -> Vec<Access>) {
+        let mut all = Vec::new();
+        for vm in self.vms.values() {
+            for disk in 0..vm.disks.len() {
+                let turns = accesses(vm, disk).into_iter().enumerate();
+                all.extend(turns.map(|(turn, access)| (turn, (vm.id, disk, access))));
+            }
+        }
+        all.sort_by_key(|(turn, _)| *turn);
+        self.sweep = all.into_iter().map(|(_, request)| request).collect();
+    }
+
+    fn judge(&mut self, context: &Context) -> Answer {
+        let mut violations = Vec::new();
+        for vm in self.vms.values_mut() {
+            vm.give_up();
+            violations.extend(check::check(&vm.history, context));
+            self.tally.count(&vm.history, vm.class, &self.timed, context.ended);
+        }
+        Answer::Verdict(Box::new(mem::take(&mut self.tally)), violations)
+    }
+}
+
+fn reads_of(range: Range<u64>) -> impl Iterator<Item = Access> {
+    let end = range.end;
+    let read = move |offset| Access { kind: Kind::Read, offset, length: MIB.min(end - offset) };
+    range.step_by(MIB as usize).map(read)
+}
+
+/// Unlike epoll's own timeout, a timerfd has no slack. Setting it also clears it.
+fn set_timer(timer: &OwnedFd, monotonic: i64) {
+    let second = SECOND.cast_signed();
+    let it_value = Timespec { tv_sec: monotonic / second, tv_nsec: monotonic % second * 1000 };
+    let once = Itimerspec { it_interval: Timespec { tv_sec: 0, tv_nsec: 0 }, it_value };
+    time::timerfd_settime(timer, TimerfdTimerFlags::ABSTIME, &once).expect("the time is valid");
+}

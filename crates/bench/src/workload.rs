@@ -1,0 +1,403 @@
+//! A workload's file. `docs/BENCHMARK.md` says what each key means.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+pub const SECTOR: u64 = 512;
+pub const BLOCK: u64 = 4096;
+pub const MIB: u64 = 1 << 20;
+const REQUEST_BYTES_MAX: u64 = 32 * MIB;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    #[serde(default)]
+    pub name: String,
+    #[serde(default)]
+    pub seed: u64,
+    #[serde(default)]
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    pub cluster: Shape,
+    pub vms: Vec<Class>,
+    #[serde(default)]
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shape {
+    pub nodes: usize,
+    #[serde(default = "number::<3>")]
+    pub racks: usize,
+    #[serde(default = "number::<1>")]
+    pub cores_per_node: usize,
+    pub hosts: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Class {
+    pub class: String,
+    pub count: usize,
+    pub volumes_gib: Vec<f64>,
+    #[serde(default)]
+    pub working_set_mib: u64,
+    #[serde(default)]
+    pub iops: f64,
+    #[serde(default)]
+    pub vm_skew: f64,
+    #[serde(default)]
+    pub block_skew: f64,
+    #[serde(default)]
+    pub read_share: f64,
+    #[serde(default)]
+    pub sequential_share: f64,
+    #[serde(default)]
+    pub fresh_share: f64,
+    #[serde(default = "all_4_kib")]
+    pub sizes_kib: BTreeMap<String, f64>,
+    #[serde(default = "number::<32>")]
+    pub depth: usize,
+    pub burst: Option<Burst>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    pub every_s: f64,
+    pub for_s: f64,
+    pub times: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Event {
+    pub at_s: f64,
+    /// Without it, the event lasts for good.
+    pub for_s: Option<f64>,
+    #[serde(flatten)]
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    Drain {
+        hosts: usize,
+        #[serde(default)]
+        over_s: f64,
+        #[serde(default = "usual_overlap_s")]
+        overlap_s: f64,
+        #[serde(default)]
+        abort_share: f64,
+    },
+    Churn {
+        per_s: f64,
+        #[serde(default = "usual_overlap_s")]
+        overlap_s: f64,
+        #[serde(default)]
+        abort_share: f64,
+    },
+    Zombie {
+        hosts: usize,
+    },
+    Glitch {
+        #[serde(default)]
+        hosts: usize,
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+    },
+    Cut {
+        #[serde(default)]
+        hosts: usize,
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+    },
+    Kill {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+        #[serde(default)]
+        disk: Disk,
+    },
+    Pause {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+    },
+    SlowDisk {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+        delay_ms: u64,
+    },
+    KillAgent {
+        hosts: usize,
+    },
+    KillControl {},
+    Pileup {
+        #[serde(default)]
+        republish: usize,
+        #[serde(default)]
+        ownership: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pick {
+    Busiest,
+    Rack,
+}
+
+/// What a killed node finds when it returns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Kept,
+    Empty,
+    Old,
+}
+
+fn number<const N: usize>() -> usize {
+    N
+}
+
+fn usual_overlap_s() -> f64 {
+    2.0
+}
+
+fn all_4_kib() -> BTreeMap<String, f64> {
+    [("4".into(), 1.0)].into()
+}
+
+fn require(holds: bool, rule: &str) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(rule.into()) }
+}
+
+fn amount(key: &str, value: f64) -> Result<(), String> {
+    require(value.is_finite() && value >= 0.0, &format!("{key} must be 0 or more"))
+}
+
+fn share(key: &str, value: f64) -> Result<(), String> {
+    require((0.0..=1.0).contains(&value), &format!("{key} must be from 0 to 1"))
+}
+
+impl Workload {
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let text = fs::read_to_string(path).map_err(|error| error.to_string());
+        text.and_then(|text| Self::parse(&text))
+            .map_err(|problem| Error::Workload { path: path.to_owned(), problem })
+    }
+
+    pub fn parse(text: &str) -> Result<Self, String> {
+        let workload: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        amount("warmup_s", workload.warmup_s)?;
+        amount("duration_s", workload.duration_s)?;
+        require(workload.duration_s > 0.0, "duration_s must be more than 0")?;
+        require(workload.cluster.nodes >= 3, "three replicas need at least 3 nodes")?;
+        require(workload.cluster.hosts > 0, "VMs need at least 1 host")?;
+        require(workload.vms.iter().any(|class| class.count > 0), "there must be a VM")?;
+        let mut names = BTreeSet::new();
+        for class in &workload.vms {
+            let unique = require(names.insert(&class.class), "another class has this name");
+            unique.and(class.check()).map_err(|rule| format!("class {}: {rule}", class.class))?;
+        }
+        for event in &workload.events {
+            let (name, at_s) = (event.action.name(), event.at_s);
+            event.check(&workload).map_err(|rule| format!("{name} at {at_s} s: {rule}"))?;
+        }
+        Ok(workload)
+    }
+
+    /// Multiplies each class's requests a second.
+    pub fn scale_load(&mut self, times: f64) {
+        self.vms.iter_mut().for_each(|class| class.iops *= times);
+    }
+}
+
+impl Class {
+    /// Each request size in bytes, with its weight. A key that is no number gives size 0.
+    pub fn sizes(&self) -> impl Iterator<Item = (u64, f64)> {
+        let bytes = |kib: &String| (kib.parse().unwrap_or(0.0) * 1024.0) as u64;
+        self.sizes_kib.iter().map(move |(kib, weight)| (bytes(kib), *weight))
+    }
+
+    /// The grain of this class's requests, and so of its stamps.
+    pub fn unit(&self) -> u64 {
+        if self.sizes().all(|(bytes, _)| bytes.is_multiple_of(BLOCK)) { BLOCK } else { SECTOR }
+    }
+
+    /// Each disk's size in bytes, which is a whole number of MiB.
+    pub fn volumes(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.volumes_gib.iter().map(|gib| (gib * 1024.0) as u64 * MIB)
+    }
+
+    /// Each VM's requests a second, busiest first.
+    pub fn rates(&self) -> impl Iterator<Item = f64> {
+        let weights = (1..=self.count).map(|rank| (rank as f64).powf(-self.vm_skew));
+        let scale = self.iops / weights.clone().sum::<f64>();
+        weights.map(move |weight| weight * scale)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        amount("iops", self.iops)?;
+        amount("vm_skew", self.vm_skew)?;
+        amount("block_skew", self.block_skew)?;
+        share("read_share", self.read_share)?;
+        share("sequential_share", self.sequential_share)?;
+        share("fresh_share", self.fresh_share)?;
+        require(self.depth > 0, "depth must be at least 1")?;
+        let smallest = self.volumes().min().unwrap_or(0);
+        require(smallest >= 2 * MIB, "volumes_gib must list disks of 2 MiB or more")?;
+        require(self.working_set_mib <= smallest / MIB, "the working set must fit on each disk")?;
+        for (bytes, weight) in self.sizes() {
+            let fits = (SECTOR..=REQUEST_BYTES_MAX.min(smallest)).contains(&bytes);
+            let rule = "a size must be whole sectors, and at most 32 MiB and the smallest disk";
+            require(fits && bytes.is_multiple_of(SECTOR), rule)?;
+            amount("a size's share", weight)?;
+        }
+        require(self.sizes().any(|(_, weight)| weight > 0.0), "sizes_kib must give some share")?;
+        let Some(Burst { every_s, for_s, times }) = self.burst else { return Ok(()) };
+        amount("a burst's times", times)?;
+        require(times > 0.0, "a burst's times must be more than 0")?;
+        require(0.0 < for_s && for_s <= every_s, "a burst's for_s must be within its every_s")
+    }
+}
+
+impl Event {
+    fn check(&self, workload: &Workload) -> Result<(), String> {
+        let (cluster, action) = (&workload.cluster, &self.action);
+        require((0.0..=workload.duration_s).contains(&self.at_s), "it is outside the timed part")?;
+        amount("for_s", self.for_s.unwrap_or(0.0))?;
+        let (hosts, (nodes, pick)) = (action.hosts(), action.nodes());
+        require(hosts <= cluster.hosts, "the cluster has fewer hosts")?;
+        require(nodes.unwrap_or(0) <= cluster.nodes, "the cluster has fewer nodes")?;
+        require(nodes.is_none() || pick.is_none(), "give nodes or pick, not both")?;
+        let nodes = match pick {
+            None => nodes.unwrap_or(0),
+            Some(Pick::Busiest) => 1,
+            Some(Pick::Rack) => cluster.nodes.div_ceil(cluster.racks.max(1)),
+        };
+        let may_move = || require(cluster.hosts > 1, "a move needs a second host");
+        let moves = |overlap_s, abort_share| {
+            may_move().and(amount("overlap_s", overlap_s)).and(share("abort_share", abort_share))
+        };
+        let has_no_length = require(self.for_s.is_none(), "for_s is not one of its keys");
+        let touches = |any| require(any, "it would touch nothing");
+        match *action {
+            Action::Drain { over_s, overlap_s, abort_share, .. } => has_no_length
+                .and(touches(hosts > 0))
+                .and(amount("over_s", over_s))
+                .and(moves(overlap_s, abort_share)),
+            Action::Churn { per_s, overlap_s, abort_share } => {
+                amount("per_s", per_s).and(touches(per_s > 0.0)).and(moves(overlap_s, abort_share))
+            }
+            Action::Zombie { .. } => touches(hosts > 0).and(may_move()),
+            Action::Cut { .. } => touches(nodes > usize::from(hosts == 0)),
+            Action::KillControl {} => Ok(()),
+            Action::Pileup { republish, ownership: 0 } => has_no_length.and(touches(republish > 0)),
+            Action::Pileup { .. } => has_no_length.and(may_move()),
+            _ => touches(hosts + nodes > 0),
+        }
+    }
+}
+
+impl Action {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Drain { .. } => "drain",
+            Self::Churn { .. } => "churn",
+            Self::Zombie { .. } => "zombie",
+            Self::Glitch { .. } => "glitch",
+            Self::Cut { .. } => "cut",
+            Self::Kill { .. } => "kill",
+            Self::Pause { .. } => "pause",
+            Self::SlowDisk { .. } => "slow_disk",
+            Self::KillAgent { .. } => "kill_agent",
+            Self::KillControl {} => "kill_control",
+            Self::Pileup { .. } => "pileup",
+        }
+    }
+
+    /// How many hosts it draws.
+    pub fn hosts(&self) -> usize {
+        match *self {
+            Self::Drain { hosts, .. }
+            | Self::Zombie { hosts }
+            | Self::Glitch { hosts, .. }
+            | Self::Cut { hosts, .. }
+            | Self::KillAgent { hosts } => hosts,
+            _ => 0,
+        }
+    }
+
+    /// How many nodes it draws, or which it picks.
+    pub fn nodes(&self) -> (Option<usize>, Option<Pick>) {
+        match *self {
+            Self::Glitch { nodes, pick, .. }
+            | Self::Cut { nodes, pick, .. }
+            | Self::Kill { nodes, pick, .. }
+            | Self::Pause { nodes, pick }
+            | Self::SlowDisk { nodes, pick, .. } => (nodes, pick),
+            _ => (None, None),
+        }
+    }
+
+    /// Whether it needs power over the cluster's processes, and not just its API.
+    pub fn is_fault(&self) -> bool {
+        !matches!(self, Self::Drain { .. } | Self::Churn { .. } | Self::Pileup { .. })
+    }
+
+    pub fn drops_packets(&self) -> bool {
+        matches!(self, Self::Glitch { .. } | Self::Cut { .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASE: &str = "duration_s = 9\ncluster = { nodes = 3, hosts = 2 }\n\
+                        [[vms]]\nclass = 'a'\ncount = 4\nvolumes_gib = [20]\niops = 100\n";
+
+    fn problem(rest: &str) -> String {
+        Workload::parse(&format!("{BASE}{rest}")).unwrap_err()
+    }
+
+    #[test]
+    fn every_workload_in_the_repository_is_valid() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        let files: Vec<_> = paths.filter(|path| path.is_file()).collect();
+        assert!(files.len() >= 7);
+        files.iter().for_each(|path| drop(Workload::read(path).unwrap()));
+    }
+
+    #[test]
+    fn an_unknown_key_is_an_error_wherever_it_stands() {
+        assert!(problem("colour = 1").contains("colour"));
+        assert!(problem("[[events]]\nat_s = 1\ndo = 'kill_control'\nhosts = 1").contains("hosts"));
+        assert!(problem("[[events]]\nat_s = 1\ndo = 'pause'\ndisk = 'old'").contains("disk"));
+        let timed_drain = "[[events]]\nat_s = 1\ndo = 'drain'\nhosts = 1\nfor_s = 1";
+        assert!(problem(timed_drain).contains("for_s"));
+    }
+
+    #[test]
+    fn an_event_that_could_do_nothing_is_an_error() {
+        assert!(problem("[[events]]\nat_s = 1\ndo = 'kill'").contains("nothing"));
+        assert!(problem("[[events]]\nat_s = 1\ndo = 'cut'\nnodes = 1").contains("nothing"));
+        assert!(problem("[[events]]\nat_s = 1\ndo = 'kill'\nnodes = 4").contains("fewer"));
+        assert!(problem("[[events]]\nat_s = 10\ndo = 'kill_control'").contains("outside"));
+    }
+
+    #[test]
+    fn skew_shares_out_the_whole_rate_by_rank() {
+        let workload = Workload::parse(&format!("{BASE}vm_skew = 1")).unwrap();
+        let rates: Vec<_> = workload.vms[0].rates().map(f64::round).collect();
+        assert_eq!(rates, [48.0, 24.0, 16.0, 12.0]);
+    }
+}
