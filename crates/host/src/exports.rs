@@ -77,6 +77,7 @@ impl Exports {
                 self.remove(generation, agent, frontend);
                 Ok(Done::Ok)
             }
+            Command::Exports => Ok(Done::Generations(agent.generations().collect())),
             _ => Err(CommandError::Unsupported),
         };
         self.answers.push_back((caller, result));

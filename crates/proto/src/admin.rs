@@ -110,12 +110,15 @@ pub enum Command {
     Export(Box<Export>),
     /// To a host: close that generation's exports for good.
     Unexport { generation: Generation },
+    /// To a host: the generations that it exports.
+    Exports,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Done {
     Ok,
     Volumes(Vec<VolumeId>),
+    Generations(Vec<Generation>),
     /// The path of the socket that serves each of the attachment's volumes by name.
     Exported {
         socket: String,
