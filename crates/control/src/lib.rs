@@ -1,5 +1,25 @@
 //! The controller: the catalog, placement, migrations and the HTTP API.
+//!
+//! ```text
+//!  http ──▶ calls ──┬──▶ catalog     what should be, and what has been begun
+//!             ▲     └──▶ members     volumes' targets, shards and hosts
+//!  upkeep ────┘
+//! ```
+//!
+//! No I/O, failover or switch waits for anything here.
 
+mod calls;
+mod catalog;
 mod config;
+mod controller;
+mod failure;
+mod http;
+mod members;
+mod metrics;
+pub mod placement;
+mod process;
+mod tls;
+mod upkeep;
 
 pub use config::*;
+pub use process::{Error, run};

@@ -1,0 +1,315 @@
+//! Attachments. A call marks disks as joining or leaving, and `settle` makes it so: joining is
+//! Offer and Claim, leaving is Withdraw and Release.
+
+use std::collections::BTreeSet;
+
+use baton_api::{self as api, Change, Page, Paging};
+use baton_proto::{Generation, Outcome, Record};
+use futures_util::future::{join_all, try_join_all};
+
+use super::exports::{generations, grant, uris, volumes_of};
+use super::known;
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Attachment, DISKS_MAX, Disk, DiskStage, Exported, Happening};
+use crate::catalog::rows::{Volume, Work, event};
+use crate::controller::Controller;
+use crate::failure::{CONTENDED, Failure, Result, check_name};
+
+impl Controller {
+    pub async fn attach(&self, new: &api::NewAttachment) -> Result<api::Attachment> {
+        [&new.name, &new.host]
+            .into_iter()
+            .chain(&new.volumes)
+            .try_for_each(|name| check_name(name))?;
+        let distinct: BTreeSet<_> = new.volumes.iter().collect();
+        if distinct.len() != new.volumes.len() || !(1..=DISKS_MAX).contains(&distinct.len()) {
+            return Err(Failure::BadDisks);
+        }
+        let mut transaction = self.catalog.transaction();
+        let attachment = match transaction.get::<Attachment>(&new.name).await? {
+            None => {
+                let mut attachment = Attachment {
+                    name: new.name.clone(),
+                    host: new.host.clone(),
+                    disks: Vec::new(),
+                    highest: Generation::default(),
+                    migration: None,
+                };
+                self.record_joining(&mut transaction, &mut attachment, &new.volumes).await?;
+                attachment
+            }
+            Some(old) if old.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) => {
+                self.settle(transaction, old).await?;
+                return Err(CONTENDED);
+            }
+            Some(old) if old.migration.is_some() => {
+                let shown = self.attachment(&new.name).await?;
+                let is_same = shown.host == new.host && shown.volumes == new.volumes;
+                return if is_same {
+                    Ok(shown)
+                } else {
+                    Err(Failure::Exists("attachment", shown.name))
+                };
+            }
+            Some(old)
+                if old.host == new.host && old.disks.iter().map(|d| &d.name).eq(&new.volumes) =>
+            {
+                old
+            }
+            Some(old) => return Err(Failure::Exists("attachment", old.name)),
+        };
+        self.settle(transaction, attachment).await.map(shown)
+    }
+
+    pub async fn detach(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
+            return Ok(());
+        };
+        self.check_not_migrating(&attachment).await?;
+        attachment.disks.iter_mut().for_each(|disk| disk.stage = DiskStage::Leaving);
+        record_unsettled(&mut transaction, &attachment).await?;
+        self.settle(transaction, attachment).await.map(drop)
+    }
+
+    pub async fn add_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
+        self.check_not_migrating(&attachment).await?;
+        if attachment.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
+            self.settle(transaction, attachment).await?;
+            return Err(CONTENDED);
+        }
+        if attachment.disks.iter().all(|disk| disk.name != volume) {
+            if attachment.disks.len() == DISKS_MAX {
+                return Err(Failure::BadDisks);
+            }
+            self.record_joining(&mut transaction, &mut attachment, &[volume.to_owned()]).await?;
+        }
+        self.settle(transaction, attachment).await.map(shown)
+    }
+
+    pub async fn remove_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
+        self.check_not_migrating(&attachment).await?;
+        if let Some(disk) = attachment.disks.iter_mut().find(|disk| disk.name == volume) {
+            disk.stage = DiskStage::Leaving;
+            if attachment.disks.iter().all(|disk| disk.stage == DiskStage::Leaving) {
+                return Err(Failure::LastDisk(volume.to_owned()));
+            }
+            record_unsettled(&mut transaction, &attachment).await?;
+        }
+        self.settle(transaction, attachment).await.map(shown)
+    }
+
+    pub async fn attachment(&self, name: &str) -> Result<api::Attachment> {
+        let attachment: Attachment = self.row("attachment", name).await?;
+        let Some(migration) = &attachment.migration else { return Ok(shown(attachment)) };
+        // The destination's first write may have switched it, and told nobody.
+        self.migration(migration).await?;
+        self.row("attachment", name).await.map(shown)
+    }
+
+    /// One whose migration can't be looked into just now is shown as the catalog has it.
+    pub async fn attachments(&self, paging: &Paging) -> Result<Page<api::Attachment>> {
+        self.page(paging, |attachment: Attachment| async move {
+            self.attachment(&attachment.name).await.unwrap_or_else(|_| shown(attachment))
+        })
+        .await
+    }
+
+    pub async fn finish_attachment(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        match transaction.get::<Attachment>(name).await? {
+            Some(attachment) if !is_settled(&attachment) => {
+                self.settle(transaction, attachment).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An abort that stopped half-way is completed here, and so holds nothing up.
+    pub(super) async fn check_not_migrating(&self, attachment: &Attachment) -> Result<()> {
+        let Some(id) = &attachment.migration else { return Ok(()) };
+        match self.migration(id).await?.state {
+            api::MigrationState::Finished | api::MigrationState::Aborted => Err(CONTENDED),
+            _ => Err(Failure::Migrating(id.clone())),
+        }
+    }
+
+    async fn record_joining(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &mut Attachment,
+        names: &[String],
+    ) -> Result<()> {
+        let mut volumes = Vec::new();
+        for (volume, name) in transaction.get_each::<Volume>(names).await?.into_iter().zip(names) {
+            let volume = known(volume, "volume", name)?;
+            match volume.attachment {
+                // A copy of this call has got ahead of it.
+                Some(other) if other == attachment.name => return Err(CONTENDED),
+                Some(attachment) => {
+                    return Err(Failure::Attached { volume: volume.name, attachment });
+                }
+                None if volume.founders.is_some() => return Err(Failure::Unfounded(volume.name)),
+                None => volumes.push(volume),
+            }
+        }
+        self.ready_host(&attachment.host).await?;
+        let floor = volumes.iter().map(|volume| volume.highest).fold(attachment.highest, Ord::max);
+        let generation = Generation(self.generations.next_above(floor.0).await?);
+        attachment.highest = generation;
+        for mut volume in volumes {
+            volume.attachment = Some(attachment.name.clone());
+            transaction.put(&volume);
+            let Volume { name, id, owner_changes, .. } = volume;
+            attachment.disks.push(Disk {
+                name,
+                id,
+                generation,
+                stage: DiskStage::Joining,
+                owner_changes,
+            });
+        }
+        let grant = grant(&attachment.host, generation);
+        transaction.put(&Exported { grant, attachment: attachment.name.clone() });
+        record_unsettled(transaction, attachment).await
+    }
+
+    /// Brings the volumes and the host in line with the attachment, and records that they are.
+    pub(super) async fn settle(
+        &self,
+        mut transaction: Transaction,
+        mut attachment: Attachment,
+    ) -> Result<Attachment> {
+        let was_settled = is_settled(&attachment);
+        let (leaving, staying): (Vec<_>, _) =
+            attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
+        attachment.disks = staying;
+        self.settle_staying(&mut transaction, &mut attachment).await?;
+        if was_settled {
+            return Ok(attachment);
+        }
+        self.settle_leaving(&mut transaction, &attachment, leaving).await?;
+        match attachment.disks.is_empty() {
+            true => transaction.delete(&attachment),
+            false => transaction.put(&attachment),
+        }
+        transaction.delete(&Work::Attachment.on(&attachment.name));
+        transaction.commit().await?;
+        Ok(attachment)
+    }
+
+    async fn settle_staying(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &mut Attachment,
+    ) -> Result<()> {
+        let Attachment { name, host, disks, .. } = attachment;
+        let volumes = volumes_of(transaction, disks).await?;
+        let joining =
+            disks.iter().zip(&volumes).filter(|(disk, _)| disk.stage == DiskStage::Joining);
+        let claims: Vec<_> = joining
+            .map(|(disk, volume)| self.offer_and_claim(volume, grant(host, disk.generation)))
+            .collect();
+        if try_join_all(claims).await?.contains(&Outcome::Fenced) {
+            return Err(Failure::Fenced(name.clone()));
+        }
+        for export in self.owner_exports(transaction, name, host, disks).await? {
+            let generation = export.grant.generation;
+            let socket = self.export(export).await?;
+            for disk in disks.iter_mut().filter(|disk| disk.generation == generation) {
+                if disk.stage == DiskStage::Joining {
+                    record_owner(transaction, disk, Some(host), &format!("attached to {name}"));
+                }
+                disk.stage = DiskStage::Exported { socket: socket.clone() };
+            }
+        }
+        Ok(())
+    }
+
+    async fn offer_and_claim(&self, volume: &Volume, grant: baton_proto::Grant) -> Result<Outcome> {
+        self.targets.commit(volume, Record::Offer(grant)).await?;
+        self.targets.commit(volume, Record::Claim(grant)).await
+    }
+
+    async fn settle_leaving(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &Attachment,
+        disks: Vec<Disk>,
+    ) -> Result<()> {
+        let over = &generations(&disks) - &generations(&attachment.disks);
+        let over: Vec<_> =
+            over.into_iter().map(|generation| grant(&attachment.host, generation)).collect();
+        let names: Vec<_> = disks.iter().map(|disk| disk.name.clone()).collect();
+        let volumes = transaction.get_each::<Volume>(&names).await?;
+        let undeleted = |(disk, volume): (Disk, Option<Volume>)| {
+            Some((volume.filter(|v| v.id == disk.id)?, disk))
+        };
+        let leaving: Vec<_> = disks.into_iter().zip(volumes).filter_map(undeleted).collect();
+
+        let releases: Vec<_> = leaving
+            .iter()
+            .map(|(volume, disk)| self.withdraw_and_release(volume, disk.generation))
+            .collect();
+        let unexports: Vec<_> = over.iter().map(|&grant| self.unexport(grant)).collect();
+        tokio::join!(try_join_all(releases), join_all(unexports)).0?;
+
+        for (mut volume, mut disk) in leaving {
+            record_owner(
+                transaction,
+                &mut disk,
+                None,
+                &format!("detached from {}", attachment.name),
+            );
+            volume.attachment = None;
+            volume.highest = attachment.highest;
+            volume.owner_changes = disk.owner_changes;
+            transaction.put(&volume);
+        }
+        for grant in over {
+            transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
+        }
+        Ok(())
+    }
+
+    /// The Withdraw stops an Offer or a Claim that is still on its way.
+    async fn withdraw_and_release(&self, volume: &Volume, generation: Generation) -> Result<()> {
+        self.targets.commit(volume, Record::Withdraw(generation)).await?;
+        self.targets.commit(volume, Record::Release(generation)).await.map(drop)
+    }
+}
+
+pub fn is_settled(attachment: &Attachment) -> bool {
+    attachment.disks.iter().all(|disk| matches!(disk.stage, DiskStage::Exported { .. }))
+}
+
+pub fn record_owner(
+    transaction: &mut Transaction,
+    disk: &mut Disk,
+    owner: Option<&str>,
+    reason: &str,
+) {
+    disk.owner_changes += 1;
+    let event = event(Change::Owner, owner, disk.generation.0, reason);
+    transaction.put(&Happening::new(disk.id, disk.owner_changes, event));
+}
+
+async fn record_unsettled(transaction: &mut Transaction, attachment: &Attachment) -> Result<()> {
+    transaction.put(attachment);
+    transaction.put(&Work::Attachment.on(&attachment.name));
+    Ok(transaction.commit().await?)
+}
+
+fn shown(attachment: Attachment) -> api::Attachment {
+    let exports = uris(&attachment.disks, |disk| match &disk.stage {
+        DiskStage::Exported { socket } => Some(socket),
+        _ => None,
+    });
+    let Attachment { name, host, disks, migration, .. } = attachment;
+    let volumes = disks.into_iter().map(|disk| disk.name).collect();
+    api::Attachment { name, host, volumes, exports, migration }
+}

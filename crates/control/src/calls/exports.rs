@@ -1,0 +1,168 @@
+//! Keeping what hosts export in line with the catalog.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_api::{Exports, MigrationState};
+use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume};
+use baton_proto::{Generation, Grant, HostId, Party};
+use futures_util::future::join_all;
+
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume, Work};
+use crate::controller::Controller;
+use crate::failure::{CONTENDED, Failure, Result};
+
+/// A host answers once its sessions are open, which may have to wait for a failover.
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn grant(host: &str, generation: Generation) -> Grant {
+    Grant { generation, host: HostId::named(host) }
+}
+
+pub fn generations<'a>(disks: impl IntoIterator<Item = &'a Disk>) -> BTreeSet<Generation> {
+    disks.into_iter().map(|disk| disk.generation).collect()
+}
+
+/// Each disk's URI, of those for which `socket` has one.
+pub fn uris<'a>(disks: &'a [Disk], socket: impl Fn(&'a Disk) -> Option<&'a String>) -> Exports {
+    let uri = |disk: &'a Disk| Some(format!("nbd+unix:///{}?socket={}", disk.name, socket(disk)?));
+    disks.iter().filter_map(|disk| Some((disk.name.clone(), uri(disk)?))).collect()
+}
+
+/// The volumes of disks that are not leaving, and so can't have been deleted.
+pub async fn volumes_of(transaction: &mut Transaction, disks: &[Disk]) -> Result<Vec<Volume>> {
+    let names: Vec<_> = disks.iter().map(|disk| disk.name.as_str()).collect();
+    let volumes = transaction.get_each::<Volume>(&names).await?;
+    let still = |(volume, disk): (Option<Volume>, &Disk)| volume.filter(|v| v.id == disk.id);
+    volumes.into_iter().zip(disks).map(still).collect::<Option<_>>().ok_or(CONTENDED)
+}
+
+impl Controller {
+    /// The id of a host that can be given an export now.
+    pub(super) async fn ready_host(&self, name: &str) -> Result<HostId> {
+        let host = self.known_host(name).await?;
+        let is_up = self.links.is_up(Party::Host(host));
+        if is_up { Ok(host) } else { Err(Failure::Silent(format!("host {name}"))) }
+    }
+
+    pub(super) fn export_of(
+        &self,
+        attachment: &str,
+        grant: Grant,
+        claimed: bool,
+        volumes: &[Volume],
+    ) -> Export {
+        let exported = |volume: &Volume| ExportedVolume {
+            id: volume.id,
+            name: volume.name.clone(),
+            size_blocks: volume.size_blocks,
+            shards: self.targets.shards(volume),
+            limits: volume.limits,
+        };
+        let volumes = volumes.iter().map(exported).collect();
+        Export { attachment: attachment.to_owned(), grant, claimed, volumes }
+    }
+
+    /// Returns the path of the export's socket.
+    pub(super) async fn export(&self, export: Export) -> Result<String> {
+        let (host, attachment) = (export.grant.host, export.attachment.clone());
+        let name = || format!("host {}", self.fleet.roster().host_name(host));
+        let answer = self.links.command(Party::Host(host), Command::Export(Box::new(export)));
+        match tokio::time::timeout(EXPORT_TIMEOUT, answer).await.ok().flatten() {
+            Some(Ok(Done::Exported { socket })) => Ok(socket),
+            Some(Err(CommandError::Fenced)) => Err(Failure::Fenced(attachment)),
+            Some(Err(error)) => Err(Failure::Command(name(), error)),
+            _ => Err(Failure::Silent(name())),
+        }
+    }
+
+    /// Waits for a live host only. Any other is reconciled when it is back.
+    pub(super) async fn unexport(&self, grant: Grant) {
+        let command = Command::Unexport { generation: grant.generation };
+        let answer = self.links.command_if_alive(Party::Host(grant.host), command);
+        drop(tokio::time::timeout(UNEXPORT_TIMEOUT, answer).await);
+    }
+
+    /// Tells an attachment's hosts its volumes' present sizes, limits and placement.
+    pub async fn update_exports(&self, attachment: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let exports = self.wanted_exports(&mut transaction, attachment).await?;
+        self.export_unless_fenced(exports).await?;
+        transaction.delete(&Work::Update.on(attachment));
+        Ok(transaction.commit().await?)
+    }
+
+    /// Closes what a host exports though it is over, and opens what the host has lost. `exported`
+    /// must be from before this call: then the catalog has all of them that are still wanted.
+    pub async fn reconcile_exports(&self, host: HostId, exported: &[Generation]) -> Result<()> {
+        let rows = self.catalog.all::<Exported>(&format!("{host}/")).await?;
+        let mut wanted: BTreeMap<_, _> =
+            rows.iter().map(|row| (row.grant.generation, row)).collect();
+        let over = exported.iter().filter(|generation| wanted.remove(generation).is_none());
+        join_all(over.map(|&generation| self.unexport(Grant { generation, host }))).await;
+        let restore = async |lost: &Exported| {
+            let mut transaction = self.catalog.transaction();
+            let mut exports = self.wanted_exports(&mut transaction, &lost.attachment).await?;
+            exports.retain(|export| export.grant == lost.grant);
+            self.export_unless_fenced(exports).await
+        };
+        let restorations: Vec<_> = wanted.into_values().map(restore).collect();
+        join_all(restorations).await.into_iter().collect()
+    }
+
+    /// The exports that have been made for an attachment. Those still to be made are left to the
+    /// call that makes them, since none may come before its offers.
+    async fn wanted_exports(
+        &self,
+        transaction: &mut Transaction,
+        name: &str,
+    ) -> Result<Vec<Export>> {
+        let Some(attachment) = transaction.get::<Attachment>(name).await? else {
+            return Ok(Vec::new());
+        };
+        let mut disks = attachment.disks;
+        disks.retain(|disk| matches!(disk.stage, DiskStage::Exported { .. }));
+        let mut exports = self.owner_exports(transaction, name, &attachment.host, &disks).await?;
+        if let Some(id) = &attachment.migration
+            && let Some(migration) = transaction.get::<Migration>(id).await?
+            && migration.state == MigrationState::Open
+            && migration.socket.is_some()
+        {
+            let volumes = volumes_of(transaction, &migration.disks).await?;
+            exports.push(self.export_of(
+                name,
+                grant(&migration.to, migration.generation),
+                false,
+                &volumes,
+            ));
+        }
+        Ok(exports)
+    }
+
+    /// One export for each generation among these disks, which `host` has claimed.
+    pub(super) async fn owner_exports(
+        &self,
+        transaction: &mut Transaction,
+        attachment: &str,
+        host: &str,
+        disks: &[Disk],
+    ) -> Result<Vec<Export>> {
+        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (disk, volume) in disks.iter().zip(volumes_of(transaction, disks).await?) {
+            groups.entry(disk.generation).or_default().push(volume);
+        }
+        let export = |(generation, volumes): (_, Vec<_>)| {
+            self.export_of(attachment, grant(host, generation), true, &volumes)
+        };
+        Ok(groups.into_iter().map(export).collect())
+    }
+
+    /// A generation may be over before the catalog knows it.
+    async fn export_unless_fenced(&self, exports: Vec<Export>) -> Result<()> {
+        let results = join_all(exports.into_iter().map(|export| self.export(export))).await;
+        let mut failures = results.into_iter().filter_map(Result::err);
+        failures.find(|failure| !matches!(failure, Failure::Fenced(_))).map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,329 @@
+//! Migrations.
+//!
+//! ```text
+//!           Claim on the lead            finish
+//!   open ─────────────────────▶ switched ──────▶ finished
+//!     │  Withdraw on the lead
+//!     └───────────────────────▶ aborted
+//! ```
+//!
+//! The lead volume's log alone decides which of those two comes first. A call asks it for that
+//! verdict, carries the verdict to the other volumes, and only then tells the catalog. What a late
+//! caller sends concerns generations that are over, and its commit finds the migration changed.
+
+use std::time::Duration;
+
+use baton_api::{self as api, MigrationState as State, Page, Paging};
+use baton_proto::planted::Bug;
+use baton_proto::{Generation, Grant, Outcome, Record};
+use futures_util::future::{join_all, try_join_all};
+
+use super::attachments::{is_settled, record_owner};
+use super::exports::{generations, grant, uris, volumes_of};
+use super::known;
+use crate::catalog::Transaction;
+use crate::catalog::rows::{
+    Attachment, DiskStage, Ended, Exported, Migration, Volume, Work, now_ms,
+};
+use crate::controller::Controller;
+use crate::failure::{CONTENDED, Failure, Result, check_name};
+
+/// The sweep aborts a migration whose destination is still not ready after this long.
+const BEGINNING_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Wish {
+    /// Only to know how things stand.
+    Look,
+    Begin,
+    Switch,
+    Finish,
+    Abort,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Switched,
+    Aborted,
+}
+
+impl Controller {
+    pub async fn begin_migration(&self, new: &api::NewMigration) -> Result<api::Migration> {
+        [&new.id, &new.attachment, &new.to].into_iter().try_for_each(|name| check_name(name))?;
+        let mut transaction = self.catalog.transaction();
+        let migration = match transaction.get::<Migration>(&new.id).await? {
+            Some(old) if old.attachment == new.attachment && old.to == new.to => old,
+            Some(old) => return Err(Failure::Exists("migration", old.id)),
+            None => self.record_migration(&mut transaction, new).await?,
+        };
+        self.advance(transaction, migration, Wish::Begin).await
+    }
+
+    pub async fn migration(&self, id: &str) -> Result<api::Migration> {
+        self.wish(id, Wish::Look).await
+    }
+
+    /// One whose lead volume can't be asked just now is shown as the catalog has it.
+    pub async fn migrations(&self, paging: &Paging) -> Result<Page<api::Migration>> {
+        self.page(paging, |migration: Migration| async move {
+            self.migration(&migration.id).await.unwrap_or_else(|_| shown(migration))
+        })
+        .await
+    }
+
+    pub async fn switch_migration(&self, id: &str) -> Result<api::Migration> {
+        self.wish(id, Wish::Switch).await.and_then(unless_aborted)
+    }
+
+    pub async fn finish_migration(&self, id: &str) -> Result<api::Migration> {
+        self.wish(id, Wish::Finish).await.and_then(unless_aborted)
+    }
+
+    pub async fn abort_migration(&self, id: &str) -> Result<api::Migration> {
+        match self.wish(id, Wish::Abort).await? {
+            migration if migration.state == State::Aborted => Ok(migration),
+            migration => Err(Failure::AlreadySwitched(migration.id)),
+        }
+    }
+
+    /// Completes a beginning, a switch or an abort that a controller or an agent left half-done.
+    pub async fn tend_migration(&self, id: &str) -> Result<()> {
+        let migration: Migration = self.row("migration", id).await?;
+        let age = Duration::from_millis(now_ms().saturating_sub(migration.begun_ms));
+        let is_hopeless = migration.socket.is_none() && age > BEGINNING_MAX;
+        self.wish(id, if is_hopeless { Wish::Abort } else { Wish::Begin }).await.map(drop)
+    }
+
+    async fn record_migration(
+        &self,
+        transaction: &mut Transaction,
+        new: &api::NewMigration,
+    ) -> Result<Migration> {
+        let name = &new.attachment;
+        let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
+        self.known_host(&new.to).await?;
+        if attachment.migration.as_ref() == Some(&new.id) {
+            return Err(CONTENDED);
+        }
+        self.check_not_migrating(&attachment).await?;
+        if !is_settled(&attachment) {
+            self.finish_attachment(name).await?;
+            return Err(CONTENDED);
+        }
+        if attachment.host == new.to {
+            // Unless a copy of this call has moved it there since the migration was looked for.
+            transaction.commit().await?;
+            return Err(Failure::SameHost(attachment.host));
+        }
+        self.ready_host(&new.to).await?;
+        let generation = Generation(self.generations.next_above(attachment.highest.0).await?);
+        let migration = Migration {
+            id: new.id.clone(),
+            attachment: name.clone(),
+            from: attachment.host.clone(),
+            to: new.to.clone(),
+            generation,
+            socket: None,
+            disks: attachment.disks.clone(),
+            state: State::Open,
+            begun_ms: now_ms(),
+        };
+        (attachment.highest, attachment.migration) = (generation, Some(new.id.clone()));
+        transaction.put(&attachment);
+        transaction.put(&migration);
+        transaction.put(&Exported { grant: grant(&new.to, generation), attachment: name.clone() });
+        transaction.put(&Work::Migration.on(&new.id));
+        transaction.commit().await?;
+        Ok(migration)
+    }
+
+    async fn wish(&self, id: &str, wish: Wish) -> Result<api::Migration> {
+        let mut transaction = self.catalog.transaction();
+        let migration = known(transaction.get(id).await?, "migration", id)?;
+        self.advance(transaction, migration, wish).await
+    }
+
+    async fn advance(
+        &self,
+        mut transaction: Transaction,
+        migration: Migration,
+        wish: Wish,
+    ) -> Result<api::Migration> {
+        match (migration.state, wish) {
+            (State::Open, _) | (State::Switched, Wish::Finish) => {}
+            _ => return Ok(shown(migration)),
+        }
+        let attachment = transaction.get::<Attachment>(&migration.attachment).await?;
+        let attachment = attachment.filter(|a| a.migration.as_ref() == Some(&migration.id));
+        let attachment = attachment.ok_or(CONTENDED)?;
+        let volumes = volumes_of(&mut transaction, &migration.disks).await?;
+        let mut handoff = Handoff { controller: self, transaction, migration, attachment, volumes };
+        handoff.carry_out(wish).await?;
+        Ok(shown(handoff.migration))
+    }
+}
+
+/// A migration that is under way, with all that it moves.
+struct Handoff<'a> {
+    controller: &'a Controller,
+    transaction: Transaction,
+    migration: Migration,
+    attachment: Attachment,
+    /// The first is the lead.
+    volumes: Vec<Volume>,
+}
+
+impl Handoff<'_> {
+    async fn carry_out(&mut self, wish: Wish) -> Result<()> {
+        let before = (self.migration.state, self.migration.socket.is_some());
+        if self.migration.state == State::Open {
+            match self.verdict(wish).await? {
+                Some(Verdict::Switched) => self.complete_switch().await?,
+                Some(Verdict::Aborted) => self.complete_abort().await?,
+                None => {}
+            }
+        }
+        if self.migration.state == State::Switched && wish == Wish::Finish {
+            self.detach_source().await?;
+        }
+        if before != (self.migration.state, self.migration.socket.is_some()) {
+            self.transaction.put(&self.migration);
+            self.transaction.commit().await?;
+        }
+        Ok(())
+    }
+
+    /// What the lead volume has decided, once the wish has been put to it.
+    async fn verdict(&mut self, wish: Wish) -> Result<Option<Verdict>> {
+        if self.migration.socket.is_none() && !matches!(wish, Wish::Look | Wish::Abort) {
+            match self.ready_destination().await {
+                Ok(()) if wish == Wish::Begin => return Ok(None),
+                Ok(()) => {}
+                Err(Failure::Fenced(_)) => return self.withdraw_lead().await.map(Some),
+                Err(failure) => return Err(failure),
+            }
+        }
+        match wish {
+            Wish::Look | Wish::Begin => self.look_at_lead().await,
+            Wish::Switch | Wish::Finish => self.claim_lead().await.map(Some),
+            Wish::Abort => self.withdraw_lead().await.map(Some),
+        }
+    }
+
+    async fn ready_destination(&mut self) -> Result<()> {
+        let (controller, name) = (self.controller, &self.attachment.name);
+        let offer = Record::Offer(self.destination());
+        if controller.targets.commit_on_each(&self.volumes, offer).await?.contains(&Outcome::Fenced)
+        {
+            return Err(Failure::Fenced(name.clone()));
+        }
+        let export = controller.export_of(name, self.destination(), false, &self.volumes);
+        self.migration.socket = Some(controller.export(export).await?);
+        Ok(())
+    }
+
+    async fn look_at_lead(&self) -> Result<Option<Verdict>> {
+        let described = self.controller.targets.describe(&self.volumes[0]).await?;
+        let (ownership, generation) =
+            (described.description.state.ownership, self.migration.generation);
+        let is_offered = ownership.offered.as_ref().is_some_and(|h| h.grant == self.destination());
+        Ok(if ownership.has_owned(generation) {
+            Some(Verdict::Switched)
+        } else if is_offered || ownership.highest < generation {
+            None
+        } else {
+            Some(Verdict::Aborted)
+        })
+    }
+
+    async fn claim_lead(&self) -> Result<Verdict> {
+        let claim = Record::Claim(self.destination());
+        match self.controller.targets.commit(&self.volumes[0], claim).await? {
+            // It was withdrawn, or has had its turn as the owner. A Withdraw tells which.
+            Outcome::Fenced => self.withdraw_lead().await,
+            _ => Ok(Verdict::Switched),
+        }
+    }
+
+    async fn withdraw_lead(&self) -> Result<Verdict> {
+        let withdraw = Record::Withdraw(self.migration.generation);
+        match self.controller.targets.commit(&self.volumes[0], withdraw).await? {
+            Outcome::TooLate => Ok(Verdict::Switched),
+            _ => Ok(Verdict::Aborted),
+        }
+    }
+
+    async fn complete_switch(&mut self) -> Result<()> {
+        let claim = Record::Claim(self.destination());
+        self.controller.targets.commit_on_each(&self.volumes[1..], claim).await?;
+        if self.migration.socket.is_none() {
+            self.ready_destination().await?;
+        }
+        let Migration { id, to, generation, socket, state, .. } = &mut self.migration;
+        let socket = socket.clone().expect("the destination is ready");
+        *state = State::Switched;
+        self.attachment.host.clone_from(to);
+        for disk in &mut self.attachment.disks {
+            disk.generation = *generation;
+            disk.stage = DiskStage::Exported { socket: socket.clone() };
+            record_owner(&mut self.transaction, disk, Some(to), &format!("migration {id}"));
+        }
+        self.transaction.put(&self.attachment);
+        Ok(())
+    }
+
+    async fn complete_abort(&mut self) -> Result<()> {
+        let (targets, others) = (&self.controller.targets, &self.volumes[1..]);
+        if Bug::AbortSwitchesOneDisk.is_planted()
+            && let Some(last) = others.last()
+        {
+            targets.commit(last, Record::Claim(self.destination())).await?;
+        }
+        let withdrawals =
+            targets.commit_on_each(others, Record::Withdraw(self.migration.generation));
+        tokio::join!(withdrawals, self.controller.unexport(self.destination())).0?;
+        self.record_end(State::Aborted, &[self.destination()]);
+        Ok(())
+    }
+
+    async fn detach_source(&mut self) -> Result<()> {
+        let (controller, Migration { from, disks, .. }) = (self.controller, &self.migration);
+        let grants: Vec<_> = generations(disks).into_iter().map(|old| grant(from, old)).collect();
+        let releases = disks.iter().map(|disk| Record::Release(disk.generation)).zip(&self.volumes);
+        let releases: Vec<_> =
+            releases.map(|(release, volume)| controller.targets.commit(volume, release)).collect();
+        let unexports: Vec<_> = grants.iter().map(|&grant| controller.unexport(grant)).collect();
+        tokio::join!(try_join_all(releases), join_all(unexports)).0?;
+        self.record_end(State::Finished, &grants);
+        Ok(())
+    }
+
+    fn record_end(&mut self, state: State, over: &[Grant]) {
+        self.migration.state = state;
+        self.attachment.migration = None;
+        self.transaction.put(&self.attachment);
+        for &grant in over {
+            self.transaction.delete(&Exported { grant, attachment: self.attachment.name.clone() });
+        }
+        self.transaction.delete(&Work::Migration.on(&self.migration.id));
+        self.transaction.put(&Ended { at_ms: now_ms(), migration: self.migration.id.clone() });
+    }
+
+    fn destination(&self) -> Grant {
+        grant(&self.migration.to, self.migration.generation)
+    }
+}
+
+fn unless_aborted(migration: api::Migration) -> Result<api::Migration> {
+    if migration.state == State::Aborted {
+        Err(Failure::Aborted(migration.id))
+    } else {
+        Ok(migration)
+    }
+}
+
+pub fn shown(migration: Migration) -> api::Migration {
+    let exports = uris(&migration.disks, |_| migration.socket.as_ref());
+    let Migration { id, attachment, from, to, state, .. } = migration;
+    api::Migration { id, attachment, from, to, state, exports }
+}

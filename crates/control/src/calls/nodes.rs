@@ -1,0 +1,161 @@
+//! Nodes and hosts, as an operator sees and steers them. The steward does the moving.
+
+use baton_api::{self as api, NodeMode, Page, Paging};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Condition, Identity, Party, Role, ShardId};
+use futures_util::future::try_join_all;
+
+use super::known;
+use crate::catalog::rows::{Host, Node, Placed, RosterVersion, Volume};
+use crate::controller::Controller;
+use crate::failure::{Failure, Result, check_name};
+use crate::members::Roster;
+
+/// How many volumes a drain asks at a time whether they can spare the node.
+const ASKED_AT_ONCE: usize = 256;
+
+impl Controller {
+    pub async fn node(&self, name: &str) -> Result<api::Node> {
+        Ok(self.show_node(self.row("node", name).await?).await)
+    }
+
+    pub async fn nodes(&self, paging: &Paging) -> Result<Page<api::Node>> {
+        self.page(paging, |node| self.show_node(node)).await
+    }
+
+    pub(super) async fn show_node(&self, node: Node) -> api::Node {
+        let mut shown = self.node_as_reported(&node);
+        // A removal's progress must show even if the node is dead.
+        if node.mode == NodeMode::Removed {
+            shown.replicas = 0;
+        } else if node.mode == NodeMode::Removing
+            && let Ok(placed) = self.placed_on(&node).await
+        {
+            shown.replicas = placed.len() as u64;
+        }
+        shown
+    }
+
+    pub fn node_as_reported(&self, node: &Node) -> api::Node {
+        let sightings: Vec<_> =
+            node.shard_ids().filter_map(|shard| self.fleet.sighting(shard)).collect();
+        let last = || sightings.iter().map(|sighting| &sighting.report);
+        let live =
+            || sightings.iter().filter(|sighting| sighting.up).map(|sighting| &sighting.report);
+        api::Node {
+            name: node.name.clone(),
+            rack: node.rack.clone(),
+            address: node.shards.values().next().map(|s| s.address.to_string()).unwrap_or_default(),
+            shards: node.shard_count,
+            up: live().count() >= node.shard_count.into(),
+            mode: node.mode,
+            used_bytes: last().map(|report| report.used_bytes).fold(0, u64::saturating_add),
+            capacity_bytes: last().map(|report| report.capacity_bytes).fold(0, u64::saturating_add),
+            replicas: last().map(|report| u64::from(report.replicas)).sum(),
+            targets: live().map(|report| u64::from(report.targets)).sum(),
+            requests_per_s: live().map(|report| report.requests).fold(0, u64::saturating_add),
+            flush_us: live().map(|report| report.health.flush_us).max().unwrap_or(0).into(),
+            degraded: live().map(|report| u64::from(report.degraded.count)).sum(),
+            rebuilding_extents: live()
+                .map(|report| report.flawed_extents)
+                .fold(0, u64::saturating_add),
+        }
+    }
+
+    pub async fn set_node_mode(&self, name: &str, mode: NodeMode) -> Result<api::Node> {
+        let mut transaction = self.catalog.transaction();
+        // Two nodes that may each go, but not both, must not be let go at once.
+        transaction.get::<RosterVersion>("").await?;
+        let mut node: Node = known(transaction.get(name).await?, "node", name)?;
+        let roster = self.refresh_roster().await?;
+        match (node.mode, mode) {
+            (NodeMode::Removing | NodeMode::Removed, NodeMode::Draining | NodeMode::Removing) => {
+                return Ok(self.show_node(node).await);
+            }
+            (_, NodeMode::Draining) => self.check_spare(&node, &roster).await?,
+            (_, NodeMode::Removing) => self.check_replaceable(&node, &roster).await?,
+            _ => {}
+        }
+        node.mode = mode;
+        transaction.put(&node);
+        self.commit_roster(transaction).await?;
+        Ok(self.show_node(node).await)
+    }
+
+    pub async fn placed_on(&self, node: &Node) -> Result<Vec<Placed>> {
+        Ok(self.catalog.all(&format!("{}/", node.id())).await?)
+    }
+
+    /// Every volume on the node must have a majority elsewhere that is current, and here to stay.
+    async fn check_spare(&self, node: &Node, roster: &Roster) -> Result<()> {
+        let stays = |shard: ShardId| {
+            let mode = roster.nodes.get(&shard.node).map(|node| node.mode);
+            shard.node != node.id() && mode != Some(NodeMode::Draining)
+        };
+        let check = async |placed: &Placed| {
+            let Some(volume) = self.catalog.get::<Volume>(&placed.name).await? else {
+                return Ok(());
+            };
+            let described = self.targets.describe(&volume).await;
+            let replicas =
+                described.map(|described| described.description.replicas).unwrap_or_default();
+            let voters = || replicas.iter().filter(|(member, _)| member.voter);
+            let spare = voters()
+                .filter(|(m, condition)| stays(m.shard) && *condition == Condition::Current);
+            if 2 * spare.count() > voters().count() {
+                return Ok(());
+            }
+            Err(Failure::WouldLoseMajority { node: node.name.clone(), volume: volume.name })
+        };
+        for some in self.placed_on(node).await?.chunks(ASKED_AT_ONCE) {
+            let checks: Vec<_> = some.iter().map(check).collect();
+            try_join_all(checks).await?;
+        }
+        Ok(())
+    }
+
+    /// Three nodes must be left, and as many racks, up to three, unless the node is dead anyway.
+    async fn check_replaceable(&self, node: &Node, roster: &Roster) -> Result<()> {
+        let stays = |other: &&Node| other.name != node.name && other.mode != NodeMode::Removing;
+        let others: Vec<_> = roster.nodes_in_use().filter(stays).collect();
+        let racks: std::collections::BTreeSet<_> = others.iter().map(|other| &other.rack).collect();
+        let loses_rack = racks.len() < REPLICAS && !racks.contains(&node.rack);
+        let is_needed = others.len() < REPLICAS || (loses_rack && self.node_as_reported(node).up);
+        if is_needed && !self.placed_on(node).await?.is_empty() {
+            return Err(Failure::Irreplaceable(node.name.clone()));
+        }
+        Ok(())
+    }
+
+    pub async fn host(&self, name: &str) -> Result<api::Host> {
+        Ok(self.show_host(self.row("host", name).await?))
+    }
+
+    pub async fn hosts(&self, paging: &Paging) -> Result<Page<api::Host>> {
+        self.page(paging, |host| async { self.show_host(host) }).await
+    }
+
+    fn show_host(&self, host: Host) -> api::Host {
+        api::Host { up: self.links.is_up(Party::Host(host.id())), name: host.name }
+    }
+
+    pub async fn revoke(&self, revocation: &api::Revocation) -> Result<api::Revocation> {
+        check_name(&revocation.name)?;
+        let role = match revocation.role {
+            api::Role::Node => Role::Node,
+            api::Role::Host => Role::Host,
+        };
+        let mut transaction = self.catalog.transaction();
+        transaction.put(&Identity::new(role, &revocation.name));
+        self.commit_roster(transaction).await?;
+        Ok(revocation.clone())
+    }
+
+    pub async fn revocations(&self, paging: &Paging) -> Result<Page<api::Revocation>> {
+        self.page(paging, |Identity { role, name }| async move {
+            let role = if role == Role::Node { api::Role::Node } else { api::Role::Host };
+            api::Revocation { role, name }
+        })
+        .await
+    }
+}

@@ -1,0 +1,265 @@
+//! What is wrong, and what to do about it. It comes from the reports in memory and the first rows
+//! of two indexes, so it costs the same however many volumes there are.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_api::{self as api, NodeMode, Problem, Severity};
+use baton_proto::admin::{Report, Sample};
+use baton_proto::limits::REPLICAS;
+use baton_proto::peer::Space;
+use baton_proto::{Party, VolumeId};
+use futures_util::future::{join_all, try_join_all};
+
+use crate::catalog::rows::{Migration, Move, Node, Unfinished, VolumeName, Work};
+use crate::controller::Controller;
+use crate::failure::Result;
+
+/// The longest list of volumes or migrations.
+const LISTED_MAX: usize = 50;
+/// The most names in one problem's message.
+const NAMED_MAX: usize = 8;
+/// Status is needed most when the catalog is slow or down.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
+const SLOW_FLUSH_US: u64 = 40_000;
+const NEARLY_FULL_PERCENT: u64 = 85;
+
+/// Some volumes, by the reports.
+#[derive(Default)]
+pub struct Tally {
+    pub count: u64,
+    first: BTreeSet<VolumeId>,
+}
+
+impl Controller {
+    pub async fn status(&self) -> Result<api::Status> {
+        let roster = self.fleet.roster();
+        let mut nodes: Vec<_> = roster.nodes.values().collect();
+        nodes.sort_by_key(|node| (&node.rack, &node.name));
+        let shown = nodes
+            .iter()
+            .map(|&node| or_else(self.show_node(node.clone()), || self.node_as_reported(node)));
+        let (nodes, degraded, unavailable, rebuilding, migrations) = tokio::join!(
+            join_all(shown.collect::<Vec<_>>()),
+            self.named(self.tally(|report| &report.degraded)),
+            self.named(self.tally(|report| &report.leaderless)),
+            or_else(async { self.rebuilding().await.unwrap_or_default() }, api::Sample::default),
+            or_else(async { self.migrations_under_way().await.unwrap_or_default() }, Vec::new),
+        );
+        let mut status = api::Status {
+            health: Severity::Ok,
+            problems: Vec::new(),
+            hosts: roster.hosts.len() as u64,
+            hosts_up: (roster.hosts.len() - self.absent_hosts().len()) as u64,
+            volumes: nodes.iter().map(|node| node.targets).sum(),
+            nodes,
+            degraded,
+            unavailable,
+            rebuilding,
+            migrations,
+        };
+        let mut problems = self.volume_problems(&status);
+        problems.extend(self.node_problems(&status.nodes));
+        problems.extend(self.control_problems());
+        problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
+        status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);
+        status.problems = problems;
+        Ok(status)
+    }
+
+    pub fn tally(&self, of: fn(&Report) -> &Sample) -> Tally {
+        let mut tally = Tally::default();
+        for (_, sighting) in self.fleet.sightings() {
+            let sample = of(&sighting.report);
+            let repeats =
+                sample.first.iter().filter(|&&volume| !tally.first.insert(volume)).count();
+            tally.count += u64::from(sample.count).saturating_sub(repeats as u64);
+        }
+        tally
+    }
+
+    pub fn absent_hosts(&self) -> Vec<String> {
+        let roster = self.fleet.roster();
+        let absent = roster.hosts.iter().filter(|&(&host, _)| !self.links.is_up(Party::Host(host)));
+        absent.map(|(_, name)| name.clone()).collect()
+    }
+
+    async fn named(&self, tally: Tally) -> api::Sample {
+        let name = async |id: VolumeId| {
+            let row = or_else(
+                async { self.catalog.get::<VolumeName>(&id.to_string()).await.ok()? },
+                || None,
+            );
+            row.await.map_or_else(|| Some(id.to_string()), |row| (!row.deleted).then_some(row.name))
+        };
+        let names = join_all(tally.first.into_iter().take(LISTED_MAX).map(name)).await;
+        let deleted = names.iter().filter(|name| name.is_none()).count() as u64;
+        api::Sample {
+            count: tally.count.saturating_sub(deleted),
+            first: names.into_iter().flatten().collect(),
+        }
+    }
+
+    /// Moves are paced, so there are few.
+    async fn rebuilding(&self) -> Result<api::Sample> {
+        let moves = self.catalog.all::<Move>("").await?;
+        let count = moves.len() as u64;
+        Ok(api::Sample {
+            count,
+            first: moves.into_iter().take(LISTED_MAX).map(|m| m.name).collect(),
+        })
+    }
+
+    async fn migrations_under_way(&self) -> Result<Vec<api::Migration>> {
+        let prefix = crate::catalog::Row::key(&Work::Migration.on(""));
+        let open = self.catalog.page::<Unfinished>(&prefix, None, LISTED_MAX).await?;
+        let rows: Vec<_> =
+            open.iter().map(|work| self.catalog.get::<Migration>(&work.name)).collect();
+        Ok(try_join_all(rows).await?.into_iter().flatten().map(super::migrations::shown).collect())
+    }
+
+    fn volume_problems(&self, status: &api::Status) -> Vec<Problem> {
+        let api::Status { unavailable, degraded, .. } = status;
+        let mut problems = Vec::new();
+        if unavailable.count > 0 {
+            let (count, names) = (unavailable.count, list(&unavailable.first));
+            problems.push(critical(
+                format!("{count} volumes have no majority, and their I/O is held: {names}"),
+                "Bring their nodes back. If two of a volume's three are gone for good, \
+                 `baton volume salvage` goes on from the third, and may lose acknowledged writes.",
+            ));
+        }
+        if degraded.count > 0 {
+            let (count, names) = (degraded.count, list(&degraded.first));
+            problems.push(warning(
+                format!("{count} volumes have a replica that is not current: {names}"),
+                "They catch up by themselves once their nodes are up. Restart no other node until then.",
+            ));
+        }
+        let quarantined = self.tally(|report| &report.quarantined).count;
+        if quarantined > 0 {
+            problems.push(warning(
+                format!(
+                    "{quarantined} volumes have data in quarantine, on a disk that came back old"
+                ),
+                "Nothing: it is brought up to date, or erased once its volume is whole elsewhere.",
+            ));
+        }
+        problems
+    }
+
+    fn node_problems(&self, nodes: &[api::Node]) -> Vec<Problem> {
+        let roster = self.fleet.roster();
+        let mut problems = Vec::new();
+        let in_use: Vec<_> = nodes.iter().filter(|node| node.mode != NodeMode::Removed).collect();
+        if in_use.len() < REPLICAS {
+            let message =
+                format!("only {} nodes have joined, and a volume needs three", in_use.len());
+            problems.push(critical(message, "Start more nodes."));
+        }
+        let cramped: BTreeSet<_> = (self.fleet.sightings().into_iter())
+            .filter(|(_, sighting)| sighting.report.health.space != Space::Ample)
+            .map(|(shard, _)| roster.node_name(shard))
+            .collect();
+        for api::Node { name, up, mode, .. } in &in_use {
+            if !up && let Some(node) = roster.nodes.get(&baton_proto::NodeId::named(name)) {
+                problems.push(self.absence(node));
+            } else if *mode == NodeMode::Draining {
+                let advice = format!("After its maintenance: `baton node undrain {name}`.");
+                problems.push(warning(format!("node {name} is drained"), advice));
+            }
+        }
+        for node in in_use.iter().filter(|node| node.up) {
+            let (name, more_room) = (&node.name, "Add nodes, or delete or trim volumes.");
+            if cramped.contains(name) {
+                problems
+                    .push(critical(format!("node {name} is full, and refuses writes"), more_room));
+            } else if node.used_bytes / NEARLY_FULL_PERCENT > node.capacity_bytes / 100 {
+                problems.push(warning(format!("node {name} is nearly full"), more_room));
+            }
+            if node.flush_us > SLOW_FLUSH_US {
+                let message = format!("node {name} takes {} ms to flush", node.flush_us / 1000);
+                problems
+                    .push(warning(message, "Check its disk. Its peers cover for it meanwhile."));
+            }
+        }
+        problems
+    }
+
+    fn absence(&self, node: &Node) -> Problem {
+        let away_s = node
+            .shard_ids()
+            .filter_map(|s| self.fleet.away_for(s))
+            .max()
+            .unwrap_or_default()
+            .as_secs();
+        let name = &node.name;
+        let advice = match self.upkeep.grace_s.checked_sub(away_s) {
+            Some(left_s) if node.mode != NodeMode::Removing => format!(
+                "Start it. Otherwise its replicas are rebuilt elsewhere in {left_s} s, \
+                 or at once after `baton node remove {name}`."
+            ),
+            _ => format!(
+                "Its replicas are rebuilt as far as other nodes can take them: with only three racks, \
+                 that needs one in rack {}. If it is gone for good: `baton node remove {name}`.",
+                node.rack
+            ),
+        };
+        warning(format!("node {name} in rack {} has been down for {away_s} s", node.rack), advice)
+    }
+
+    fn control_problems(&self) -> Vec<Problem> {
+        let mut problems = Vec::new();
+        let mut absent = self.absent_hosts();
+        let revoked = &self.fleet.roster().revoked;
+        absent.retain(|name| {
+            !revoked.contains(&baton_proto::Identity::new(baton_proto::Role::Host, name))
+        });
+        absent.sort();
+        if !absent.is_empty() {
+            problems.push(warning(
+                format!("{} hosts are not connected: {}", absent.len(), list(&absent)),
+                "Start their agents. To force a VM off a dead host, migrate it and call `switch`. \
+                 Revoke a host that is gone for good.",
+            ));
+        }
+        if let Some(failure) = self.fleet.catalog_failure() {
+            let advice = "Check etcd, or the controller's disk. I/O and failover go on without it.";
+            problems.push(warning(failure.to_string(), advice));
+        }
+        for failure in self.fleet.turned_away().iter().take(NAMED_MAX) {
+            problems.push(warning(failure.to_string(), "It is not used until then."));
+        }
+        for (Unfinished { work, name }, failure) in self.stuck.list().iter().take(NAMED_MAX) {
+            let message = format!("{} {name} is held up: {failure}", describe(*work));
+            problems.push(warning(message, "It goes on by itself once that is mended."));
+        }
+        problems
+    }
+}
+
+fn describe(work: Work) -> &'static str {
+    match work {
+        Work::Creation => "the creation of volume",
+        Work::Attachment => "a change to attachment",
+        Work::Update => "an update to the hosts of",
+        Work::Migration => "migration",
+    }
+}
+
+async fn or_else<T>(lookup: impl Future<Output = T>, fallback: impl FnOnce() -> T) -> T {
+    tokio::time::timeout(CATALOG_TIMEOUT, lookup).await.unwrap_or_else(|_| fallback())
+}
+
+fn list(names: &[String]) -> String {
+    let more = if names.len() > NAMED_MAX { ", …" } else { "" };
+    names[..names.len().min(NAMED_MAX)].join(", ") + more
+}
+
+fn warning(message: String, advice: impl Into<String>) -> Problem {
+    Problem { severity: Severity::Warning, message, advice: advice.into() }
+}
+
+fn critical(message: String, advice: impl Into<String>) -> Problem {
+    Problem { severity: Severity::Critical, ..warning(message, advice) }
+}

@@ -1,0 +1,339 @@
+//! Volumes: creating, describing, changing, salvaging and deleting them.
+
+use std::time::Duration;
+
+use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
+use baton_proto::admin::{Command, CommandError, Limits};
+use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
+use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, ShardId, State, VolumeId};
+use futures_util::future::join_all;
+
+use super::known;
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Attachment, DiskStage, Happening, Volume, VolumeName, Work, event};
+use crate::controller::Controller;
+use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::members::Described;
+
+/// How often a new volume is looked at, and for how long, until its third replica has answered.
+const SETTLING_PAUSE: Duration = Duration::from_millis(2);
+const SETTLING_LOOKS: u32 = 8;
+
+impl Controller {
+    pub async fn create_volume(&self, new: &api::NewVolume) -> Result<api::Volume> {
+        check_name(&new.name)?;
+        let size_blocks = blocks(new.size_bytes)?;
+        let mut transaction = self.catalog.transaction();
+        let volume = match transaction.get::<Volume>(&new.name).await? {
+            Some(volume) if volume.size_blocks == size_blocks => volume,
+            Some(_) => return Err(Failure::Exists("volume", new.name.clone())),
+            None => self.record_volume(&mut transaction, &new.name, size_blocks).await?,
+        };
+        self.found(transaction, volume).await
+    }
+
+    pub async fn finish_creation(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        match transaction.get::<Volume>(name).await? {
+            Some(volume) => self.found(transaction, volume).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    async fn record_volume(
+        &self,
+        transaction: &mut Transaction,
+        name: &str,
+        size_blocks: u64,
+    ) -> Result<Volume> {
+        let id = VolumeId(self.volume_ids.next_above(0).await?);
+        // Guards against a copy of this commit that arrives after the volume's deletion.
+        transaction.get::<VolumeName>(&id.to_string()).await?;
+        let shards = self.fleet.placer().place()?;
+        let roster = self.fleet.roster();
+        let founders =
+            shards.map(|shard| (shard, roster.shard(shard).expect("it has joined").disk));
+        let volume = Volume {
+            name: name.to_owned(),
+            id,
+            size_blocks,
+            placement: State::new(size_blocks, founders).placement,
+            founders: Some(founders),
+            limits: Limits::default(),
+            attachment: None,
+            highest: Generation::default(),
+            owner_changes: 0,
+        };
+        transaction.put(&volume);
+        transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false });
+        volume.placed().iter().for_each(|placed| transaction.put(placed));
+        transaction.put(&Work::Creation.on(name));
+        transaction.commit().await?;
+        Ok(volume)
+    }
+
+    async fn found(&self, mut transaction: Transaction, mut volume: Volume) -> Result<api::Volume> {
+        let Some(founders) = volume.founders.take() else {
+            return Ok(self.show_volume(volume).await);
+        };
+        let answers = self.create_replicas(&volume, founders).await;
+        if answers.iter().filter(|&answer| *answer == Some(Err(CommandError::WrongDisk))).count()
+            > 1
+        {
+            // It can never have a majority, and nobody has been told that it exists.
+            self.erase(transaction, &volume).await?;
+            return Err(CONTENDED);
+        }
+        let mut described = self.targets.describe(&volume).await?;
+        let all_created = answers.iter().all(|answer| matches!(answer, Some(Ok(_))));
+        for look in 1..=SETTLING_LOOKS {
+            if !all_created || described.is_whole() {
+                break;
+            }
+            tokio::time::sleep(look * SETTLING_PAUSE).await;
+            described = self.targets.describe(&volume).await?;
+        }
+        let (target, Epoch(epoch)) =
+            (self.fleet.roster().node_name(described.target), described.epoch);
+        let first = event(Change::Target, Some(&target), epoch, "the volume was created");
+        transaction.put(&Happening::new(volume.id, epoch, first));
+        transaction.put(&volume);
+        transaction.delete(&Work::Creation.on(&volume.name));
+        transaction.commit().await?;
+        Ok(self.volume_as_described(volume, &described))
+    }
+
+    /// The first founder stands as soon as it is created, so the others are there before it.
+    async fn create_replicas(
+        &self,
+        volume: &Volume,
+        founders: [(ShardId, DiskId); REPLICAS],
+    ) -> Vec<Option<Result<(), CommandError>>> {
+        let state = Box::new(State::new(volume.size_blocks, founders));
+        let create = async |shard| {
+            let command = Command::Create { volume: volume.id, state: state.clone() };
+            let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
+            answer.map(|result| result.map(drop))
+        };
+        let [first, others @ ..] = founders.map(|(shard, _)| shard);
+        let mut answers = join_all(others.map(|shard| create(shard))).await;
+        answers.push(create(first).await);
+        answers
+    }
+
+    pub async fn volume(&self, name: &str) -> Result<api::Volume> {
+        Ok(self.show_volume(self.row("volume", name).await?).await)
+    }
+
+    pub async fn volumes(&self, paging: &Paging) -> Result<Page<api::Volume>> {
+        self.page(paging, |volume| self.show_volume(volume)).await
+    }
+
+    async fn show_volume(&self, volume: Volume) -> api::Volume {
+        match self.targets.describe(&volume).await {
+            Ok(described) => self.volume_as_described(volume, &described),
+            Err(_) => self.volume_without_target(volume),
+        }
+    }
+
+    fn volume_as_described(&self, volume: Volume, described: &Described) -> api::Volume {
+        let (roster, description) = (self.fleet.roster(), &described.description);
+        let ownership = &description.state.ownership;
+        let owner = ownership.owner.as_ref().map(|owner| owner.grant);
+        let replica = |(member, condition): &(baton_proto::Member, Condition)| {
+            let state = match condition {
+                Condition::Current if member.voter => ReplicaState::Current,
+                Condition::Current | Condition::CatchingUp => ReplicaState::CatchingUp,
+                Condition::Unreachable => ReplicaState::Unreachable,
+                Condition::Lost => ReplicaState::Lost,
+            };
+            api::Replica { node: roster.node_name(member.shard), shard: member.shard.index, state }
+        };
+        let replicas: Vec<_> = description.replicas.iter().map(replica).collect();
+        let current = replicas.iter().filter(|r| r.state == ReplicaState::Current).count();
+        let reason =
+            (current < REPLICAS).then(|| format!("only {current} of its replicas are current"));
+        api::Volume {
+            size_bytes: description.state.size_blocks * BLOCK_BYTES as u64,
+            used_bytes: description.used_bytes,
+            owner: owner.map(|grant| roster.host_name(grant.host)),
+            generation: owner.map_or(ownership.highest, |grant| grant.generation).0,
+            target: Some(roster.node_name(described.target)),
+            epoch: described.epoch.0,
+            replicas,
+            health: if reason.is_some() { VolumeHealth::Degraded } else { VolumeHealth::Healthy },
+            reason,
+            ..as_catalogued(volume)
+        }
+    }
+
+    fn volume_without_target(&self, volume: Volume) -> api::Volume {
+        let roster = self.fleet.roster();
+        let is_up = |shard| self.links.is_responsive(Party::Shard(shard));
+        let replicas = volume.placement.shards.map(|shard| api::Replica {
+            node: roster.node_name(shard),
+            shard: shard.index,
+            state: if is_up(shard) { ReplicaState::Unknown } else { ReplicaState::Unreachable },
+        });
+        let down = replicas.iter().filter(|replica| replica.state == ReplicaState::Unreachable);
+        let down: Vec<_> = down.map(|replica| replica.node.as_str()).collect();
+        let reason = match down.len() {
+            0 => {
+                "its replicas can't reach each other, or too few of them have a current disk".into()
+            }
+            1 => format!("{} is down, and the other two replicas have no majority", down[0]),
+            _ => {
+                format!("no majority: {} are down. I/O is held until they return", down.join(", "))
+            }
+        };
+        api::Volume { replicas: replicas.into(), reason: Some(reason), ..as_catalogued(volume) }
+    }
+
+    pub async fn republish(&self, name: &str, report: &api::Republish) -> Result<api::Route> {
+        check_name(&report.host)?;
+        let volume = self.row("volume", name).await?;
+        self.known_host(&report.host).await?;
+        let (target, epoch) = self.targets.locate(&volume, Epoch(report.epoch)).await?;
+        Ok(api::Route { target: self.fleet.roster().node_name(target), epoch: epoch.0 })
+    }
+
+    pub async fn history(&self, name: &str) -> Result<api::History> {
+        let volume: Volume = self.row("volume", name).await?;
+        let happenings = self.catalog.all::<Happening>(&format!("{}/", volume.id)).await?;
+        let mut events: Vec<_> = happenings.into_iter().map(|happening| happening.event).collect();
+        events.sort_by_key(|event| (event.at_ms, event.number));
+        Ok(api::History { events })
+    }
+
+    pub async fn change_volume(
+        &self,
+        name: &str,
+        change: &api::VolumeChange,
+    ) -> Result<api::Volume> {
+        let size_blocks = change.size_bytes.map(blocks).transpose()?;
+        if change.limits.is_some_and(|limits| [limits.iops, limits.bytes_per_s].contains(&Some(0)))
+        {
+            return Err(Failure::BadLimit);
+        }
+        let mut transaction = self.catalog.transaction();
+        let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
+        if volume.founders.is_some() {
+            return Err(Failure::Unfounded(volume.name));
+        }
+        if let Some(blocks) = size_blocks {
+            if blocks < volume.size_blocks {
+                return Err(Failure::Shrinks(volume.size_blocks * BLOCK_BYTES as u64));
+            }
+            // The replicas first, so that no host is ever told of space that they would refuse.
+            self.targets.commit(&volume, Record::Grow { blocks }).await?;
+            volume.size_blocks = blocks;
+        }
+        if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
+            volume.limits = Limits { iops, bytes_per_s };
+        }
+        transaction.put(&volume);
+        volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
+        transaction.commit().await?;
+        if let Some(attachment) = &volume.attachment {
+            match self.update_exports(attachment).await {
+                // The sweep tells that host when it is back.
+                Ok(()) | Err(Failure::Silent(_)) => {}
+                Err(failure) => return Err(failure),
+            }
+        }
+        Ok(self.show_volume(volume).await)
+    }
+
+    pub async fn salvage(&self, name: &str, salvage: &api::Salvage) -> Result<api::Volume> {
+        check_name(&salvage.node)?;
+        let volume: Volume = self.row("volume", name).await?;
+        if !salvage.accept_data_loss {
+            return Err(Failure::LossNotAccepted);
+        }
+        let roster = self.fleet.roster();
+        let survivor =
+            volume.placement.shards.into_iter().find(|&s| roster.node_name(s) == salvage.node);
+        let Some(survivor) = survivor else {
+            return Err(Failure::NoReplica { node: salvage.node.clone(), volume: volume.name });
+        };
+        if let Ok(described) = self.targets.describe(&volume).await {
+            let mut voters = described.description.state.members.iter().filter(|m| m.voter);
+            return match voters.all(|voter| voter.shard == survivor) {
+                true => Ok(self.volume_as_described(volume, &described)),
+                false => Err(Failure::HasMajority(volume.name)),
+            };
+        }
+        let command = Command::Salvage { volume: volume.id };
+        let node = format!("node {}", salvage.node);
+        let answer = self.links.command_if_alive(Party::Shard(survivor), command).await;
+        answer
+            .ok_or(Failure::Silent(node.clone()))?
+            .map_err(|error| Failure::Command(node, error))?;
+        let described = self.targets.describe(&volume).await?;
+        let reason = "salvaged by an operator: acknowledged writes may be lost";
+        let salvaged = event(Change::Target, Some(&salvage.node), described.epoch.0, reason);
+        let mut transaction = self.catalog.transaction();
+        transaction.put(&Happening::new(volume.id, described.epoch.0, salvaged));
+        transaction.commit().await?;
+        Ok(self.volume_as_described(volume, &described))
+    }
+
+    pub async fn delete_volume(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let Some(volume) = transaction.get::<Volume>(name).await? else { return Ok(()) };
+        if let Some(attachment) = volume.attachment.clone() {
+            // A volume with no majority never completes its detachment, and must still be deletable.
+            let disks = transaction.get::<Attachment>(&attachment).await?.ok_or(CONTENDED)?.disks;
+            if disks.iter().any(|disk| disk.id == volume.id && disk.stage != DiskStage::Leaving) {
+                return Err(Failure::Attached { volume: volume.name, attachment });
+            }
+        }
+        self.erase(transaction, &volume).await
+    }
+
+    /// A replica that this misses is found when the steward next lists its shard.
+    async fn erase(&self, mut transaction: Transaction, volume: &Volume) -> Result<()> {
+        let history = self.catalog.all::<Happening>(&format!("{}/", volume.id)).await?;
+        history.iter().for_each(|happening| transaction.delete(happening));
+        volume.placed().iter().for_each(|placed| transaction.delete(placed));
+        transaction.delete(volume);
+        transaction.delete(&Work::Creation.on(&volume.name));
+        transaction.put(&VolumeName { id: volume.id, name: volume.name.clone(), deleted: true });
+        transaction.commit().await?;
+        self.targets.forget(volume.id);
+        self.remove_replicas(volume.id, &volume.placement.shards).await;
+        Ok(())
+    }
+
+    pub async fn remove_replicas(&self, volume: VolumeId, shards: &[ShardId]) {
+        let remove =
+            |&shard| self.links.command_if_alive(Party::Shard(shard), Command::Remove { volume });
+        join_all(shards.iter().map(remove)).await;
+    }
+}
+
+fn blocks(size_bytes: u64) -> Result<u64> {
+    let blocks = size_bytes / BLOCK_BYTES as u64;
+    let is_valid =
+        size_bytes.is_multiple_of(BLOCK_BYTES as u64) && (1..=VOLUME_BLOCKS_MAX).contains(&blocks);
+    if is_valid { Ok(blocks) } else { Err(Failure::BadSize(size_bytes)) }
+}
+
+/// All that can be said of a volume without its replicas.
+fn as_catalogued(volume: Volume) -> api::Volume {
+    api::Volume {
+        name: volume.name,
+        id: volume.id.0,
+        size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
+        used_bytes: 0,
+        owner: None,
+        generation: 0,
+        target: None,
+        epoch: 0,
+        replicas: Vec::new(),
+        health: VolumeHealth::Unavailable,
+        reason: None,
+        attachment: volume.attachment,
+        limits: api::Limits { iops: volume.limits.iops, bytes_per_s: volume.limits.bytes_per_s },
+    }
+}

@@ -1,0 +1,64 @@
+//! All that the catalog needs of a database.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tokio::sync::{mpsc, oneshot};
+
+pub type Value = Vec<u8>;
+
+/// Every call is linearizable, and a swap that returns true is durable.
+#[async_trait::async_trait]
+pub trait Backend: Send + Sync {
+    async fn get(&self, key: String) -> Result<Option<Value>, CatalogError>;
+    async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<Value>, CatalogError>;
+    /// Makes the writes if every key holds what is expected, and says whether they all did.
+    async fn swap(&self, swap: Swap) -> Result<bool, CatalogError>;
+}
+
+/// `None` stands for a key that is absent.
+pub struct Swap {
+    pub expected: BTreeMap<String, Option<Value>>,
+    pub writes: BTreeMap<String, Option<Value>>,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CatalogError {
+    #[error("another call changed the same things at the same time; try again")]
+    Contended,
+    #[error("the catalog is unavailable ({0}); try again")]
+    Unavailable(String),
+    #[error("a row of the catalog's {table} is unreadable ({why}); run the version that wrote it")]
+    Unreadable { table: &'static str, why: String },
+}
+
+impl CatalogError {
+    pub(super) fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+}
+
+/// A call that waits for its turn in a batch.
+pub struct Queued<Q, A> {
+    pub question: Q,
+    answer: oneshot::Sender<Result<A, CatalogError>>,
+}
+
+pub async fn enqueue<Q, A>(
+    queue: &mpsc::Sender<Queued<Q, A>>,
+    question: Q,
+) -> Result<A, CatalogError> {
+    let (answer, answered) = oneshot::channel();
+    queue.send(Queued { question, answer }).await.map_err(CatalogError::unavailable)?;
+    answered.await.map_err(CatalogError::unavailable)?
+}
+
+pub fn answer_all<Q, A>(batch: Vec<Queued<Q, A>>, answers: Result<Vec<A>, CatalogError>) {
+    // A caller that has given up no longer listens.
+    match answers {
+        Ok(answers) => {
+            batch.into_iter().zip(answers).for_each(|(call, a)| drop(call.answer.send(Ok(a))));
+        }
+        Err(error) => batch.into_iter().for_each(|call| drop(call.answer.send(Err(error.clone())))),
+    }
+}

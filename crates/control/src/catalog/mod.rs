@@ -1,0 +1,138 @@
+//! The catalog: typed rows over a key-value store with compare-and-swap. No I/O waits for it.
+
+mod backend;
+mod counter;
+mod embedded;
+mod etcd;
+pub mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures_util::future::try_join_all;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use backend::CatalogError;
+use backend::{Backend, Swap, Value};
+pub use counter::Counter;
+
+const PAGE_ROWS: usize = 1000;
+
+/// A value that is kept, as JSON, under `TABLE/key`.
+pub trait Row: Serialize + DeserializeOwned {
+    const TABLE: &str;
+    fn key(&self) -> String;
+}
+
+#[derive(Clone)]
+pub struct Catalog(Arc<dyn Backend>);
+
+impl Catalog {
+    pub fn embedded(file: &Path) -> Result<Self, CatalogError> {
+        Ok(Self(Arc::new(embedded::Embedded::open(file)?)))
+    }
+
+    /// Clusters that share one etcd keep apart by their `namespace`.
+    pub fn etcd(urls: &[String], namespace: &str, tls: rustls::ClientConfig) -> Self {
+        Self(Arc::new(etcd::Etcd::new(urls, namespace, tls)))
+    }
+
+    pub async fn get<R: Row>(&self, key: &str) -> Result<Option<R>, CatalogError> {
+        self.0.get(path::<R>(key)).await?.as_ref().map(decode).transpose()
+    }
+
+    /// The rows whose keys start with `prefix` and come after `after`, in order.
+    pub async fn page<R: Row>(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<R>, CatalogError> {
+        // Keys are printable ASCII, so these two bytes sort before and after all of them.
+        let first = after.map_or_else(|| path::<R>(prefix), |after| path::<R>(after) + "\0");
+        let values = self.0.range(first..path::<R>(prefix) + "\x7f", limit).await?;
+        values.iter().map(decode).collect()
+    }
+
+    pub async fn all<R: Row>(&self, prefix: &str) -> Result<Vec<R>, CatalogError> {
+        let mut rows: Vec<R> = Vec::new();
+        loop {
+            let after = rows.last().map(Row::key);
+            let page = self.page(prefix, after.as_deref(), PAGE_ROWS).await?;
+            let is_last = page.len() < PAGE_ROWS;
+            rows.extend(page);
+            if is_last {
+                return Ok(rows);
+            }
+        }
+    }
+
+    pub fn transaction(&self) -> Transaction {
+        Transaction { catalog: self.clone(), seen: BTreeMap::new(), writes: BTreeMap::new() }
+    }
+}
+
+/// Writes that take effect together, and only if every row read is still as it was read.
+///
+/// It stays usable after a commit, and goes on guarding those rows. So an operation records its
+/// intent, acts, and records the result only if nobody has changed that intent meanwhile.
+pub struct Transaction {
+    catalog: Catalog,
+    seen: BTreeMap<String, Option<Value>>,
+    writes: BTreeMap<String, Option<Value>>,
+}
+
+impl Transaction {
+    pub async fn get<R: Row>(&mut self, key: &str) -> Result<Option<R>, CatalogError> {
+        Ok(self.get_each(&[key]).await?.pop().flatten())
+    }
+
+    pub async fn get_each<R: Row>(
+        &mut self,
+        keys: &[impl AsRef<str>],
+    ) -> Result<Vec<Option<R>>, CatalogError> {
+        let paths: Vec<_> = keys.iter().map(|key| path::<R>(key.as_ref())).collect();
+        let mut unseen = paths.clone();
+        unseen.retain(|path| !self.seen.contains_key(path));
+        let values =
+            try_join_all(unseen.iter().map(|path| self.catalog.0.get(path.clone()))).await?;
+        self.seen.extend(unseen.into_iter().zip(values));
+        paths.iter().map(|path| self.seen[path].as_ref().map(decode).transpose()).collect()
+    }
+
+    pub fn put<R: Row>(&mut self, row: &R) {
+        let value = serde_json::to_vec(row).expect("rows have plain keys");
+        self.writes.insert(path::<R>(&row.key()), Some(value));
+    }
+
+    pub fn delete<R: Row>(&mut self, row: &R) {
+        self.writes.insert(path::<R>(&row.key()), None);
+    }
+
+    /// After [`CatalogError::Contended`] the writes may or may not be in effect, since an earlier
+    /// copy of this very commit can be what got in its way.
+    pub async fn commit(&mut self) -> Result<(), CatalogError> {
+        let writes = std::mem::take(&mut self.writes);
+        let swap = Swap { expected: self.seen.clone(), writes: writes.clone() };
+        if !self.catalog.0.swap(swap).await? {
+            return Err(CatalogError::Contended);
+        }
+        for (path, value) in writes {
+            self.seen.entry(path).and_modify(|seen| *seen = value);
+        }
+        Ok(())
+    }
+}
+
+fn path<R: Row>(key: &str) -> String {
+    format!("{}/{key}", R::TABLE)
+}
+
+fn decode<R: Row>(value: &Value) -> Result<R, CatalogError> {
+    serde_json::from_slice(value)
+        .map_err(|error| CatalogError::Unreadable { table: R::TABLE, why: error.to_string() })
+}

@@ -1,0 +1,278 @@
+//! What the catalog holds.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use baton_api::{Change, Event, NodeMode};
+use baton_proto::admin::Limits;
+use baton_proto::limits::REPLICAS;
+use baton_proto::{DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement};
+use baton_proto::{ShardId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::Row;
+
+/// The most disks in one attachment.
+pub const DISKS_MAX: usize = 32;
+/// The most rows that one transaction reads, or writes.
+pub const WRITES_MAX: usize = 3 * DISKS_MAX + 8;
+/// How many changes of each kind a volume's history keeps.
+const HISTORY_SLOTS: u64 = 16;
+
+macro_rules! tables {
+    ($($row:ty: $table:literal, |$this:pat_param| $key:expr;)*) => {$(
+        impl Row for $row {
+            const TABLE: &str = $table;
+
+            fn key(&self) -> String {
+                let $this = self;
+                $key
+            }
+        }
+    )*};
+}
+
+tables! {
+    Volume: "volumes", |volume| volume.name.clone();
+    VolumeName: "volume-names", |row| row.id.to_string();
+    Placed: "placed", |row| format!("{}/{}", row.shard, row.id);
+    Move: "moves", |row| row.id.to_string();
+    Happening: "history", |row| format!("{}/{}/{}", row.id, row.event.change, row.slot);
+    Attachment: "attachments", |attachment| attachment.name.clone();
+    Exported: "exported", |row| format!("{}/{}", row.grant.host, row.grant.generation);
+    Migration: "migrations", |migration| migration.id.clone();
+    Ended: "ended", |row| format!("{:016}/{}", row.at_ms, row.migration);
+    Unfinished: "unfinished", |row| format!("{:?}/{}", row.work, row.name);
+    Node: "nodes", |node| node.name.clone();
+    Host: "hosts", |host| host.name.clone();
+    Identity: "revoked", |member| format!("{}.{}", member.role, member.name);
+    RosterVersion: "roster", |_| String::new();
+    Witnessed: "marks", |row| row.disk.to_string();
+    Steward: "steward", |_| String::new();
+    Format: "format", |_| String::new();
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Volume {
+    pub name: String,
+    pub id: VolumeId,
+    pub size_blocks: u64,
+    pub placement: Placement,
+    /// Kept until the volume has a target, since every copy of `Create` must say the same.
+    pub founders: Option<[(ShardId, DiskId); REPLICAS]>,
+    pub limits: Limits,
+    pub attachment: Option<String>,
+    /// As of its last detachment. While it is attached the attachment counts on, so that a
+    /// migration need not write to each of its volumes.
+    pub highest: Generation,
+    pub owner_changes: u64,
+}
+
+/// It outlives its volume: replicas are erased on the strength of `deleted`, never because the
+/// catalog knows nothing of them.
+#[derive(Serialize, Deserialize)]
+pub struct VolumeName {
+    pub id: VolumeId,
+    pub name: String,
+    pub deleted: bool,
+}
+
+/// The index from a shard to the volumes that are placed on it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Placed {
+    pub shard: ShardId,
+    pub id: VolumeId,
+    pub name: String,
+    pub shards: [ShardId; REPLICAS],
+}
+
+impl Volume {
+    pub fn placed(&self) -> [Placed; REPLICAS] {
+        let (id, shards) = (self.id, self.placement.shards);
+        shards.map(|shard| Placed { shard, id, name: self.name.clone(), shards })
+    }
+}
+
+/// A volume whose members are not yet where its placement says.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Move {
+    pub id: VolumeId,
+    pub name: String,
+    pub from: Vec<ShardId>,
+    pub to: Vec<ShardId>,
+}
+
+/// An event of a volume's history. Slots are reused in turn, which bounds it with no reading.
+#[derive(Serialize, Deserialize)]
+pub struct Happening {
+    pub id: VolumeId,
+    slot: u64,
+    pub event: Event,
+}
+
+impl Happening {
+    /// `count` is how many changes of that kind the volume has had.
+    pub fn new(id: VolumeId, count: u64, event: Event) -> Self {
+        Self { id, slot: count % HISTORY_SLOTS, event }
+    }
+}
+
+pub fn event(change: Change, to: Option<&str>, number: u64, reason: impl Into<String>) -> Event {
+    Event { at_ms: now_ms(), change, to: to.map(str::to_owned), number, reason: reason.into() }
+}
+
+/// The wall clock. It dates events and lets things expire; no answer rests on it.
+pub fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attachment {
+    pub name: String,
+    pub host: String,
+    /// The first is the lead.
+    pub disks: Vec<Disk>,
+    /// No generation above this one has been offered to any of the disks.
+    pub highest: Generation,
+    /// From its beginning until it is finished or aborted.
+    pub migration: Option<String>,
+}
+
+/// A volume in an attachment. Disks that join together, or migrate, share a generation. One that
+/// joins later has its own, since it may have seen a higher one than theirs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Disk {
+    pub name: String,
+    pub id: VolumeId,
+    pub generation: Generation,
+    pub stage: DiskStage,
+    pub owner_changes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DiskStage {
+    Joining,
+    Exported { socket: String },
+    Leaving,
+}
+
+/// The index from a host to what it should export. A row is written before the export is asked
+/// for, and deleted once its generation is over.
+#[derive(Serialize, Deserialize)]
+pub struct Exported {
+    pub grant: Grant,
+    pub attachment: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Migration {
+    pub id: String,
+    pub attachment: String,
+    pub from: String,
+    pub to: String,
+    /// The destination's.
+    pub generation: Generation,
+    /// The destination's, once it is ready.
+    pub socket: Option<String>,
+    /// As the source has them.
+    pub disks: Vec<Disk>,
+    /// What the lead volume's log is known to have decided, which may be less than it has.
+    pub state: baton_api::MigrationState,
+    pub begun_ms: u64,
+}
+
+/// The index by which migrations are forgotten, long after their end.
+#[derive(Serialize, Deserialize)]
+pub struct Ended {
+    pub at_ms: u64,
+    pub migration: String,
+}
+
+/// The index of work that has been begun, for whichever controller is left to finish it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unfinished {
+    pub work: Work,
+    pub name: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Work {
+    /// A volume has yet to be founded.
+    Creation,
+    /// An attachment has disks that are joining or leaving.
+    Attachment,
+    /// An attachment's hosts have yet to hear of a new size, limit or placement.
+    Update,
+    Migration,
+}
+
+impl Work {
+    pub fn on(self, name: &str) -> Unfinished {
+        Unfinished { work: self, name: name.to_owned() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub rack: String,
+    pub joined_ms: u64,
+    pub mode: NodeMode,
+    pub shard_count: u16,
+    /// Those that have joined.
+    pub shards: BTreeMap<u16, Shard>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shard {
+    pub address: SocketAddr,
+    pub disk: DiskId,
+}
+
+impl Node {
+    pub fn id(&self) -> NodeId {
+        NodeId::named(&self.name)
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + Clone {
+        let node = self.id();
+        self.shards.keys().map(move |&index| ShardId { node, index })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Host {
+    pub name: String,
+}
+
+impl Host {
+    pub fn id(&self) -> HostId {
+        HostId::named(&self.name)
+    }
+}
+
+/// Drawn anew with each change to the nodes, hosts or revocations. Controllers poll this alone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RosterVersion(pub u64);
+
+/// The highest mark that any controller has seen on a disk.
+#[derive(Serialize, Deserialize)]
+pub struct Witnessed {
+    pub disk: DiskId,
+    pub mark: Mark,
+}
+
+/// The controller that repairs and balances. It shows that it lives by raising `beat`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Steward {
+    pub controller: String,
+    pub beat: u64,
+}
+
+/// Rises with each change to these rows that an earlier version would misread.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Format(pub u32);
+
+impl Format {
+    pub const CURRENT: Self = Self(1);
+}

@@ -1,0 +1,75 @@
+//! A controller's parts. Nothing here is lost with the process: the truth is in the volumes' logs
+//! and in the catalog, and any number of controllers may act on it at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::Upkeep;
+use crate::catalog::{Catalog, Counter};
+use crate::failure::{CONTENDED, Failure, Result};
+use crate::members::{Fleet, Links, Marks, Targets};
+use crate::metrics::Metrics;
+use crate::upkeep::Stuck;
+
+/// A call that has not ended by now is answered as retryable.
+const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+const CONTENTION_PAUSE_MAX_MS: u64 = 64;
+
+pub struct Controller {
+    pub name: String,
+    pub upkeep: Upkeep,
+    pub catalog: Catalog,
+    pub volume_ids: Counter,
+    pub generations: Counter,
+    pub links: Arc<Links>,
+    pub targets: Targets,
+    pub fleet: Fleet,
+    pub marks: Marks,
+    pub stuck: Stuck,
+    pub metrics: Metrics,
+    pub reading_roster: tokio::sync::Mutex<()>,
+}
+
+impl Controller {
+    pub fn new(
+        name: String,
+        upkeep: Upkeep,
+        catalog: Catalog,
+        links: Arc<Links>,
+        metrics: Metrics,
+    ) -> Self {
+        Self {
+            name,
+            upkeep,
+            volume_ids: Counter::new(catalog.clone(), "volumes"),
+            generations: Counter::new(catalog.clone(), "generations"),
+            targets: Targets::new(links.clone()),
+            fleet: Fleet::new(),
+            marks: Marks::new(catalog.clone()),
+            stuck: Stuck::default(),
+            reading_roster: tokio::sync::Mutex::default(),
+            catalog,
+            links,
+            metrics,
+        }
+    }
+}
+
+/// Runs a call, and again from its start whenever another has got in its way. To give up on it
+/// half-way is no worse than a crash, which every call is built to survive.
+pub async fn repeat<T, F: Future<Output = Result<T>>>(mut call: impl FnMut() -> F) -> Result<T> {
+    let tries = async {
+        let mut pause_ms = 1;
+        loop {
+            match call().await {
+                Err(CONTENDED) => {}
+                result => return result,
+            }
+            sleep(Duration::from_millis(rand::random_range(0..pause_ms))).await;
+            pause_ms = CONTENTION_PAUSE_MAX_MS.min(2 * pause_ms);
+        }
+    };
+    timeout(CALL_TIMEOUT, tries).await.unwrap_or(Err(Failure::TimedOut))
+}

@@ -1,0 +1,152 @@
+//! Every way in which a call can fail, with what to do about it.
+
+use baton_api::{ApiError, Code};
+use baton_proto::admin::CommandError;
+use baton_proto::limits::{BLOCK_BYTES, VOLUME_BLOCKS_MAX};
+use baton_proto::{Identity, NAME_RULE, Refusal};
+
+use crate::catalog::CatalogError;
+use crate::catalog::rows::DISKS_MAX;
+use crate::placement::NoPlace;
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+/// What a call has read is out of date. It starts again, which every call is safe to do.
+pub const CONTENDED: Failure = Failure::Catalog(CatalogError::Contended);
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Failure {
+    #[error("the request is malformed: {0}. /v1/openapi.json describes each call")]
+    Malformed(String),
+    #[error("{0:?} is not a name: use {NAME_RULE}")]
+    BadName(String),
+    #[error(
+        "{0} bytes is not a size: use a positive multiple of 4 KiB, up to {max} TiB",
+        max = (VOLUME_BLOCKS_MAX * BLOCK_BYTES as u64) >> 40
+    )]
+    BadSize(u64),
+    #[error("an attachment takes 1 to {DISKS_MAX} volumes, each of them once")]
+    BadDisks,
+    #[error("a limit of 0 would stop all I/O: use null for no limit")]
+    BadLimit,
+    #[error("salvage loses the acknowledged writes that this replica lacks: set accept_data_loss")]
+    LossNotAccepted,
+
+    #[error("send one of the controller's tokens, as `Authorization: Bearer TOKEN`")]
+    Unauthorized,
+    #[error("this token may only read: use an admin token")]
+    ReadOnly,
+
+    #[error("there is no such call: /v1/openapi.json lists them")]
+    NoSuchCall,
+    #[error("there is no {0} named {1}: check the name against GET /v1/{0}s")]
+    Unknown(&'static str, String),
+
+    #[error("the {0} {1} exists, with other arguments: repeat those, or use another name")]
+    Exists(&'static str, String),
+    #[error("volume {volume} is attached to {attachment}: detach it first")]
+    Attached { volume: String, attachment: String },
+    #[error("migration {0} of this attachment is under way: finish or abort it first")]
+    Migrating(String),
+    #[error("migration {0} was aborted: begin a new one")]
+    Aborted(String),
+    #[error(
+        "migration {0} has switched: the source must not resume. Finish it; to go back, begin a new one"
+    )]
+    AlreadySwitched(String),
+    #[error("the attachment is on {0} already: name another host")]
+    SameHost(String),
+    #[error("a volume can only grow, and this one has {0} bytes already")]
+    Shrinks(u64),
+    #[error("{0} is the attachment's last volume: delete the attachment instead")]
+    LastDisk(String),
+    #[error("volume {0} has a majority, and needs no salvage")]
+    HasMajority(String),
+    #[error("node {node} holds no replica of volume {volume}: name one that does")]
+    NoReplica { node: String, volume: String },
+    #[error(
+        "volume {volume} would lose its majority: wait until its replicas on other nodes than {node} are current, and none of those is drained"
+    )]
+    WouldLoseMajority { node: String, volume: String },
+    #[error(
+        "no other node can take the replicas of {0}: add one first, in the same rack if there are only three"
+    )]
+    Irreplaceable(String),
+    #[error("{0} has been revoked: give it a certificate with a new name")]
+    Revoked(Identity),
+    #[error("the id of {0} is that of {1} too: give it a certificate with another name")]
+    Collision(Identity, String),
+    #[error(
+        "{0} holds volumes that this catalog has no record of: restore the catalog, or empty the member's data folder"
+    )]
+    Stranger(Identity),
+
+    #[error("the controller has too many calls waiting; try again")]
+    Busy,
+    #[error("the call is taking long, and may yet take effect; repeat it")]
+    TimedOut,
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    NoPlace(#[from] NoPlace),
+    #[error("volume {0} has no target in touch with a majority; try again, or see GET /v1/status")]
+    NoTarget(String),
+    #[error("volume {0} is still being created; try again")]
+    Unfounded(String),
+    #[error("the target of volume {0} says that {1}; try again")]
+    Refused(String, Refusal),
+    #[error("{0} does not answer; try again once it is running")]
+    Silent(String),
+    #[error("{0} says that {1}; try again")]
+    Command(String, CommandError),
+    #[error(
+        "attachment {0} has lost its volumes to another call, or to a salvage; try again, or detach it"
+    )]
+    Fenced(String),
+}
+
+impl Failure {
+    fn code(&self) -> Code {
+        use Failure::*;
+        match self {
+            Malformed(_) | BadName(_) | BadSize(_) | BadDisks | BadLimit | LossNotAccepted => {
+                Code::Malformed
+            }
+            Unauthorized => Code::Unauthorized,
+            ReadOnly => Code::Forbidden,
+            NoSuchCall | Unknown(..) => Code::NotFound,
+            Exists(..) => Code::Exists,
+            Attached { .. } => Code::Attached,
+            Migrating(_) => Code::Migrating,
+            Aborted(_) => Code::Aborted,
+            AlreadySwitched(_) => Code::AlreadySwitched,
+            WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
+            SameHost(_)
+            | Shrinks(_)
+            | LastDisk(_)
+            | HasMajority(_)
+            | NoReplica { .. }
+            | Revoked(_)
+            | Collision(..)
+            | Stranger(_) => Code::Conflict,
+            Busy => Code::Busy,
+            NoPlace(self::NoPlace::NoRoom) => Code::NoRoom,
+            TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
+            | Silent(_) | Command(..) | Fenced(_) => Code::Unavailable,
+        }
+    }
+}
+
+impl From<Failure> for ApiError {
+    fn from(failure: Failure) -> Self {
+        Self::new(failure.code(), failure.to_string())
+    }
+}
+
+pub fn check_name(name: &str) -> Result<()> {
+    if baton_proto::is_valid_name(name) {
+        Ok(())
+    } else {
+        Err(Failure::BadName(name.chars().take(140).collect()))
+    }
+}

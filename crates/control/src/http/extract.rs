@@ -1,0 +1,49 @@
+//! Extractors whose refusals have the API's own shape.
+
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::request::Parts;
+use baton_api::Paging;
+use serde::de::DeserializeOwned;
+
+use crate::failure::{Failure, check_name};
+
+/// A JSON body, whatever its `Content-Type` says.
+pub struct Body<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
+        let bytes = Bytes::from_request(request, state).await.map_err(malformed)?;
+        serde_json::from_slice(&bytes).map(Body).map_err(malformed)
+    }
+}
+
+/// The names in the path.
+pub struct Names<const N: usize>(pub [String; N]);
+
+impl<S: Send + Sync, const N: usize> FromRequestParts<S> for Names<N> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let Path(names) =
+            Path::<Vec<String>>::from_request_parts(parts, state).await.map_err(malformed)?;
+        names.iter().try_for_each(|name| check_name(name))?;
+        Ok(Self(names.try_into().expect("the route has this many names")))
+    }
+}
+
+pub struct Paged(pub Paging);
+
+impl<S: Send + Sync> FromRequestParts<S> for Paged {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        Query::try_from_uri(&parts.uri).map(|Query(paging)| Self(paging)).map_err(malformed)
+    }
+}
+
+pub fn malformed(why: impl ToString) -> Failure {
+    Failure::Malformed(why.to_string())
+}

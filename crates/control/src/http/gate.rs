@@ -1,0 +1,126 @@
+//! What every call passes through: its token, its turn, the audit log and the metrics.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderMap, Method, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use subtle::ConstantTimeEq;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use super::BODY_BYTES_MAX;
+use super::extract::malformed;
+use crate::controller::Controller;
+use crate::failure::{Failure, Result};
+use crate::metrics::Call;
+use crate::{Config, Tokens};
+
+/// Calls of each kind that run at once. This bounds the load that a pileup puts on the nodes.
+const RUNNING_MAX: usize = 128;
+const WAITING_MAX: usize = 8192;
+/// With the call's own time limit, this keeps every answer within ten seconds.
+const WAIT_MAX: Duration = Duration::from_secs(3);
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Gate {
+    controller: Arc<Controller>,
+    admin_tokens: Tokens,
+    read_tokens: Tokens,
+    /// Each kind waits in a lane of its own, so that a flood of one starves no other.
+    changes: Lane,
+    reports: Lane,
+    reads: Lane,
+}
+
+struct Lane {
+    waiting: Semaphore,
+    running: Semaphore,
+}
+
+impl Lane {
+    fn new() -> Self {
+        Self { waiting: Semaphore::new(WAITING_MAX), running: Semaphore::new(RUNNING_MAX) }
+    }
+
+    async fn enter(&self) -> Result<SemaphorePermit<'_>> {
+        let _waiting = self.waiting.try_acquire().map_err(|_| Failure::Busy)?;
+        timeout(WAIT_MAX, self.running.acquire())
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(Failure::Busy)
+    }
+}
+
+pub async fn guard(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+    let start = Instant::now();
+    // Only what the router knows, so that a stranger can't make up labels.
+    let route =
+        request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
+    let known = [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
+    let method =
+        known.iter().find(|known| known == request.method()).map_or("", Method::as_str).to_owned();
+    let response = gate.clone().admit(request, next).await.into_response();
+    let metrics = &gate.controller.metrics;
+    metrics.calls.get_or_create(&Call { method, route, status: response.status().as_u16() }).inc();
+    metrics.call_seconds.observe(start.elapsed().as_secs_f64());
+    response
+}
+
+impl Gate {
+    pub fn new(controller: Arc<Controller>, config: &Config) -> Self {
+        Self {
+            controller,
+            admin_tokens: config.admin_tokens.clone(),
+            read_tokens: config.read_tokens.clone(),
+            changes: Lane::new(),
+            reports: Lane::new(),
+            reads: Lane::new(),
+        }
+    }
+
+    async fn admit(self: Arc<Self>, request: Request, next: Next) -> Result<Response> {
+        let admin = holder(&self.admin_tokens, request.headers());
+        if admin.is_none() && holder(&self.read_tokens, request.headers()).is_none() {
+            return Err(Failure::Unauthorized);
+        }
+        if matches!(*request.method(), Method::GET | Method::HEAD) {
+            let _turn = self.reads.enter().await?;
+            return Ok(next.run(request).await);
+        }
+        let admin = admin.ok_or(Failure::ReadOnly)?.to_owned();
+        // Read before it takes a turn, which a slow sender would hold up.
+        let (parts, body) = request.into_parts();
+        let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX)).await;
+        let body = body.map_err(malformed)?.map_err(malformed)?;
+        let (method, path) = (parts.method.clone(), parts.uri.path().to_owned());
+        let request = Request::from_parts(parts, body.clone().into());
+        if method == Method::POST
+            && path.starts_with("/v1/volumes/")
+            && path.ends_with("/republish")
+        {
+            let _turn = self.reports.enter().await?;
+            return Ok(next.run(request).await);
+        }
+        // In a task of its own, so that a caller can't keep a change out of the log by hanging up.
+        let change = tokio::spawn(async move {
+            let _turn = self.changes.enter().await?;
+            let response = next.run(request).await;
+            let (body, status) = (String::from_utf8_lossy(&body), response.status().as_u16());
+            tracing::info!(target: "audit", who = admin, %method, path, ?body, status);
+            Ok(response)
+        });
+        change.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+/// Who holds the token that was sent. The time that this takes says nothing of any token's text.
+fn holder<'a>(tokens: &'a Tokens, headers: &HeaderMap) -> Option<&'a str> {
+    let (scheme, sent) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let is_sent = |token: &String| bool::from(token.as_bytes().ct_eq(sent.as_bytes()));
+    let (holder, _) = tokens.iter().find(|(_, token)| is_sent(token))?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(holder)
+}

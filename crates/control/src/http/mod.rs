@@ -1,0 +1,78 @@
+//! The HTTP API.
+
+mod extract;
+mod gate;
+mod routes;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{StatusCode, header};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::get;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use baton_api::{ApiError, Code};
+
+use crate::Config;
+use crate::controller::Controller;
+use crate::failure::Failure;
+
+const BODY_BYTES_MAX: usize = 64 * 1024;
+/// A pileup may open thousands of connections in one second.
+const BACKLOG: u32 = 16 * 1024;
+
+pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = if address.is_ipv4() {
+        tokio::net::TcpSocket::new_v4()
+    } else {
+        tokio::net::TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)?.into_std()
+}
+
+pub async fn serve(
+    listener: std::net::TcpListener,
+    tls: Option<rustls::ServerConfig>,
+    router: Router,
+) -> io::Result<()> {
+    let (server, service) = (axum_server::from_tcp(listener)?, router.into_make_service());
+    match tls {
+        Some(tls) => {
+            let tls = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls)));
+            server.acceptor(tls.acceptor(NoDelayAcceptor)).serve(service).await
+        }
+        None => server.acceptor(NoDelayAcceptor).serve(service).await,
+    }
+}
+
+pub fn router(controller: Arc<Controller>, config: &Config) -> Router {
+    let (calls, document) = routes::calls();
+    let document = document.to_json().expect("the document is plain JSON");
+    let gate = Arc::new(gate::Gate::new(controller.clone(), config));
+    calls
+        .fallback(async || Failure::NoSuchCall)
+        .method_not_allowed_fallback(async || Failure::NoSuchCall)
+        .layer(axum::middleware::from_fn_with_state(gate, gate::guard))
+        // These two say nothing about the cluster, and need no token.
+        .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
+        .route("/", get(Html(include_str!("page.html"))))
+        .method_not_allowed_fallback(async || Failure::NoSuchCall)
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .with_state(controller)
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let error = ApiError::from(self);
+        let status = StatusCode::from_u16(error.code.status()).expect("each code has a status");
+        let challenge =
+            (error.code == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (status, challenge, axum::Json(error)).into_response()
+    }
+}

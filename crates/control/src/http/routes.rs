@@ -1,0 +1,324 @@
+//! Each call's place in the API, and in its OpenAPI document.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Json, Router};
+use baton_api::*;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::extract::{Body, Names, Paged};
+use crate::controller::{Controller, repeat};
+use crate::failure::Result;
+
+type Control = State<Arc<Controller>>;
+
+#[derive(utoipa::OpenApi)]
+#[openapi(
+    info(title = "Baton", description = "Replicated VM disks. Every call is safe to repeat."),
+    components(schemas(ApiError)),
+    security(("token" = []))
+)]
+struct Document;
+
+pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
+    let (router, mut document) =
+        OpenApiRouter::with_openapi(<Document as utoipa::OpenApi>::openapi())
+            .routes(routes!(create_volume, volumes))
+            .routes(routes!(volume, change_volume, delete_volume))
+            .routes(routes!(republish))
+            .routes(routes!(salvage))
+            .routes(routes!(history))
+            .routes(routes!(attach, attachments))
+            .routes(routes!(attachment, detach))
+            .routes(routes!(add_disk, remove_disk))
+            .routes(routes!(begin_migration, migrations))
+            .routes(routes!(migration))
+            .routes(routes!(switch_migration))
+            .routes(routes!(finish_migration))
+            .routes(routes!(abort_migration))
+            .routes(routes!(nodes))
+            .routes(routes!(node))
+            .routes(routes!(drain_node))
+            .routes(routes!(undrain_node))
+            .routes(routes!(remove_node))
+            .routes(routes!(hosts))
+            .routes(routes!(host))
+            .routes(routes!(revoke, revocations))
+            .routes(routes!(status))
+            .split_for_parts();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", token);
+    let error = ResponseBuilder::new()
+        .description("400, 401, 403, 404, 409 or 507; or 429 or 503, which are retryable")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ApiError"))))
+        .build();
+    for path in document.paths.paths.values_mut() {
+        let calls =
+            [&mut path.get, &mut path.post, &mut path.put, &mut path.patch, &mut path.delete];
+        for call in calls.into_iter().flatten() {
+            call.responses.responses.insert("default".into(), error.clone().into());
+        }
+    }
+    (router, document)
+}
+
+/// Creates a thin volume with three replicas.
+#[utoipa::path(post, path = "/v1/volumes", request_body = NewVolume,
+    responses((status = OK, body = Volume)))]
+async fn create_volume(
+    State(control): Control,
+    Body(body): Body<NewVolume>,
+) -> Result<Json<Volume>> {
+    repeat(|| control.create_volume(&body)).await.map(Json)
+}
+
+/// Lists the volumes.
+#[utoipa::path(get, path = "/v1/volumes", params(Paging),
+    responses((status = OK, body = Page<Volume>)))]
+async fn volumes(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Volume>>> {
+    repeat(|| control.volumes(&paging)).await.map(Json)
+}
+
+/// Describes a volume, as its replicas have it.
+#[utoipa::path(get, path = "/v1/volumes/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = Volume)))]
+async fn volume(State(control): Control, Names([name]): Names<1>) -> Result<Json<Volume>> {
+    repeat(|| control.volume(&name)).await.map(Json)
+}
+
+/// Grows a volume, or sets its limits. It may be attached.
+#[utoipa::path(patch, path = "/v1/volumes/{name}", params(("name" = String, Path)),
+    request_body = VolumeChange, responses((status = OK, body = Volume)))]
+async fn change_volume(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<VolumeChange>,
+) -> Result<Json<Volume>> {
+    repeat(|| control.change_volume(&name, &body)).await.map(Json)
+}
+
+/// Deletes a volume that is not attached.
+#[utoipa::path(delete, path = "/v1/volumes/{name}", params(("name" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn delete_volume(State(control): Control, Names([name]): Names<1>) -> Result<StatusCode> {
+    repeat(|| control.delete_volume(&name)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Answers a path-failure report with the current target, and moves nothing.
+#[utoipa::path(post, path = "/v1/volumes/{name}/republish", params(("name" = String, Path)),
+    request_body = Republish, responses((status = OK, body = Route)))]
+async fn republish(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<Republish>,
+) -> Result<Json<Route>> {
+    repeat(|| control.republish(&name, &body)).await.map(Json)
+}
+
+/// Goes on from one replica, with no owner. Acknowledged writes may be lost.
+#[utoipa::path(post, path = "/v1/volumes/{name}/salvage", params(("name" = String, Path)),
+    request_body = Salvage, responses((status = OK, body = Volume)))]
+async fn salvage(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<Salvage>,
+) -> Result<Json<Volume>> {
+    repeat(|| control.salvage(&name, &body)).await.map(Json)
+}
+
+/// Gives a volume's latest owners, targets and moves, with the reason for each.
+#[utoipa::path(get, path = "/v1/volumes/{name}/history", params(("name" = String, Path)),
+    responses((status = OK, body = History)))]
+async fn history(State(control): Control, Names([name]): Names<1>) -> Result<Json<History>> {
+    repeat(|| control.history(&name)).await.map(Json)
+}
+
+/// Makes a host the owner of a VM's volumes, and exports them there.
+#[utoipa::path(post, path = "/v1/attachments", request_body = NewAttachment,
+    responses((status = OK, body = Attachment)))]
+async fn attach(
+    State(control): Control,
+    Body(body): Body<NewAttachment>,
+) -> Result<Json<Attachment>> {
+    repeat(|| control.attach(&body)).await.map(Json)
+}
+
+/// Lists the attachments.
+#[utoipa::path(get, path = "/v1/attachments", params(Paging),
+    responses((status = OK, body = Page<Attachment>)))]
+async fn attachments(
+    State(control): Control,
+    Paged(paging): Paged,
+) -> Result<Json<Page<Attachment>>> {
+    repeat(|| control.attachments(&paging)).await.map(Json)
+}
+
+/// Gives an attachment, with its current host and exports.
+#[utoipa::path(get, path = "/v1/attachments/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = Attachment)))]
+async fn attachment(State(control): Control, Names([name]): Names<1>) -> Result<Json<Attachment>> {
+    repeat(|| control.attachment(&name)).await.map(Json)
+}
+
+/// Detaches a VM's volumes, even from a dead host.
+#[utoipa::path(delete, path = "/v1/attachments/{name}", params(("name" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn detach(State(control): Control, Names([name]): Names<1>) -> Result<StatusCode> {
+    repeat(|| control.detach(&name)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Adds a disk to a VM.
+#[utoipa::path(put, path = "/v1/attachments/{name}/volumes/{volume}",
+    params(("name" = String, Path), ("volume" = String, Path)),
+    responses((status = OK, body = Attachment)))]
+async fn add_disk(
+    State(control): Control,
+    Names([name, volume]): Names<2>,
+) -> Result<Json<Attachment>> {
+    repeat(|| control.add_disk(&name, &volume)).await.map(Json)
+}
+
+/// Takes a disk away from a VM.
+#[utoipa::path(delete, path = "/v1/attachments/{name}/volumes/{volume}",
+    params(("name" = String, Path), ("volume" = String, Path)),
+    responses((status = OK, body = Attachment)))]
+async fn remove_disk(
+    State(control): Control,
+    Names([name, volume]): Names<2>,
+) -> Result<Json<Attachment>> {
+    repeat(|| control.remove_disk(&name, &volume)).await.map(Json)
+}
+
+/// Offers a VM's volumes to another host, whose first write is the switch.
+#[utoipa::path(post, path = "/v1/migrations", request_body = NewMigration,
+    responses((status = OK, body = Migration)))]
+async fn begin_migration(
+    State(control): Control,
+    Body(body): Body<NewMigration>,
+) -> Result<Json<Migration>> {
+    repeat(|| control.begin_migration(&body)).await.map(Json)
+}
+
+/// Lists the migrations that are under way, or ended in the last week.
+#[utoipa::path(get, path = "/v1/migrations", params(Paging),
+    responses((status = OK, body = Page<Migration>)))]
+async fn migrations(
+    State(control): Control,
+    Paged(paging): Paged,
+) -> Result<Json<Page<Migration>>> {
+    repeat(|| control.migrations(&paging)).await.map(Json)
+}
+
+/// Gives a migration, as its lead volume has decided it.
+#[utoipa::path(get, path = "/v1/migrations/{id}", params(("id" = String, Path)),
+    responses((status = OK, body = Migration)))]
+async fn migration(State(control): Control, Names([id]): Names<1>) -> Result<Json<Migration>> {
+    repeat(|| control.migration(&id)).await.map(Json)
+}
+
+/// Moves ownership now, without the source's help.
+#[utoipa::path(post, path = "/v1/migrations/{id}/switch", params(("id" = String, Path)),
+    responses((status = OK, body = Migration)))]
+async fn switch_migration(
+    State(control): Control,
+    Names([id]): Names<1>,
+) -> Result<Json<Migration>> {
+    repeat(|| control.switch_migration(&id)).await.map(Json)
+}
+
+/// Switches if need be, and detaches the source, even a dead one.
+#[utoipa::path(post, path = "/v1/migrations/{id}/finish", params(("id" = String, Path)),
+    responses((status = OK, body = Migration)))]
+async fn finish_migration(
+    State(control): Control,
+    Names([id]): Names<1>,
+) -> Result<Json<Migration>> {
+    repeat(|| control.finish_migration(&id)).await.map(Json)
+}
+
+/// Detaches the destination, unless it is too late: `already_switched`.
+#[utoipa::path(post, path = "/v1/migrations/{id}/abort", params(("id" = String, Path)),
+    responses((status = OK, body = Migration)))]
+async fn abort_migration(
+    State(control): Control,
+    Names([id]): Names<1>,
+) -> Result<Json<Migration>> {
+    repeat(|| control.abort_migration(&id)).await.map(Json)
+}
+
+/// Lists the storage nodes.
+#[utoipa::path(get, path = "/v1/nodes", params(Paging),
+    responses((status = OK, body = Page<Node>)))]
+async fn nodes(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Node>>> {
+    repeat(|| control.nodes(&paging)).await.map(Json)
+}
+
+/// Gives a node, and so the progress of its drain or removal.
+#[utoipa::path(get, path = "/v1/nodes/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = Node)))]
+async fn node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
+    repeat(|| control.node(&name)).await.map(Json)
+}
+
+/// Starts to move a node's targets away, unless a volume would lose its majority with it.
+#[utoipa::path(post, path = "/v1/nodes/{name}/drain", params(("name" = String, Path)),
+    responses((status = OK, body = Node)))]
+async fn drain_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
+    repeat(|| control.set_node_mode(&name, NodeMode::Draining)).await.map(Json)
+}
+
+/// Ends a drain or a removal. What has moved stays where it is.
+#[utoipa::path(post, path = "/v1/nodes/{name}/undrain", params(("name" = String, Path)),
+    responses((status = OK, body = Node)))]
+async fn undrain_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
+    repeat(|| control.set_node_mode(&name, NodeMode::Active)).await.map(Json)
+}
+
+/// Starts to move a node's replicas away, whether it is alive or not.
+#[utoipa::path(post, path = "/v1/nodes/{name}/remove", params(("name" = String, Path)),
+    responses((status = OK, body = Node)))]
+async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
+    repeat(|| control.set_node_mode(&name, NodeMode::Removing)).await.map(Json)
+}
+
+/// Lists the hosts.
+#[utoipa::path(get, path = "/v1/hosts", params(Paging),
+    responses((status = OK, body = Page<Host>)))]
+async fn hosts(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Host>>> {
+    repeat(|| control.hosts(&paging)).await.map(Json)
+}
+
+/// Gives a host.
+#[utoipa::path(get, path = "/v1/hosts/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = Host)))]
+async fn host(State(control): Control, Names([name]): Names<1>) -> Result<Json<Host>> {
+    repeat(|| control.host(&name)).await.map(Json)
+}
+
+/// Shuts a member out for good.
+#[utoipa::path(post, path = "/v1/revocations", request_body = Revocation,
+    responses((status = OK, body = Revocation)))]
+async fn revoke(State(control): Control, Body(body): Body<Revocation>) -> Result<Json<Revocation>> {
+    repeat(|| control.revoke(&body)).await.map(Json)
+}
+
+/// Lists the members that are shut out.
+#[utoipa::path(get, path = "/v1/revocations", params(Paging),
+    responses((status = OK, body = Page<Revocation>)))]
+async fn revocations(
+    State(control): Control,
+    Paged(paging): Paged,
+) -> Result<Json<Page<Revocation>>> {
+    repeat(|| control.revocations(&paging)).await.map(Json)
+}
+
+/// Says what is wrong, and what to do about it.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+async fn status(State(control): Control) -> Result<Json<Status>> {
+    repeat(|| control.status()).await.map(Json)
+}

@@ -1,0 +1,205 @@
+//! What this controller has heard of the members, and the placer that goes by it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_api::NodeMode;
+use baton_proto::admin::Report;
+use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::peer::Space;
+use baton_proto::{Identity, ShardId};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+
+use super::Roster;
+use crate::failure::Failure;
+use crate::placement::{Load, Placer, Site};
+
+/// A shard that has missed this many reports counts as down.
+const REPORTS_MISSED_MAX: u32 = 3;
+/// How many reports a shard's load is averaged over, roughly.
+const SMOOTHING: f64 = 10.0;
+
+pub struct Fleet(Mutex<Inner>);
+
+struct Inner {
+    roster: Arc<Roster>,
+    sightings: HashMap<ShardId, Sighting>,
+    placer: Placer,
+    started: Instant,
+    /// When a shard last came or went.
+    unsettled: Instant,
+    turned_away: BTreeMap<Identity, Failure>,
+    catalog_failure: Option<Failure>,
+}
+
+/// A shard as it last reported itself.
+#[derive(Clone)]
+pub struct Sighting {
+    pub report: Arc<Report>,
+    pub up: bool,
+    pub at: Instant,
+    /// When it last came up.
+    pub since: Instant,
+    pub smoothed_requests: f64,
+}
+
+impl Sighting {
+    pub fn load(&self) -> Load {
+        let report = &self.report;
+        Load {
+            up: self.up,
+            cramped: report.health.space != Space::Ample,
+            replicas: report.replicas,
+            targets: report.targets,
+            used_bytes: report.used_bytes,
+            capacity_bytes: report.capacity_bytes,
+            requests_per_s: self.smoothed_requests as u64,
+        }
+    }
+}
+
+impl Fleet {
+    pub fn new() -> Self {
+        Self(Mutex::new(Inner {
+            roster: Arc::default(),
+            sightings: HashMap::new(),
+            placer: Placer::new(&[], 0),
+            started: Instant::now(),
+            unsettled: Instant::now(),
+            turned_away: BTreeMap::new(),
+            catalog_failure: None,
+        }))
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.0.lock().roster.clone()
+    }
+
+    /// `announce` runs before anyone can see the new roster, so that no member is asked to reach
+    /// a shard that it has not been told of.
+    pub fn set_roster(&self, roster: Arc<Roster>, announce: impl FnOnce()) {
+        let mut inner = self.0.lock();
+        announce();
+        let old = std::mem::replace(&mut inner.roster, roster);
+        if old.nodes != inner.roster.nodes {
+            inner.placer = Placer::new(&sites(&inner.roster), rand::random());
+            let shards: Vec<_> = inner.sightings.keys().copied().collect();
+            shards.into_iter().for_each(|shard| inner.update_placer(shard));
+        }
+    }
+
+    pub fn placer(&self) -> MappedMutexGuard<'_, Placer> {
+        MutexGuard::map(self.0.lock(), |inner| &mut inner.placer)
+    }
+
+    pub fn note_report(&self, shard: ShardId, report: Arc<Report>) {
+        let (mut inner, now) = (self.0.lock(), Instant::now());
+        let last = inner.sightings.get(&shard).filter(|last| last.up);
+        let (since, smoothed) =
+            last.map_or((now, 0.0), |last| (last.since, last.smoothed_requests));
+        let smoothed_requests = smoothed + (report.requests as f64 - smoothed) / SMOOTHING;
+        inner.unsettled = inner.unsettled.max(since);
+        inner
+            .sightings
+            .insert(shard, Sighting { report, up: true, at: now, since, smoothed_requests });
+        inner.update_placer(shard);
+    }
+
+    pub fn note_gone(&self, shard: ShardId) {
+        self.0.lock().mark_down(shard);
+    }
+
+    pub fn note_silences(&self) {
+        let mut inner = self.0.lock();
+        let is_silent =
+            |s: &Sighting| s.up && s.at.elapsed() > REPORTS_MISSED_MAX * REPORT_INTERVAL;
+        let silent: Vec<_> =
+            inner.sightings.iter().filter(|(_, s)| is_silent(s)).map(|(&shard, _)| shard).collect();
+        silent.into_iter().for_each(|shard| inner.mark_down(shard));
+    }
+
+    /// Why a member could not join, or `None` once it has.
+    pub fn note_join(&self, member: &Identity, failure: Option<Failure>) {
+        let turned_away = &mut self.0.lock().turned_away;
+        match failure {
+            Some(failure) if turned_away.get(member) == Some(&failure) => {}
+            Some(failure) => {
+                tracing::error!(%failure, "a member can't join");
+                turned_away.insert(member.clone(), failure);
+            }
+            None => drop(turned_away.remove(member)),
+        }
+    }
+
+    pub fn turned_away(&self) -> Vec<Failure> {
+        self.0.lock().turned_away.values().cloned().collect()
+    }
+
+    pub fn note_catalog(&self, failure: Option<Failure>) {
+        self.0.lock().catalog_failure = failure;
+    }
+
+    /// Why the latest look at the catalog failed.
+    pub fn catalog_failure(&self) -> Option<Failure> {
+        self.0.lock().catalog_failure.clone()
+    }
+
+    pub fn sighting(&self, shard: ShardId) -> Option<Sighting> {
+        self.0.lock().sightings.get(&shard).cloned()
+    }
+
+    /// The shards that are up.
+    pub fn sightings(&self) -> Vec<(ShardId, Sighting)> {
+        let inner = self.0.lock();
+        inner.sightings.iter().filter(|(_, s)| s.up).map(|(&shard, s)| (shard, s.clone())).collect()
+    }
+
+    pub fn is_up(&self, shard: ShardId) -> bool {
+        self.away_for(shard).is_none()
+    }
+
+    /// How long this controller has missed the shard. `None` if it is up.
+    pub fn away_for(&self, shard: ShardId) -> Option<Duration> {
+        let inner = self.0.lock();
+        match inner.sightings.get(&shard) {
+            Some(sighting) => (!sighting.up).then(|| sighting.at.elapsed()),
+            None => Some(inner.started.elapsed()),
+        }
+    }
+
+    /// The time since start-up, or since a shard last came or went.
+    pub fn settled_for(&self) -> Duration {
+        self.0.lock().unsettled.elapsed()
+    }
+}
+
+impl Inner {
+    fn mark_down(&mut self, shard: ShardId) {
+        if let Some(sighting) = self.sightings.get_mut(&shard) {
+            sighting.up = false;
+            self.unsettled = Instant::now();
+            self.update_placer(shard);
+        }
+    }
+
+    fn update_placer(&mut self, shard: ShardId) {
+        let mut load = self.sightings[&shard].load();
+        load.up &= self.roster.is_active(shard);
+        self.placer.set_load(shard, load);
+    }
+}
+
+/// The nodes that are here to stay, and whose shards have all joined.
+fn sites(roster: &Roster) -> Vec<Site> {
+    let mut nodes: Vec<_> = roster.nodes.values().collect();
+    nodes.retain(|node| matches!(node.mode, NodeMode::Active | NodeMode::Draining));
+    nodes.retain(|node| (0..node.shard_count).all(|index| node.shards.contains_key(&index)));
+    nodes.sort_by_key(|node| (node.joined_ms, &node.name));
+    let site = |node: &crate::catalog::rows::Node| Site {
+        node: node.id(),
+        rack: node.rack.clone(),
+        shards: node.shard_count,
+    };
+    nodes.into_iter().map(site).collect()
+}

@@ -1,0 +1,14 @@
+//! Nodes and hosts: the connections to them, who they are, and what they report.
+
+mod fleet;
+mod joins;
+mod links;
+mod marks;
+mod roster;
+mod targets;
+
+pub use fleet::Fleet;
+pub use links::{Links, Notice};
+pub use marks::Marks;
+pub use roster::Roster;
+pub use targets::{Described, Targets};

@@ -1,0 +1,174 @@
+//! Requests to a volume's target, wherever that is.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Answer, Description, Epoch, Op, Outcome, Party, Record, Reply};
+use baton_proto::{Condition, Member, ShardId, VolumeId};
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::{sleep, timeout};
+
+use super::Links;
+use crate::catalog::rows::Volume;
+use crate::failure::{Failure, Result};
+
+/// Long enough to ride out any failover.
+const PATIENCE: Duration = Duration::from_millis(2500);
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+const PAUSE_MAX: Duration = Duration::from_millis(64);
+
+type Located = OnceCell<Result<(ShardId, Epoch)>>;
+
+pub struct Targets {
+    links: Arc<Links>,
+    /// Where each volume's target was last found. A hint, and no more.
+    known: Mutex<HashMap<VolumeId, ShardId>>,
+    locating: Mutex<HashMap<VolumeId, Weak<Located>>>,
+}
+
+/// A volume's committed state, from its target.
+pub struct Described {
+    pub target: ShardId,
+    pub epoch: Epoch,
+    pub description: Description,
+}
+
+impl Described {
+    /// Its members are just those that its placement names, and each is a current voter.
+    pub fn is_whole(&self) -> bool {
+        let Description { state, replicas, .. } = &self.description;
+        let is_settled = |(member, condition): &(Member, Condition)| {
+            let is_placed = state.placement.shards.contains(&member.shard);
+            member.voter && is_placed && *condition == Condition::Current
+        };
+        replicas.len() == REPLICAS && replicas.iter().all(is_settled)
+    }
+}
+
+impl Targets {
+    pub fn new(links: Arc<Links>) -> Self {
+        Self { links, known: Mutex::default(), locating: Mutex::default() }
+    }
+
+    pub async fn commit(&self, volume: &Volume, record: Record) -> Result<Outcome> {
+        match self.ask(volume, Op::Commit(record)).await?.1.answer {
+            Answer::Committed { outcome, .. } => Ok(outcome),
+            _ => Err(Failure::NoTarget(volume.name.clone())),
+        }
+    }
+
+    pub async fn commit_on_each(&self, volumes: &[Volume], record: Record) -> Result<Vec<Outcome>> {
+        try_join_all(volumes.iter().map(|volume| self.commit(volume, record.clone()))).await
+    }
+
+    pub async fn describe(&self, volume: &Volume) -> Result<Described> {
+        match self.ask(volume, Op::Describe).await? {
+            (target, Reply { answer: Answer::Description(description), epoch, .. }) => {
+                Ok(Described { target, epoch, description: *description })
+            }
+            _ => Err(Failure::NoTarget(volume.name.clone())),
+        }
+    }
+
+    /// The route that the replicas know. Calls for one volume share one search.
+    pub async fn locate(&self, volume: &Volume, seen: Epoch) -> Result<(ShardId, Epoch)> {
+        let search = {
+            let mut locating = self.locating.lock();
+            let search = locating.get(&volume.id).and_then(Weak::upgrade).unwrap_or_default();
+            locating.insert(volume.id, Arc::downgrade(&search));
+            search
+        };
+        let found = search.get_or_init(|| self.patiently(volume, self.search(volume, seen))).await;
+        self.locating.lock().remove(&volume.id);
+        found.clone()
+    }
+
+    /// Where the volume's replicas are, the likeliest target first.
+    pub fn shards(&self, volume: &Volume) -> Vec<ShardId> {
+        let mut shards = volume.placement.shards.to_vec();
+        if let Some(&target) = self.known.lock().get(&volume.id) {
+            shards.retain(|&shard| shard != target);
+            shards.insert(0, target);
+        }
+        shards
+    }
+
+    pub fn forget(&self, volume: VolumeId) {
+        self.known.lock().remove(&volume);
+    }
+
+    async fn search(&self, volume: &Volume, seen: Epoch) -> Result<(ShardId, Epoch)> {
+        loop {
+            let mut latest: Option<(ShardId, Epoch)> = None;
+            for shard in self.shards(volume).into_iter().filter(|&s| self.is_responsive(s)) {
+                let reply = self.links.request(shard, volume.id, Op::Locate, false).await;
+                let route = reply.and_then(|reply| Some((reply.target?, reply.epoch)));
+                latest = latest.into_iter().chain(route).max_by_key(|&(_, epoch)| epoch);
+                // Either this replica is behind the host, or the host's report is false.
+                if latest.is_some_and(|(_, epoch)| epoch >= seen) {
+                    break;
+                }
+            }
+            if let Some((target, epoch)) = latest {
+                self.known.lock().insert(volume.id, target);
+                return Ok((target, epoch));
+            }
+            sleep(PAUSE_MAX).await;
+        }
+    }
+
+    /// The target's final answer, and who that target is.
+    async fn ask(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
+        self.patiently(volume, self.follow_routes(volume, op)).await
+    }
+
+    async fn follow_routes(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
+        let mut shards = self.shards(volume);
+        let mut target = shards.first().copied();
+        let mut pause = Duration::ZERO;
+        loop {
+            // Any replica can say where the target is, or relay to one that we can't reach.
+            shards.rotate_left(1);
+            let to = target.iter().chain(&shards).copied().find(|&s| self.is_responsive(s));
+            let relay = target.is_some() && to != target;
+            target = None;
+            if let Some(to) = to
+                && let Some(reply) = self.links.request(to, volume.id, op.clone(), relay).await
+            {
+                target = reply.target;
+                match reply.answer {
+                    Answer::Route { shards: members } => {
+                        let new: Vec<_> = members.iter().filter(|m| !shards.contains(m)).collect();
+                        shards.extend(new);
+                    }
+                    Answer::Refused(why) => return Err(Failure::Refused(volume.name.clone(), why)),
+                    _ => {
+                        let target = target.unwrap_or(to);
+                        self.known.lock().insert(volume.id, target);
+                        return Ok((target, reply));
+                    }
+                }
+            }
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            pause = (2 * pause).clamp(PAUSE_MIN, PAUSE_MAX);
+        }
+    }
+
+    async fn patiently<T>(
+        &self,
+        volume: &Volume,
+        tries: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        timeout(PATIENCE, tries).await.map_err(|_| Failure::NoTarget(volume.name.clone()))?
+    }
+
+    fn is_responsive(&self, shard: ShardId) -> bool {
+        self.links.is_responsive(Party::Shard(shard))
+    }
+}

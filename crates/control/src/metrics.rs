@@ -1,0 +1,83 @@
+//! What a controller tells Prometheus.
+
+use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::controller::Controller;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+pub struct Call {
+    pub method: String,
+    pub route: String,
+    pub status: u16,
+}
+
+pub struct Metrics {
+    pub calls: Family<Call, Counter>,
+    pub call_seconds: Histogram,
+    pub steward: Gauge,
+    pub unfinished: Gauge,
+    pub stuck: Gauge,
+    pub moves: Gauge,
+    catalog_up: Gauge,
+    nodes: Gauge,
+    nodes_down: Gauge,
+    hosts: Gauge,
+    hosts_down: Gauge,
+    volumes_served: Gauge,
+    volumes_degraded: Gauge,
+    volumes_unavailable: Gauge,
+}
+
+impl Metrics {
+    pub fn new(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("baton_control");
+        let (calls, call_seconds) =
+            (Family::default(), Histogram::new(exponential_buckets(0.001, 2.0, 14)));
+        registry.register("calls", "API calls answered", calls.clone());
+        registry.register("call_seconds", "How long API calls took", call_seconds.clone());
+        let mut gauge = |name, help| {
+            let gauge = Gauge::default();
+            registry.register(name, help, gauge.clone());
+            gauge
+        };
+        Self {
+            calls,
+            call_seconds,
+            steward: gauge("steward", "1 on the controller that repairs and balances"),
+            unfinished: gauge("unfinished", "Creations, attachments and migrations under way"),
+            stuck: gauge("stuck", "Those of them that the sweep can't complete"),
+            moves: gauge("moves", "Volumes with a replica on its way to another node"),
+            catalog_up: gauge("catalog_up", "1 if the catalog answers"),
+            nodes: gauge("nodes", "Nodes that have not been removed"),
+            nodes_down: gauge("nodes_down", "Those of them with a shard that is not reporting"),
+            hosts: gauge("hosts", "Hosts that have joined"),
+            hosts_down: gauge("hosts_down", "Those of them that are not connected"),
+            volumes_served: gauge("volumes_served", "Volumes that have a target"),
+            volumes_degraded: gauge(
+                "volumes_degraded",
+                "Volumes with a replica that is not current",
+            ),
+            volumes_unavailable: gauge("volumes_unavailable", "Volumes that have no target"),
+        }
+    }
+}
+
+impl Controller {
+    pub fn update_gauges(&self) {
+        let (metrics, roster) = (&self.metrics, self.fleet.roster());
+        let nodes: Vec<_> = roster.nodes_in_use().map(|node| self.node_as_reported(node)).collect();
+        metrics.catalog_up.set(self.fleet.catalog_failure().is_none().into());
+        metrics.nodes.set(nodes.len() as i64);
+        metrics.nodes_down.set(nodes.iter().filter(|node| !node.up).count() as i64);
+        metrics.hosts.set(roster.hosts.len() as i64);
+        metrics.hosts_down.set(self.absent_hosts().len() as i64);
+        metrics.volumes_served.set(nodes.iter().map(|node| node.targets as i64).sum());
+        metrics.volumes_degraded.set(self.tally(|report| &report.degraded).count as i64);
+        metrics.volumes_unavailable.set(self.tally(|report| &report.leaderless).count as i64);
+    }
+}

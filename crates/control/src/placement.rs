@@ -1,0 +1,212 @@
+//! Where replicas go. No I/O or clock, and one seed, so that a simulation can run it.
+//!
+//! A volume's replicas are on an anchor, the least loaded shard, and two of its neighbours: a few
+//! nodes in the next racks, and on those the shards in the anchor's lane. So a shard has a bounded
+//! number of peers however large the cluster, and yet a failed node's load spreads over many.
+
+use std::collections::HashMap;
+
+use baton_proto::limits::REPLICAS;
+use baton_proto::{NodeId, ShardId};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+/// The nodes that an anchor's volumes are shared with, and the most racks that those are in.
+const NEIGHBOURS: usize = 6;
+const NEIGHBOUR_RACKS: usize = 3;
+/// In a large cluster the anchor is the best of this many shards, drawn at random.
+const ANCHOR_DRAWS: usize = 64;
+/// A shard that is fuller than this gets no new replica: those that it has need room to grow.
+const FULL: f64 = 0.9;
+/// Requests a second that make a shard count double.
+const BUSY_REQUESTS: u64 = 20_000;
+
+/// A node that replicas can be placed on.
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub node: NodeId,
+    pub rack: String,
+    pub shards: u16,
+}
+
+/// What is known of a shard.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// It is running, and is not being drained.
+    pub up: bool,
+    /// It refuses writes, whatever its figures say.
+    pub cramped: bool,
+    pub replicas: u32,
+    pub targets: u32,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    pub requests_per_s: u64,
+}
+
+impl Load {
+    pub fn fullness(&self) -> f64 {
+        self.used_bytes as f64 / self.capacity_bytes.max(1) as f64
+    }
+
+    fn has_room(&self) -> bool {
+        !self.cramped && self.fullness() < FULL
+    }
+
+    /// Volumes are thin, so their sizes say little: it is their number that counts, the more the
+    /// less room is left. Use and load count in coarse steps, so that noise in the reports does
+    /// not send a run of volumes to one shard.
+    fn replica_cost(&self) -> u64 {
+        let free_eighths = 8 - (self.fullness().min(FULL) * 8.0) as u64;
+        self.weigh(self.replicas) * 4096 / free_eighths.pow(2)
+    }
+
+    fn weigh(&self, count: u32) -> u64 {
+        (u64::from(count) + 1) * (1 + self.requests_per_s / BUSY_REQUESTS)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoPlace {
+    #[error("a volume needs three nodes, two of them up; start more, and try again")]
+    TooFewNodes,
+    #[error("too few nodes have room for a volume: add nodes, or delete or trim volumes")]
+    NoRoom,
+}
+
+struct Slot {
+    shard: ShardId,
+    rack: usize,
+    /// The node's place in its rack.
+    rank: usize,
+    load: Load,
+}
+
+pub struct Placer {
+    slots: Vec<Slot>,
+    slot_of: HashMap<ShardId, usize>,
+    /// Each rack's nodes, and the slots of each node's shards.
+    racks: Vec<Vec<std::ops::Range<usize>>>,
+    random: Pcg64Mcg,
+}
+
+impl Placer {
+    /// Give the sites in the order in which they joined: then a new one changes few neighbours.
+    /// Every shard counts as down until [`set_load`](Self::set_load).
+    pub fn new(sites: &[Site], seed: u64) -> Self {
+        let (mut slots, mut racks) = (Vec::new(), Vec::<Vec<_>>::new());
+        let mut rack_numbers = HashMap::new();
+        for site in sites {
+            let rack = *rack_numbers.entry(&site.rack).or_insert(racks.len());
+            racks.resize(rack_numbers.len(), Vec::new());
+            let rank = racks[rack].len();
+            racks[rack].push(slots.len()..slots.len() + usize::from(site.shards));
+            slots.extend((0..site.shards).map(|index| {
+                let shard = ShardId { node: site.node, index };
+                Slot { shard, rack, rank, load: Load::default() }
+            }));
+        }
+        let slot_of = slots.iter().enumerate().map(|(at, slot)| (slot.shard, at)).collect();
+        Self { slots, slot_of, racks, random: Pcg64Mcg::seed_from_u64(seed) }
+    }
+
+    pub fn set_load(&mut self, shard: ShardId, load: Load) {
+        if let Some(&at) = self.slot_of.get(&shard) {
+            self.slots[at].load = load;
+        }
+    }
+
+    /// The shards of a new volume, its first target first. They are in three racks, if there are
+    /// three. One may be down. They are counted at once, ahead of their next reports.
+    pub fn place(&mut self) -> Result<[ShardId; REPLICAS], NoPlace> {
+        let mut chosen = self.choose().ok_or_else(|| self.why_not())?;
+        chosen.sort_by_key(|&at| {
+            let load = &self.slots[at].load;
+            (!load.up, load.weigh(load.targets))
+        });
+        self.slots[chosen[0]].load.targets += 1;
+        let shards = chosen.map(|at| self.slots[at].shard);
+        shards.iter().for_each(|&shard| self.count_replica(shard));
+        Ok(shards)
+    }
+
+    /// A shard that is up, to join those that a volume keeps, and is on none of the `avoided`.
+    pub fn replacement(&mut self, kept: &[ShardId], avoided: &[ShardId]) -> Option<ShardId> {
+        let known: Vec<_> = kept.iter().filter_map(|s| self.slot_of.get(s).copied()).collect();
+        let near = known.iter().flat_map(|&at| self.neighbours(at)).collect();
+        let allowed = |slot: &Slot| slot.load.up && !avoided.contains(&slot.shard);
+        let at = self.cheapest_of_all(near, &known, allowed)?;
+        Some(self.slots[at].shard)
+    }
+
+    pub fn count_replica(&mut self, shard: ShardId) {
+        if let Some(&at) = self.slot_of.get(&shard) {
+            self.slots[at].load.replicas += 1;
+        }
+    }
+
+    fn choose(&mut self) -> Option<[usize; REPLICAS]> {
+        let count = self.slots.len();
+        let draws = if count > ANCHOR_DRAWS { ANCHOR_DRAWS } else { 0 };
+        let drawn = (0..draws).map(|_| self.random.random_range(0..count)).collect();
+        let anchor = self.cheapest_of_all(drawn, &[], |slot| slot.load.up)?;
+        let near = self.neighbours(anchor);
+        let second = self.cheapest_of_all(near.clone(), &[anchor], |slot| slot.load.up)?;
+        let third = self.cheapest_of_all(near, &[anchor, second], |_| true)?;
+        Some([anchor, second, third])
+    }
+
+    fn why_not(&self) -> NoPlace {
+        let some_are_full = self.slots.iter().any(|slot| !slot.load.has_room());
+        if some_are_full { NoPlace::NoRoom } else { NoPlace::TooFewNodes }
+    }
+
+    /// The best of `preferred`, or of the whole cluster if none of those will do.
+    fn cheapest_of_all(
+        &mut self,
+        preferred: Vec<usize>,
+        taken: &[usize],
+        allowed: impl Fn(&Slot) -> bool,
+    ) -> Option<usize> {
+        let all = 0..self.slots.len();
+        self.cheapest(preferred, taken, &allowed).or_else(|| self.cheapest(all, taken, &allowed))
+    }
+
+    fn cheapest(
+        &mut self,
+        candidates: impl IntoIterator<Item = usize>,
+        taken: &[usize],
+        allowed: impl Fn(&Slot) -> bool,
+    ) -> Option<usize> {
+        let Self { slots, racks, random, .. } = self;
+        let shares_node =
+            |at: usize| taken.iter().any(|&t| slots[t].shard.node == slots[at].shard.node);
+        let shares_rack = |at: usize| taken.iter().any(|&t| slots[t].rack == slots[at].rack);
+        candidates
+            .into_iter()
+            .filter(|&at| slots[at].load.has_room() && allowed(&slots[at]) && !shares_node(at))
+            .filter(|&at| racks.len() < REPLICAS || !shares_rack(at))
+            .min_by_key(|&at| {
+                let load = &slots[at].load;
+                (shares_rack(at), !load.up, load.replica_cost(), random.random::<u32>())
+            })
+    }
+
+    fn neighbours(&self, at: usize) -> Vec<usize> {
+        let Slot { shard, rack, rank, .. } = self.slots[at];
+        let own_shards = self.racks[rack][rank].len();
+        // With too few racks, the anchor's own comes round again.
+        let racks = (self.racks.len() - 1).clamp(REPLICAS - 1, NEIGHBOUR_RACKS);
+        let mut neighbours = Vec::new();
+        for nodes in (1..=racks).map(|step| &self.racks[(rack + step) % self.racks.len()]) {
+            for step in 0..nodes.len().min(NEIGHBOURS / racks) {
+                let node = nodes[(rank + step) % nodes.len()].clone();
+                let lanes = own_shards.min(node.len());
+                neighbours.extend(node.skip(usize::from(shard.index) % lanes).step_by(lanes));
+            }
+        }
+        neighbours
+    }
+}
+
+#[cfg(test)]
+mod tests;

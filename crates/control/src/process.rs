@@ -1,0 +1,135 @@
+//! Starting a controller.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use baton_daemon::{DataFolder, FolderError, Monitor};
+use baton_net::{Credentials, PkiError, Place};
+use baton_proto::{Identity, Role};
+use prometheus_client::registry::Registry;
+use tokio::task::JoinSet;
+
+use crate::catalog::rows::Format;
+use crate::catalog::{Catalog, CatalogError};
+use crate::controller::Controller;
+use crate::members::Links;
+use crate::metrics::Metrics;
+use crate::tls::{self, TlsError};
+use crate::{Config, ConfigError, http};
+
+/// Few, so that a pileup can't take the cores of nodes on the same machine.
+const THREADS: usize = 3;
+const CATALOG_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Credentials(#[from] PkiError),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error("the catalog has format {0}, and this version knows only {known}", known = Format::CURRENT.0)]
+    Format(u32),
+    #[error("can't listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("can't start threads: {0}")]
+    Threads(io::Error),
+    #[error("a part of the controller has stopped: see its log")]
+    Stopped,
+}
+
+/// Serves until the process is ended. It needs no orderly shutdown.
+pub fn run(config: Config) -> Result<(), Error> {
+    config.check()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(THREADS).enable_all().build().map_err(Error::Threads)?;
+    runtime.block_on(serve(config))
+}
+
+async fn serve(config: Config) -> Result<(), Error> {
+    let identity = Identity::new(Role::Control, &config.name);
+    let credentials = Credentials::load_as(&config.credentials, &identity)?;
+    let cluster = credentials.cluster().to_string();
+    let folder =
+        DataFolder::claim(&config.data, &cluster, &identity.to_string(), Format::CURRENT.0)?;
+    let at = |port| SocketAddr::new(config.address, port);
+    let listening = |port| move |error| Error::Listen(at(port), error);
+
+    let mut registry = Registry::default();
+    let metrics = Metrics::new(&mut registry);
+    let ready = Arc::new(AtomicBool::new(false));
+    let is_ready = ready.clone();
+    let monitor = Monitor::new(registry, move || is_ready.load(Ordering::Relaxed));
+    monitor.serve(at(config.metrics_port)).map_err(listening(config.metrics_port))?;
+
+    let catalog = if config.etcd.is_empty() {
+        Catalog::embedded(&folder.path().join("catalog.redb"))?
+    } else {
+        Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(&config.credentials)?)
+    };
+    check_format(&catalog).await?;
+
+    let api_tls =
+        (!config.address.is_loopback()).then(|| tls::for_api(&config.credentials)).transpose()?;
+    let api = http::listen(at(config.api_port)).map_err(listening(config.api_port))?;
+    let place = Place { address: config.address, listen: Some(config.port), shard: 0 };
+    let (links, notices) = Links::listen(&credentials, place).map_err(listening(config.port))?;
+    let controller =
+        Controller::new(config.name.clone(), config.upkeep.clone(), catalog, links, metrics);
+    let controller = Arc::new(controller);
+    // Until then, it would not know whom to shut out.
+    while let Err(failure) = controller.refresh_roster().await {
+        tracing::warn!(%failure, "waiting for the catalog");
+        tokio::time::sleep(CATALOG_RETRY).await;
+    }
+
+    let mut parts = JoinSet::new();
+    parts.spawn(controller.clone().hear_members(notices));
+    parts.spawn(controller.clone().digest_reports());
+    parts.spawn(controller.clone().follow_roster());
+    parts.spawn(controller.clone().sweep());
+    match config.etcd.is_empty() {
+        true => parts.spawn(controller.clone().act_as_steward()),
+        false => parts.spawn(controller.clone().stand_for_steward()),
+    };
+    ready.store(true, Ordering::Relaxed);
+    tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
+    tokio::select! {
+        served = http::serve(api, api_tls, http::router(controller, &config)) => {
+            served.map_err(listening(config.api_port))
+        }
+        _ = parts.join_next() => Err(Error::Stopped),
+    }
+}
+
+/// Waits for the catalog, and labels a new one.
+async fn check_format(catalog: &Catalog) -> Result<(), Error> {
+    loop {
+        let mut transaction = catalog.transaction();
+        let labelled = match transaction.get::<Format>("").await {
+            Ok(Some(Format::CURRENT)) => return Ok(()),
+            Ok(Some(Format(other))) => return Err(Error::Format(other)),
+            Ok(None) => {
+                transaction.put(&Format::CURRENT);
+                transaction.commit().await
+            }
+            Err(error) => Err(error),
+        };
+        match labelled {
+            Ok(()) | Err(CatalogError::Contended) => {}
+            Err(error @ CatalogError::Unreadable { .. }) => return Err(error.into()),
+            Err(error) => {
+                tracing::warn!(%error, "waiting for the catalog");
+                tokio::time::sleep(CATALOG_RETRY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Slow rounds that compare what members hold with the catalog, and clear away what is over.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use baton_proto::admin::{Command, Done};
+use baton_proto::{HostId, Party, ShardId, VolumeId};
+use futures_util::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::rows::{Ended, Migration, Placed, Volume, VolumeName, WRITES_MAX, now_ms};
+use crate::controller::Controller;
+use crate::failure::{Failure, Result};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A shard is audited when it comes up, and then this often.
+const SHARD_INTERVAL: Duration = Duration::from_secs(30 * 60);
+/// Or this often, while it has leftovers that can't go yet.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const SHARDS_PER_ROUND: usize = 8;
+/// A host is reconciled when it connects, and then every this many rounds.
+const HOST_ROUNDS: u64 = 60;
+/// For this long, a repeat of a migration's calls gets the same answer.
+const MIGRATION_MEMORY: Duration = Duration::from_secs(7 * 24 * 3600);
+
+struct Audited {
+    at: Instant,
+    again_after: Duration,
+}
+
+impl Controller {
+    pub(super) async fn keep_auditing(&self) {
+        let mut audited = HashMap::new();
+        // Whatever fails in one round is found again in a later one.
+        for round in 0_u64.. {
+            sleep(ROUND_INTERVAL).await;
+            self.audit_shards(&mut audited).await;
+            let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
+            hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
+            join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
+                .await;
+            drop(self.forget_old_migrations().await);
+        }
+    }
+
+    async fn audit_shards(&self, audited: &mut HashMap<ShardId, Audited>) {
+        let mut due = self.fleet.sightings();
+        due.retain(|(shard, sighting)| {
+            audited
+                .get(shard)
+                .is_none_or(|last| last.at < sighting.since || last.at.elapsed() > last.again_after)
+        });
+        due.sort_by_key(|(shard, _)| audited.get(shard).map(|last| last.at));
+        let due: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(|(shard, _)| shard).collect();
+        let at = Instant::now();
+        let audits: Vec<_> =
+            due.iter().map(|&shard| timeout(AUDIT_TIMEOUT, self.audit_shard(shard))).collect();
+        for (&shard, is_clean) in due.iter().zip(join_all(audits).await) {
+            let again_after =
+                if is_clean == Ok(Ok(true)) { SHARD_INTERVAL } else { RETRY_INTERVAL };
+            audited.insert(shard, Audited { at, again_after });
+        }
+    }
+
+    /// Removes the shard's leftovers, and says whether none remains.
+    async fn audit_shard(&self, shard: ShardId) -> Result<bool> {
+        let held = self.list(shard).await?;
+        let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
+        let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
+        let mut is_clean = true;
+        for id in held.into_iter().filter(|id| !placed.contains(id)) {
+            if self.is_leftover(id, shard).await == Ok(true) {
+                tracing::info!(%shard, volume = %id, "removing a leftover replica");
+                self.remove_replicas(id, &[shard]).await;
+            } else {
+                is_clean = false;
+            }
+        }
+        Ok(is_clean)
+    }
+
+    /// Whether the volume has been deleted, or is whole without this shard.
+    async fn is_leftover(&self, id: VolumeId, shard: ShardId) -> Result<bool> {
+        let name = match self.catalog.get::<VolumeName>(&id.to_string()).await? {
+            Some(VolumeName { deleted: false, name, .. }) => name,
+            row => return Ok(row.is_some()),
+        };
+        let volume = self.catalog.get::<Volume>(&name).await?;
+        let Some(volume) = volume.filter(|v| v.id == id && !v.placement.shards.contains(&shard))
+        else {
+            return Ok(false);
+        };
+        let described = self.targets.describe(&volume).await?;
+        Ok(described.is_whole() && described.description.state.placement == volume.placement)
+    }
+
+    async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {
+        let mut held = Vec::new();
+        loop {
+            let list = Command::List { after: held.last().copied().unwrap_or_default() };
+            match self.links.command_if_alive(Party::Shard(shard), list).await {
+                Some(Ok(Done::Volumes(page))) if page.is_empty() => return Ok(held),
+                Some(Ok(Done::Volumes(page))) => held.extend(page),
+                _ => return Err(Failure::Silent(shard.to_string())),
+            }
+        }
+    }
+
+    async fn audit_host(&self, host: HostId) -> Result<()> {
+        match self.links.command_if_alive(Party::Host(host), Command::Exports).await {
+            Some(Ok(Done::Generations(exported))) => self.reconcile_exports(host, &exported).await,
+            _ => Err(Failure::Silent(host.to_string())),
+        }
+    }
+
+    async fn forget_old_migrations(&self) -> Result<()> {
+        let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
+        let mut old = self.catalog.page::<Ended>("", None, WRITES_MAX / 2).await?;
+        old.retain(|ended| ended.at_ms < horizon_ms);
+        if old.is_empty() {
+            return Ok(());
+        }
+        let mut transaction = self.catalog.transaction();
+        let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
+        let migrations = transaction.get_each::<Migration>(&ids).await?;
+        migrations.iter().flatten().for_each(|migration| transaction.delete(migration));
+        old.iter().for_each(|ended| transaction.delete(ended));
+        Ok(transaction.commit().await?)
+    }
+}

@@ -1,0 +1,79 @@
+//! Which controller is the steward, and its rounds.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::time::sleep;
+
+use crate::catalog::rows::Steward;
+use crate::controller::Controller;
+use crate::failure::Result;
+
+const BEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// A steward whose beat stands still for this long, on another's clock, is replaced by it.
+const TERM: Duration = Duration::from_secs(8);
+
+impl Controller {
+    /// For a controller that is the only one.
+    pub async fn act_as_steward(self: Arc<Self>) {
+        self.metrics.steward.set(1);
+        tokio::join!(
+            self.keep_moving(),
+            self.keep_draining(),
+            self.keep_auditing(),
+            self.keep_balancing_targets()
+        );
+    }
+
+    pub async fn stand_for_steward(self: Arc<Self>) {
+        let mut seen = (None, Instant::now());
+        loop {
+            if self.beat(&mut seen).await == Ok(true) {
+                tracing::info!("this controller is the steward");
+                let in_office = async {
+                    while self.beat(&mut seen).await == Ok(true) {
+                        sleep(BEAT_INTERVAL).await;
+                    }
+                };
+                tokio::select! {
+                    () = self.clone().act_as_steward() => {}
+                    () = in_office => {}
+                }
+                self.metrics.steward.set(0);
+            }
+            sleep(BEAT_INTERVAL).await;
+        }
+    }
+
+    /// Takes or keeps the office if it can, and says whether it did. `seen` is the row as it was
+    /// last found, and since when it has been so.
+    async fn beat(&self, seen: &mut (Option<Steward>, Instant)) -> Result<bool> {
+        let mut transaction = self.catalog.transaction();
+        let holder = transaction.get::<Steward>("").await?;
+        if holder != seen.0 {
+            *seen = (holder.clone(), Instant::now());
+        }
+        let is_anothers = holder.as_ref().is_some_and(|holder| holder.controller != self.name);
+        if is_anothers && seen.1.elapsed() < TERM {
+            return Ok(false);
+        }
+        let beat = holder.map_or(0, |holder| holder.beat + 1);
+        transaction.put(&Steward { controller: self.name.clone(), beat });
+        transaction.commit().await?;
+        Ok(true)
+    }
+
+    /// Whether the cluster has been free of faults for long enough to be balanced.
+    pub(super) fn is_calm(&self) -> bool {
+        let roster = self.fleet.roster();
+        let mut shards = roster.nodes_in_use().flat_map(|node| node.shard_ids());
+        self.fleet.settled_for().as_secs() >= self.upkeep.hold_down_s
+            && shards.all(|shard| self.fleet.is_up(shard) || self.is_lost(shard))
+            && self.tally(|report| &report.degraded).count == 0
+            && self.tally(|report| &report.leaderless).count == 0
+    }
+
+    pub(super) fn is_lost(&self, shard: baton_proto::ShardId) -> bool {
+        self.fleet.away_for(shard).is_some_and(|away| away.as_secs() >= self.upkeep.grace_s)
+    }
+}

@@ -1,0 +1,83 @@
+//! Finishing what a call left unfinished, on this controller or on one that died.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use parking_lot::Mutex;
+
+use crate::catalog::rows::{Unfinished, Work};
+use crate::controller::{Controller, repeat};
+use crate::failure::{Failure, Result};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// Work is left to its own call for this long, and looked at again as often.
+const PAUSE_MIN: Duration = Duration::from_secs(3);
+/// Work that keeps failing is tried less often, so that it does not crowd out the rest.
+const PAUSE_MAX: Duration = Duration::from_secs(12);
+const AT_ONCE: usize = 64;
+
+/// The work that the sweep could not finish, and why.
+#[derive(Default)]
+pub struct Stuck(Mutex<Vec<(Unfinished, Failure)>>);
+
+impl Stuck {
+    pub fn list(&self) -> Vec<(Unfinished, Failure)> {
+        self.0.lock().clone()
+    }
+}
+
+struct Watched {
+    since: Instant,
+    pause: Duration,
+    failure: Option<Failure>,
+}
+
+impl Watched {
+    fn new() -> Self {
+        Self { since: Instant::now(), pause: PAUSE_MIN, failure: None }
+    }
+}
+
+impl Controller {
+    pub async fn sweep(self: Arc<Self>) {
+        let mut watched = HashMap::<Unfinished, Watched>::new();
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            let Ok(unfinished) = self.catalog.all::<Unfinished>("").await else { continue };
+            let mut known = std::mem::take(&mut watched);
+            for work in unfinished {
+                let state = known.remove(&work).unwrap_or_else(Watched::new);
+                watched.insert(work, state);
+            }
+            let due = watched.iter_mut().filter(|(_, state)| state.since.elapsed() >= state.pause);
+            let tries: Vec<_> = due.map(|(work, state)| self.try_again(work, state)).collect();
+            futures_util::stream::iter(tries).buffer_unordered(AT_ONCE).count().await;
+
+            let stuck = watched
+                .iter()
+                .filter_map(|(work, state)| Some((work.clone(), state.failure.clone()?)));
+            let stuck: Vec<_> = stuck.collect();
+            self.metrics.unfinished.set(watched.len() as i64);
+            self.metrics.stuck.set(stuck.len() as i64);
+            *self.stuck.0.lock() = stuck;
+        }
+    }
+
+    async fn try_again(&self, work: &Unfinished, state: &mut Watched) {
+        state.failure = repeat(|| self.resume(work)).await.err();
+        state.pause =
+            if state.failure.is_some() { PAUSE_MAX.min(2 * state.pause) } else { PAUSE_MIN };
+        state.since = Instant::now();
+    }
+
+    async fn resume(&self, Unfinished { work, name }: &Unfinished) -> Result<()> {
+        match work {
+            Work::Creation => self.finish_creation(name).await,
+            Work::Attachment => self.finish_attachment(name).await,
+            Work::Update => self.update_exports(name).await,
+            Work::Migration => self.tend_migration(name).await,
+        }
+    }
+}
