@@ -155,7 +155,8 @@ pub type Gaps = Vec<Range<Index>>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Want {
     pub extent: Extent,
-    /// Send the blocks whose version lies in one of these.
+    /// Send the blocks whose version lies in one of these, or past them all: such a write may have
+    /// replaced one in a gap.
     pub gaps: Gaps,
     /// And these, whatever their version. Blocks are numbered within the extent.
     pub damaged: Vec<u8>,
