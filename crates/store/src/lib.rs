@@ -1,3 +1,36 @@
-//! A shard's log-structured store, over a disk trait.
+//! A shard's log-structured store, over a disk trait. It has no thread, clock or randomness of
+//! its own, so the simulator runs it as it is.
+//!
+//! Everything is written once, at the head of one journal, which is a chain of segments:
+//!
+//! ```text
+//!  superblock ─▶ segment ───────────────────────────────────▶ segment ─▶ …
+//!                │ frame          │ frame   │ … │ closing frame │
+//!                │ changes, data… │ changes │   │ summary       │
+//! ```
+//!
+//! A block stays where its log entry put it. Applying the entry only points the volume's map at
+//! it. Every call becomes a `Change`, which goes both to the journal and to the `Tables` in
+//! memory; a restart feeds the tables the same changes again. `upkeep` holds what runs in the
+//! background: checkpoints, the cleaner, the scrub, and the pool of free segments.
 
+mod change;
+mod config;
 pub mod disk;
+mod flaws;
+mod io;
+mod jobs;
+mod journal;
+mod layout;
+mod map;
+mod recovery;
+mod repair;
+mod segments;
+mod store;
+mod tables;
+mod upkeep;
+mod volume;
+
+pub use config::Config;
+pub use recovery::{OpenError, Recovery};
+pub use store::{LogStore, Stats};

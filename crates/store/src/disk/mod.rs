@@ -1,10 +1,15 @@
 //! What the store needs of a device.
 
 mod buffer;
+mod file;
+mod files;
+mod ring;
+mod workers;
 
 use std::io;
 
 pub use buffer::Buffer;
+pub use file::{Delay, FileDisk};
 
 /// The store's number for an operation under way.
 pub type Tag = u64;
@@ -37,6 +42,15 @@ pub enum Operation {
     Flush,
     /// Gives the space back. Its contents are then anything at all.
     Discard { offset: u64, bytes: u64 },
+}
+
+impl Operation {
+    pub fn into_buffer(self) -> Option<Buffer> {
+        match self {
+            Self::Read { buffer, .. } | Self::Write { buffer, .. } => Some(buffer),
+            Self::Flush | Self::Discard { .. } => None,
+        }
+    }
 }
 
 /// An operation, handed back with its buffer. One that failed may have been done in part.

@@ -1,0 +1,105 @@
+//! The files behind a [`FileDisk`](super::FileDisk), and blocking operations on them.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{FallocateFlags, OFlags};
+
+use super::Operation;
+use crate::layout::Geometry;
+
+/// The disk is dealt out over the files in stripes. No operation crosses a segment's end, and so
+/// none crosses a stripe's.
+const FILES: u64 = 16;
+const STRIPE_BYTES: u64 = Geometry::SEGMENT_BYTES_MAX;
+/// The kernel holds a killed process's locks until its last write has landed.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Files(Vec<File>);
+
+impl Files {
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let paths = (0..FILES).map(|number| folder.join(format!("segments-{number:02}")));
+        let files = paths.map(|path| open_locked(&path)).collect::<io::Result<_>>()?;
+        let folder = fs::canonicalize(folder)?;
+        for folder in folder.ancestors().take(2) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(Self(files))
+    }
+
+    /// The file that holds `offset`, and the offset within it.
+    pub fn locate(&self, offset: u64) -> (&File, u64) {
+        let (stripe, within) = (offset / STRIPE_BYTES, offset % STRIPE_BYTES);
+        (&self.0[(stripe % FILES) as usize], stripe / FILES * STRIPE_BYTES + within)
+    }
+
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.0[0])?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
+    pub fn run(&self, operation: &mut Operation) -> io::Result<()> {
+        match operation {
+            Operation::Read { offset, buffer } => {
+                let (file, offset) = self.locate(*offset);
+                let read =
+                    rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut **buffer, offset))?;
+                self.finish(operation, read)
+            }
+            Operation::Write { offset, buffer, durable } => {
+                let (file, offset) = self.locate(*offset);
+                file.write_all_at(buffer, offset)?;
+                if *durable { file.sync_data() } else { Ok(()) }
+            }
+            Operation::Flush => self.0.iter().try_for_each(File::sync_data),
+            Operation::Discard { offset, bytes } => {
+                let (file, offset) = self.locate(*offset);
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                Ok(rustix::fs::fallocate(file, flags, offset, *bytes)?)
+            }
+        }
+    }
+
+    /// Judges a read or write that has moved this many bytes. Past a file's end lie zeros.
+    pub fn finish(&self, operation: &mut Operation, moved: usize) -> io::Result<()> {
+        match operation {
+            Operation::Read { offset, buffer } if moved < buffer.len() => {
+                let (file, offset) = self.locate(*offset);
+                // The file may have grown since, but not over blocks that anyone was reading.
+                if moved > 0 && offset + (moved as u64) < file.metadata()?.len() {
+                    return Err(io::Error::other("a read stopped short"));
+                }
+                buffer[moved..].fill(0);
+                Ok(())
+            }
+            Operation::Write { buffer, .. } if moved < buffer.len() => {
+                Err(io::Error::other("a write stopped short"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn open_locked(path: &Path) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).truncate(false).mode(0o600);
+    let file = match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
+        // The file system has no direct I/O.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => options.open(path),
+        result => result,
+    }?;
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            result => return result.map(|()| file).map_err(io::Error::from),
+        }
+    }
+}

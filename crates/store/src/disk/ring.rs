@@ -1,0 +1,117 @@
+//! Reads and writes by io_uring. This is the store's only unsafe code.
+//!
+//! The kernel uses a buffer until its operation has finished. So the operation stays in `lent`
+//! until then, and dropping the ring waits for all of them.
+
+#![allow(unsafe_code)]
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+
+use io_uring::{IoUring, opcode, types};
+use rustc_hash::FxHashMap;
+use rustix::io::ReadWriteFlags;
+
+use super::files::Files;
+use super::{Completion, Operation, Tag};
+
+/// The most operations in the kernel's hands. The completion queue therefore never overflows.
+const ENTRIES: u32 = 256;
+
+pub struct Ring {
+    ring: IoUring,
+    files: Arc<Files>,
+    queued: VecDeque<(Tag, Operation)>,
+    lent: FxHashMap<Tag, Operation>,
+}
+
+impl Ring {
+    /// Fails where io_uring is missing or forbidden.
+    pub fn new(files: Arc<Files>, signal: BorrowedFd) -> io::Result<Self> {
+        // Completions then wait for the thread's next system call, instead of interrupting it.
+        let ring = IoUring::builder().setup_coop_taskrun().build(ENTRIES);
+        let ring = ring.or_else(|_| IoUring::new(ENTRIES))?;
+        let mut probe = io_uring::Probe::new();
+        ring.submitter().register_probe(&mut probe)?;
+        if !probe.is_supported(opcode::Write::CODE) {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        ring.submitter().register_eventfd(signal.as_raw_fd())?;
+        Ok(Self { ring, files, queued: VecDeque::new(), lent: FxHashMap::default() })
+    }
+
+    pub fn push(&mut self, tag: Tag, operation: Operation) {
+        // Someone is waiting for a commit, so it goes ahead of reads.
+        match operation {
+            Operation::Write { durable: true, .. } => self.queued.push_front((tag, operation)),
+            _ => self.queued.push_back((tag, operation)),
+        }
+    }
+
+    /// What an error leaves in the queue goes with the next call.
+    pub fn submit(&mut self) -> io::Result<()> {
+        while self.lent.len() < ENTRIES as usize
+            && let Some((tag, operation)) = self.queued.pop_front()
+        {
+            self.lend(tag, operation);
+        }
+        if !self.ring.submission().is_empty() {
+            self.ring.submit()?;
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self) -> Option<Completion> {
+        let entry = self.ring.completion().next()?;
+        let tag = entry.user_data();
+        let mut operation = self.lent.remove(&tag).expect("the kernel finishes what it was lent");
+        let result = match usize::try_from(entry.result()) {
+            Ok(moved) => self.files.finish(&mut operation, moved),
+            Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
+        };
+        Some(Completion { tag, operation, result })
+    }
+
+    fn lend(&mut self, tag: Tag, mut operation: Operation) {
+        let locate = |offset| {
+            let (file, offset) = self.files.locate(offset);
+            (types::Fd(file.as_raw_fd()), offset)
+        };
+        let entry = match &mut operation {
+            Operation::Read { offset, buffer } => {
+                let (file, offset) = locate(*offset);
+                let read = opcode::Read::new(file, buffer.as_mut_ptr(), buffer.len() as u32);
+                read.offset(offset).build()
+            }
+            Operation::Write { offset, buffer, durable } => {
+                let (file, offset) = locate(*offset);
+                let flags = if *durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
+                let write = opcode::Write::new(file, buffer.as_ptr(), buffer.len() as u32);
+                write.offset(offset).rw_flags(flags as _).build()
+            }
+            Operation::Flush | Operation::Discard { .. } => unreachable!("those go to the workers"),
+        };
+        assert!(!self.lent.contains_key(&tag), "a tag names one operation at a time");
+        self.lent.insert(tag, operation);
+        // SAFETY: the buffer's bytes are on the heap, where moving the operation leaves them, and
+        // nothing touches them while it is in `lent`. The file stays open as long as `self.files`.
+        let pushed = unsafe { self.ring.submission().push(&entry.user_data(tag)) };
+        pushed.expect("the queue has an entry for each operation lent");
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        while !self.lent.is_empty() {
+            match self.ring.submit_and_wait(1) {
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                    // The kernel may yet use the buffers, so they must never be freed.
+                    return std::mem::forget(std::mem::take(&mut self.lent));
+                }
+                _ => while self.poll().is_some() {},
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What a replica lacks: gaps in its extents' histories, and damaged blocks.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use baton_proto::peer::Gaps;
+use baton_proto::{Extent, Index};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::map::{Place, Slot};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Flaws {
+    /// Gaps that many extents share, as after a snapshot. They cost a bit for each.
+    shared: Vec<(Range<Index>, RoaringBitmap)>,
+    /// Gaps of single extents, on top of those.
+    single: BTreeMap<Extent, Gaps>,
+    /// With the version that is missing.
+    damaged: BTreeMap<(Extent, u8), Index>,
+    /// Every extent that any of the above names.
+    extents: RoaringBitmap,
+}
+
+impl Flaws {
+    pub fn extents(&self) -> &RoaringBitmap {
+        &self.extents
+    }
+
+    pub fn gaps(&self, extent: Extent) -> Gaps {
+        if !self.extents.contains(extent) {
+            return Gaps::new();
+        }
+        let shared = self.shared.iter().filter(|(_, extents)| extents.contains(extent));
+        let single = self.single.get(&extent).into_iter().flatten();
+        union(shared.map(|(gap, _)| gap).chain(single).cloned().collect())
+    }
+
+    pub fn damaged(&self, extent: Extent) -> impl Iterator<Item = (u8, Index)> {
+        let blocks = self.damaged.range((extent, 0)..=(extent, u8::MAX));
+        blocks.map(|((_, block), version)| (*block, *version))
+    }
+
+    pub fn add_gap(&mut self, gap: Range<Index>, extents: RoaringBitmap) {
+        if !gap.is_empty() && !extents.is_empty() {
+            self.extents |= &extents;
+            self.shared.push((gap, extents));
+        }
+    }
+
+    pub fn set_gaps(&mut self, extent: Extent, gaps: Gaps) {
+        self.shared.retain_mut(|(_, extents)| {
+            extents.remove(extent);
+            !extents.is_empty()
+        });
+        if gaps.is_empty() {
+            self.single.remove(&extent);
+        } else {
+            self.single.insert(extent, gaps);
+        }
+        self.review(extent);
+    }
+
+    /// Takes note of a slot that is being put in the map.
+    pub fn observe(&mut self, extent: Extent, block: u8, slot: Slot) {
+        let key = (extent, block);
+        if slot.place == Place::Damaged {
+            self.damaged.insert(key, slot.version);
+            self.extents.insert(extent);
+        } else if self.damaged.get(&key).is_some_and(|missing| *missing <= slot.version) {
+            self.damaged.remove(&key);
+            self.review(extent);
+        }
+    }
+
+    fn review(&mut self, extent: Extent) {
+        self.extents.insert(extent);
+        if self.gaps(extent).is_empty() && self.damaged(extent).next().is_none() {
+            self.extents.remove(extent);
+        }
+    }
+}
+
+/// The same indexes, as sorted spans that neither overlap nor touch.
+pub fn union(mut spans: Vec<Range<Index>>) -> Gaps {
+    spans.retain(|span| !span.is_empty());
+    spans.sort_by_key(|span| span.start);
+    spans.dedup_by(|later, earlier| {
+        let joins = later.start <= earlier.end;
+        if joins {
+            earlier.end = earlier.end.max(later.end);
+        }
+        joins
+    });
+    spans
+}
+
+pub fn difference(gaps: Gaps, less: &[Range<Index>]) -> Gaps {
+    less.iter().fold(gaps, |gaps, cut| {
+        let sides = |gap: Range<Index>| {
+            [gap.start..gap.end.min(cut.start), gap.start.max(cut.end)..gap.end]
+        };
+        union(gaps.into_iter().flat_map(sides).collect())
+    })
+}

@@ -1,0 +1,281 @@
+//! Work on one extent that may have to wait for the disk: first for the extent's page, and then
+//! for some of its blocks.
+//!
+//! A task chooses its blocks all at one moment. They stay where they are until they have been
+//! read, since a freed segment waits for every read that began before.
+
+use std::sync::Arc;
+
+use baton_core::store::{Flawed, StoreEvent, Ticket};
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::peer::{Patch, Want};
+use baton_proto::{Blocks, Payload, checksum};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use crate::change::Change;
+use crate::disk::Disk;
+use crate::io::Purpose;
+use crate::layout::{Location, Owner, Pointer};
+use crate::map::{Page, Place, Slot};
+use crate::store::LogStore;
+use crate::volume::within;
+
+/// The longest read. Longer ones would keep the device from commits.
+const READ_BLOCKS_MAX: usize = 64;
+/// The blocks in one [`Change::Put`], so that it fits in a frame.
+const PUT_BLOCKS_MAX: usize = 32;
+
+static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+
+pub type FetchId = u64;
+
+#[derive(Default)]
+pub struct Jobs {
+    /// By the page that they wait for.
+    waiting: FxHashMap<Pointer, Vec<Job>>,
+    fetches: FxHashMap<FetchId, Fetch>,
+    next_fetch: FetchId,
+}
+
+pub struct Job {
+    owner: Owner,
+    task: Task,
+    /// Blocks to write anew, or to mark as damaged, before the task. Any that has changed since
+    /// it was read is left alone.
+    replace: Vec<Block>,
+}
+
+pub enum Task {
+    Read(Ticket, Blocks),
+    Gather(Ticket, Want),
+    /// A gather that has chosen its blocks. The patch has all but those.
+    Gathering(Ticket, Patch),
+    Merge(Ticket, Patch),
+    /// Writes the extent's deltas into a new page.
+    Fold(Permit),
+    /// Moves what the cleaner's victim holds of the extent, from this block on.
+    Evacuate(Permit, u8),
+    /// Adds the extent to the recount.
+    Count(Permit),
+    /// Scrubs the extent, from this block on.
+    Check(Permit, u8),
+    /// Nothing is left but to replace blocks.
+    Finish(Permit),
+}
+
+/// Counts as one job under way until it is dropped.
+#[derive(Clone, Default)]
+pub struct Permit(Arc<()>);
+
+impl Permit {
+    /// How many clones of it there are.
+    pub fn lent(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+/// A block of an extent, with its data if it has any and that is intact.
+pub struct Block {
+    pub number: u8,
+    pub slot: Slot,
+    pub data: Option<Bytes>,
+}
+
+impl Block {
+    pub fn new((number, slot): (u8, Slot)) -> Self {
+        Self { number, slot, data: None }
+    }
+
+    fn is_missing(&self) -> bool {
+        self.slot.pointer().is_some() && self.data.is_none()
+    }
+
+    fn fill(&mut self, data: Bytes) {
+        let sum = self.slot.pointer().map(|pointer| pointer.sum);
+        self.data = Some(data).filter(|data| Some(checksum(data)) == sum);
+    }
+}
+
+struct Fetch {
+    owner: Owner,
+    task: Task,
+    blocks: Vec<Block>,
+    reads: usize,
+}
+
+impl<D: Disk> LogStore<D> {
+    pub(crate) fn start(&mut self, owner: Owner, task: Task) {
+        self.resume(Job { owner, task, replace: Vec::new() });
+    }
+
+    fn resume(&mut self, job: Job) {
+        if !self.tables.volumes.contains_key(&job.owner.0) {
+            return;
+        }
+        if let Some(pointer) = self.tables.page_of(job.owner)
+            && self.tables.cache.get(&pointer).is_none()
+        {
+            return self.load_page(pointer, job);
+        }
+        let Job { owner, task, replace } = job;
+        self.replace(owner, replace);
+        match task {
+            Task::Read(ticket, blocks) => self.start_read(owner, ticket, blocks),
+            Task::Gather(ticket, want) | Task::Gathering(ticket, Patch { want, .. }) => {
+                self.start_gather(owner, ticket, want);
+            }
+            Task::Merge(ticket, patch) => self.finish_merge(owner, ticket, patch),
+            Task::Fold(_permit) if self.tables.is_dirty(owner) => self.fold(owner),
+            Task::Evacuate(permit, from) => self.evacuate(owner, permit, from),
+            Task::Count(_permit) => self.count(owner),
+            Task::Check(permit, from) => self.check(owner, permit, from),
+            Task::Fold(_permit) | Task::Finish(_permit) => {}
+        }
+    }
+
+    fn load_page(&mut self, pointer: Pointer, job: Job) {
+        let waiting = self.jobs.waiting.entry(pointer).or_default();
+        waiting.push(job);
+        if waiting.len() == 1 {
+            match self.journal.unwritten(pointer.location) {
+                Some(data) => self.take_page(pointer, Some(data)),
+                None => self.io.read(Purpose::Page(pointer), pointer.location, 1),
+            }
+        }
+    }
+
+    pub(crate) fn take_page(&mut self, pointer: Pointer, data: Option<Bytes>) {
+        let jobs = self.jobs.waiting.remove(&pointer).expect("a page is read for a job");
+        let owner = jobs[0].owner;
+        self.stats.pages_read += 1;
+        if self.tables.page_of(owner) == Some(pointer) {
+            // Copied, because a read's buffer is twice the size.
+            match data.filter(|data| checksum(data) == pointer.sum) {
+                Some(data) => self.tables.admit(owner, pointer, Page(data.to_vec().into())),
+                None => {
+                    self.stats.damaged_pages += 1;
+                    self.record(Change::PageLost { owner }, None);
+                    self.events.push_back(StoreEvent::Damaged { volume: owner.0 });
+                }
+            }
+        }
+        jobs.into_iter().for_each(|job| self.resume(job));
+    }
+
+    /// Reads and checks the blocks' data, and then goes on with the task.
+    pub(crate) fn fetch(&mut self, owner: Owner, task: Task, mut blocks: Vec<Block>) {
+        let mut runs = Vec::<(usize, Location, usize)>::new();
+        for (at, block) in blocks.iter_mut().enumerate() {
+            let Some(Pointer { location, .. }) = block.slot.pointer() else { continue };
+            if let Some(data) = self.journal.unwritten(location) {
+                block.fill(data);
+            } else if let Some((first, start, count)) = runs.last_mut()
+                && (*first + *count, *start + *count as u64) == (at, location)
+                && *count < READ_BLOCKS_MAX
+            {
+                *count += 1;
+            } else {
+                runs.push((at, location, 1));
+            }
+        }
+        let fetch = Fetch { owner, task, blocks, reads: runs.len() };
+        if runs.is_empty() {
+            return self.finish_fetch(fetch);
+        }
+        let id = self.jobs.next_fetch;
+        self.jobs.next_fetch += 1;
+        self.jobs.fetches.insert(id, fetch);
+        for (first, location, count) in runs {
+            self.io.read(Purpose::Blocks(id, first), location, count as u64);
+        }
+    }
+
+    pub(crate) fn take_blocks(&mut self, id: FetchId, first: usize, data: Option<Bytes>) {
+        let mut fetch = self.jobs.fetches.remove(&id).expect("blocks are read for a fetch");
+        let data = data.unwrap_or_default();
+        for (block, chunk) in fetch.blocks[first..].iter_mut().zip(data.chunks(BLOCK_BYTES)) {
+            block.fill(data.slice_ref(chunk));
+        }
+        fetch.reads -= 1;
+        if fetch.reads == 0 {
+            self.finish_fetch(fetch);
+        } else {
+            self.jobs.fetches.insert(id, fetch);
+        }
+    }
+
+    fn finish_fetch(&mut self, Fetch { owner, task, mut blocks, .. }: Fetch) {
+        let (volume, intact) = (owner.0, !blocks.iter().any(Block::is_missing));
+        match task {
+            Task::Read(ticket, _) if intact => {
+                let result = Ok(join(blocks));
+                self.events.push_back(StoreEvent::Read { ticket, volume, result });
+            }
+            Task::Gathering(ticket, patch) if intact => {
+                self.finish_gather(volume, ticket, patch, blocks);
+            }
+            Task::Evacuate(permit, _) => {
+                self.resume(Job { owner, task: Task::Finish(permit), replace: blocks });
+            }
+            task => {
+                blocks.retain(Block::is_missing);
+                self.resume(Job { owner, task, replace: blocks });
+            }
+        }
+    }
+
+    fn start_read(&mut self, owner @ (volume, extent): Owner, ticket: Ticket, range: Blocks) {
+        let view = self.loaded(owner);
+        let slots = within(range, extent).map(|number| (number, view.slot(number)));
+        let blocks: Vec<_> = slots.map(Block::new).collect();
+        let gaps = self.tables.volume(volume).replica.flaws.gaps(extent);
+        let past_gaps = gaps.last().map_or(0, |gap| gap.end);
+        let sound = |slot: Slot| slot.place != Place::Damaged && slot.version >= past_gaps;
+        if blocks.iter().all(|block| sound(block.slot)) {
+            self.fetch(owner, Task::Read(ticket, range), blocks);
+        } else {
+            self.events.push_back(StoreEvent::Read { ticket, volume, result: Err(Flawed) });
+        }
+    }
+
+    fn replace(&mut self, owner: Owner, mut blocks: Vec<Block>) {
+        if blocks.is_empty() {
+            return;
+        }
+        let view = self.loaded(owner);
+        blocks.retain(|block| view.slot(block.number) == block.slot);
+        let mut damaged = 0;
+        for block in blocks.iter_mut().filter(|block| block.is_missing()) {
+            block.slot.place = Place::Damaged;
+            damaged += 1;
+        }
+        if damaged > 0 {
+            self.events.push_back(StoreEvent::Damaged { volume: owner.0 });
+        }
+        self.stats.damaged_blocks += damaged;
+        self.stats.moved_blocks += blocks.len() as u64 - damaged;
+        self.put(owner, &blocks);
+    }
+
+    /// Gives the blocks these slots, and writes the data of those that have any.
+    pub(crate) fn put(&mut self, owner: Owner, blocks: &[Block]) {
+        for blocks in blocks.chunks(PUT_BLOCKS_MAX) {
+            let mut slots: Vec<_> = blocks.iter().map(|block| (block.number, block.slot)).collect();
+            let pointers = slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut());
+            (0..).zip(pointers).for_each(|(offset, pointer)| pointer.location = offset);
+            let payload = blocks.iter().filter_map(|block| block.data.clone());
+            self.record(Change::Put { owner, slots }, payload);
+        }
+    }
+}
+
+fn join(blocks: Vec<Block>) -> Payload {
+    let sum = |block: &Block| block.slot.pointer().map_or_else(|| checksum(&ZEROS), |at| at.sum);
+    let sums = blocks.iter().map(sum).collect();
+    if let [Block { data: Some(data), .. }] = &blocks[..] {
+        return Payload { data: data.clone(), sums };
+    }
+    let parts: Vec<_> = blocks.iter().map(|b| b.data.as_deref().unwrap_or(&ZEROS)).collect();
+    Payload { data: parts.concat().into(), sums }
+}

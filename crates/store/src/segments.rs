@@ -1,0 +1,194 @@
+//! What each segment is being used for, and roughly how much of it is live.
+//!
+//! The counts of live blocks only steer the cleaner, which checks the maps before it frees
+//! anything. So they may drift, when a whole extent or volume goes or after a restart, and the
+//! scrub counts them afresh.
+
+use std::collections::BTreeSet;
+
+use baton_proto::{Extent, Position, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{Geometry, Location, Owner, Pointer, Segment};
+
+pub struct Segments {
+    pub geometry: Geometry,
+    rows: Vec<SegmentRow>,
+    /// Free, and backed by space that was written before: the fast kind to write to.
+    ready: BTreeSet<Segment>,
+    /// Free, and taking no space.
+    hollow: BTreeSet<Segment>,
+    /// Blocks that are dead, but still counted.
+    pub drift: u64,
+    /// The recount has passed every extent before this one.
+    pub recounted: Owner,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SegmentRow {
+    pub status: Status,
+    pub live: u32,
+    #[serde(skip)]
+    recount: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Status {
+    /// It holds nothing that is needed. It is in one of the pools, unless it has been taken.
+    Free { written: bool },
+    /// `first` is its first frame. The head of the journal has no summary yet.
+    Used { first: Position, summary: Option<Summary> },
+}
+
+/// A list of every [`Owner`] that has had a block in the segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub pointer: Pointer,
+    pub blocks: u32,
+}
+
+/// The counts, as one volume changes them.
+pub struct Ledger<'a> {
+    segments: &'a mut Segments,
+    volume: VolumeId,
+}
+
+/// The counts, as one extent changes them.
+pub struct Account<'a> {
+    segments: &'a mut Segments,
+    recounted: bool,
+}
+
+impl SegmentRow {
+    const HOLLOW: Self = Self { status: Status::Free { written: false }, live: 0, recount: 0 };
+}
+
+impl Segments {
+    pub fn new(geometry: Geometry) -> Self {
+        let (ready, hollow, recounted) = Default::default();
+        Self { geometry, rows: vec![SegmentRow::HOLLOW], ready, hollow, drift: 0, recounted }
+    }
+
+    pub fn rows(&self) -> &[SegmentRow] {
+        &self.rows
+    }
+
+    pub fn ready(&self) -> u64 {
+        self.ready.len() as u64
+    }
+
+    /// How many take space on the device.
+    pub fn allocated(&self) -> u64 {
+        (self.rows.len() - 1 - self.hollow.len()) as u64
+    }
+
+    /// How many are in neither pool.
+    pub fn occupied(&self) -> u64 {
+        self.allocated() - self.ready()
+    }
+
+    /// The best segment to write to. There always is one: capacity is kept by refusing writes
+    /// well before it runs out, and the journal must never be stuck.
+    pub fn take(&mut self) -> Segment {
+        self.ready.pop_first().unwrap_or_else(|| self.take_hollow())
+    }
+
+    pub fn take_hollow(&mut self) -> Segment {
+        self.hollow.pop_first().unwrap_or_else(|| {
+            self.rows.push(SegmentRow::HOLLOW);
+            self.rows.len() as Segment - 1
+        })
+    }
+
+    pub fn take_surplus(&mut self) -> Option<Segment> {
+        self.ready.pop_last()
+    }
+
+    /// Puts a free segment in its pool.
+    pub fn give_back(&mut self, segment: Segment, written: bool) {
+        self.set(segment, Status::Free { written });
+        if written { &mut self.ready } else { &mut self.hollow }.insert(segment);
+    }
+
+    pub fn set(&mut self, segment: Segment, status: Status) {
+        let row = self.row_mut(segment);
+        row.status = status;
+        if let Status::Free { .. } = status {
+            (row.live, row.recount) = (0, 0);
+        }
+    }
+
+    pub fn restore(&mut self, first: Segment, rows: Vec<SegmentRow>) {
+        for (segment, row) in (first..).zip(rows) {
+            *self.row_mut(segment) = row;
+        }
+    }
+
+    /// Ends a replay, during which the pools are empty.
+    pub fn fill_pools(&mut self) {
+        for segment in 1..self.rows.len() {
+            if let Status::Free { written } = self.rows[segment].status {
+                self.give_back(segment as Segment, written);
+            }
+        }
+    }
+
+    pub fn ledger(&mut self, volume: VolumeId) -> Ledger<'_> {
+        Ledger { segments: self, volume }
+    }
+
+    pub fn start_recount(&mut self) {
+        (self.drift, self.recounted) = (0, Owner::default());
+        self.rows.iter_mut().for_each(|row| row.recount = 0);
+    }
+
+    pub fn recount(&mut self, (volume, extent): Owner, live: impl Iterator<Item = Location>) {
+        for location in live {
+            self.row_at(location).recount += 1;
+        }
+        self.recounted = (volume, extent + 1);
+    }
+
+    pub fn finish_recount(&mut self) {
+        self.recounted = Owner::default();
+        self.rows.iter_mut().for_each(|row| row.live = row.recount);
+    }
+
+    fn row_at(&mut self, location: Location) -> &mut SegmentRow {
+        self.row_mut(self.geometry.segment(location))
+    }
+
+    /// Replay may meet a segment before the image of its row.
+    fn row_mut(&mut self, segment: Segment) -> &mut SegmentRow {
+        if self.rows.len() <= segment as usize {
+            self.rows.resize(segment as usize + 1, SegmentRow::HOLLOW);
+        }
+        &mut self.rows[segment as usize]
+    }
+}
+
+impl Ledger<'_> {
+    pub fn account(&mut self, extent: Extent) -> Account<'_> {
+        let recounted = (self.volume, extent) < self.segments.recounted;
+        Account { segments: self.segments, recounted }
+    }
+
+    /// Blocks have died whose locations are not at hand.
+    pub fn write_off(&mut self, blocks: u64) {
+        self.segments.drift += blocks;
+    }
+}
+
+impl Account<'_> {
+    pub fn gain(&mut self, location: Location) {
+        let row = self.segments.row_at(location);
+        row.live += 1;
+        row.recount += u32::from(self.recounted);
+    }
+
+    pub fn lose(&mut self, location: Location) {
+        let row = self.segments.row_at(location);
+        row.live = row.live.saturating_sub(1);
+        row.recount = row.recount.saturating_sub(self.recounted.into());
+    }
+}

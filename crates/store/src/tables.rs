@@ -1,0 +1,174 @@
+//! All that the store keeps in memory: a function of the changes so far.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+
+use baton_proto::{Extent, Outcome, ReplicaId, VolumeId};
+use rustc_hash::FxBuildHasher;
+
+use crate::change::{Change, Image};
+use crate::layout::{Geometry, Location, Owner, Pointer};
+use crate::map::{Base, Cache, Map, Page, View};
+use crate::segments::{Ledger, Segments, Status};
+use crate::volume::{Logged, Volume};
+
+pub struct Tables {
+    pub notes: Vec<u8>,
+    pub tombstones: BTreeMap<VolumeId, ReplicaId>,
+    pub volumes: BTreeMap<VolumeId, Box<Volume>>,
+    pub segments: Segments,
+    pub cache: Cache,
+    /// Of all the volumes.
+    pub used_blocks: u64,
+}
+
+impl Tables {
+    pub fn new(geometry: Geometry, cached_pages: usize) -> Self {
+        let pages = NonZeroUsize::new(cached_pages).unwrap_or(NonZeroUsize::MIN);
+        // Sized afterwards, so that an idle store does not pay for a full cache's table.
+        let mut cache = Cache::unbounded_with_hasher(FxBuildHasher);
+        cache.resize(pages);
+        let (notes, tombstones, volumes) = Default::default();
+        let segments = Segments::new(geometry);
+        Self { notes, tombstones, volumes, segments, cache, used_blocks: 0 }
+    }
+
+    /// Makes a change whose payload starts at `payload`. Applying an entry has an outcome.
+    ///
+    /// A checkpoint is written piece by piece among other changes, so replay meets changes to
+    /// things whose image is yet to come. It may skip those or get them wrong: the image will
+    /// replace them.
+    pub fn make(&mut self, change: Change, payload: Location) -> Option<Outcome> {
+        match change {
+            Change::Notes(notes) => self.notes = notes,
+            Change::Free(segment) => self.segments.set(segment, Status::Free { written: true }),
+            Change::Remove { volume, up_to } => {
+                self.raise_tombstone(volume, up_to);
+                let used_blocks = self.volumes.remove(&volume)?.map.used_blocks();
+                self.used_blocks -= used_blocks;
+                self.segments.drift += used_blocks;
+            }
+            Change::Install { volume, vote, state, changed }
+                if !self.volumes.contains_key(&volume) =>
+            {
+                self.volumes.insert(volume, Box::new(Volume::new(vote, *state, changed)));
+            }
+            Change::Image(Image::Replica(volume, replica))
+                if !self.volumes.contains_key(&volume) =>
+            {
+                let (replica, map) = (*replica, Map::default());
+                self.volumes.insert(volume, Box::new(Volume { replica, map }));
+            }
+            Change::Image(Image::Tombstones(tombstones)) => {
+                tombstones.into_iter().for_each(|(id, up_to)| self.raise_tombstone(id, up_to));
+            }
+            Change::Image(Image::Segments { first, rows }) => self.segments.restore(first, rows),
+            change => {
+                return self.edit(change.volume()?, |volume, cache, ledger| {
+                    change_volume(volume, change, payload, cache, ledger)
+                })?;
+            }
+        }
+        None
+    }
+
+    /// Takes in a page that was read for this extent.
+    pub fn admit(&mut self, (volume, extent): Owner, pointer: Pointer, page: Page) {
+        self.edit(volume, |volume, _, ledger| {
+            volume.map.settle(extent, &page, &mut ledger.account(extent));
+        });
+        self.cache.put(pointer, page);
+    }
+
+    pub fn volume(&self, id: VolumeId) -> &Volume {
+        self.volumes.get(&id).unwrap_or_else(|| panic!("the store has no {id}"))
+    }
+
+    pub fn view(&self, (volume, extent): Owner) -> Result<View<'_>, Pointer> {
+        self.volume(volume).map.view(extent, &self.cache)
+    }
+
+    pub fn is_dirty(&self, (volume, extent): Owner) -> bool {
+        self.volume(volume).map.dirty(extent).next() == Some(extent)
+    }
+
+    pub fn page_of(&self, (volume, extent): Owner) -> Option<Pointer> {
+        match self.volumes.get(&volume)?.map.row(extent).base {
+            Base::Page(pointer) => Some(pointer),
+            Base::Blank(_) => None,
+        }
+    }
+
+    /// The first extent at or after `from` that `first` finds in a map.
+    pub fn next_extent(
+        &self,
+        from: Owner,
+        first: impl Fn(&Map, Extent) -> Option<Extent>,
+    ) -> Option<Owner> {
+        self.volumes.range(from.0..).find_map(|(id, volume)| {
+            Some((*id, first(&volume.map, if *id == from.0 { from.1 } else { 0 })?))
+        })
+    }
+
+    fn edit<T>(
+        &mut self,
+        id: VolumeId,
+        edit: impl FnOnce(&mut Volume, &Cache, &mut Ledger) -> T,
+    ) -> Option<T> {
+        let volume = self.volumes.get_mut(&id)?;
+        self.used_blocks -= volume.map.used_blocks();
+        let result = edit(volume, &self.cache, &mut self.segments.ledger(id));
+        self.used_blocks += volume.map.used_blocks();
+        Some(result)
+    }
+
+    fn raise_tombstone(&mut self, volume: VolumeId, up_to: ReplicaId) {
+        if up_to > self.tombstones.get(&volume).copied().unwrap_or_default() {
+            self.tombstones.insert(volume, up_to);
+        }
+    }
+}
+
+fn change_volume(
+    volume: &mut Volume,
+    change: Change,
+    payload: Location,
+    cache: &Cache,
+    ledger: &mut Ledger,
+) -> Option<Outcome> {
+    let replica = &mut volume.replica;
+    match change {
+        Change::Apply { .. } => return volume.apply(cache, ledger),
+        Change::Append { entry, data, .. } => {
+            replica.unapplied.truncate(replica.offset(entry.stamp.index)?);
+            replica.unapplied.push_back(Logged { entry, location: payload, data });
+        }
+        Change::MoveEntry { index, .. } => {
+            let offset = replica.offset(index)?;
+            replica.unapplied.get_mut(offset)?.location = payload;
+        }
+        Change::Vote { vote, .. } => replica.vote = vote,
+        Change::Install { vote, state, changed, .. } => volume.install(vote, *state, changed),
+        Change::Gaps { owner: (_, extent), gaps } => replica.flaws.set_gaps(extent, gaps),
+        Change::Put { owner: (_, extent), mut slots } => {
+            for pointer in slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut()) {
+                pointer.location += payload;
+            }
+            volume.put(extent, slots.into_iter(), cache, ledger);
+        }
+        Change::Page { owner: (_, extent), sum, mapped } => {
+            let base = Base::Page(Pointer { location: payload, sum });
+            volume.rebase(extent, base, mapped, &mut ledger.account(extent));
+        }
+        Change::Blank { owner: (_, extent), version } => {
+            volume.rebase(extent, Base::Blank(version), 0, &mut ledger.account(extent));
+        }
+        Change::PageLost { owner: (_, extent) } => volume.lose_page(extent, cache, ledger),
+        Change::Image(Image::Replica(_, image)) => *replica = *image,
+        Change::Image(Image::Map(_, image)) => volume.map.restore(image),
+        Change::Notes(_) | Change::Remove { .. } | Change::Free(_) | Change::Image(_) => {
+            unreachable!("not a change within a volume")
+        }
+    }
+    None
+}

@@ -1,0 +1,144 @@
+//! The free segments: when a freed one may be reused, writing new ones ahead with zeros, and
+//! giving surplus ones back.
+//!
+//! A durable write into space that the file system has yet to allocate costs it a commit of its
+//! own, and takes several times as long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_core::store::Store;
+use baton_proto::{Position, Time};
+
+use super::{Credit, Turn};
+use crate::disk::{Buffer, Disk, Operation, Tag};
+use crate::io::Purpose;
+use crate::layout::{Location, Segment, bytes};
+use crate::store::LogStore;
+
+/// How many written segments to have ready.
+const READY_SEGMENTS: u64 = 2;
+/// Beyond the cleaner's goal, a busy store keeps this many before it gives any back.
+const SPARE_SEGMENTS: u64 = 8;
+const ZEROING_PIECE_BLOCKS: u64 = 32;
+/// Blocks zeroed for each one that the foreground writes.
+const ZEROING_PACE: f64 = 1.5;
+/// Commits that average more than this are bulk. They need the bandwidth more than the latency.
+const BULK_COMMIT_BLOCKS: f64 = 64.0;
+/// A store that has written less than this may never need another segment.
+const ZEROING_AFTER_BLOCKS: u64 = 256;
+const DISCARD_INTERVAL: Duration = Duration::from_millis(50);
+const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Pool {
+    /// Freed segments. Each waits for that to be durable, and for the reads begun before.
+    retiring: VecDeque<(Segment, Position, Tag)>,
+    /// The segment that is being zeroed, and its next block.
+    zeroing: Option<(Segment, Location)>,
+    zeros: Option<Buffer>,
+    credit: Credit,
+    /// When the next operation may start: never, while one is under way.
+    paused: Pause,
+    /// A moving average of the blocks in a commit, and the counts that it has taken in.
+    commit_blocks: f64,
+    counted: (u64, u64),
+}
+
+#[derive(Clone, Copy, Default)]
+enum Pause {
+    #[default]
+    No,
+    Until(Time),
+    UnderWay,
+}
+
+impl Pool {
+    pub fn retire(&mut self, segment: Segment, freed: Position, watermark: Tag) {
+        self.retiring.push_back((segment, freed, watermark));
+    }
+}
+
+impl<D: Disk> LogStore<D> {
+    pub(super) fn tend_pool(&mut self, turn: Turn) {
+        let (flushed, pool) = (self.flushed(), &mut self.upkeep.pool);
+        let unneeded = |(_, freed, watermark): &mut (Segment, Position, Tag)| {
+            *freed <= flushed && self.io.has_finished_up_to(*watermark)
+        };
+        while let Some((segment, ..)) = pool.retiring.pop_front_if(unneeded) {
+            self.tables.segments.give_back(segment, true);
+        }
+        if self.stats.commits > pool.counted.0 {
+            let blocks = (self.stats.journal_blocks - pool.counted.1) as f64;
+            pool.commit_blocks += (blocks - pool.commit_blocks) / 16.0;
+            pool.counted = (self.stats.commits, self.stats.journal_blocks);
+        }
+        if pool.zeroing.is_some() && pool.commit_blocks < BULK_COMMIT_BLOCKS {
+            pool.credit.earn(turn.written * ZEROING_PACE);
+        }
+        match self.upkeep.pool.paused {
+            Pause::UnderWay => {}
+            Pause::Until(time) if turn.now < time => self.upkeep.wake_by(time),
+            _ if self.has_surplus() => self.discard(),
+            _ => self.zero_ahead(),
+        }
+    }
+
+    fn has_surplus(&self) -> bool {
+        let segments = &self.tables.segments;
+        let (spare, ready) =
+            if self.upkeep.room.idle { (0, 0) } else { (SPARE_SEGMENTS, READY_SEGMENTS) };
+        segments.ready() > ready && segments.allocated() > self.goal() + spare
+    }
+
+    fn discard(&mut self) {
+        let segment = self.tables.segments.take_surplus().expect("there is a surplus");
+        let offset = bytes(self.superblock.geometry.start(segment));
+        let discard = Operation::Discard { offset, bytes: bytes(self.segment_blocks()) };
+        self.io.start(Purpose::Discard(segment), discard);
+        self.upkeep.pool.paused = Pause::UnderWay;
+    }
+
+    /// A device that cannot discard is not asked again for the same segment.
+    pub(crate) fn finish_discard(&mut self, segment: Segment) {
+        self.tables.segments.give_back(segment, false);
+        self.stats.discarded_segments += 1;
+        self.upkeep.pool.paused = Pause::Until(self.upkeep.last_turn + DISCARD_INTERVAL);
+    }
+
+    fn zero_ahead(&mut self) {
+        let (geometry, ceiling) = (self.superblock.geometry, self.ceiling());
+        let (segments, pool) = (&mut self.tables.segments, &mut self.upkeep.pool);
+        if pool.zeroing.is_none()
+            && segments.ready() < READY_SEGMENTS
+            && segments.allocated() < ceiling
+            && self.stats.appended_blocks >= ZEROING_AFTER_BLOCKS
+        {
+            let segment = segments.take_hollow();
+            pool.zeroing = Some((segment, geometry.start(segment)));
+            pool.credit = Credit::default();
+        }
+        let Some((segment, at)) = pool.zeroing.filter(|_| pool.credit.is_left()) else { return };
+        let fresh = || Buffer::zeroed(bytes(ZEROING_PIECE_BLOCKS) as usize);
+        let buffer = pool.zeros.take().unwrap_or_else(fresh);
+        // The last piece has the file system commit what it has allocated.
+        let durable = at + ZEROING_PIECE_BLOCKS == geometry.end(segment);
+        self.io.start(Purpose::Zeroing, Operation::Write { offset: bytes(at), buffer, durable });
+        pool.credit.spend(ZEROING_PIECE_BLOCKS as f64);
+        pool.paused = Pause::UnderWay;
+    }
+
+    pub(crate) fn finish_zeroing(&mut self, write: Operation, ok: bool, now: Time) {
+        let pool = &mut self.upkeep.pool;
+        pool.zeros = write.into_buffer();
+        pool.paused = if ok { Pause::No } else { Pause::Until(now + FAILURE_PAUSE) };
+        let (segment, at) = pool.zeroing.take().expect("zeros are written to a segment");
+        let next = at + ZEROING_PIECE_BLOCKS;
+        self.stats.zeroed_blocks += ZEROING_PIECE_BLOCKS;
+        if ok && next < self.superblock.geometry.end(segment) {
+            pool.zeroing = Some((segment, next));
+        } else {
+            self.tables.segments.give_back(segment, ok);
+        }
+    }
+}

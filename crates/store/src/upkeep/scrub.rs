@@ -1,0 +1,125 @@
+//! Two walks over every extent. The scrub reads the data, slowly, to find damage before a second
+//! copy has it too. The recount reads only the pages, to learn what is live in each segment once
+//! those counts have drifted.
+
+use std::time::Duration;
+
+use baton_proto::{Extent, Time};
+
+use super::{Credit, STEP, STEPS_MAX, Turn};
+use crate::disk::Disk;
+use crate::jobs::{Block, Permit, Task};
+use crate::layout::{Owner, blocks, bytes};
+use crate::map::Map;
+use crate::store::LogStore;
+
+const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+const PIECE_BLOCKS: usize = 8;
+const RECOUNT_EXTENTS_PER_MS: f64 = 4.0;
+/// With room to spare, counts may be off by one part in this many.
+const DRIFT_TOLERANCE: u64 = 16;
+
+pub struct Scrub {
+    /// Whether a recount is under way. One is due after a restart.
+    recounting: bool,
+    credit: Credit,
+    counting: Permit,
+    /// The next block to check, and when.
+    cursor: (Owner, u8),
+    check_at: Time,
+    checking: Permit,
+}
+
+impl Default for Scrub {
+    fn default() -> Self {
+        let (credit, counting, cursor, check_at, checking) = Default::default();
+        Self { recounting: true, credit, counting, cursor, check_at, checking }
+    }
+}
+
+fn first_extent(map: &Map, from: Extent) -> Option<Extent> {
+    map.rows(from..).next().map(|(extent, _)| extent)
+}
+
+impl<D: Disk> LogStore<D> {
+    pub(super) fn scrub(&mut self, turn: Turn) {
+        if !self.upkeep.scrub.recounting && self.has_drifted() {
+            self.tables.segments.start_recount();
+            self.upkeep.scrub.recounting = true;
+        }
+        if self.upkeep.scrub.recounting {
+            self.recount(turn);
+            self.upkeep.wake_by(turn.now + STEP);
+        }
+        if self.upkeep.scrub.checking.lent() == 0 && turn.now >= self.upkeep.scrub.check_at {
+            self.check_next(turn.now);
+        }
+        self.upkeep.wake_by(self.upkeep.scrub.check_at.max(turn.now + STEP));
+    }
+
+    fn has_drifted(&self) -> bool {
+        let drift = self.tables.segments.drift;
+        let crowded = || self.upkeep.cleaner.is_starved() || self.goal() == self.ceiling();
+        drift >= self.segment_blocks() / 2
+            && (drift >= self.tables.used_blocks / DRIFT_TOLERANCE || crowded())
+    }
+
+    fn recount(&mut self, turn: Turn) {
+        self.upkeep
+            .scrub
+            .credit
+            .earn(turn.elapsed_ms * RECOUNT_EXTENTS_PER_MS + turn.written / 64.0);
+        for _ in 0..STEPS_MAX {
+            let this = &mut self.upkeep.scrub;
+            if !this.credit.is_left() || this.counting.lent() > 0 {
+                return;
+            }
+            let Some(owner) = self.tables.next_extent(self.tables.segments.recounted, first_extent)
+            else {
+                self.tables.segments.finish_recount();
+                (this.recounting, this.credit) = (false, Credit::default());
+                return self.upkeep.cleaner.look_again();
+            };
+            let task = Task::Count(this.counting.clone());
+            self.start(owner, task);
+        }
+    }
+
+    /// Counts an extent whose page is loaded, unless a new one has come to lie before it.
+    pub(crate) fn count(&mut self, owner: Owner) {
+        if self.tables.next_extent(self.tables.segments.recounted, first_extent) == Some(owner) {
+            let view = self.loaded(owner);
+            let data = view.slots().filter_map(|(_, slot)| slot.pointer());
+            let live: Vec<_> = data.chain(self.tables.page_of(owner)).collect();
+            self.tables.segments.recount(owner, live.iter().map(|pointer| pointer.location));
+            self.upkeep.scrub.credit.spend(1.0);
+        }
+    }
+
+    fn check_next(&mut self, now: Time) {
+        let this = &mut self.upkeep.scrub;
+        let (from, block) = this.cursor;
+        let Some(owner) = self.tables.next_extent(from, first_extent) else {
+            (this.cursor, this.check_at) = (Default::default(), now + self.config.scrub_rest);
+            return;
+        };
+        let in_time = bytes(self.tables.used_blocks) / ROUND_MAX.as_secs();
+        let blocks_per_s = blocks(self.config.scrub_bytes_per_s.max(in_time)).max(1);
+        this.check_at = now + Duration::from_micros(1_000_000 * PIECE_BLOCKS as u64 / blocks_per_s);
+        this.cursor = ((owner.0, owner.1 + 1), 0);
+        let task = Task::Check(this.checking.clone(), if owner == from { block } else { 0 });
+        self.start(owner, task);
+    }
+
+    /// Checks some blocks of an extent whose page is loaded.
+    pub(crate) fn check(&mut self, owner: Owner, permit: Permit, from: u8) {
+        let view = self.loaded(owner);
+        let slots = view.slots().skip(from.into()).filter(|(_, slot)| slot.pointer().is_some());
+        let mut blocks: Vec<_> = slots.take(PIECE_BLOCKS + 1).map(Block::new).collect();
+        if let Some(next) = blocks.drain(PIECE_BLOCKS.min(blocks.len())..).next() {
+            self.upkeep.scrub.cursor = (owner, next.number);
+        }
+        self.stats.scrubbed_blocks += blocks.len() as u64;
+        self.fetch(owner, Task::Finish(permit), blocks);
+    }
+}

@@ -1,0 +1,108 @@
+//! How much of the disk the store may take, and when it counts as full.
+//!
+//! ```text
+//!  0 ──────────────────────────── ceiling ───────── Low ─── Exhausted ─── limit
+//!    the cleaner's goal lies here         └───────────── reserve ─────────────┘
+//! ```
+//!
+//! Live data may fill only part of what lies below the ceiling, so the cleaner always has
+//! something to gain. The reserve leaves room for it, and for trims and votes, to make progress.
+
+use std::time::Duration;
+
+use baton_proto::Time;
+use baton_proto::peer::Space;
+
+use super::{REST, Turn};
+use crate::disk::Disk;
+use crate::layout::blocks;
+use crate::segments::Segments;
+use crate::store::LogStore;
+
+const RESERVE_SEGMENTS: u64 = 16;
+const LOW_SEGMENTS: u64 = 6;
+const EXHAUSTED_SEGMENTS: u64 = 3;
+/// Of the space below the ceiling. Beyond it the cleaner would move six blocks for each one freed.
+const LIVE_PERCENT_MAX: u64 = 85;
+/// After this long without a write, a store gives up its slack.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
+const IDLE_SLACK_SEGMENTS: u64 = 4;
+
+pub struct Room {
+    /// The segments that the store has, and those that the device could add.
+    device_segments: u64,
+    measured: Time,
+    /// The blocks that had been appended, and when that last changed.
+    appended: (u64, Time),
+    pub idle: bool,
+}
+
+impl Room {
+    pub fn new(segments: &Segments, free_bytes: u64) -> Self {
+        let device_segments = device_segments(segments, free_bytes);
+        Self { device_segments, measured: Time(0), appended: (0, Time(0)), idle: false }
+    }
+}
+
+fn device_segments(segments: &Segments, free_bytes: u64) -> u64 {
+    segments.allocated() + blocks(free_bytes) / segments.geometry.segment_blocks
+}
+
+impl<D: Disk> LogStore<D> {
+    pub(super) fn measure_room(&mut self, Turn { now, .. }: Turn) {
+        // Others may be filling the same device, so the less room there is the more often it is
+        // measured.
+        let (segments, room) = (&self.tables.segments, &mut self.upkeep.room);
+        let ample = room.device_segments > segments.occupied() + 16 * RESERVE_SEGMENTS;
+        if now - room.measured >= if ample { REST } else { REST / 50 } {
+            room.device_segments = device_segments(segments, self.io.disk.free_bytes());
+            room.measured = now;
+        }
+        if room.appended.0 != self.stats.appended_blocks || room.appended.1 == Time(0) {
+            room.appended = (self.stats.appended_blocks, now);
+        }
+        room.idle = now - room.appended.1 >= IDLE_AFTER;
+    }
+
+    pub(crate) fn space(&self) -> Space {
+        let left = self.limit().saturating_sub(self.tables.segments.occupied());
+        if left <= EXHAUSTED_SEGMENTS {
+            Space::Exhausted
+        } else if left <= LOW_SEGMENTS || self.tables.used_blocks >= self.usable_blocks() {
+            Space::Low
+        } else {
+            Space::Ample
+        }
+    }
+
+    /// How much live data fits.
+    pub(crate) fn usable_blocks(&self) -> u64 {
+        self.ceiling().saturating_mul(self.segment_blocks()) / 100 * LIVE_PERCENT_MAX
+    }
+
+    /// How many segments may be occupied before the cleaner sets to work.
+    pub(super) fn goal(&self) -> u64 {
+        let spread = self.tables.used_blocks * self.config.spread_percent / 100;
+        let slack_max = if self.upkeep.room.idle { IDLE_SLACK_SEGMENTS } else { u64::MAX };
+        let slack = self.config.slack_segments.min(slack_max);
+        (spread.div_ceil(self.segment_blocks()) + slack).min(self.ceiling())
+    }
+
+    /// The segments occupied beyond the goal.
+    pub(super) fn excess(&self) -> u64 {
+        self.tables.segments.occupied().saturating_sub(self.goal())
+    }
+
+    pub(super) fn ceiling(&self) -> u64 {
+        self.limit().saturating_sub(RESERVE_SEGMENTS)
+    }
+
+    pub(super) fn segment_blocks(&self) -> u64 {
+        self.superblock.geometry.segment_blocks
+    }
+
+    fn limit(&self) -> u64 {
+        let capacity = self.config.capacity_bytes.unwrap_or(u64::MAX);
+        self.upkeep.room.device_segments.min(blocks(capacity) / self.segment_blocks())
+    }
+}
