@@ -116,7 +116,7 @@ impl Controller {
             answer.map(|result| result.map(drop))
         };
         let [first, others @ ..] = founders.map(|(shard, _)| shard);
-        let mut answers = join_all(others.map(|shard| create(shard))).await;
+        let mut answers = join_all(others.map(&create)).await;
         answers.push(create(first).await);
         answers
     }

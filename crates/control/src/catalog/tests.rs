@@ -1,1 +1,228 @@
+//! One suite for both backends. The etcd half runs the `etcd` on the path.
 
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use baton_proto::{BootId, DiskId, Mark, Position};
+use futures_util::future::join_all;
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use super::*;
+use crate::controller::repeat;
+use crate::members::Marks;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Count {
+    name: String,
+    count: u64,
+}
+
+impl Row for Count {
+    const TABLE: &str = "counts";
+
+    fn key(&self) -> String {
+        self.name.clone()
+    }
+}
+
+fn count(name: impl ToString, count: u64) -> Count {
+    Count { name: name.to_string(), count }
+}
+
+async fn put(catalog: &Catalog, row: &impl Row) {
+    let mut transaction = catalog.transaction();
+    transaction.put(row);
+    transaction.commit().await.unwrap();
+}
+
+struct Etcd {
+    urls: Vec<String>,
+    members: Vec<Child>,
+    _folder: TempDir,
+}
+
+impl Etcd {
+    async fn start(members: usize) -> Self {
+        let folder = TempDir::new().unwrap();
+        let ports: Vec<_> =
+            (0..2 * members).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        let mut urls: Vec<_> =
+            ports.iter().map(|port| format!("http://{}", port.local_addr().unwrap())).collect();
+        drop(ports);
+        let peers = urls.split_off(members);
+        let cluster: Vec<_> =
+            peers.iter().enumerate().map(|(i, url)| format!("m{i}={url}")).collect();
+        let start = |i: usize| {
+            Command::new("etcd")
+                .current_dir(folder.path())
+                .args(["--name", &format!("m{i}"), "--initial-cluster", &cluster.join(",")])
+                .args(["--listen-client-urls", &urls[i], "--advertise-client-urls", &urls[i]])
+                .args(["--listen-peer-urls", &peers[i], "--initial-advertise-peer-urls", &peers[i]])
+                .stderr(Stdio::null())
+                .spawn()
+                .expect("etcd is installed: scripts/setup.sh does that")
+        };
+        let etcd = Self { members: (0..members).map(start).collect(), urls, _folder: folder };
+        until_it_answers(&etcd.catalog("test")).await;
+        etcd
+    }
+
+    fn catalog(&self, namespace: &str) -> Catalog {
+        let tls = rustls::ClientConfig::builder_with_provider(crate::tls::provider());
+        let tls = tls.with_safe_default_protocol_versions().unwrap();
+        let tls = tls.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+        Catalog::etcd(&self.urls, namespace, tls)
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        for member in &mut self.members {
+            member.kill().and_then(|()| member.wait()).unwrap();
+        }
+    }
+}
+
+async fn until_it_answers(catalog: &Catalog) {
+    let start = Instant::now();
+    while let Err(error) = catalog.get::<Count>("any").await {
+        assert!(start.elapsed() < Duration::from_secs(30), "{error}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Each test gets two handles on one catalog, as two controllers would have.
+macro_rules! on_both {
+    ($($test:ident,)*) => {
+        mod on_redb {$(
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $test() {
+                let folder = tempfile::TempDir::new().unwrap();
+                let catalog = super::Catalog::embedded(&folder.path().join("catalog")).unwrap();
+                super::$test(&catalog, &catalog).await;
+            }
+        )*}
+
+        mod on_etcd {$(
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $test() {
+                let etcd = super::Etcd::start(1).await;
+                super::$test(&etcd.catalog("test"), &etcd.catalog("test")).await;
+            }
+        )*}
+    };
+}
+
+on_both! {
+    a_commit_writes_nothing_if_a_row_that_it_read_has_changed,
+    a_transaction_goes_on_guarding_what_it_has_written,
+    racing_increments_are_each_counted_once,
+    pages_keep_to_their_prefix_and_order,
+    many_of_the_largest_transactions_fit_at_once,
+    counters_never_repeat_and_always_clear_their_floor,
+    a_saved_mark_is_never_lowered,
+}
+
+async fn a_commit_writes_nothing_if_a_row_that_it_read_has_changed(a: &Catalog, b: &Catalog) {
+    // It appears, changes, and goes.
+    for next in [Some(count("x", 1)), Some(count("x", 2)), None] {
+        let mut stale = a.transaction();
+        stale.get::<Count>("x").await.unwrap();
+        stale.put(&count("y", 1));
+        let mut other = b.transaction();
+        match &next {
+            Some(row) => other.put(row),
+            None => other.delete(&count("x", 0)),
+        }
+        other.commit().await.unwrap();
+        assert_eq!(stale.commit().await, Err(CatalogError::Contended));
+        assert_eq!((a.get("x").await, a.get::<Count>("y").await), (Ok(next), Ok(None)));
+    }
+}
+
+async fn a_transaction_goes_on_guarding_what_it_has_written(a: &Catalog, b: &Catalog) {
+    let mut transaction = a.transaction();
+    transaction.get::<Count>("x").await.unwrap();
+    for step in 1..=2 {
+        transaction.put(&count("x", step));
+        transaction.commit().await.unwrap();
+    }
+    put(b, &count("x", 7)).await;
+    transaction.put(&count("x", 3));
+    assert_eq!(transaction.commit().await, Err(CatalogError::Contended));
+}
+
+async fn racing_increments_are_each_counted_once(a: &Catalog, b: &Catalog) {
+    let increment = async |catalog: &Catalog, name: usize| {
+        let mut transaction = catalog.transaction();
+        let old = transaction.get::<Count>(&name.to_string()).await?.map_or(0, |row| row.count);
+        transaction.put(&count(name, old + 1));
+        Ok(transaction.commit().await?)
+    };
+    let racers = (0..100).map(|racer| repeat(move || increment([a, b][racer % 2], racer % 5)));
+    join_all(racers).await.into_iter().for_each(Result::unwrap);
+    assert_eq!(a.all("").await, Ok(Vec::from_iter((0..5).map(|name| count(name, 20)))));
+}
+
+async fn pages_keep_to_their_prefix_and_order(a: &Catalog, b: &Catalog) {
+    let inside: Vec<_> = (0..PAGE_ROWS + 5).map(|i| count(format!("b/{i:04}"), 0)).collect();
+    let outside = ["a/z", "b", "b0", "c/0"].map(|name| count(name, 0));
+    join_all(inside.iter().rev().chain(&outside).map(|row| put(a, row))).await;
+    assert_eq!(b.all::<Count>("b/").await.unwrap(), inside);
+    assert_eq!(b.page::<Count>("b/", Some("b/0001"), 3).await.unwrap(), inside[2..5]);
+    assert_eq!(b.page::<Count>("b/", Some("b/9999"), 3).await.unwrap(), []);
+    assert_eq!(b.page::<Count>("", Some("~~"), 3).await.unwrap(), []);
+}
+
+async fn many_of_the_largest_transactions_fit_at_once(a: &Catalog, b: &Catalog) {
+    let largest = async |number| {
+        let keys: Vec<_> = (0..rows::WRITES_MAX).map(|i| format!("{number}/{i}")).collect();
+        let mut transaction = a.transaction();
+        transaction.get_each::<Count>(&keys).await.unwrap();
+        keys.iter().for_each(|key| transaction.put(&count(key, 0)));
+        transaction.commit().await.unwrap();
+    };
+    join_all((0..60).map(largest)).await;
+    assert_eq!(b.all::<Count>("").await.unwrap().len(), 60 * rows::WRITES_MAX);
+}
+
+async fn counters_never_repeat_and_always_clear_their_floor(a: &Catalog, b: &Catalog) {
+    let counters = [a, b].map(|catalog| Counter::new(catalog.clone(), "test"));
+    let mut given = BTreeSet::new();
+    let mut floor = 0;
+    for turn in 0..10 {
+        let next = counters[turn % 2].next_above(floor).await.unwrap();
+        assert!(next > floor && given.insert(next));
+        floor = next;
+    }
+    for turn in 0..5000 {
+        assert!(given.insert(counters[turn % 2].next_above(0).await.unwrap()));
+    }
+}
+
+async fn a_saved_mark_is_never_lowered(a: &Catalog, b: &Catalog) {
+    let mark = |run, position| Mark { run, boot: BootId(run), position: Position(position) };
+    let (disk, high) = (DiskId(9), mark(2, 10));
+    for (catalog, mark) in [(a, high), (b, mark(1, 500)), (b, mark(2, 9))] {
+        let marks = Marks::new(catalog.clone());
+        marks.note(disk, mark);
+        assert_eq!(marks.highest(disk).await, Ok(Some(high)));
+        marks.save().await;
+    }
+    assert_eq!(Marks::new(b.clone()).highest(disk).await, Ok(Some(high)));
+}
+
+#[tokio::test]
+async fn etcd_keeps_serving_without_a_member_and_keeps_clusters_apart() {
+    let mut etcd = Etcd::start(3).await;
+    let catalog = etcd.catalog("one");
+    put(&catalog, &count("x", 1)).await;
+    etcd.members[0].kill().unwrap();
+    until_it_answers(&catalog).await;
+    put(&catalog, &count("y", 2)).await;
+    assert_eq!(catalog.all("").await, Ok(vec![count("x", 1), count("y", 2)]));
+    assert_eq!(etcd.catalog("another").all::<Count>("").await, Ok(vec![]));
+}

@@ -1,1 +1,139 @@
+use std::collections::{BTreeSet, HashMap};
 
+use super::*;
+
+const IDLE: Load = Load {
+    up: true,
+    cramped: false,
+    replicas: 0,
+    targets: 0,
+    used_bytes: 0,
+    capacity_bytes: 1000,
+    requests_per_s: 0,
+};
+
+/// Node `n` is in rack `n % racks`.
+fn cluster(nodes: u64, racks: u64, shards: u16) -> Placer {
+    let site = |n| Site { node: NodeId(n), rack: format!("r{}", n % racks), shards };
+    let mut placer = Placer::new(&(0..nodes).map(site).collect::<Vec<_>>(), 7);
+    for node in 0..nodes {
+        (0..shards).for_each(|index| placer.set_load(ShardId { node: NodeId(node), index }, IDLE));
+    }
+    placer
+}
+
+fn shard(node: u64) -> ShardId {
+    ShardId { node: NodeId(node), index: 0 }
+}
+
+fn place(placer: &mut Placer, volumes: usize) -> Vec<[ShardId; 3]> {
+    (0..volumes).map(|_| placer.place().unwrap()).collect()
+}
+
+fn counts(shards: impl IntoIterator<Item = ShardId>) -> HashMap<ShardId, usize> {
+    let mut counts = HashMap::new();
+    shards.into_iter().for_each(|shard| *counts.entry(shard).or_default() += 1);
+    counts
+}
+
+fn least_and_most(counts: &HashMap<ShardId, usize>) -> (usize, usize) {
+    (*counts.values().min().unwrap(), *counts.values().max().unwrap())
+}
+
+fn peers(volumes: &[[ShardId; 3]]) -> HashMap<ShardId, usize> {
+    let pairs =
+        volumes.iter().flat_map(|&[a, b, c]| [(a, b), (a, c), (b, a), (b, c), (c, a), (c, b)]);
+    counts(pairs.collect::<BTreeSet<_>>().into_iter().map(|(shard, _)| shard))
+}
+
+#[test]
+fn replicas_are_in_three_racks_or_as_many_as_there_are() {
+    for (nodes, racks) in [(3, 3), (7, 3), (40, 8), (4, 2), (3, 1), (20, 1)] {
+        for shards in place(&mut cluster(nodes, racks, 2), 500) {
+            let distinct = |of| shards.iter().map(|s| s.node.0 % of).collect::<BTreeSet<_>>().len();
+            assert_eq!((distinct(nodes), distinct(racks) as u64), (3, racks.min(3)));
+        }
+    }
+}
+
+#[test]
+fn replicas_and_first_targets_are_even_from_the_first_volumes_on() {
+    for volumes in [48, 1200] {
+        let placed = place(&mut cluster(6, 3, 2), volumes);
+        for counts in [counts(placed.concat()), counts(placed.iter().map(|shards| shards[0]))] {
+            let (least, most) = least_and_most(&counts);
+            assert!(counts.len() == 12 && most - least <= 2, "{counts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_shard_has_as_few_peers_among_a_thousand_nodes_as_among_a_hundred() {
+    for (nodes, racks) in [(99, 3), (999, 3), (100, 10), (1000, 25)] {
+        let placed = place(&mut cluster(nodes, racks, 2), 200 * nodes as usize);
+        let (fewest_peers, most_peers) = least_and_most(&peers(&placed));
+        assert!(fewest_peers >= 6 && most_peers <= 18, "{nodes}: {fewest_peers} to {most_peers}");
+        for counts in [counts(placed.concat()), counts(placed.iter().map(|shards| shards[0]))] {
+            let (least, most) = least_and_most(&counts);
+            assert!(most * 10 <= least * 12, "{nodes} nodes: {least} to {most}");
+        }
+    }
+}
+
+#[test]
+fn a_fuller_or_busier_shard_gets_fewer_volumes() {
+    for load in [Load { used_bytes: 500, ..IDLE }, Load { requests_per_s: 50_000, ..IDLE }] {
+        let mut placer = cluster(6, 3, 1);
+        placer.set_load(shard(0), load);
+        let counts = counts(place(&mut placer, 600).concat());
+        assert!(2 * counts[&shard(0)] < counts[&shard(3)], "{counts:?}");
+    }
+}
+
+#[test]
+fn a_node_that_is_down_is_used_only_if_its_rack_has_no_other_and_never_as_the_target() {
+    let mut placer = cluster(4, 3, 1);
+    placer.set_load(shard(0), Load::default());
+    assert!(!place(&mut placer, 50).concat().contains(&shard(0)));
+    placer.set_load(shard(3), Load::default());
+    assert!(place(&mut placer, 50).iter().all(|[.., last]| last.node.0 % 3 == 0));
+    placer.set_load(shard(1), Load::default());
+    assert_eq!(placer.place(), Err(NoPlace::TooFewNodes));
+}
+
+#[test]
+fn a_full_rack_of_three_leaves_no_room() {
+    for full in [Load { used_bytes: 950, ..IDLE }, Load { cramped: true, ..IDLE }] {
+        let mut placer = cluster(3, 3, 1);
+        placer.set_load(shard(1), full);
+        assert_eq!(placer.place(), Err(NoPlace::NoRoom));
+    }
+}
+
+#[test]
+fn fewer_than_three_nodes_hold_no_volume() {
+    for nodes in 0..3 {
+        assert_eq!(cluster(nodes, 3, 4).place(), Err(NoPlace::TooFewNodes));
+    }
+}
+
+#[test]
+fn a_lost_nodes_replicas_spread_over_several_others_and_keep_to_three_racks() {
+    let mut placer = cluster(30, 3, 1);
+    let lost = shard(4);
+    let mut heirs = Vec::new();
+    for shards in place(&mut placer, 3000).into_iter().filter(|shards| shards.contains(&lost)) {
+        let kept: Vec<_> = shards.into_iter().filter(|&shard| shard != lost).collect();
+        let heir = placer.replacement(&kept, &[lost]).unwrap();
+        assert!(heir != lost && heir.node.0 % 3 == lost.node.0 % 3);
+        placer.count_replica(heir);
+        heirs.push(heir);
+    }
+    assert!(counts(heirs).len() >= 4);
+    assert_eq!(cluster(3, 3, 1).replacement(&[shard(0), shard(1)], &[shard(2)]), None);
+}
+
+#[test]
+fn one_seed_gives_one_placement() {
+    assert_eq!(place(&mut cluster(200, 5, 2), 300), place(&mut cluster(200, 5, 2), 300));
+}
