@@ -1,0 +1,67 @@
+//! A node's settings.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use baton_proto::{NAME_RULE, is_valid_name};
+use serde::{Deserialize, Serialize};
+
+const CORES_MAX: u16 = 256;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// As in its certificate.
+    pub name: String,
+    /// A volume's replicas are placed in different racks.
+    pub rack: String,
+    /// Where it listens, and what it connects from.
+    pub address: IpAddr,
+    /// The first shard's port. Each further shard takes the next.
+    pub port: u16,
+    pub metrics_port: u16,
+    /// How many shards it runs, each on a thread of its own. It can't change later.
+    pub cores: u16,
+    /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
+    pub credentials: PathBuf,
+    /// The folder on the disk that holds the replicas. Emptying it is like replacing that disk.
+    pub data: PathBuf,
+    pub controllers: Vec<SocketAddr>,
+    /// How many bytes all its shards together may use. The default is the whole file system.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<u64>,
+    /// Lets anyone who can reach the metrics port slow the disk down. For tests only.
+    #[serde(default)]
+    pub fault_injection: bool,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum ConfigError {
+    #[error("`{0}` must be {NAME_RULE}")]
+    Name(&'static str),
+    #[error("`address` must be one that others can dial, not {0}")]
+    Address(IpAddr),
+    #[error("`cores` must be 1 to {CORES_MAX}")]
+    Cores,
+    #[error("each core needs a port, counting up from `port`, which can't be 0")]
+    Ports,
+    #[error("`metrics_port` can't be 0, or one of the shards' ports")]
+    MetricsPort,
+    #[error("`controllers` is empty: list them all, as in `controllers = [\"10.0.0.1:7401\"]`")]
+    NoController,
+}
+
+impl Config {
+    pub fn check(&self) -> Result<(), ConfigError> {
+        let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
+        require(is_valid_name(&self.name), ConfigError::Name("name"))?;
+        require(is_valid_name(&self.rack), ConfigError::Name("rack"))?;
+        require(!self.address.is_unspecified(), ConfigError::Address(self.address))?;
+        require((1..=CORES_MAX).contains(&self.cores), ConfigError::Cores)?;
+        let last_port = self.port.checked_add(self.cores - 1).filter(|_| self.port != 0);
+        let ports = self.port..=last_port.ok_or(ConfigError::Ports)?;
+        let is_free = self.metrics_port != 0 && !ports.contains(&self.metrics_port);
+        require(is_free, ConfigError::MetricsPort)?;
+        require(!self.controllers.is_empty(), ConfigError::NoController)
+    }
+}

@@ -1,0 +1,107 @@
+//! The storage node: a process with one thread for each shard.
+//!
+//! Shards share no lock on the path of a request. Each has its own folder, port and connections,
+//! and `driver` joins those to the protocol.
+
+mod config;
+mod driver;
+mod monitor;
+
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::{fs, io, thread};
+
+use baton_daemon::{DataFolder, FolderError, write_atomically};
+use baton_net::{Credentials, Directory, PkiError};
+use baton_proto::{Identity, Role};
+use baton_store::OpenError;
+use baton_store::disk::Delay;
+
+pub use self::config::{Config, ConfigError};
+use self::driver::Driver;
+
+/// The version of the data folder's layout. Each store has a version of its own.
+const FOLDER_FORMAT: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Credentials(#[from] PkiError),
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(
+        "{} says that this node has {found} cores, not {wanted}, and each holds replicas; set \
+         `cores` back, or remove the node from the cluster and then empty its data folder",
+        path.display()
+    )]
+    CoresChanged { path: PathBuf, found: String, wanted: u16 },
+    #[error("can't listen on {address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error("can't use {}: {error}", path.display())]
+    File { path: PathBuf, error: io::Error },
+    #[error(
+"can't open {}: {error}; {}", path.display(), remedy(error))]
+    Store { path: PathBuf, error: OpenError },
+    #[error("shard {0} has panicked")]
+    Panic(u16),
+    #[error("the system is short of something: {0}")]
+    System(#[from] io::Error),
+}
+
+fn remedy(error: &OpenError) -> &'static str {
+    match error {
+        OpenError::Io(_) => "check the disk, and if it must be replaced, start with an empty one",
+        OpenError::Damaged(_) => {
+            "move that folder away and start again, and its replicas will be rebuilt from the others"
+        }
+        OpenError::Format(_) => "run the version that wrote it",
+    }
+}
+
+/// Runs the node. It returns only if it can't start or a shard fails, and the process must then
+/// end: the other replicas take over at once from a dead node, but must time out a crippled one.
+/// There is no orderly stop, since a node is always ready to be killed.
+pub fn run(config: Config) -> Result<(), Error> {
+    config.check()?;
+    let identity = Identity::new(Role::Node, &config.name);
+    let credentials = Credentials::load_as(&config.credentials, &identity)?;
+    let cluster = credentials.cluster().to_string();
+    let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string(), FOLDER_FORMAT)?;
+    check_cores(folder.path(), config.cores)?;
+
+    // Every port is taken before any shard dials, which might otherwise borrow one of them.
+    let directory = Directory::open(folder.path().join("directory"));
+    let bind = |index| Driver::bind(&config, index, &credentials, &directory);
+    let drivers = (0..config.cores).map(bind).collect::<Result<Vec<_>, _>>()?;
+    let delay = Delay::default();
+    monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), delay.clone())?;
+
+    let (failures, first_failure) = mpsc::channel();
+    for (index, driver) in (0..).zip(drivers) {
+        let (failures, delay) = (failures.clone(), delay.clone());
+        thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+            let outcome = catch_unwind(AssertUnwindSafe(|| driver.run(delay)));
+            let Err(error) = outcome.unwrap_or(Err(Error::Panic(index)));
+            let _ = failures.send(error);
+        })?;
+    }
+    Err(first_failure.recv().expect("this thread holds a sender"))
+}
+
+/// Replicas are placed on shards, so fewer shards would lose some without a word.
+fn check_cores(folder: &Path, wanted: u16) -> Result<(), Error> {
+    let path = folder.join("cores");
+    match fs::read_to_string(&path) {
+        Ok(found) if found.trim().parse() == Ok(wanted) => Ok(()),
+        Ok(found) => Err(Error::CoresChanged { path, found: found.trim().into(), wanted }),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let written = write_atomically(&path, format!("{wanted}\n").as_bytes());
+            written.map_err(|error| Error::File { path, error })
+        }
+        Err(error) => Err(Error::File { path, error }),
+    }
+}

@@ -1,0 +1,171 @@
+//! What the node shows on its metrics port.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use baton_daemon::{Monitor, Response};
+use baton_proto::Time;
+use baton_proto::peer::{Health, Space};
+use baton_store::disk::Delay;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::{Config, Error};
+
+/// Even an idle shard takes many turns a second, so one that has taken none for this long is stuck.
+const STUCK: Duration = Duration::from_secs(2);
+
+/// How a shard stood at the end of a turn.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    pub at: Time,
+    pub has_controller: bool,
+    pub connections: usize,
+    pub pushes_back: bool,
+    pub turns: u64,
+    pub busy_us: u64,
+    pub shard: baton_core::shard::Stats,
+    pub store: baton_store::Stats,
+    pub net: baton_net::Stats,
+    pub health: Health,
+    pub used_bytes: u64,
+    pub allocated_bytes: u64,
+    pub capacity_bytes: u64,
+    pub replicas: u32,
+    pub targets: u32,
+    pub degraded: u32,
+    pub leaderless: u32,
+    pub quarantined: u32,
+    pub flawed_extents: u64,
+}
+
+/// A shard's latest reading.
+#[derive(Clone, Debug, Default)]
+pub struct Gauge(Arc<Mutex<Reading>>);
+
+impl Gauge {
+    /// Never waits. If the gauge is being read, the next turn will do.
+    pub fn set(&self, reading: Reading) {
+        if let Ok(mut latest) = self.0.try_lock() {
+            *latest = reading;
+        }
+    }
+
+    fn get(&self) -> Reading {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub fn serve(config: &Config, gauges: Vec<Gauge>, delay: Delay) -> Result<(), Error> {
+    let mut registry = Registry::with_prefix("baton_node");
+    registry.register_collector(Box::new(Shards(gauges.clone())));
+    let is_ready =
+        |reading: Reading| reading.has_controller && baton_net::now() - reading.at < STUCK;
+    let mut monitor = Monitor::new(registry, move || gauges.iter().map(Gauge::get).all(is_ready));
+    if config.fault_injection {
+        monitor =
+            monitor.route("POST", "/faults/disk-delay", move |query| slow_disk(&delay, query));
+    }
+    let address = SocketAddr::new(config.address, config.metrics_port);
+    monitor.serve(address).map(drop).map_err(|error| Error::Listen { address, error })
+}
+
+fn slow_disk(delay: &Delay, query: &str) -> Response {
+    let Some(Ok(ms)) = query.strip_prefix("ms=").map(str::parse::<u32>) else {
+        return Response::text(400, "give the delay in whole milliseconds, as in ?ms=50\n");
+    };
+    tracing::warn!(ms, "injecting a delay into each disk operation");
+    delay.set(Duration::from_millis(ms.into()));
+    Response::text(200, "ok\n")
+}
+
+/// A name, its help text, and its value for one shard.
+type Metric = (&'static str, &'static str, fn(&Reading) -> f64);
+
+#[rustfmt::skip]
+const COUNTERS: &[Metric] = &[
+    ("requests", "Reads and writes served as a target", |r| (r.shard.reads + r.shard.writes) as f64),
+    ("reads", "Reads served as a target", |r| r.shard.reads as f64),
+    ("writes", "Writes served as a target", |r| r.shard.writes as f64),
+    ("fenced_writes", "Writes refused to an earlier owner", |r| r.shard.fenced_writes as f64),
+    ("relayed", "Requests passed on to a target", |r| r.shard.relayed as f64),
+    ("elections", "Elections won", |r| r.shard.elections as f64),
+    ("hand_overs", "Targets handed to another replica", |r| r.shard.hand_overs as f64),
+    ("snapshots", "Catch-ups that the log alone could not do", |r| r.shard.snapshots_installed as f64),
+    ("repaired_blocks", "Blocks fetched from other replicas", |r| r.shard.repaired_blocks as f64),
+    ("damaged_reads", "Reads for which no replica had a good copy", |r| r.shard.damaged_reads as f64),
+    ("quarantines", "Times that the disk was found to be old", |r| r.shard.quarantines as f64),
+    ("halts", "Targets stopped for lacking an acknowledged write", |r| r.shard.halts as f64),
+    ("replica_panics", "Replicas restarted after a panic", |r| r.shard.panics as f64),
+    ("commits", "Flushes of the journal", |r| r.store.commits as f64),
+    ("journal_blocks", "Blocks written to the journal, for any reason", |r| r.store.journal_blocks as f64),
+    ("appended_blocks", "Blocks of volumes' writes", |r| r.store.appended_blocks as f64),
+    ("moved_blocks", "Blocks rewritten by the cleaner", |r| r.store.moved_blocks as f64),
+    ("zeroed_blocks", "Blocks written ahead of the journal", |r| r.store.zeroed_blocks as f64),
+    ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),
+    ("damaged_blocks", "Blocks that failed their checksum", |r| r.store.damaged_blocks as f64),
+    ("damaged_pages", "Map pages that failed their checksum", |r| r.store.damaged_pages as f64),
+    ("disk_write_errors", "Writes that the disk failed", |r| r.store.write_errors as f64),
+    ("checkpoints", "Checkpoints of the store", |r| r.store.checkpoints as f64),
+    ("received_bytes", "Bytes read from the network", |r| r.net.bytes_received as f64),
+    ("sent_bytes", "Bytes written to the network", |r| r.net.bytes_sent as f64),
+    ("opened_connections", "Connections that came up", |r| r.net.opened as f64),
+    ("rejected_connections", "Bad certificates, versions and frames", |r| r.net.rejected as f64),
+    ("lossy_connections", "Connections given up for lost packets", |r| r.net.lossy as f64),
+    ("overflowed_connections", "Connections closed for not being read", |r| r.net.overflowed as f64),
+    ("turns", "Turns of the event loop", |r| r.turns as f64),
+    ("busy_seconds", "Time spent in turns", |r| r.busy_us as f64 / 1e6),
+];
+
+#[rustfmt::skip]
+const GAUGES: &[Metric] = &[
+    ("replicas", "Replicas held", |r| r.replicas.into()),
+    ("targets", "Replicas that are their volume's target", |r| r.targets.into()),
+    ("degraded_volumes", "Targets with a replica that is not current", |r| r.degraded.into()),
+    ("leaderless_replicas", "Replicas that know of no working target", |r| r.leaderless.into()),
+    ("quarantined_replicas", "Replicas kept from an old disk", |r| r.quarantined.into()),
+    ("flawed_extents", "Extents yet to be fetched", |r| r.flawed_extents as f64),
+    ("used_bytes", "Live data", |r| r.used_bytes as f64),
+    ("allocated_bytes", "Space taken on the disk", |r| r.allocated_bytes as f64),
+    ("capacity_bytes", "Room for live data", |r| r.capacity_bytes as f64),
+    ("out_of_space", "1 while writes are refused", |r| (r.health.space != Space::Ample).into()),
+    ("flush_seconds", "What a flush has lately taken", |r| f64::from(r.health.flush_us) / 1e6),
+    ("pushing_back", "1 while hosts' requests are left unread", |r| r.pushes_back.into()),
+    ("connections", "Connections that are up", |r| r.connections as f64),
+    ("controller_connected", "1 while a controller is in touch", |r| r.has_controller.into()),
+];
+
+#[derive(Debug)]
+struct Shards(Vec<Gauge>);
+
+impl Collector for Shards {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let readings: Vec<_> = self.0.iter().map(Gauge::get).collect();
+        for (kind, metrics) in [(MetricType::Counter, COUNTERS), (MetricType::Gauge, GAUGES)] {
+            for (name, help, value) in metrics {
+                let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+                for (index, reading) in readings.iter().enumerate() {
+                    let labels = [("shard", index)];
+                    let sample = family.encode_family(&labels)?;
+                    let value = value(reading);
+                    // Counts are shown as integers, for the sake of simple readers.
+                    match (kind, value.fract() == 0.0) {
+                        (MetricType::Counter, true) => {
+                            ConstCounter::new(value as u64).encode(sample)
+                        }
+                        (MetricType::Counter, false) => ConstCounter::new(value).encode(sample),
+                        (_, true) => ConstGauge::new(value as i64).encode(sample),
+                        (_, false) => ConstGauge::new(value).encode(sample),
+                    }?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

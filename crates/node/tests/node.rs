@@ -1,0 +1,166 @@
+//! A node in a thread of the test's, which plays the controller.
+
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use baton_daemon::Problem;
+use baton_net::{Authority, Credentials, Endpoint, Event, Place, entropy, now};
+use baton_node::{Config, ConfigError, Error, run};
+use baton_proto::admin::AdminMessage;
+use baton_proto::{Identity, Message, Party, Role};
+use mio::{Events, Poll};
+use tempfile::TempDir;
+
+struct Fixture {
+    config: Config,
+    poll: Poll,
+    controller: Endpoint,
+    heard: Vec<(Party, AdminMessage)>,
+    _folder: TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (folder, authority) = (TempDir::new().unwrap(), Authority::generate().unwrap());
+        let [control, node] = [(Role::Control, "c1"), (Role::Node, "n1")].map(|(role, name)| {
+            let path = folder.path().join(name);
+            authority.issue(&Identity::new(role, name), &[], &path).unwrap();
+            path
+        });
+        // An address of its own has every port free.
+        let [a, b, c, ..] = entropy().to_le_bytes();
+        let address = IpAddr::V4(Ipv4Addr::new(127, a | 128, b, c & 127 | 1));
+        let (poll, place) = (Poll::new().unwrap(), Place { address, listen: Some(7401), shard: 0 });
+        let controller =
+            Endpoint::new(poll.registry(), &Credentials::load(control).unwrap(), place);
+        let config = toml::from_str(&format!(
+            "name = 'n1'\nrack = 'r1'\naddress = '{address}'\nport = 7410\nmetrics_port = 7402\n\
+             cores = 2\ncredentials = {node:?}\ndata = {:?}\ncontrollers = ['{address}:7401']",
+            folder.path().join("data")
+        ));
+        let (config, controller) = (config.unwrap(), controller.unwrap());
+        Self { config, poll, controller, heard: Vec::new(), _folder: folder }
+    }
+
+    fn start(&self) {
+        let config = self.config.clone();
+        thread::spawn(|| run(config).unwrap());
+    }
+
+    fn control_until(&mut self, done: impl Fn(&Self) -> bool) {
+        let (start, mut events) = (Instant::now(), Events::with_capacity(16));
+        while !done(self) {
+            assert!(start.elapsed().as_secs() < 20, "stuck after {:?}", self.heard);
+            self.poll.poll(&mut events, Some(Duration::from_millis(5))).unwrap();
+            assert!(events.iter().all(|event| self.controller.handle_ready(event)));
+            self.controller.receive(now());
+            while let Some(event) = self.controller.poll_event() {
+                if let Event::Message(from, Message::Admin(message)) = event {
+                    self.heard.push((from, message));
+                }
+            }
+            self.controller.flush(now());
+        }
+    }
+
+    /// Empty if the port is closed.
+    fn ask(&self, request: &str) -> String {
+        let answer = TcpStream::connect((self.config.address, 7402)).and_then(|mut stream| {
+            write!(stream, "{request} HTTP/1.1\r\n\r\n")?;
+            io::read_to_string(stream)
+        });
+        answer.unwrap_or_default()
+    }
+
+    fn answers(&self, request: &str, status: u16) -> bool {
+        self.ask(request).starts_with(&format!("HTTP/1.1 {status}"))
+    }
+}
+
+#[test]
+fn each_shard_joins_before_it_reports_and_the_node_is_then_ready() {
+    let mut fixture = Fixture::new();
+    fixture.start();
+    fixture.control_until(|f| f.answers("GET /ready", 200));
+    for index in 0..2 {
+        let shard = Identity::new(Role::Node, "n1").party(index);
+        let said = |f: &Fixture| -> Vec<_> {
+            f.heard
+                .iter()
+                .filter(|(from, _)| *from == shard)
+                .map(|(_, said)| said.clone())
+                .collect()
+        };
+        fixture.control_until(|f| said(f).len() >= 2);
+        let address = SocketAddr::new(fixture.config.address, 7410 + index);
+        let joins = AdminMessage::NodeJoins { rack: "r1".into(), shards: 2, address };
+        assert_eq!(said(&fixture)[0], joins);
+        assert!(matches!(said(&fixture)[1], AdminMessage::Report(_)));
+    }
+    assert!(fixture.ask("GET /metrics").contains("baton_node_requests_total{shard=\"1\"} 0\n"));
+    assert!(fixture.answers("POST /faults/disk-delay?ms=1", 404), "faults must be asked for");
+}
+
+#[test]
+fn without_a_controller_a_node_runs_but_is_not_ready() {
+    let mut fixture = Fixture::new();
+    fixture.config.controllers[0].set_port(1);
+    fixture.config.fault_injection = true;
+    fixture.start();
+    let has_turned = |line: &str| line.starts_with("baton_node_turns") && !line.ends_with(" 0");
+    fixture.control_until(|f| f.ask("GET /metrics").lines().filter(|l| has_turned(l)).count() == 2);
+    assert!(fixture.answers("GET /ready", 503));
+    assert!(fixture.answers("POST /faults/disk-delay?ms=1", 200));
+    assert!(fixture.answers("POST /faults/disk-delay?ms=soon", 400));
+}
+
+#[test]
+fn a_second_node_on_the_same_folder_is_refused() {
+    let mut fixture = Fixture::new();
+    fixture.start();
+    fixture.control_until(|f| f.answers("GET /ready", 200));
+    let second = run(Config { port: 7500, metrics_port: 7403, ..fixture.config.clone() });
+    assert!(matches!(second, Err(Error::Folder(error)) if matches!(error.problem, Problem::InUse)));
+}
+
+#[test]
+fn a_taken_port_another_core_count_and_another_cluster_each_stop_the_start() {
+    let (fixture, other) = (Fixture::new(), Fixture::new());
+    let config = || fixture.config.clone();
+    let _taken = TcpListener::bind((config().address, 7411)).unwrap();
+    assert!(matches!(run(config()), Err(Error::Listen { address, .. }) if address.port() == 7411));
+    assert!(matches!(run(Config { cores: 1, ..config() }), Err(Error::CoresChanged { .. })));
+    let Err(Error::Folder(error)) = run(Config { data: config().data, ..other.config }) else {
+        panic!("another cluster's folder was taken");
+    };
+    assert!(matches!(error.problem, Problem::OtherCluster { .. }));
+}
+
+#[test]
+fn a_shard_that_cannot_open_its_folder_ends_the_node() {
+    let fixture = Fixture::new();
+    fs::create_dir(&fixture.config.data).unwrap();
+    fs::write(fixture.config.data.join("shard-1"), "not a folder").unwrap();
+    assert!(
+        matches!(run(fixture.config), Err(Error::File { path, .. }) if path.ends_with("shard-1"))
+    );
+}
+
+#[test]
+fn a_bad_setting_is_named() {
+    let good = Fixture::new().config;
+    let config = || good.clone();
+    let anywhere = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
+    for (config, error) in [
+        (Config { rack: "row 1".into(), ..config() }, ConfigError::Name("rack")),
+        (Config { address: anywhere, ..config() }, ConfigError::Address(anywhere)),
+        (Config { cores: 0, ..config() }, ConfigError::Cores),
+        (Config { port: u16::MAX, ..config() }, ConfigError::Ports),
+        (Config { metrics_port: 7411, ..config() }, ConfigError::MetricsPort),
+        (Config { controllers: Vec::new(), ..config() }, ConfigError::NoController),
+    ] {
+        assert_eq!(config.check(), Err(error));
+    }
+}
