@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Health;
-use crate::{BootId, DiskId, Generation, Grant, Identity, Mark, ShardId, State, VolumeId};
+use crate::{BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ShardId, State, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
@@ -73,6 +73,27 @@ pub struct Report {
     pub quarantined: Sample,
     /// Extents that replicas here have yet to fetch.
     pub flawed_extents: u64,
+    /// The replicas here that have become targets since a controller was last told.
+    pub takeovers: Vec<Takeover>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Takeover {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub cause: Cause,
+}
+
+/// Why a replica stood for target.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    #[default]
+    HandedOver,
+    Founded,
+    TargetLost,
+    TargetRestarted,
+    /// It had itself restarted, or the target had stepped down.
+    NoTarget,
 }
 
 /// How many volumes there are of some kind, and the first few of them.

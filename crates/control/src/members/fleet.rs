@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::NodeMode;
-use baton_proto::admin::Report;
+use baton_proto::admin::{Cause, Report, Takeover};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
 use baton_proto::{Identity, ShardId};
@@ -27,7 +27,7 @@ struct Inner {
     sightings: HashMap<ShardId, Sighting>,
     placer: Placer,
     started: Instant,
-    /// When a shard last came or went.
+    /// When a shard last came or went, or a target last failed.
     unsettled: Instant,
     turned_away: BTreeMap<Identity, Failure>,
     catalog_failure: Option<Failure>,
@@ -106,6 +106,13 @@ impl Fleet {
         inner.update_placer(shard);
     }
 
+    /// A failover is a sign of a fault, even one that this controller can't see.
+    pub fn note_takeovers(&self, takeovers: &[Takeover]) {
+        if takeovers.iter().any(|t| !matches!(t.cause, Cause::Founded | Cause::HandedOver)) {
+            self.0.lock().unsettled = Instant::now();
+        }
+    }
+
     pub fn note_gone(&self, shard: ShardId) {
         self.0.lock().mark_down(shard);
     }
@@ -168,7 +175,7 @@ impl Fleet {
         }
     }
 
-    /// The time since start-up, or since a shard last came or went.
+    /// The time since start-up, or since the last sign of a fault.
     pub fn settled_for(&self) -> Duration {
         self.0.lock().unsettled.elapsed()
     }

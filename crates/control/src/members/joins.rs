@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_api::NodeMode;
-use baton_proto::admin::{AdminMessage, Report};
+use baton_proto::admin::{AdminMessage, Cause, Report};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Generation, HostId, Identity, Party, ShardId};
 use tokio::sync::mpsc;
@@ -78,6 +78,10 @@ impl Controller {
         match report.mark {
             Some(mark) => self.marks.note(report.disk, mark),
             None => drop(tokio::spawn(self.clone().testify(shard, report.clone()))),
+        }
+        if report.takeovers.iter().any(|takeover| takeover.cause != Cause::Founded) {
+            self.fleet.note_takeovers(&report.takeovers);
+            tokio::spawn(self.clone().record_takeovers(shard, report.clone()));
         }
         let known = self.fleet.roster();
         if known

@@ -1,6 +1,7 @@
 //! Nodes and hosts: the connections to them, who they are, and what they report.
 
 mod fleet;
+mod history;
 mod joins;
 mod links;
 mod marks;

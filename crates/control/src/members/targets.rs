@@ -97,6 +97,10 @@ impl Targets {
         shards
     }
 
+    pub fn note(&self, volume: VolumeId, target: ShardId) {
+        self.known.lock().insert(volume, target);
+    }
+
     pub fn forget(&self, volume: VolumeId) {
         self.known.lock().remove(&volume);
     }
@@ -114,7 +118,7 @@ impl Targets {
                 }
             }
             if let Some((target, epoch)) = latest {
-                self.known.lock().insert(volume.id, target);
+                self.note(volume.id, target);
                 return Ok((target, epoch));
             }
             sleep(PAUSE_MAX).await;
@@ -148,7 +152,7 @@ impl Targets {
                     Answer::Refused(why) => return Err(Failure::Refused(volume.name.clone(), why)),
                     _ => {
                         let target = target.unwrap_or(to);
-                        self.known.lock().insert(volume.id, target);
+                        self.note(volume.id, target);
                         return Ok((target, reply));
                     }
                 }

@@ -15,6 +15,8 @@ use crate::store::{Store, Vote};
 
 const LIST_PAGE: usize = 4096;
 const BUSIEST_MAX: usize = 8;
+/// Any more go missing from their volumes' histories.
+const TAKEOVERS_MAX: usize = 16 * 1024;
 
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
@@ -112,6 +114,10 @@ impl<S: Store + 'static> Shard<S> {
         }
         report.busiest.sort_unstable_by_key(|&(volume, requests)| (Reverse(requests), volume));
         report.busiest.truncate(BUSIEST_MAX);
+        cx.takeovers.drain(..cx.takeovers.len().saturating_sub(TAKEOVERS_MAX));
+        if !self.controllers.is_empty() {
+            report.takeovers = std::mem::take(&mut cx.takeovers);
+        }
 
         let lately = Time(cx.now.0.saturating_sub(3 * REPORT_INTERVAL.as_micros() as u64));
         let unneeded = cx.peers.prune(lately);

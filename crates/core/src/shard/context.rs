@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use baton_proto::admin::AdminMessage;
+use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
 use baton_proto::{ControlId, DiskId, Message, Output, Party, Position, Reply};
 use baton_proto::{ShardId, Stamp, Time, VolumeId};
@@ -54,6 +54,8 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
     /// Targets with something to send at the end of this turn.
     pub dirty: Vec<VolumeId>,
+    /// For the next report.
+    pub takeovers: Vec<Takeover>,
     pub rng: Pcg64Mcg,
     pub last_ticket: Ticket,
     pub store: S,

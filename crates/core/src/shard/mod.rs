@@ -92,6 +92,7 @@ impl<S: Store + 'static> Shard<S> {
                 held: Default::default(),
                 alarms: Default::default(),
                 dirty: Vec::new(),
+                takeovers: Vec::new(),
                 rng,
                 last_ticket: 0,
                 store,

@@ -7,6 +7,7 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use baton_proto::admin::Cause;
 use baton_proto::peer::{Envelope, Round};
 use baton_proto::{Epoch, ReplicaId, ShardId, Stamp, Time};
 use raft::StateRole;
@@ -35,6 +36,8 @@ pub struct Election {
     /// Until then an election is under way, ours or one that we back, and we start no other.
     patient_until: Time,
     tries: u32,
+    /// Why we last stood. A replica that wins without having stood was told to take over.
+    pub cause: Cause,
 }
 
 impl Election {
@@ -155,6 +158,12 @@ impl Election {
         let wait = backoff(CANVASS_AFTER, self.tries);
         self.stand_at = Some(cx.jittered(wait, wait * 2));
         self.tries += 1;
+        self.cause = match self.followed {
+            _ if group.log().last().index == 0 => Cause::Founded,
+            Some(old) if cx.peers.life(old.shard) != old.life => Cause::TargetRestarted,
+            Some(old) if cx.peers.touch(old.shard) == Touch::Lost => Cause::TargetLost,
+            _ => Cause::NoTarget,
+        };
         // A lone voter wins on the spot, and the library wants a leader's log flushed.
         let is_flushed = group.raft.raft_log.persisted == group.log().last().index;
         if is_flushed || group.fellows().next().is_some() {

@@ -16,7 +16,7 @@ mod log;
 mod repair;
 mod target;
 
-use baton_proto::admin::Report;
+use baton_proto::admin::{Report, Takeover};
 use baton_proto::peer::{Body, Envelope, PeerMessage, Round, Space};
 use baton_proto::{Answer, Index, Op, Record, ReplicaId, Reply, Request, ShardId, Stamp};
 use baton_proto::{Time, VolumeId};
@@ -311,7 +311,12 @@ impl Replica {
             self.election.be_patient(cx);
         }
         if self.target.is_none() && self.group.leads() {
-            self.election = Election::default();
+            let cause = std::mem::take(&mut self.election).cause;
+            cx.takeovers.push(Takeover {
+                volume: self.group.volume,
+                epoch: self.group.epoch(),
+                cause,
+            });
             self.target = Some(Box::new(Target::new(cx, &mut self.group)));
         }
         let Self { group, election, repair, target, .. } = self;
