@@ -168,6 +168,12 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.budget.pending_bytes < PENDING_BYTES
     }
 
+    /// The requests and log entries that are in memory. It takes a pass over all replicas.
+    pub fn buffered_bytes(&self) -> usize {
+        let logs = self.replicas.values().map(|replica| replica.log_bytes());
+        self.cx.budget.pending_bytes + logs.sum::<usize>()
+    }
+
     pub fn stats(&self) -> &Stats {
         &self.cx.stats
     }

@@ -75,6 +75,10 @@ impl Replica {
         self.group.fate
     }
 
+    pub fn log_bytes(&self) -> usize {
+        self.group.log().weight_after(0)
+    }
+
     pub fn handle_request(&mut self, cx: &mut Context, caller: Caller, request: Request) {
         if let Some(target) = &mut self.target {
             if target.lacks(cx, &self.group, caller, &request) {
