@@ -1,1 +1,34 @@
-//! The simulator.
+//! A whole cluster in one thread: the real shards, stores and agents, on a simulated network, disks
+//! and clocks. All chance comes from one seed, so any run can be replayed exactly.
+//!
+//! ```text
+//!  swarm, or a scenario ──faults──▶ World ─┬─ nodes:  Shard + LogStore ── disk
+//!                                          ├─ hosts:  Agent ── guests ──▶ check::History
+//!                                          ├─ controller (scripted)
+//!                                          └─ network ──────────────────▶ check::Wiretap
+//! ```
+//!
+//! A run checks safety as it goes. Then [`World::finish`] heals everything and demands progress.
+
+pub mod check;
+mod clock;
+mod controller;
+mod dice;
+mod disk;
+mod guest;
+mod host;
+mod network;
+mod node;
+pub mod swarm;
+mod trace;
+mod traffic;
+mod world;
+
+pub use controller::Plan;
+pub use dice::{Dice, ms, us};
+pub use disk::{Ailments, Image, SimDisk};
+pub use guest::{Load, Verb};
+pub use network::Pid;
+pub use trace::Trace;
+pub use traffic::{Kind, Traffic};
+pub use world::{Backup, Fault, Shape, World};

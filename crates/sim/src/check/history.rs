@@ -1,0 +1,262 @@
+//! What guests sent and got back, judged sector by sector.
+//!
+//! Each sector must behave as one register, whichever host uses it. Every write has data of its
+//! own, so a read names the write that it saw, and no search is needed (Gibbons and Korach,
+//! "Testing shared memories"). A write and the reads that saw it must take effect as one
+//! unbroken run. So the history is wrong exactly when, for two writes, something of each
+//! one's run ended before something of the other's began.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use baton_proto::{Generation, VolumeId};
+
+use super::sectors::{SECTOR_BYTES, origin};
+use super::{Verdict, require};
+
+/// Counts the history's events, so that no two are simultaneous.
+type Tick = u64;
+const NEVER: Tick = Tick::MAX;
+
+/// A generation, and a run of its agent. A later author's first write shuts out the earlier.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Author {
+    pub generation: Generation,
+    pub run: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Operation {
+    pub vm: usize,
+    pub volume: VolumeId,
+    pub sectors: Range<u64>,
+    pub author: Author,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// No answer so far. It may take effect until a later author's write is acknowledged.
+    Open,
+    Acknowledged,
+    /// It may have taken effect, in whole or in part, but can't from now on.
+    Failed,
+    /// No part of it may ever be seen.
+    Refused,
+}
+
+/// The last beginning and the first end, among a write and the reads that saw it in one sector.
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    begun: Tick,
+    ended: Tick,
+}
+
+/// A write, or a zeroing.
+struct Change {
+    id: u64,
+    operation: Operation,
+    zeros: bool,
+    issued: Tick,
+    /// It can't take effect after this.
+    deadline: Tick,
+    fate: Fate,
+    /// It was issued after another generation had taken over the VM.
+    too_late: bool,
+    /// What reads have shown, by sector. Empty until one sees it.
+    seen: Vec<Option<Run>>,
+}
+
+impl Change {
+    fn seen_in(&self, sector: u64) -> Option<Run> {
+        *self.seen.get((sector - self.operation.sectors.start) as usize)?
+    }
+
+    /// Its run in this sector, if it is known to have taken effect there.
+    fn run(&self, sector: u64) -> Option<Run> {
+        let own = Run { begun: self.issued, ended: self.deadline };
+        match self.seen_in(sector) {
+            Some(seen) => Some(own.with(seen)),
+            None => (self.fate == Fate::Acknowledged).then_some(own),
+        }
+    }
+
+    /// The change that rules out this one being what `read` saw.
+    fn rival<'a>(&self, others: &[&'a Change], sector: u64, read: Run) -> Option<&'a Change> {
+        let own = Run { begun: self.issued, ended: self.deadline };
+        let mine = self.seen_in(sector).unwrap_or(own).with(own).with(read);
+        others.iter().copied().find(|other| {
+            let Some(theirs) = other.run(sector) else { return false };
+            let precedes =
+                mine.ended < theirs.begun || self.operation.author < other.operation.author;
+            other.id != self.id && precedes && theirs.ended < mine.begun
+        })
+    }
+
+    fn note(&mut self, sector: u64, read: Run) {
+        let sectors = &self.operation.sectors;
+        self.seen.resize((sectors.end - sectors.start) as usize, None);
+        let seen = &mut self.seen[(sector - sectors.start) as usize];
+        *seen = Some(seen.unwrap_or(read).with(read));
+    }
+
+    fn describe(&self) -> String {
+        let Operation { sectors, author, .. } = &self.operation;
+        let kind = if self.zeros { "zeroing" } else { "write" };
+        format!("{kind} #{} of {sectors:?} by {} ({:?})", self.id, author.generation, self.fate)
+    }
+}
+
+impl Run {
+    fn with(self, other: Run) -> Run {
+        Run { begun: self.begun.max(other.begun), ended: self.ended.min(other.ended) }
+    }
+}
+
+#[derive(Default)]
+pub struct History {
+    tick: Tick,
+    /// In order of id. Each volume's first is the zeros that it began with.
+    changes: BTreeMap<VolumeId, Vec<Change>>,
+    reads: BTreeMap<u64, (Operation, Tick)>,
+    /// By VM: the latest generation that has had a write acknowledged, and on which volumes.
+    writers: BTreeMap<usize, (Generation, Vec<VolumeId>)>,
+}
+
+impl History {
+    pub fn add_volume(&mut self, volume: VolumeId, sectors: u64) {
+        let operation = Operation { volume, sectors: 0..sectors, ..Operation::default() };
+        self.changes.insert(volume, Vec::new());
+        self.begin_change(0, operation, true);
+        let tick = self.tick();
+        let zeros = &mut self.changes.get_mut(&volume).expect("just added")[0];
+        (zeros.fate, zeros.deadline) = (Fate::Acknowledged, tick);
+    }
+
+    /// Ids rise with each operation, from 1.
+    pub fn begin_change(&mut self, id: u64, operation: Operation, zeros: bool) {
+        let issued = self.tick();
+        let writer = self.writers.get(&operation.vm);
+        let too_late = id > 0 && writer.is_some_and(|w| w.0 > operation.author.generation);
+        let changes = self.changes.get_mut(&operation.volume).expect("a known volume");
+        let (deadline, fate, seen) = (NEVER, Fate::Open, Vec::new());
+        changes.push(Change { id, operation, zeros, issued, deadline, fate, too_late, seen });
+    }
+
+    pub fn end_change(&mut self, id: u64, volume: VolumeId, fate: Fate) -> Verdict {
+        let tick = self.tick();
+        let changes = self.changes.get_mut(&volume).expect("a known volume");
+        let place = changes.binary_search_by_key(&id, |change| change.id).expect("it was begun");
+        let change = &mut changes[place];
+        (change.fate, change.deadline) = (fate, change.deadline.min(tick));
+        let was_seen = !change.seen.is_empty();
+        require!(OneOwner, !(fate == Fate::Refused && was_seen), "{} was read", change.describe());
+        if fate != Fate::Acknowledged {
+            return Ok(());
+        }
+        let Operation { vm, author, .. } = change.operation;
+        let (writer, written) = self.writers.entry(vm).or_default();
+        let what = || format!("{volume}: {} was issued after {writer} wrote", change.describe());
+        require!(OneOwner, !(change.too_late && written.contains(&volume)), "{}", what());
+        require!(WholeVms, !change.too_late, "{} to {written:?}", what());
+        if author.generation > *writer {
+            (*writer, *written) = (author.generation, Vec::new());
+        }
+        if author.generation == *writer && !written.contains(&volume) {
+            written.push(volume);
+        }
+        for earlier in changes.iter_mut().filter(|change| change.operation.author < author) {
+            earlier.deadline = earlier.deadline.min(tick);
+        }
+        Ok(())
+    }
+
+    /// Every sector of the volume that anyone has tried to write.
+    pub fn written(&self, volume: VolumeId) -> impl Iterator<Item = Range<u64>> {
+        let writes = self.changes[&volume].iter().filter(|change| !change.zeros);
+        writes.map(|write| write.operation.sectors.clone())
+    }
+
+    pub fn begin_read(&mut self, id: u64, operation: Operation) {
+        let tick = self.tick();
+        self.reads.insert(id, (operation, tick));
+    }
+
+    pub fn end_read(&mut self, id: u64, data: &[u8]) -> Verdict {
+        let (Operation { volume, sectors, .. }, begun) =
+            self.reads.remove(&id).expect("it was begun");
+        let bytes = (sectors.end - sectors.start) * SECTOR_BYTES;
+        require!(FreshReads, data.len() as u64 == bytes, "read #{id} got {} bytes", data.len());
+        let found = sectors.clone().zip(data.chunks(SECTOR_BYTES as usize));
+        let found = found.map(|(sector, bytes)| (sector, origin(bytes, volume, sector)));
+        self.judge(id, volume, begun, found.collect())
+    }
+
+    /// Block status: all that lies outside `allocated` has in effect been read as zeros.
+    pub fn end_status(&mut self, id: u64, allocated: &[Range<u64>]) -> Verdict {
+        let (Operation { volume, sectors, .. }, begun) =
+            self.reads.remove(&id).expect("it was begun");
+        let is_hole =
+            |sector: &u64| !allocated.iter().any(|run| run.contains(&(sector * SECTOR_BYTES)));
+        self.judge(id, volume, begun, sectors.filter(is_hole).map(|s| (s, Some(0))).collect())
+    }
+
+    fn judge(
+        &mut self,
+        id: u64,
+        volume: VolumeId,
+        begun: Tick,
+        found: Vec<(u64, Option<u64>)>,
+    ) -> Verdict {
+        let read = Run { begun, ended: self.tick() };
+        let changes = self.changes.get_mut(&volume).expect("a known volume");
+        let (Some(first), Some(last)) = (found.first(), found.last()) else { return Ok(()) };
+        let overlaps = |range: &Range<u64>| range.start <= last.0 && first.0 < range.end;
+        let nearby: Vec<&Change> =
+            changes.iter().filter(|c| overlaps(&c.operation.sectors)).collect();
+        let (mut sightings, mut covering) = (Vec::new(), Vec::new());
+        for &(sector, write) in &found {
+            covering.clear();
+            covering.extend(nearby.iter().filter(|c| c.operation.sectors.contains(&sector)));
+            let place = || format!("read #{id} of {volume}, sector {sector}");
+            sightings.extend(explain(&covering, sector, write, read, place)?.map(|c| (c, sector)));
+        }
+        for (change, sector) in sightings {
+            let place = changes.binary_search_by_key(&change, |c| c.id).expect("just found");
+            changes[place].note(sector, read);
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> Tick {
+        self.tick += 1;
+        self.tick
+    }
+}
+
+/// The change that a read saw in one sector, or `None` if several zeroings could explain it.
+fn explain(
+    covering: &[&Change],
+    sector: u64,
+    write: Option<u64>,
+    read: Run,
+    place: impl Fn() -> String,
+) -> Verdict<Option<u64>> {
+    let matches = |c: &&&Change| if c.zeros { write == Some(0) } else { write == Some(c.id) };
+    let is_allowed = |change: &Change| change.fate != Fate::Refused && !change.too_late;
+    let candidates = || covering.iter().rev().filter(matches);
+    let mut possible =
+        candidates().filter(|c| is_allowed(c) && c.rival(covering, sector, read).is_none());
+    if let Some(change) = possible.next() {
+        return Ok(possible.next().is_none().then_some(change.id));
+    }
+    let seen = candidates().find(|change| !change.zeros || is_allowed(change));
+    require!(FreshReads, seen.is_some(), "{} holds what nobody wrote there", place());
+    let seen = seen.expect("just required");
+    require!(OneOwner, is_allowed(seen), "{} saw the fenced {}", place(), seen.describe());
+    let rival = seen.rival(covering, sector, read).expect("nothing else rules it out");
+    let detail = format!("{} saw {} in place of {}", place(), seen.describe(), rival.describe());
+    Err(super::Violation { promise: super::Promise::FreshReads, detail })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,66 @@
+//! The promises, checked from outside as a run goes: [`History`] sees what guests see, and
+//! [`Wiretap`] what travels between processes.
+
+mod history;
+mod sectors;
+mod wiretap;
+
+use std::fmt;
+
+pub use history::{Author, Fate, History, Operation};
+pub use sectors::{SECTOR_BYTES, stamped};
+pub use wiretap::{Wiretap, is_promise};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// P1 and P3. A guest can't tell a lost write from a stale read.
+    FreshReads,
+    /// P2.
+    OneOwner,
+    /// P4: one target at a time.
+    OneTarget,
+    /// P4: no request is dropped, and a healed cluster serves within 10 s.
+    Progress,
+    /// P5.
+    SafeAbort,
+    /// P6.
+    WholeVms,
+    /// P7.
+    NoAmnesia,
+    ExactlyOnce,
+    /// No request fails for a reason that isn't so.
+    TrueRefusals,
+    /// A volume's replicas have one log, and in the end the same data.
+    Agreement,
+    BoundedMemory,
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.detail)
+    }
+}
+
+impl std::error::Error for Violation {}
+
+pub type Verdict<T = ()> = Result<T, Violation>;
+
+/// Returns a [`Violation`] of the promise unless the condition holds.
+macro_rules! require {
+    ($promise:ident, $holds:expr, $($detail:tt)+) => {{
+        let holds: bool = $holds;
+        if !holds {
+            let (promise, detail) = ($crate::check::Promise::$promise, format!($($detail)+));
+            return Err($crate::check::Violation { promise, detail });
+        }
+    }};
+}
+
+pub(crate) use require;

@@ -1,0 +1,74 @@
+//! What survives the controller's death.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_proto::admin::{Export, ExportedVolume, Limits};
+use baton_proto::{DiskId, Generation, Grant, Mark, Placement, ShardId, State, VolumeId};
+
+#[derive(Default)]
+pub struct Catalog {
+    pub last_generation: Generation,
+    /// Each shard's disk, as last reported.
+    pub disks: BTreeMap<ShardId, DiskId>,
+    pub marks: BTreeMap<DiskId, Mark>,
+    pub volumes: BTreeMap<VolumeId, Volume>,
+    pub vms: Vec<Vm>,
+    /// Grants whose hosts have yet to confirm that they have closed the exports.
+    pub ended: Vec<Grant>,
+}
+
+pub struct Volume {
+    pub size_blocks: u64,
+    pub placement: Placement,
+    pub founding: Option<State>,
+    pub is_created: bool,
+    /// The members have yet to be seen where they are placed.
+    pub is_moving: bool,
+}
+
+pub struct Vm {
+    /// The first is the lead volume.
+    pub volumes: Vec<VolumeId>,
+    pub home: Option<Grant>,
+    pub moving: Option<Move>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Move {
+    pub to: Grant,
+    pub plan: Plan,
+    pub is_exported: bool,
+    pub is_switched: Option<bool>,
+}
+
+/// How a move ends. `finish` is timed from when the destination is ready, and `abort` from the
+/// beginning.
+#[derive(Clone, Copy, Debug)]
+pub enum Plan {
+    /// Detaches the VM, if it is attached, and attaches it again.
+    Attach,
+    Migrate {
+        finish_after: Duration,
+        abort_after: Option<Duration>,
+    },
+}
+
+impl Catalog {
+    pub fn export(&self, vm: usize, grant: Grant, claimed: bool) -> Export {
+        let exported = |id: &VolumeId| ExportedVolume {
+            id: *id,
+            name: id.to_string(),
+            size_blocks: self.volumes[id].size_blocks,
+            shards: self.volumes[id].placement.shards.to_vec(),
+            limits: Limits::default(),
+        };
+        let volumes = self.vms[vm].volumes.iter().map(exported).collect();
+        Export { attachment: vm.to_string(), grant, claimed, volumes }
+    }
+
+    /// The move to `to`, unless it is over.
+    pub fn current(&mut self, vm: usize, to: Grant) -> Option<&mut Move> {
+        self.vms[vm].moving.as_mut().filter(|moving| moving.to == to)
+    }
+}

@@ -1,0 +1,209 @@
+//! A scripted stand-in for the controllers. It makes the calls that they make, at its worst.
+
+mod calls;
+mod catalog;
+mod scripts;
+
+use std::cell::{Ref, RefCell};
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use baton_proto::admin::{AdminMessage, Command, Report};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{
+    Generation, Grant, HostId, Link, Message, Op, Party, Placement, ShardId, Time, VolumeId,
+};
+
+use self::calls::{Call, Calls, Response};
+pub use self::catalog::{Catalog, Plan};
+use self::catalog::{Move, Vm, Volume};
+use self::scripts::Script;
+use crate::check::Verdict;
+use crate::dice::Dice;
+
+/// What the scripts share.
+pub struct Desk {
+    now: Time,
+    dice: Dice,
+    catalog: Catalog,
+    calls: Calls,
+    alarms: BTreeSet<Time>,
+    /// Moves that have been declared aborted since the last turn.
+    aborted: Vec<Generation>,
+}
+
+pub struct Controller {
+    desk: Rc<RefCell<Desk>>,
+    scripts: Vec<Pin<Box<dyn Future<Output = Verdict>>>>,
+    sent: Vec<(Party, Message)>,
+}
+
+impl Controller {
+    pub fn new(dice: Dice, shards: Vec<ShardId>) -> Self {
+        let (now, catalog, alarms, aborted) = Default::default();
+        let desk = Desk { now, dice, catalog, calls: Calls::new(shards), alarms, aborted };
+        Self { desk: Rc::new(RefCell::new(desk)), scripts: Vec::new(), sent: Vec::new() }
+    }
+
+    pub fn catalog(&self) -> Ref<'_, Catalog> {
+        Ref::map(self.desk.borrow(), |desk| &desk.catalog)
+    }
+
+    /// Adds a VM with a volume on each of these sets of shards.
+    pub fn add_vm(&mut self, size_blocks: u64, placements: &[[ShardId; REPLICAS]]) {
+        let mut volumes = Vec::new();
+        for &shards in placements {
+            let id = VolumeId(self.catalog().volumes.len() as u64 + 1);
+            let placement = Placement { version: 0, shards };
+            let volume = Volume {
+                size_blocks,
+                placement,
+                founding: None,
+                is_created: false,
+                is_moving: false,
+            };
+            self.desk.borrow_mut().catalog.volumes.insert(id, volume);
+            self.run(|script| script.create(id));
+            volumes.push(id);
+        }
+        self.desk.borrow_mut().catalog.vms.push(Vm { volumes, home: None, moving: None });
+    }
+
+    /// Begins a move, unless the VM has one under way.
+    pub fn begin(&mut self, vm: usize, host: HostId, plan: Plan) {
+        let mut desk = self.desk.borrow_mut();
+        let catalog = &mut desk.catalog;
+        if catalog.vms[vm].moving.is_none() {
+            catalog.last_generation.0 += 1;
+            let to = Grant { generation: catalog.last_generation, host };
+            catalog.vms[vm].moving = Some(Move { to, plan, is_exported: false, is_switched: None });
+            drop(desk);
+            self.resume_move(vm);
+        }
+    }
+
+    pub fn place(&mut self, id: VolumeId, shards: [ShardId; REPLICAS]) {
+        self.desk.borrow_mut().catalog.volumes.entry(id).and_modify(|volume| {
+            volume.placement = Placement { version: volume.placement.version + 1, shards };
+            volume.is_moving = true;
+        });
+        self.run(|script| script.place(id));
+    }
+
+    pub fn ask(&mut self, volume: VolumeId, op: Op) {
+        self.run(|script| script.just(Call::Ask(volume, op)));
+    }
+
+    pub fn tell(&mut self, shard: ShardId, command: Command) {
+        self.run(|script| script.just(Call::Tell(Party::Shard(shard), command)));
+    }
+
+    pub fn repeat_an_old_call(&mut self) {
+        let Desk { calls, dice, .. } = &mut *self.desk.borrow_mut();
+        calls.repeat_an_old_one(dice);
+    }
+
+    /// Forgets all but the catalog, and takes up from there whatever is half done.
+    pub fn restart(&mut self) {
+        self.scripts.clear();
+        self.desk.borrow_mut().calls.drop_all();
+        let volumes = self
+            .catalog()
+            .volumes
+            .iter()
+            .map(|(&id, v)| (id, v.is_created, v.is_moving))
+            .collect::<Vec<_>>();
+        for (id, is_created, is_moving) in volumes {
+            if !is_created {
+                self.run(|script| script.create(id));
+            } else if is_moving {
+                self.run(|script| script.place(id));
+            }
+        }
+        let vms = self.catalog().vms.len();
+        (0..vms).for_each(|vm| self.resume_move(vm));
+        self.run(Script::unexport_ended);
+    }
+
+    /// A host that has been away may have missed a volume's move.
+    pub fn handle_link(&mut self, party: Party, link: Link) {
+        let vms = self.catalog().vms.len();
+        for vm in (0..vms).filter(|_| link == Link::Up && matches!(party, Party::Host(_))) {
+            self.run(|script| script.refresh(vm));
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Party, message: Message) {
+        match (from, message) {
+            (Party::Shard(shard), Message::Reply(reply)) => {
+                self.desk.borrow_mut().calls.handle_reply(now, shard, reply);
+            }
+            (Party::Shard(shard), Message::Admin(AdminMessage::Report(report))) => {
+                self.take_report(shard, &report);
+            }
+            (_, Message::Admin(AdminMessage::Done { tag, .. })) => {
+                self.desk.borrow_mut().calls.finish(tag, Response::Done);
+            }
+            _ => {}
+        }
+    }
+
+    /// Runs each script as far as it can go. Returns the moves that it has declared aborted.
+    pub fn turn(&mut self, now: Time) -> Verdict<Vec<Generation>> {
+        self.desk.borrow_mut().now = now;
+        self.desk.borrow_mut().alarms.retain(|&alarm| alarm > now);
+        let mut context = Context::from_waker(Waker::noop());
+        for mut script in std::mem::take(&mut self.scripts) {
+            match script.as_mut().poll(&mut context) {
+                Poll::Ready(verdict) => verdict?,
+                Poll::Pending => self.scripts.push(script),
+            }
+        }
+        let Desk { calls, dice, aborted, .. } = &mut *self.desk.borrow_mut();
+        calls.dispatch(now, dice, &mut self.sent);
+        Ok(std::mem::take(aborted))
+    }
+
+    pub fn take_sent(&mut self) -> Vec<(Party, Message)> {
+        std::mem::take(&mut self.sent)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let desk = self.desk.borrow();
+        desk.calls.next_send().into_iter().chain(desk.alarms.first().copied()).min()
+    }
+
+    fn take_report(&mut self, shard: ShardId, report: &Report) {
+        let catalog = &mut self.desk.borrow_mut().catalog;
+        let Report { boot, disk, mark, .. } = *report;
+        catalog.disks.insert(shard, disk);
+        let known = catalog.marks.get(&disk).copied();
+        match mark {
+            None => {
+                let witness = AdminMessage::Witness { boot, disk, mark: known };
+                self.sent.push((Party::Shard(shard), Message::Admin(witness)));
+            }
+            Some(new)
+                if known.is_none_or(|old| (old.run, old.position) < (new.run, new.position)) =>
+            {
+                catalog.marks.insert(disk, new);
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn resume_move(&mut self, vm: usize) {
+        let Some(moving) = self.catalog().vms[vm].moving else { return };
+        self.run(|script| script.begin(vm, moving));
+        if let Plan::Migrate { abort_after: Some(after), .. } = moving.plan {
+            self.run(|script| script.abort(vm, moving.to, after));
+        }
+    }
+
+    fn run<F: Future<Output = Verdict> + 'static>(&mut self, script: impl FnOnce(Script) -> F) {
+        self.scripts.push(Box::pin(script(Script(self.desk.clone()))));
+        self.desk.borrow_mut().alarms.insert(Time(0));
+    }
+}

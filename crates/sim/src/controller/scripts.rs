@@ -1,0 +1,208 @@
+//! What the controller does, step by step. It may die at any `await`, and each script is then run
+//! again from its start.
+
+use std::cell::{RefCell, RefMut};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use baton_proto::admin::Command;
+use baton_proto::planted::Bug;
+use baton_proto::{Answer, Grant, Op, Outcome, Party, Record, State, VolumeId};
+
+use super::Desk;
+use super::calls::{Call, Response};
+use super::catalog::{Catalog, Move, Plan};
+use crate::check::{Verdict, require};
+use crate::dice::ms;
+
+const POLL: Duration = ms(100);
+
+#[derive(Clone)]
+pub struct Script(pub Rc<RefCell<Desk>>);
+
+impl Script {
+    pub async fn create(self, id: VolumeId) -> Verdict {
+        let state = loop {
+            if let Some(state) = self.founding(id) {
+                break state;
+            }
+            self.sleep(ms(5)).await;
+        };
+        for founder in state.members.iter().rev() {
+            let create = Command::Create { volume: id, state: Box::new(state.clone()) };
+            self.call(Call::Tell(Party::Shard(founder.shard), create)).await;
+        }
+        self.catalog().volumes.entry(id).and_modify(|volume| volume.is_created = true);
+        Ok(())
+    }
+
+    pub async fn begin(self, vm: usize, Move { to, plan, .. }: Move) -> Verdict {
+        let (volumes, home) = self.vm(vm);
+        while !volumes.iter().all(|id| self.catalog().volumes[id].is_created) {
+            self.sleep(ms(5)).await;
+        }
+        if let (Plan::Attach, Some(home)) = (plan, home) {
+            self.commit(&volumes, Record::Withdraw(home.generation)).await;
+            self.commit(&volumes, Record::Release(home.generation)).await;
+        }
+        if self.commit(&volumes, Record::Offer(to)).await.contains(&Outcome::Fenced) {
+            return self.settle(vm, to, Record::Withdraw(to.generation)).await;
+        }
+        if let Plan::Migrate { finish_after, .. } = plan {
+            if let Some(moving) = self.catalog().current(vm, to) {
+                moving.is_exported = true;
+            }
+            self.export(vm, to, false).await;
+            self.sleep(finish_after).await;
+        }
+        self.settle(vm, to, Record::Claim(to)).await
+    }
+
+    pub async fn abort(self, vm: usize, to: Grant, after: Duration) -> Verdict {
+        self.sleep(after).await;
+        self.settle(vm, to, Record::Withdraw(to.generation)).await
+    }
+
+    /// Tries to end the move by `record`. The lead volume picks the winner, and the rest follow.
+    async fn settle(self, vm: usize, to: Grant, record: Record) -> Verdict {
+        let (volumes, home) = self.vm(vm);
+        let is_switched = matches!(
+            (&record, self.commit(&volumes[..1], record.clone()).await[0]),
+            (Record::Claim(_), Outcome::Applied | Outcome::Repeated) | (_, Outcome::TooLate)
+        );
+        let earlier = self.catalog().current(vm, to).map(|m| m.is_switched.replace(is_switched));
+        let Some(earlier) = earlier else { return Ok(()) };
+        require!(SafeAbort, earlier != Some(!is_switched), "{to:?} both switched and aborted");
+
+        if is_switched {
+            let claims = self.commit(&volumes[1..], Record::Claim(to)).await;
+            let is_torn = claims.contains(&Outcome::Fenced) && self.is_current(vm, to);
+            require!(WholeVms, !is_torn, "{to:?} won the lead volume, and then got {claims:?}");
+            if let Some(home) = home {
+                self.commit(&volumes, Record::Release(home.generation)).await;
+            }
+        } else {
+            self.0.borrow_mut().aborted.push(to.generation);
+            if Bug::AbortSwitchesOneDisk.is_planted() && volumes.len() > 1 {
+                self.commit(&volumes[1..2], Record::Claim(to)).await;
+            }
+            self.commit(&volumes[1..], Record::Withdraw(to.generation)).await;
+        }
+        if !self.is_current(vm, to) {
+            return Ok(());
+        }
+        let (stays, ends) = if is_switched { (Some(to), home) } else { (home, Some(to)) };
+        (self.catalog().vms[vm].home, self.catalog().vms[vm].moving) = (stays, None);
+        self.catalog().ended.extend(ends);
+        self.clone().refresh(vm).await?;
+        self.unexport_ended().await
+    }
+
+    /// Tells a VM's hosts where its volumes are now.
+    pub async fn refresh(self, vm: usize) -> Verdict {
+        if let (_, Some(home)) = self.vm(vm) {
+            self.export(vm, home, true).await;
+        }
+        let moving = self.catalog().vms[vm].moving.filter(|moving| moving.is_exported);
+        if let Some(Move { to, .. }) = moving {
+            self.export(vm, to, false).await;
+        }
+        Ok(())
+    }
+
+    pub async fn unexport_ended(self) -> Verdict {
+        // Meanwhile, the guest there is a zombie.
+        let delay = self.0.borrow_mut().dice.span(ms(1), ms(1000));
+        self.sleep(delay).await;
+        let ended = self.catalog().ended.clone();
+        for Grant { generation, host } in ended {
+            self.call(Call::Tell(Party::Host(host), Command::Unexport { generation })).await;
+            self.catalog().ended.retain(|grant| grant.generation != generation);
+        }
+        Ok(())
+    }
+
+    pub async fn place(self, id: VolumeId) -> Verdict {
+        let placement = self.catalog().volumes[&id].placement.clone();
+        self.commit(&[id], Record::Place(placement.clone())).await;
+        while self.catalog().volumes[&id].placement == placement {
+            if let Response::Answer(Answer::Description(described)) =
+                self.call(Call::Ask(id, Op::Describe)).await
+                && let members = described.state.members
+                && members.len() == placement.shards.len()
+                && members.iter().all(|m| m.voter && placement.shards.contains(&m.shard))
+            {
+                let mut catalog = self.catalog();
+                let volume = catalog.volumes.get_mut(&id).expect("volumes are never deleted");
+                volume.is_moving &= volume.placement != placement;
+                break;
+            }
+            self.sleep(POLL).await;
+        }
+        let vm = self.catalog().vms.iter().position(|vm| vm.volumes.contains(&id));
+        self.refresh(vm.expect("each volume is some VM's")).await
+    }
+
+    pub async fn just(self, call: Call) -> Verdict {
+        self.call(call).await;
+        Ok(())
+    }
+
+    fn founding(&self, id: VolumeId) -> Option<State> {
+        let Catalog { volumes, disks, .. } = &mut *self.catalog();
+        let volume = volumes.get_mut(&id)?;
+        let [a, b, c] = volume.placement.shards.map(|shard| Some((shard, *disks.get(&shard)?)));
+        let state = State::new(volume.size_blocks, [a?, b?, c?]);
+        Some(volume.founding.get_or_insert(state).clone())
+    }
+
+    async fn export(&self, vm: usize, grant: Grant, claimed: bool) {
+        let export = Box::new(self.catalog().export(vm, grant, claimed));
+        self.call(Call::Tell(Party::Host(grant.host), Command::Export(export))).await;
+    }
+
+    /// Commits the record on each of the volumes, all at once.
+    async fn commit(&self, volumes: &[VolumeId], record: Record) -> Vec<Outcome> {
+        let ask = |&id| self.0.borrow_mut().calls.make(Call::Ask(id, Op::Commit(record.clone())));
+        let mut outcomes = Vec::new();
+        for tag in volumes.iter().map(ask).collect::<Vec<_>>() {
+            match self.response(tag).await {
+                Response::Answer(Answer::Committed { outcome, .. }) => outcomes.push(outcome),
+                other => panic!("{record:?} was answered with {other:?}"),
+            }
+        }
+        outcomes
+    }
+
+    async fn call(&self, call: Call) -> Response {
+        let tag = self.0.borrow_mut().calls.make(call);
+        self.response(tag).await
+    }
+
+    async fn response(&self, tag: u64) -> Response {
+        poll_fn(|_| self.0.borrow_mut().calls.take_response(tag).map_or(Poll::Pending, Poll::Ready))
+            .await
+    }
+
+    async fn sleep(&self, span: Duration) {
+        let until = self.0.borrow().now + span;
+        self.0.borrow_mut().alarms.insert(until);
+        poll_fn(|_| if self.0.borrow().now < until { Poll::Pending } else { Poll::Ready(()) })
+            .await;
+    }
+
+    fn is_current(&self, vm: usize, to: Grant) -> bool {
+        self.catalog().current(vm, to).is_some()
+    }
+
+    fn vm(&self, vm: usize) -> (Vec<VolumeId>, Option<Grant>) {
+        let vm = &self.catalog().vms[vm];
+        (vm.volumes.clone(), vm.home)
+    }
+
+    fn catalog(&self) -> RefMut<'_, Catalog> {
+        RefMut::map(self.0.borrow_mut(), |desk| &mut desk.catalog)
+    }
+}

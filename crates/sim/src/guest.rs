@@ -1,0 +1,242 @@
+//! A VM's I/O. A guest knows nothing of migrations: it goes on until it is fenced, and a little
+//! beyond.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_core::agent::{Completion, DiskKey, Io, IoError};
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
+use baton_proto::{Time, VolumeId};
+
+use crate::check::{Author, Fate, History, Operation, SECTOR_BYTES, Verdict, require, stamped};
+use crate::dice::{Dice, ms, us};
+use crate::trace::Trace;
+
+pub const VOLUME_BLOCKS: u64 = 3 * EXTENT_BLOCKS;
+pub const BLOCK_SECTORS: u64 = BLOCK_BYTES as u64 / SECTOR_BYTES;
+pub const VOLUME_SECTORS: u64 = VOLUME_BLOCKS * BLOCK_SECTORS;
+
+/// Most I/O falls in these blocks, so that it collides: at both ends, and across two extents.
+const HOT_BLOCKS: [Range<u64>; 3] =
+    [0..6, EXTENT_BLOCKS - 4..EXTENT_BLOCKS + 4, VOLUME_BLOCKS - 4..VOLUME_BLOCKS];
+/// How many refusals a zombie takes before it gives up.
+const REFUSALS_MAX: u32 = 6;
+
+/// How guests behave.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// The longest pause between bursts. `None` leaves guests idle.
+    pub pause: Option<Duration>,
+    /// The most requests in a burst, and in flight.
+    pub depth: u64,
+    pub read_percent: u64,
+    /// Of writes.
+    pub trim_percent: u64,
+    /// Of all requests: those that don't keep to whole blocks, and those that may be long and fall
+    /// anywhere.
+    pub partial_percent: u64,
+    pub large_percent: u64,
+}
+
+impl Load {
+    pub const STEADY: Self = Self {
+        pause: Some(ms(40)),
+        depth: 3,
+        read_percent: 35,
+        trim_percent: 5,
+        partial_percent: 20,
+        large_percent: 0,
+    };
+    pub const IDLE: Self = Self { pause: None, ..Self::STEADY };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Read,
+    Status,
+    Write,
+    Trim,
+}
+
+/// What the guests share: the record of what they did, and how long they waited.
+#[derive(Default)]
+pub struct Logbook {
+    pub history: History,
+    pub trace: Trace,
+    pub last_id: u64,
+    pub answered: u64,
+    pub longest_stall: Duration,
+    /// Some disk has been short of room, so a write may be refused for that.
+    pub space_was_short: bool,
+    pub refused_for_space: u64,
+}
+
+struct Pending {
+    verb: Verb,
+    operation: Operation,
+    issued_at: Time,
+}
+
+pub struct Guest {
+    pub vm: usize,
+    pub volumes: Vec<VolumeId>,
+    pub author: Author,
+    /// A migration's destination only reads until the VM resumes there.
+    pub resumes_at: Time,
+    burst_at: Time,
+    pending: BTreeMap<u64, Pending>,
+    refusals: u32,
+    /// Requests that it has been told to make, ahead of its own.
+    errands: Vec<(Verb, VolumeId, Range<u64>)>,
+}
+
+impl Guest {
+    pub fn new(vm: usize, volumes: Vec<VolumeId>, author: Author, resumes_at: Time) -> Self {
+        let (burst_at, pending, errands) = Default::default();
+        Self { vm, volumes, author, resumes_at, burst_at, pending, refusals: 0, errands }
+    }
+
+    pub fn request(&mut self, verb: Verb, volume: VolumeId, sectors: Range<u64>) {
+        self.errands.push((verb, volume, sectors));
+    }
+
+    /// When the oldest of its unanswered requests was made.
+    pub fn waiting_since(&self) -> Option<Time> {
+        let asked = (!self.errands.is_empty()).then_some(Time(0));
+        asked.or(self.pending.values().next().map(|pending| pending.issued_at))
+    }
+
+    pub fn next_burst(&self, load: &Load) -> Option<Time> {
+        let has_room = (self.pending.len() as u64) < load.depth && self.refusals < REFUSALS_MAX;
+        let own = (has_room && load.pause.is_some()).then_some(self.burst_at);
+        if self.errands.is_empty() { own } else { Some(Time(0)) }
+    }
+
+    pub fn burst(
+        &mut self,
+        now: Time,
+        load: &Load,
+        dice: &mut Dice,
+        logbook: &mut Logbook,
+    ) -> Vec<(u64, DiskKey, Io)> {
+        if self.next_burst(load).is_none_or(|at| now < at) {
+            return Vec::new();
+        }
+        if let (true, Some(pause)) = (self.errands.is_empty(), load.pause) {
+            for _ in 0..dice.within(1..=load.depth - self.pending.len() as u64) {
+                let verb = self.choose_verb(now, load, dice);
+                self.request(verb, dice.pick(&self.volumes), choose_sectors(verb, load, dice));
+            }
+            let is_hasty = dice.percent(25);
+            self.burst_at = now + dice.span(if is_hasty { us(100) } else { pause / 4 }, pause);
+            if now < self.resumes_at {
+                self.burst_at = self.burst_at.min(self.resumes_at);
+            }
+        }
+        let errands = std::mem::take(&mut self.errands).into_iter();
+        errands
+            .map(|(verb, volume, sectors)| self.issue(now, logbook, verb, volume, sectors))
+            .collect()
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        self.pending.contains_key(&id)
+    }
+
+    /// Returns whether it was told that its generation is over.
+    pub fn complete(
+        &mut self,
+        now: Time,
+        id: u64,
+        result: Result<Completion, IoError>,
+        logbook: &mut Logbook,
+    ) -> Verdict<bool> {
+        let Pending { verb, operation, issued_at } =
+            self.pending.remove(&id).expect("it awaits it");
+        logbook.answered += 1;
+        logbook.longest_stall = logbook.longest_stall.max(now - issued_at);
+        let is_change = matches!(verb, Verb::Write | Verb::Trim);
+        let is_fenced = matches!(result, Err(IoError::Fenced | IoError::Unconfirmed));
+        let fate = match &result {
+            Ok(_) => Fate::Acknowledged,
+            Err(IoError::Fenced) if is_one_record(&operation.sectors) => Fate::Refused,
+            Err(error) => {
+                let is_full = *error == IoError::NoSpace && is_change && logbook.space_was_short;
+                require!(TrueRefusals, is_fenced || is_full, "#{id}, {operation:?}: {error}");
+                logbook.refused_for_space += u64::from(is_full);
+                Fate::Failed
+            }
+        };
+        match result {
+            Ok(Completion::Data(data)) => logbook.history.end_read(id, &data)?,
+            Ok(Completion::Allocated(runs)) => logbook.history.end_status(id, &runs)?,
+            _ if is_change => logbook.history.end_change(id, operation.volume, fate)?,
+            _ => {}
+        }
+        self.refusals += u32::from(is_fenced);
+        Ok(is_fenced)
+    }
+
+    fn choose_verb(&self, now: Time, load: &Load, dice: &mut Dice) -> Verb {
+        if now < self.resumes_at || dice.percent(load.read_percent) {
+            if dice.percent(8) { Verb::Status } else { Verb::Read }
+        } else if dice.percent(load.trim_percent) {
+            Verb::Trim
+        } else {
+            Verb::Write
+        }
+    }
+
+    fn issue(
+        &mut self,
+        now: Time,
+        logbook: &mut Logbook,
+        verb: Verb,
+        volume: VolumeId,
+        sectors: Range<u64>,
+    ) -> (u64, DiskKey, Io) {
+        logbook.last_id += 1;
+        let (id, offset) = (logbook.last_id, sectors.start * SECTOR_BYTES);
+        let length = sectors.end * SECTOR_BYTES - offset;
+        let io = match verb {
+            Verb::Read => Io::Read { offset, length },
+            Verb::Status => Io::Status { offset, length },
+            Verb::Write => Io::Write { offset, data: stamped(id, volume, sectors.clone()) },
+            Verb::Trim => Io::Zero { offset, length },
+        };
+        let operation = Operation { vm: self.vm, volume, sectors, author: self.author };
+        logbook.trace.note(now, format_args!("guest #{id} {verb:?} {operation:?}"));
+        match verb {
+            Verb::Read | Verb::Status => logbook.history.begin_read(id, operation.clone()),
+            _ => logbook.history.begin_change(id, operation.clone(), verb == Verb::Trim),
+        }
+        self.pending.insert(id, Pending { verb, operation, issued_at: now });
+        (id, DiskKey { volume, generation: self.author.generation }, io)
+    }
+}
+
+fn choose_sectors(verb: Verb, load: &Load, dice: &mut Dice) -> Range<u64> {
+    let (within, longest) = match verb {
+        Verb::Trim if dice.percent(20) => (0..VOLUME_BLOCKS, VOLUME_BLOCKS),
+        _ if dice.percent(load.large_percent) => (0..VOLUME_BLOCKS, IO_BLOCKS_MAX + 8),
+        Verb::Write => (dice.pick(&HOT_BLOCKS), 2),
+        _ => (dice.pick(&HOT_BLOCKS), 6),
+    };
+    let first = dice.within(within.start..=within.end - 1);
+    let end = (first + dice.within(1..=longest)).min(within.end);
+    let (start, end) = (first * BLOCK_SECTORS, end * BLOCK_SECTORS);
+    if !dice.percent(load.partial_percent) {
+        return start..end;
+    }
+    let start = start + dice.below(BLOCK_SECTORS);
+    start..(end - dice.below(BLOCK_SECTORS)).max(start + 1)
+}
+
+/// Whether a change travels as a single record. The fence may fall between the parts of any other.
+fn is_one_record(sectors: &Range<u64>) -> bool {
+    let (first, last) = (sectors.start / BLOCK_SECTORS, (sectors.end - 1) / BLOCK_SECTORS);
+    let is_whole = (sectors.start | sectors.end).is_multiple_of(BLOCK_SECTORS);
+    let fits = last - first < IO_BLOCKS_MAX && first / EXTENT_BLOCKS == last / EXTENT_BLOCKS;
+    first == last || (is_whole && fits)
+}

@@ -1,0 +1,144 @@
+//! A hypervisor: what `baton-host` does, with guests in place of NBD.
+
+use std::collections::BTreeMap;
+
+use baton_core::agent::{Agent, Event, Standing};
+use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
+use baton_proto::{Generation, HostId, Message, Party, Time};
+
+use crate::check::{Author, Verdict, Wiretap, require};
+use crate::dice::{Dice, ms, us};
+use crate::guest::{Guest, Load, Logbook};
+
+pub struct Host {
+    pub id: HostId,
+    dice: Dice,
+    pub agent: Option<Agent>,
+    run: u32,
+    /// What the agent keeps on its own disk.
+    exports: BTreeMap<Generation, Export>,
+    pub guests: BTreeMap<Generation, Guest>,
+    /// Commands that are answered once their sessions are open.
+    exporting: Vec<(u64, Generation)>,
+    /// Answers for the controller.
+    pub done: Vec<Message>,
+}
+
+impl Host {
+    pub fn new(id: HostId, dice: Dice) -> Self {
+        let (exports, guests, exporting, done) = Default::default();
+        Self { id, dice, agent: None, run: 0, exports, guests, exporting, done }
+    }
+
+    pub fn start(&mut self, now: Time, local: Time) {
+        self.run += 1;
+        self.agent = Some(Agent::new(self.dice.entropy(), local));
+        for export in self.exports.clone().into_values() {
+            self.export(now, local, export).expect("it was exported before");
+        }
+    }
+
+    /// What its guests have in flight is never answered.
+    pub fn stop(&mut self) {
+        self.agent = None;
+        self.guests.clear();
+        self.exporting.clear();
+    }
+
+    pub fn handle_message(&mut self, now: Time, local: Time, from: Party, message: Message) {
+        match message {
+            Message::Admin(AdminMessage::Command { tag, command: Command::Export(export) }) => {
+                let generation = export.grant.generation;
+                match self.export(now, local, *export) {
+                    Ok(()) => self.exporting.push((tag, generation)),
+                    Err(error) => self.answer(tag, Err(error)),
+                }
+            }
+            Message::Admin(AdminMessage::Command {
+                tag,
+                command: Command::Unexport { generation },
+            }) => {
+                self.agent().unexport(generation);
+                self.exports.remove(&generation);
+                self.guests.remove(&generation);
+                self.answer(tag, Ok(Done::Ok));
+            }
+            message => self.agent().handle_message(local, from, message),
+        }
+    }
+
+    pub fn turn(
+        &mut self,
+        (now, local): (Time, Time),
+        load: &Load,
+        logbook: &mut Logbook,
+        wiretap: &mut Wiretap,
+    ) -> Verdict {
+        let agent = self.agent.as_mut().expect("only a running host has turns");
+        for guest in self.guests.values_mut() {
+            for (id, key, io) in guest.burst(now, load, &mut self.dice, logbook) {
+                agent.submit(local, id, key, io);
+            }
+        }
+        agent.turn(local);
+        while let Some(event) = agent.poll_event() {
+            match event {
+                Event::Moved(generation) => {
+                    self.exports.extend(agent.exported(generation).map(|e| (generation, e)));
+                }
+                Event::Done { id, result } => {
+                    let guest = self.guests.values_mut().find(|guest| guest.awaits(id));
+                    let Some(guest) = guest else { continue };
+                    logbook
+                        .trace
+                        .note(now, format_args!("{} #{id} {:?}", self.id, result.as_ref().err()));
+                    if guest.complete(now, id, result, logbook)? {
+                        wiretap.note_fenced(guest.volumes[0], guest.author.generation);
+                    }
+                }
+            }
+        }
+        let is_idle = self.guests.values().all(|guest| guest.waiting_since().is_none());
+        let held = agent.stats().window_bytes;
+        require!(
+            BoundedMemory,
+            !is_idle || held == 0,
+            "{} is idle, and holds {held} bytes",
+            self.id
+        );
+
+        for (tag, generation) in std::mem::take(&mut self.exporting) {
+            match self.agent().standing(generation) {
+                Some(Standing::Opening) => self.exporting.push((tag, generation)),
+                Some(Standing::Open) => self.answer(tag, Ok(Done::Ok)),
+                _ => self.answer(tag, Err(CommandError::Fenced)),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn agent(&mut self) -> &mut Agent {
+        self.agent.as_mut().expect("only a running host has input")
+    }
+
+    fn export(&mut self, now: Time, local: Time, export: Export) -> Result<(), CommandError> {
+        let generation = export.grant.generation;
+        self.agent().export(local, export)?;
+        let export = self.agent().exported(generation).expect("it has just been exported");
+        let guest = self.guests.entry(generation).or_insert_with(|| {
+            let vm = export.attachment.parse().expect("a VM's name is its number");
+            let volumes = export.volumes.iter().map(|volume| volume.id).collect();
+            let resumes_at = now + self.dice.span(us(100), ms(800));
+            Guest::new(vm, volumes, Author { generation, run: self.run }, resumes_at)
+        });
+        if export.claimed {
+            guest.resumes_at = now;
+        }
+        self.exports.insert(generation, export);
+        Ok(())
+    }
+
+    fn answer(&mut self, tag: u64, result: Result<Done, CommandError>) {
+        self.done.push(Message::Admin(AdminMessage::Done { tag, result }));
+    }
+}

@@ -1,0 +1,78 @@
+//! Runs seeds on all cores, or replays one.
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use baton_proto::planted::Bug;
+use baton_sim::Trace;
+use baton_sim::swarm::{self, Tally};
+use clap::Parser;
+use rayon::prelude::*;
+
+/// Baton's simulator. Set RAYON_NUM_THREADS to use fewer cores.
+#[derive(Parser)]
+enum Command {
+    /// Run a range of seeds, and list those that break a promise
+    Run {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// Plant a deliberate bug, such as no-fence
+        #[arg(long, value_parser = parse_bug)]
+        plant: Option<Bug>,
+    },
+    /// Print all that happens in one seed's run
+    Replay {
+        seed: u64,
+        #[arg(long, value_parser = parse_bug)]
+        plant: Option<Bug>,
+    },
+}
+
+fn parse_bug(name: &str) -> Result<Bug, String> {
+    let bug = Bug::ALL.into_iter().find(|(_, its)| *its == name);
+    bug.map(|(bug, _)| bug).ok_or_else(|| format!("the bugs are {:?}", Bug::ALL.map(|(_, n)| n)))
+}
+
+fn main() -> ExitCode {
+    let failures = match Command::parse() {
+        Command::Run { from, seeds, plant } => run(from, seeds, plant),
+        Command::Replay { seed, plant } => replay(seed, plant),
+    };
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(from: u64, seeds: u64, plant: Option<Bug>) -> u64 {
+    // A panic is reported with its seed, like any other violation.
+    std::panic::set_hook(Box::new(|_| {}));
+    let began = Instant::now();
+    let one = |seed| {
+        Bug::plant_in_thread(plant);
+        let verdict = swarm::run(seed, Trace::default());
+        verdict
+            .inspect_err(|violation| println!("seed {seed}: {violation}"))
+            .map_or((1, Tally::default()), |tally| (0, tally))
+    };
+    let (failures, tally) = (from..from + seeds)
+        .into_par_iter()
+        .map(one)
+        .reduce(Default::default, |a, b| (a.0 + b.0, a.1 + b.1));
+    println!("{seeds} seeds in {:.1?}, of which {failures} failed. {tally:?}", began.elapsed());
+    failures
+}
+
+fn replay(seed: u64, plant: Option<Bug>) -> u64 {
+    Bug::plant_in_thread(plant);
+    // Whoever reads the trace may stop early.
+    let trace = Trace::to(|line| _ = writeln!(std::io::stdout(), "{line}"));
+    match swarm::run(seed, trace) {
+        Ok(tally) => println!("every promise held. {tally:?}"),
+        Err(violation) => {
+            println!("{violation}");
+            return 1;
+        }
+    }
+    0
+}

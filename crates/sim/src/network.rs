@@ -1,0 +1,277 @@
+//! Connections as `baton-net` keeps them, over paths that can be cut, slowed or garbled.
+//!
+//! A cut holds messages back, as TCP does. They are lost only when the connection is given up, and
+//! then each end learns of it in its own time. Garbling goes beyond what TCP can do.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_proto::{Link, Message, Time};
+
+use crate::dice::{Dice, ms, us};
+use crate::traffic::data_bytes;
+
+/// A process, by its place in the world.
+pub type Pid = usize;
+
+/// How often silent connections are looked for, and missing ones dialled.
+pub const TICK: Duration = ms(20);
+/// How long a connection lasts once its packets go unacknowledged.
+const GIVE_UP: (Duration, Duration) = (ms(300), ms(1200));
+/// The wait after a dial that was refused, and after one that met silence.
+const BACKOFF: (Duration, Duration) = (ms(1), ms(128));
+const CONNECT_PATIENCE: Duration = ms(200);
+/// What TCP may wait before it sends again what a cut has dropped.
+const RETRANSMIT: (Duration, Duration) = (ms(1), ms(200));
+const BYTES_PER_US: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Running,
+    Paused,
+    /// The machine is there, and refuses connections.
+    Dead,
+    Off,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Message(Message),
+    Link(Link),
+}
+
+enum Packet {
+    Open,
+    Message(Message),
+    Close,
+}
+
+/// One direction between two processes, and the receiver's end of their connection.
+#[derive(Default)]
+struct Path {
+    /// Each with when it arrives, and the number of its connection.
+    packets: VecDeque<(Time, u64, Packet)>,
+    cuts: u32,
+    lag: Duration,
+    garbled_percent: u64,
+
+    /// The connection that the receiver believes in.
+    connection: Option<u64>,
+    /// The latest connection, until either end has dropped it.
+    sound: Option<u64>,
+    /// What the receiver has yet to be told of its own end.
+    notices: VecDeque<Link>,
+    give_up_at: Option<Time>,
+    /// Set while the receiver wants a connection.
+    dial_at: Option<Time>,
+}
+
+pub struct Network {
+    dice: Dice,
+    presence: Vec<Presence>,
+    /// By receiver, then by sender.
+    paths: Vec<Vec<Path>>,
+    connections: u64,
+}
+
+impl Network {
+    pub fn new(dice: Dice, processes: usize) -> Self {
+        let paths = (0..processes).map(|_| (0..processes).map(|_| Path::default()).collect());
+        let presence = vec![Presence::Dead; processes];
+        Self { dice, presence, paths: paths.collect(), connections: 0 }
+    }
+
+    pub fn send(&mut self, now: Time, from: Pid, to: Pid, message: Message) {
+        let Some(connection) = self.paths[from][to].connection else { return };
+        if !self.is_alive(to) || self.paths[to][from].sound != Some(connection) {
+            if self.presence[to] != Presence::Off && self.paths[to][from].cuts == 0 {
+                self.push(now, to, from, connection, Packet::Close);
+            }
+            return;
+        }
+        if !self.dice.percent(self.paths[to][from].garbled_percent) {
+            return self.push(now, from, to, connection, Packet::Message(message));
+        }
+        // It is lost, overtakes others, or arrives again much later.
+        for _ in 0..self.dice.below(3) {
+            let arrival = now + self.dice.span(us(10), ms(100));
+            let packets = &mut self.paths[to][from].packets;
+            let place = packets.iter().rposition(|p| p.0 <= arrival || matches!(p.2, Packet::Open));
+            let copy = (arrival, connection, Packet::Message(message.clone()));
+            packets.insert(place.map_or(0, |before| before + 1), copy);
+        }
+    }
+
+    pub fn connect(&mut self, now: Time, from: Pid, to: Pid) {
+        let end = &mut self.paths[from][to];
+        end.dial_at = Some(now);
+        match end.connection {
+            Some(_) => end.notices.push_back(Link::Up),
+            None => self.dial(now, from, to),
+        }
+    }
+
+    pub fn forget(&mut self, from: Pid, to: Pid) {
+        self.paths[from][to].dial_at = None;
+    }
+
+    /// When `to` next has input. It may be reading only notices from some senders.
+    pub fn next_input(&self, to: Pid, reads: impl Fn(Pid) -> bool) -> Option<Time> {
+        let due = |(from, path): (Pid, &Path)| {
+            if !path.notices.is_empty() {
+                return Some(Time(0));
+            }
+            path.packets.front().filter(|_| path.cuts == 0 && reads(from)).map(|packet| packet.0)
+        };
+        self.paths[to].iter().enumerate().filter_map(due).min()
+    }
+
+    pub fn receive(&mut self, now: Time, from: Pid, to: Pid, reads: bool) -> Option<Input> {
+        loop {
+            let path = &mut self.paths[to][from];
+            if let Some(link) = path.notices.pop_front() {
+                return Some(Input::Link(link));
+            }
+            let is_open = path.cuts == 0 && reads;
+            let (_, connection, packet) = path.packets.pop_front_if(|p| is_open && p.0 <= now)?;
+            match packet {
+                Packet::Open => {
+                    path.notices.extend(path.connection.replace(connection).map(|_| Link::Down));
+                    path.notices.push_back(Link::Up);
+                    path.give_up_at = None;
+                    path.dial_at = path.dial_at.map(|_| now);
+                }
+                _ if path.connection != Some(connection) => {}
+                Packet::Message(message) => return Some(Input::Message(message)),
+                Packet::Close => {
+                    self.close(now, to, from);
+                    self.dial(now, to, from);
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let processes = self.presence.len();
+        for (me, peer) in (0..processes * processes).map(|i| (i / processes, i % processes)) {
+            let is_clear = self.is_clear(me, peer);
+            let end = &mut self.paths[me][peer];
+            if self.presence[me] != Presence::Running {
+                continue;
+            } else if end.connection.is_none() {
+                self.dial(now, me, peer);
+            } else if is_clear && end.connection == end.sound {
+                end.give_up_at = None;
+            } else if now
+                >= *end.give_up_at.get_or_insert_with(|| now + self.dice.span(GIVE_UP.0, GIVE_UP.1))
+            {
+                self.close(now, me, peer);
+            }
+        }
+    }
+
+    pub fn presence(&self, process: Pid) -> Presence {
+        self.presence[process]
+    }
+
+    pub fn set_presence(&mut self, now: Time, process: Pid, presence: Presence) {
+        self.presence[process] = presence;
+        if self.is_alive(process) {
+            return;
+        }
+        for peer in 0..self.presence.len() {
+            // What it had sent last may not have left the machine.
+            let sent = &mut self.paths[peer][process].packets;
+            sent.truncate(self.dice.index(2 * sent.len() + 1));
+            let end = &mut self.paths[process][peer];
+            let connection = end.sound.or(end.connection);
+            let Path { cuts, lag, garbled_percent, .. } = *end;
+            *end = Path { cuts, lag, garbled_percent, ..Path::default() };
+            self.paths[peer][process].sound = None;
+            if let (Some(connection), Presence::Dead) = (connection, presence) {
+                self.push(now, process, peer, connection, Packet::Close);
+            }
+        }
+    }
+
+    pub fn cut(&mut self, from: Pid, to: Pid) {
+        self.paths[to][from].cuts += 1;
+    }
+
+    pub fn mend(&mut self, now: Time, from: Pid, to: Pid) {
+        let path = &mut self.paths[to][from];
+        path.cuts -= 1;
+        if let Some((arrival, ..)) = path.packets.front_mut() {
+            *arrival = (now + self.dice.span(RETRANSMIT.0, RETRANSMIT.1)).max(*arrival);
+        }
+    }
+
+    pub fn set_lag(&mut self, from: Pid, to: Pid, lag: Duration) {
+        self.paths[to][from].lag = lag;
+    }
+
+    /// Garbling ends with a reset, since the protocol may count on being told of a loss.
+    pub fn set_garbling(&mut self, now: Time, from: Pid, to: Pid, percent: u64) {
+        if std::mem::replace(&mut self.paths[to][from].garbled_percent, percent) > percent {
+            self.reset(now, to, from);
+        }
+    }
+
+    /// `me` finds its connection broken, and loses what was on its way.
+    pub fn reset(&mut self, now: Time, me: Pid, peer: Pid) {
+        let end = &mut self.paths[me][peer];
+        if let Some(connection) = end.sound.filter(|_| end.sound != end.connection) {
+            self.push(now, peer, me, connection, Packet::Close);
+        }
+        self.close(now, me, peer);
+    }
+
+    fn is_alive(&self, process: Pid) -> bool {
+        matches!(self.presence[process], Presence::Running | Presence::Paused)
+    }
+
+    fn is_clear(&self, a: Pid, b: Pid) -> bool {
+        self.paths[a][b].cuts + self.paths[b][a].cuts == 0
+    }
+
+    fn close(&mut self, now: Time, me: Pid, peer: Pid) {
+        let end = &mut self.paths[me][peer];
+        let Some(connection) = end.connection.take() else { return };
+        end.notices.push_back(Link::Down);
+        if end.sound == Some(connection) {
+            (end.sound, self.paths[peer][me].sound) = (None, None);
+            self.push(now, me, peer, connection, Packet::Close);
+        }
+    }
+
+    fn dial(&mut self, now: Time, me: Pid, peer: Pid) {
+        let is_clear = self.is_clear(me, peer) && self.presence[peer] != Presence::Off;
+        let end = &mut self.paths[me][peer];
+        if end.sound.is_some() || end.dial_at.is_none_or(|at| now < at) {
+            return;
+        }
+        let patience = if is_clear { Duration::ZERO } else { CONNECT_PATIENCE };
+        end.dial_at = Some(now + patience + self.dice.span(BACKOFF.0, BACKOFF.1));
+        match self.presence[peer] {
+            Presence::Dead if is_clear => end.notices.push_back(Link::Refused),
+            Presence::Running if is_clear => {
+                self.connections += 1;
+                for (from, to) in [(me, peer), (peer, me)] {
+                    self.paths[to][from].sound = Some(self.connections);
+                    self.push(now, from, to, self.connections, Packet::Open);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn push(&mut self, now: Time, from: Pid, to: Pid, connection: u64, packet: Packet) {
+        let path = &mut self.paths[to][from];
+        let slowest = if self.dice.percent(1) { ms(5) } else { us(300) };
+        let earliest = now + self.dice.span(us(30), slowest) + path.lag;
+        let bytes = if let Packet::Message(message) = &packet { data_bytes(message) } else { 0 };
+        let free_at = path.packets.back().map_or(now, |packet| packet.0);
+        let arrival = earliest.max(free_at) + us((bytes / BYTES_PER_US) as u64);
+        path.packets.push_back((arrival, connection, packet));
+    }
+}

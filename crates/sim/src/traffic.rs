@@ -1,0 +1,120 @@
+//! Messages by kind: to count them, and to time a fault to one.
+
+use baton_proto::peer::{Body, Content, PeerMessage};
+use baton_proto::{Answer, Message, Op, Record};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Beat,
+    Admin,
+    Request,
+    Claim,
+    Committed,
+    Relay,
+    Append,
+    /// An append that changes the members.
+    Members,
+    Appended,
+    Snapshot,
+    Dismiss,
+    Canvass,
+    Ballot,
+    TakeOver,
+    Confirm,
+    Patch,
+    Other,
+}
+
+impl Kind {
+    pub fn of(message: &Message) -> Self {
+        match message {
+            Message::Admin(_) => Self::Admin,
+            Message::Request(request) => match request.op {
+                Op::Commit(Record::Claim(_)) => Self::Claim,
+                _ => Self::Request,
+            },
+            Message::Reply(reply) if matches!(reply.answer, Answer::Committed { .. }) => {
+                Self::Committed
+            }
+            Message::Peer(PeerMessage::Beat(_)) => Self::Beat,
+            Message::Peer(PeerMessage::Relay { .. }) => Self::Relay,
+            Message::Peer(PeerMessage::Replica(envelope)) => Self::of_body(&envelope.body),
+            _ => Self::Other,
+        }
+    }
+
+    fn of_body(body: &Body) -> Self {
+        match body {
+            Body::Append { entries, .. } => {
+                let changes =
+                    entries.iter().any(|entry| matches!(entry.record, Record::Members(_)));
+                if changes { Self::Members } else { Self::Append }
+            }
+            Body::Appended(_) => Self::Appended,
+            Body::Snapshot { .. } => Self::Snapshot,
+            Body::Dismiss => Self::Dismiss,
+            Body::Canvass { .. } => Self::Canvass,
+            Body::Ballot { .. } => Self::Ballot,
+            Body::TakeOver => Self::TakeOver,
+            Body::Confirm { .. } => Self::Confirm,
+            Body::Patch(_) => Self::Patch,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The tenants' data that a message carries.
+pub fn data_bytes(message: &Message) -> usize {
+    let of_record = |record: &Record| match record {
+        Record::Write { payload, .. } => payload.data.len(),
+        _ => 0,
+    };
+    match message {
+        Message::Request(request) | Message::Peer(PeerMessage::Relay { request, .. }) => {
+            if let Op::Commit(record) = &request.op {
+                of_record(record)
+            } else {
+                0
+            }
+        }
+        Message::Reply(reply) | Message::Peer(PeerMessage::Relayed { reply, .. }) => {
+            if let Answer::Data(payload) = &reply.answer {
+                payload.data.len()
+            } else {
+                0
+            }
+        }
+        Message::Peer(PeerMessage::Replica(envelope)) => match &envelope.body {
+            Body::Append { entries, .. } => entries.iter().map(|e| of_record(&e.record)).sum(),
+            Body::Patch(patch) => (patch.blocks.iter())
+                .map(|block| if let Content::Data(p) = &block.content { p.data.len() } else { 0 })
+                .sum(),
+            _ => 0,
+        },
+        _ => 0,
+    }
+}
+
+/// What has been sent, by kind.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Traffic([(u64, u64); Kind::Other as usize + 1]);
+
+impl Traffic {
+    pub fn count(&mut self, message: &Message) {
+        let (messages, bytes) = &mut self.0[Kind::of(message) as usize];
+        *messages += 1;
+        *bytes += data_bytes(message) as u64;
+    }
+
+    pub fn messages(&self, kind: Kind) -> u64 {
+        self.0[kind as usize].0
+    }
+
+    pub fn data_bytes(&self, kind: Kind) -> u64 {
+        self.0[kind as usize].1
+    }
+
+    pub fn all_messages(&self) -> u64 {
+        self.0.iter().map(|(messages, _)| messages).sum()
+    }
+}

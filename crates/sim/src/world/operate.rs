@@ -1,0 +1,185 @@
+//! What an operator can do to a world, and see of it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_core::shard::Shard;
+use baton_core::store::Store;
+use baton_proto::admin::Command;
+use baton_proto::limits::REPLICAS;
+use baton_proto::{HostId, Op, State, Time, VolumeId};
+use baton_store::LogStore;
+
+use super::{World, pid_of};
+use crate::check::{Verdict, require};
+use crate::controller::Plan;
+use crate::dice::{Dice, ms};
+use crate::disk::SimDisk;
+use crate::guest::{Guest, Load, VOLUME_BLOCKS, VOLUME_SECTORS, Verb};
+use crate::network::Pid;
+use crate::trace::Trace;
+use crate::traffic::Traffic;
+
+pub struct Shape {
+    pub nodes: usize,
+    pub hosts: usize,
+    /// For each VM, the nodes of each of its volumes, the first target first.
+    pub vms: Vec<Vec<[Pid; REPLICAS]>>,
+}
+
+impl World {
+    /// Starts every process. The controller then creates the volumes, numbered from 1, and
+    /// attaches the VMs to the hosts in turn.
+    pub fn new(dice: Dice, shape: &Shape, trace: Trace) -> Verdict<Self> {
+        let mut world = Self::empty(dice, shape.nodes, shape.hosts, trace);
+        for pid in 0..world.machines.len() {
+            world.boot(pid)?;
+        }
+        for (vm, volumes) in shape.vms.iter().enumerate() {
+            let placements = volumes.iter().map(|nodes| nodes.map(|node| world.nodes[node].id));
+            world.controller.add_vm(VOLUME_BLOCKS, &placements.collect::<Vec<_>>());
+            world.begin(vm, shape.nodes + vm % shape.hosts, Plan::Attach);
+        }
+        for volume in world.volumes() {
+            world.logbook.history.add_volume(volume, VOLUME_SECTORS);
+        }
+        Ok(world)
+    }
+
+    pub fn wait_until_attached(&mut self) -> Verdict {
+        let vms = 0..self.controller.catalog().vms.len();
+        let all = self.run_until(ms(10_000), |w| vms.clone().all(|vm| w.owner(vm).is_some()))?;
+        require!(Progress, all, "a VM was not attached within 10 s");
+        Ok(())
+    }
+
+    pub fn set_load(&mut self, load: Load) {
+        self.load = load;
+        self.wake_all();
+    }
+
+    /// Has the guest that owns the volume make a request.
+    pub fn request(&mut self, verb: Verb, volume: VolumeId, sectors: Range<u64>) {
+        let catalog = self.controller.catalog();
+        let home =
+            catalog.vms.iter().find(|vm| vm.volumes.contains(&volume)).and_then(|vm| vm.home);
+        drop(catalog);
+        let guest = home.and_then(|home| {
+            let host = self.hosts.iter_mut().find(|host| host.id == home.host)?;
+            host.guests.get_mut(&home.generation)
+        });
+        if let Some(guest) = guest {
+            guest.request(verb, volume, sectors);
+        }
+        self.wake_all();
+    }
+
+    pub fn begin(&mut self, vm: usize, host: Pid, plan: Plan) {
+        self.trace.note(self.now, format_args!("ACT VM {vm} to {host}: {plan:?}"));
+        self.controller.begin(vm, HostId(host as u64), plan);
+        self.wake_all();
+    }
+
+    pub fn place(&mut self, volume: VolumeId, nodes: [Pid; REPLICAS]) {
+        self.trace.note(self.now, format_args!("ACT place {volume} on {nodes:?}"));
+        self.controller.place(volume, nodes.map(|node| self.nodes[node].id));
+        self.wake_all();
+    }
+
+    pub fn ask(&mut self, volume: VolumeId, op: Op) {
+        self.trace.note(self.now, format_args!("ACT {volume} {op:?}"));
+        self.controller.ask(volume, op);
+        self.wake_all();
+    }
+
+    pub fn salvage(&mut self, volume: VolumeId, node: Pid) {
+        self.controller.tell(self.nodes[node].id, Command::Salvage { volume });
+        self.wake_all();
+    }
+
+    pub fn repeat_an_old_call(&mut self) {
+        self.controller.repeat_an_old_call();
+        self.wake_all();
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn node_pids(&self) -> Range<Pid> {
+        0..self.nodes.len()
+    }
+
+    pub fn host_pids(&self) -> Range<Pid> {
+        self.nodes.len()..self.controller_pid()
+    }
+
+    pub fn controller_pid(&self) -> Pid {
+        self.machines.len() - 1
+    }
+
+    pub fn volumes(&self) -> Vec<VolumeId> {
+        self.controller.catalog().volumes.keys().copied().collect()
+    }
+
+    pub fn placement(&self, volume: VolumeId) -> [Pid; REPLICAS] {
+        self.controller.catalog().volumes[&volume].placement.shards.map(pid_of)
+    }
+
+    pub fn shard(&self, node: Pid) -> Option<&Shard<LogStore<SimDisk>>> {
+        self.nodes[node].shard.as_ref()
+    }
+
+    /// The target of each epoch that has served the volume.
+    pub fn targets(&self, volume: VolumeId) -> Vec<Pid> {
+        self.wiretap.targets(volume).into_iter().map(|(_, shard)| pid_of(shard)).collect()
+    }
+
+    /// The latest that any running node has.
+    pub fn state(&self, volume: VolumeId) -> Option<&State> {
+        let states = self.nodes.iter().filter_map(|node| node.store()?.state(volume));
+        states.max_by_key(|state| state.applied.index)
+    }
+
+    /// The host whose guest runs the VM, unless it is on the move.
+    pub fn home(&self, vm: usize) -> Option<Pid> {
+        self.owner(vm).and(self.controller.catalog().vms[vm].home).map(|home| home.host.0 as Pid)
+    }
+
+    /// The longest that any request has waited since this was last asked, answered or not.
+    pub fn take_longest_stall(&mut self) -> Duration {
+        let waiting = self.waiting_since().map(|since| self.now - since).unwrap_or_default();
+        std::mem::take(&mut self.logbook.longest_stall).max(waiting)
+    }
+
+    /// When the oldest unanswered request was made.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.hosts
+            .iter()
+            .flat_map(|host| host.guests.values())
+            .filter_map(Guest::waiting_since)
+            .min()
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.logbook.answered
+    }
+
+    pub fn refused_for_space(&self) -> u64 {
+        self.logbook.refused_for_space
+    }
+
+    pub fn take_traffic(&mut self) -> Traffic {
+        std::mem::take(&mut self.traffic)
+    }
+
+    pub(super) fn owner(&self, vm: usize) -> Option<&Guest> {
+        let vm = &self.controller.catalog().vms[vm];
+        let home = vm.home.filter(|_| vm.moving.is_none())?;
+        self.hosts.iter().find(|host| host.id == home.host)?.guests.get(&home.generation)
+    }
+
+    pub(super) fn wake_all(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.wake_at = self.now);
+    }
+}

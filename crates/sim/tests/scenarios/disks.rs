@@ -1,0 +1,193 @@
+//! Disks that are old, empty, slow, full or rotten.
+
+use baton_core::store::Store;
+use baton_sim::{Ailments, Fault, Kind, Plan, Verb};
+
+use super::*;
+
+const EXTENT_SECTORS: u64 = 2048;
+
+/// Node 1 has the only other copy of recent writes, and forgets them while the target is silent.
+fn forget_beside_a_laggard(forget: impl Fn(&mut World, &baton_sim::Backup)) {
+    tell(|world| {
+        let backup = world.back_up(1).expect("it has reported");
+        world.inflict(Fault::Pause(2), ms(2500));
+        world.run_for(ms(2500) - ms(1))?;
+        world.inflict(Fault::Pause(TARGET), ms(5000));
+        forget(world, &backup);
+        world.run_for(ms(100))?;
+        let answered = world.answered();
+        world.run_for(ms(4800))?;
+        assert_eq!(world.answered(), answered, "the two that lack writes have served");
+        world.run_for(ms(100))?;
+        drain(world, STALL_MAX)?;
+        wait(world, ms(5000), "the node catches up", is_whole)
+    });
+}
+
+#[test]
+fn an_empty_disk_beside_a_laggard_elects_nobody_while_the_target_is_silent() {
+    forget_beside_a_laggard(|world, _| world.wipe(1, ms(50)));
+}
+
+#[test]
+fn an_old_disk_beside_a_laggard_elects_nobody_while_the_target_is_silent() {
+    forget_beside_a_laggard(|world, backup| world.restore(backup, ms(50)));
+}
+
+#[test]
+fn an_old_disk_beside_a_laggard_elects_nobody_even_with_the_control_plane_dead() {
+    forget_beside_a_laggard(|world, backup| {
+        world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+        world.restore(backup, ms(50));
+    });
+}
+
+#[test]
+fn peers_know_an_old_disk_even_after_they_have_all_lost_power() {
+    tell(|world| {
+        let backup = world.back_up(1).expect("it has reported");
+        world.inflict(Fault::Kill(CONTROLLER), ms(8000));
+        world.run_for(ms(2500))?;
+        world.restore(&backup, ms(100));
+        [TARGET, 2].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(100)));
+        world.run_for(ms(1000))?;
+        assert_eq!(world.shard(1).map(|shard| shard.stats().quarantines), Some(1));
+        Ok(())
+    });
+}
+
+fn fill(world: &mut World) -> Verdict {
+    for extent in 0..3 {
+        world.request(Verb::Write, LEAD, extent * EXTENT_SECTORS..(extent + 1) * EXTENT_SECTORS);
+    }
+    world.run_for(ms(1500))
+}
+
+#[test]
+fn a_node_that_was_away_briefly_is_sent_only_what_changed() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.inflict(Fault::Kill(2), ms(2000));
+        world.run_for(ms(500))?;
+        for block in [3, 300, 301] {
+            world.request(Verb::Write, LEAD, 8 * block..8 * (block + 1));
+        }
+        world.request(Verb::Trim, LEAD, 8 * 600..8 * 700);
+        world.take_traffic();
+        world.run_for(ms(3000))?;
+        assert!(is_whole(world));
+        assert_eq!(world.take_traffic().data_bytes(Kind::Patch), 3 * 4096);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lost_nodes_replicas_are_rebuilt_elsewhere_under_steady_writes() {
+    tell(|world| {
+        fill(world)?;
+        world.take_longest_stall();
+        world.inflict(Fault::PowerOff(2), FOREVER);
+        for volume in world.volumes() {
+            world.place(volume, [0, 1, SPARE]);
+        }
+        wait(world, ms(5000), "the rebuild ends", is_whole)?;
+        assert_eq!(changes(world), [0, 0, 0]);
+        assert_stall(world, ms(250));
+        Ok(())
+    });
+}
+
+#[test]
+fn with_two_replicas_gone_io_is_held_until_an_operator_salvages_the_third() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        world.run_for(ms(100))?;
+        [0, 1].into_iter().for_each(|node| world.wipe(node, ms(500)));
+        world.request(Verb::Write, LEAD, 0..8);
+        let answered = world.answered();
+        world.run_for(ms(12_000))?;
+        assert_eq!(world.answered(), answered);
+        assert_eq!(world.shard(2).map(|shard| shard.report().leaderless.count), Some(3));
+
+        // A salvaged volume has no owner.
+        world.begin(0, SOURCE, Plan::Attach);
+        world.begin(1, DESTINATION, Plan::Attach);
+        world.run_for(ms(10))?;
+        world.volumes().into_iter().for_each(|volume| world.salvage(volume, 2));
+        wait(world, ms(5000), "the volumes are whole again", is_whole)
+    });
+}
+
+#[test]
+fn a_target_whose_disk_is_slow_hands_over_once() {
+    tell(|world| {
+        world.inflict(
+            Fault::Disk(TARGET, Ailments { delay: ms(50), ..Ailments::default() }),
+            FOREVER,
+        );
+        world.run_for(ms(5000))?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, ms(500));
+        world.run_for(ms(5000))?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, ms(40));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_target_whose_flushes_all_fail_goes_on_serving_or_hands_over() {
+    tell(|world| {
+        let ailments = Ailments { failing_percent: 100, ..Ailments::default() };
+        world.inflict(Fault::Disk(TARGET, ailments), FOREVER);
+        world.run_for(ms(6000))?;
+        assert!(changes(world).iter().all(|&n| n <= 1), "{:?}", changes(world));
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+#[test]
+fn one_full_disk_stops_nothing_and_two_give_a_clear_error() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(TARGET, full), FOREVER);
+        world.run_for(ms(4000))?;
+        assert_eq!(world.refused_for_space(), 0);
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(4000))?;
+        assert!(world.refused_for_space() > 0);
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_scrub_repairs_flipped_bits_that_nobody_reads() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.flip_bits(2, 40);
+        world.take_traffic();
+        world.run_for(ms(15_000))?;
+        let store = world.shard(2).expect("it runs").store();
+        assert!(store.stats().damaged_blocks > 0 && store.flawed_extents(LEAD) == 0);
+        assert!(world.take_traffic().data_bytes(Kind::Patch) > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_read_that_meets_flipped_bits_on_the_target_is_answered_from_another_replica() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.flip_bits(TARGET, 40);
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        drain(world, ms(500))?;
+        assert!(world.shard(TARGET).expect("it runs").stats().repaired_blocks > 0);
+        Ok(())
+    });
+}

@@ -1,0 +1,110 @@
+//! Losing the target: one change, and a short stall.
+
+use baton_sim::{Fault, Kind};
+
+use super::*;
+
+/// With the control plane dead, which must make no difference.
+fn lose_target(stall_max: Duration, fault: impl Fn(&mut World)) {
+    tell(|world| {
+        world.inflict(Fault::Kill(CONTROLLER), FOREVER);
+        fault(world);
+        world.run_for(ms(7000))?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, stall_max);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_killed_target_is_replaced_once_within_a_quarter_of_a_second() {
+    lose_target(ms(250), |world| world.inflict(Fault::Kill(TARGET), ms(4000)));
+}
+
+#[test]
+fn a_target_that_loses_power_is_replaced_once_within_a_second() {
+    lose_target(ms(1000), |world| world.inflict(Fault::PowerOff(TARGET), ms(4000)));
+}
+
+#[test]
+fn a_paused_target_is_replaced_once_and_wakes_to_serve_nothing() {
+    lose_target(ms(1000), |world| world.inflict(Fault::Pause(TARGET), ms(4000)));
+}
+
+#[test]
+fn a_target_that_restarts_at_once_is_replaced_once() {
+    lose_target(STALL_MAX, |world| world.inflict(Fault::Kill(TARGET), ms(0)));
+}
+
+#[test]
+fn a_target_that_is_cut_off_one_way_or_both_is_replaced_once() {
+    lose_target(STALL_MAX, |world| world.cut(&[TARGET], &world.everyone(), ms(4000)));
+    lose_target(STALL_MAX, |world| world.cut(&world.everyone(), &[TARGET], ms(4000)));
+    lose_target(STALL_MAX, |world| world.partition(&[TARGET], &world.everyone(), ms(4000)));
+}
+
+#[test]
+fn a_target_that_hosts_can_reach_and_replicas_cannot_is_replaced_once() {
+    lose_target(STALL_MAX, |world| world.partition(&[TARGET], &[1, 2], ms(4000)));
+}
+
+#[test]
+fn a_flapping_target_is_replaced_at_most_once() {
+    for (down, up) in [(100, 100), (300, 100), (350, 500), (600, 200), (1000, 1000)] {
+        tell(|world| {
+            for _ in 0..6 {
+                world.partition(&[TARGET], &world.everyone(), ms(down));
+                world.run_for(ms(down + up))?;
+            }
+            assert!(changes(world).iter().all(|&n| n <= 1), "{:?}", changes(world));
+            assert_stall(world, STALL_MAX);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_target_that_dies_in_a_total_glitch_is_replaced_once_within_two_seconds_of_its_end() {
+    tell(|world| {
+        world.cut(&world.everyone(), &world.everyone(), ms(3000));
+        world.run_for(ms(1500))?;
+        world.inflict(Fault::Kill(TARGET), FOREVER);
+        world.run_for(ms(5000))?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, ms(3000) + STALL_MAX);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_target_that_dies_while_a_replica_catches_up_is_replaced_within_two_seconds() {
+    for moment in [Kind::Snapshot, Kind::Patch] {
+        tell(|world| {
+            world.inflict(Fault::Pause(2), ms(2000));
+            world.run_for(ms(1990))?;
+            assert!(world.run_until_sent(ms(2000), moment)?.is_some());
+            world.take_longest_stall();
+            world.inflict(Fault::PowerOff(TARGET), FOREVER);
+            world.run_for(ms(4000))?;
+            assert_eq!(changes(world), [1, 1, 0]);
+            assert_stall(world, STALL_MAX);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_on_every_machine_loses_no_acknowledged_write() {
+    tell(|world| {
+        for _ in 0..5 {
+            assert!(world.run_until_sent(ms(3000), Kind::Committed)?.is_some());
+            world.run_for(ms(1))?;
+            for node in world.node_pids() {
+                world.inflict(Fault::PowerOff(node), ms(200));
+            }
+            world.run_for(ms(2500))?;
+            assert_stall(world, ms(200) + STALL_MAX);
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,88 @@
+//! One named fault at a time, with the counts and simulated times that it must keep to. Each story
+//! is told under several seeds, and every promise is checked throughout.
+
+mod disks;
+mod failover;
+mod load;
+mod migrations;
+mod quiet;
+
+use std::time::Duration;
+
+use baton_proto::VolumeId;
+use baton_sim::check::Verdict;
+use baton_sim::{Dice, Load, Pid, Shape, Trace, World, ms};
+
+const SEEDS: u64 = 8;
+
+/// The first target of both of VM 0's volumes. Nodes 1 and 2 are their other replicas.
+const TARGET: Pid = 0;
+const SPARE: Pid = 3;
+/// Where VM 0 begins, and the other host.
+const SOURCE: Pid = 4;
+const DESTINATION: Pid = 5;
+const CONTROLLER: Pid = 6;
+const LEAD: VolumeId = VolumeId(1);
+
+const STALL_MAX: Duration = ms(2000);
+const FOREVER: Duration = ms(1_000_000);
+
+/// Tells the story on a cluster under steady load, and then heals it and checks it all.
+/// `BATON_SIM_TRACE=SEED` traces one telling.
+fn tell(story: impl Fn(&mut World) -> Verdict) {
+    let vms = vec![vec![[0, 1, 2], [0, 2, 1]], vec![[1, 0, 2]]];
+    let shape = Shape { nodes: 4, hosts: 2, vms };
+    let traced = std::env::var("BATON_SIM_TRACE").ok().and_then(|seed| seed.parse().ok());
+    for seed in traced.map_or(0..SEEDS, |seed| seed..seed + 1) {
+        println!("seed {seed}");
+        let trace = traced.map_or(Trace::default(), |_| Trace::to(|line| println!("{line}")));
+        let told = World::new(Dice::new(seed), &shape, trace).and_then(|mut world| {
+            world.wait_until_attached()?;
+            world.set_load(Load::STEADY);
+            world.run_for(ms(1500 + 13 * seed))?;
+            assert_eq!(changes(&world), [0, 0, 0]);
+            assert_eq!(world.targets(LEAD), [TARGET]);
+            world.take_longest_stall();
+            world.take_traffic();
+            story(&mut world)?;
+            world.finish()
+        });
+        if let Err(violation) = told {
+            panic!("{violation}");
+        }
+    }
+}
+
+/// How often each volume's target has changed.
+fn changes(world: &World) -> Vec<usize> {
+    world.volumes().into_iter().map(|volume| world.targets(volume).len() - 1).collect()
+}
+
+#[track_caller]
+fn assert_stall(world: &mut World, at_most: Duration) {
+    let stall = world.take_longest_stall();
+    println!("the longest stall was {stall:?}");
+    assert!(stall <= at_most, "a request waited for {stall:?}");
+}
+
+/// Runs until every request made so far has been answered.
+fn drain(world: &mut World, limit: Duration) -> Verdict {
+    let now = world.now();
+    let is_done = world.run_until(limit, |w| w.waiting_since().is_none_or(|since| since > now))?;
+    assert!(is_done, "a request is still unanswered after {limit:?}");
+    Ok(())
+}
+
+fn is_whole(world: &World) -> bool {
+    world.volumes().into_iter().all(|volume| world.is_whole(volume))
+}
+
+/// Runs until the condition holds, which is tried a hundred times a second.
+fn wait(world: &mut World, limit: Duration, what: &str, done: impl Fn(&World) -> bool) -> Verdict {
+    let deadline = world.now() + limit;
+    while !done(world) {
+        assert!(world.now() < deadline, "not within {limit:?}: {what}");
+        world.run_for(ms(10))?;
+    }
+    Ok(())
+}

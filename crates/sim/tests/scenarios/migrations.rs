@@ -1,0 +1,88 @@
+//! Moves that meet faults.
+
+use baton_sim::{Fault, Kind, Plan, us};
+
+use super::*;
+
+const FINISH: Plan = Plan::Migrate { finish_after: ms(20), abort_after: None };
+
+fn migrate(world: &mut World, to: Pid, limit: Duration) -> Verdict {
+    world.begin(0, to, FINISH);
+    wait(world, limit, "the move ends", |world| world.home(0) == Some(to))
+}
+
+fn fenced_writes(world: &World) -> u64 {
+    world.node_pids().filter_map(|node| world.shard(node)).map(|s| s.stats().fenced_writes).sum()
+}
+
+#[test]
+fn a_destination_that_cannot_reach_the_target_is_relayed_and_the_move_ends() {
+    tell(|world| {
+        world.partition(&[DESTINATION], &[TARGET], FOREVER);
+        migrate(world, DESTINATION, STALL_MAX)?;
+        world.run_for(ms(2000))?;
+        assert_eq!(changes(world), [0, 0, 0]);
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_zombies_writes_arrive_ten_seconds_late_and_are_fenced_even_back_on_its_own_host() {
+    tell(|world| {
+        for node in world.node_pids() {
+            world.inflict(Fault::Lag { from: SOURCE, to: node, by: ms(10_000) }, ms(100));
+        }
+        world.request(baton_sim::Verb::Write, LEAD, 0..8);
+        world.run_for(ms(100))?;
+        world.inflict(Fault::Pause(SOURCE), ms(9_000));
+        world.begin(0, DESTINATION, FINISH);
+        wait(world, ms(1000), "the move ends", |world| world.home(0) == Some(DESTINATION))?;
+        world.run_for(ms(8000))?;
+        migrate(world, SOURCE, ms(10_000))?;
+        assert!(fenced_writes(world) > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_abort_that_races_the_first_write_has_one_winner_and_either_may_win() {
+    tell(|world| {
+        let mut switches = 0;
+        for round in 0..40 {
+            let from = world.home(0).expect("no move is under way");
+            let abort_after = Some(us(500 << (round % 12)));
+            world.begin(
+                0,
+                SOURCE + DESTINATION - from,
+                Plan::Migrate { finish_after: FOREVER, abort_after },
+            );
+            wait(world, ms(2000), "the move ends", |world| world.home(0).is_some())?;
+            switches += u32::from(world.home(0) != Some(from));
+        }
+        assert!((1..40).contains(&switches), "{switches} of 40 moves switched");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_ends_whoever_dies_at_whichever_step() {
+    for victim in [CONTROLLER, SOURCE, DESTINATION, TARGET] {
+        tell(|world| {
+            world.set_load(Load { pause: Some(ms(400)), ..Load::STEADY });
+            for step in 1..=10 {
+                let to = SOURCE + DESTINATION - world.home(0).expect("no move is under way");
+                let abort_after = (step % 3 == 0).then_some(ms(4));
+                world.begin(0, to, Plan::Migrate { finish_after: ms(1), abort_after });
+                for _ in 0..step {
+                    world.run_until_sent(ms(20), Kind::Committed)?;
+                }
+                let target = *world.targets(LEAD).last().expect("it has served");
+                world.inflict(Fault::Kill(if victim == TARGET { target } else { victim }), ms(500));
+                world.run_for(ms(1000))?;
+                wait(world, ms(10_000), "the move ends", |world| world.home(0).is_some())?;
+            }
+            Ok(())
+        });
+    }
+}
