@@ -34,7 +34,12 @@ pub enum Error {
     #[error(transparent)]
     Local(#[from] baton_local::Error),
     #[error(transparent)]
+    Pki(#[from] baton_net::PkiError),
+    #[error(transparent)]
     Io(#[from] io::Error),
+    /// From a role's own crate, or about its config.
+    #[error(transparent)]
+    Role(Box<dyn std::error::Error + Send + Sync>),
     /// Another error, which a script has asked to get as JSON.
     #[error("{0}")]
     Json(Box<Error>),

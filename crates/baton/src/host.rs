@@ -1,13 +1,16 @@
 //! `baton host`
 
 use baton_api::Host;
+use baton_proto::Role;
 
 use crate::error::Error;
 use crate::output::Row;
 use crate::remote::Remote;
+use crate::role;
 
 const EXAMPLES: &str = "\
 Examples:
+  baton host run --config /etc/baton/host.toml
   baton host list";
 
 #[derive(clap::Args)]
@@ -27,6 +30,8 @@ enum Verb {
     /// Show one host
     #[command(alias = "get")]
     Show { name: String },
+    #[command(flatten)]
+    Process(role::Verb),
 }
 
 impl Hosts {
@@ -36,6 +41,7 @@ impl Hosts {
             Verb::Show { name } => {
                 self.remote.call(async |api, out| out.one(api.host(&name).await?))
             }
+            Verb::Process(verb) => verb.run(Role::Host),
         }
     }
 }

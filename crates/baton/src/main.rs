@@ -2,6 +2,7 @@
 
 mod attachment;
 mod bench;
+mod cert;
 mod error;
 mod host;
 mod hypervisor;
@@ -11,6 +12,7 @@ mod migration;
 mod node;
 mod output;
 mod remote;
+mod role;
 mod size;
 mod status;
 mod up;
@@ -18,7 +20,9 @@ mod volume;
 
 use std::process::ExitCode;
 
+use baton_proto::Role;
 use clap::{CommandFactory, Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::error::Error;
 use crate::remote::Remote;
@@ -68,12 +72,24 @@ enum Command {
     Bench(Box<bench::Bench>),
     /// Play this machine's share of the VMs, for a `baton bench` on a running cluster
     BenchWorker(bench::Worker),
+    /// Run a controller
+    #[command(
+        subcommand,
+        after_help = "Example:\n  baton control run --config /etc/baton/control.toml"
+    )]
+    Control(role::Verb),
+    /// Make the cluster's authority, and issue and revoke members' certificates
+    Cert(cert::Certs),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(baton completions bash)")]
     Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
+    // The usual soft limit of 1,024 is less than a node's connections. If this is refused, the
+    // process may still fit, and says so if it doesn't.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
@@ -91,6 +107,8 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Host(hosts) => hosts.run(),
         Command::Bench(bench) => bench.run(),
         Command::BenchWorker(worker) => worker.run(),
+        Command::Control(verb) => verb.run(Role::Control),
+        Command::Cert(certs) => certs.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);

@@ -3,16 +3,18 @@
 use std::time::{Duration, Instant};
 
 use baton_api::{Client, Node, NodeMode};
+use baton_proto::Role;
 
 use crate::error::Error;
 use crate::output::{Output, Row};
 use crate::remote::Remote;
-use crate::size;
+use crate::{role, size};
 
 const POLL: Duration = Duration::from_millis(200);
 
 const EXAMPLES: &str = "\
 Examples:
+  baton node run --config /etc/baton/node.toml
   baton node list
   baton node drain n4      # then restart it, and
   baton node undrain n4
@@ -31,6 +33,8 @@ pub struct Nodes {
 enum Verb {
     #[command(flatten)]
     Cluster(ClusterVerb),
+    #[command(flatten)]
+    Process(role::Verb),
 }
 
 #[derive(clap::Subcommand)]
@@ -71,6 +75,7 @@ impl Nodes {
     pub fn run(self) -> Result<(), Error> {
         match self.verb {
             Verb::Cluster(verb) => self.remote.call(async |api, out| verb.run(api, out).await),
+            Verb::Process(verb) => verb.run(Role::Node),
         }
     }
 }

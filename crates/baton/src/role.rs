@@ -1,0 +1,96 @@
+//! `run` and `check`, which nodes, host agents and controllers all have.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use baton_net::Credentials;
+use baton_proto::{Identity, Role};
+use serde::de::DeserializeOwned;
+
+use crate::error::Error;
+use crate::logging::Logging;
+use crate::output;
+
+type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// Run one in the foreground
+    Run {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[command(flatten)]
+        logging: Logging,
+    },
+    /// Check a config file and the certificate that it names, and start nothing
+    Check {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+impl Verb {
+    pub fn run(self, role: Role) -> Result<(), Error> {
+        match self {
+            Self::Run { config, logging } => {
+                baton_local::die_with_launcher()?;
+                logging.install();
+                #[cfg(feature = "planted-bugs")]
+                plant_bug()?;
+                serve(role, &config).map_err(Error::Role)
+            }
+            Self::Check { config } => {
+                let checked = check(role, &config).map_err(Error::Role)?;
+                let (identity, cluster) = (checked.identity(), checked.cluster());
+                output::print(&format!(
+                    "{} is good: {identity} of cluster {cluster}",
+                    config.display()
+                ))
+            }
+        }
+    }
+}
+
+fn serve(role: Role, config: &Path) -> Outcome<()> {
+    match role {
+        Role::Node => Ok(baton_node::run(load_config(config)?)?),
+        Role::Host => Ok(baton_host::run(load_config(config)?)?),
+        Role::Control => Ok(baton_control::run(load_config(config)?)?),
+    }
+}
+
+fn check(role: Role, config: &Path) -> Outcome<Credentials> {
+    let (name, credentials) = match role {
+        Role::Node => {
+            let config: baton_node::Config = load_config(config)?;
+            config.check()?;
+            (config.name, config.credentials)
+        }
+        Role::Host => {
+            let config: baton_host::Config = load_config(config)?;
+            config.check()?;
+            (config.name, config.credentials)
+        }
+        Role::Control => {
+            let config: baton_control::Config = load_config(config)?;
+            config.check()?;
+            (config.name, config.credentials)
+        }
+    };
+    Ok(Credentials::load_as(&credentials, &Identity::new(role, name))?)
+}
+
+fn load_config<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
+    let text = fs::read_to_string(path).map_err(Error::file(path))?;
+    Ok(toml::from_str(&text).map_err(|error| format!("{}: {error}", path.display()))?)
+}
+
+#[cfg(feature = "planted-bugs")]
+fn plant_bug() -> Result<(), Error> {
+    let Ok(name) = std::env::var("BATON_PLANTED_BUG") else { return Ok(()) };
+    let known = baton_proto::planted::Bug::ALL.into_iter().find(|(_, known)| *known == name);
+    let (bug, _) = known.ok_or_else(|| Error::Usage(format!("no planted bug is named {name}")))?;
+    tracing::warn!(name, "this process has a planted bug, and will give wrong answers");
+    bug.plant_in_process();
+    Ok(())
+}
