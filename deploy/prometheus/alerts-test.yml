@@ -1,0 +1,215 @@
+# promtool test rules alerts-test.yml
+#
+# Each alert is quiet just before it is due, and then fires. A sample is taken each minute.
+
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - interval: 1m
+    input_series:
+      - series: baton_control_volumes_unavailable{job="baton-control", instance="c1"}
+        values: 0 0 3x10
+    alert_rule_test:
+      - { alertname: BatonVolumesUnavailable, eval_time: 2m }
+      - alertname: BatonVolumesUnavailable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "3 volumes have no majority, and their I/O is held."
+              advice: "Bring their nodes back; `baton status` names them."
+
+  - interval: 1m
+    input_series:
+      - series: baton_host_errors_total{job="baton-host", instance="h1", errno="EPERM"}
+        values: 0+1x10
+      - series: baton_host_errors_total{job="baton-host", instance="h1", errno="EIO"}
+        values: 0x4 1x5
+    alert_rule_test:
+      - { alertname: BatonGuestsGetErrors, eval_time: 4m }
+      - alertname: BatonGuestsGetErrors
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: h1, errno: EIO }
+            exp_annotations:
+              summary: "VMs on h1 get EIO."
+              advice: "For ENOSPC, add nodes or free space. For EIO, restore the volume from a backup."
+
+  - interval: 1m
+    input_series:
+      - series: up{job="baton-host", instance="h1"}
+        values: 1 1 0x10
+    alert_rule_test:
+      - { alertname: BatonHostAgentDown, eval_time: 2m }
+      - alertname: BatonHostAgentDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: h1, job: baton-host }
+            exp_annotations:
+              summary: "The agent on h1 does not answer, so its VMs may have no disks."
+              advice: "Start baton-host there. If the machine is dead, force its VMs to other hosts."
+
+  - interval: 1m
+    input_series:
+      - series: baton_control_catalog_up{job="baton-control", instance="c1"}
+        values: 1 1 0x10
+    alert_rule_test:
+      - { alertname: BatonNoWorkingController, eval_time: 2m }
+      - alertname: BatonNoWorkingController
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "No controller can reach the catalog. I/O and failover go on, but nothing can be attached or repaired."
+              advice: "Start the controllers, and check etcd."
+
+  - interval: 1m
+    input_series:
+      - series: baton_node_halts_total{job="baton-node", instance="n1", shard="0"}
+        values: 0x4 1x5
+      - series: baton_node_replica_panics_total{job="baton-node", instance="n1", shard="0"}
+        values: 0x10
+    alert_rule_test:
+      - { alertname: BatonReplicaStoppedItself, eval_time: 4m }
+      - alertname: BatonReplicaStoppedItself
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: n1 }
+            exp_annotations:
+              summary: "A replica on n1 lacked an acknowledged write, or broke an invariant."
+              advice: "Keep the node's log and data folder, and report it."
+
+  - interval: 1m
+    input_series:
+      - series: baton_control_nodes_down{job="baton-control", instance="c1"}
+        values: 0 1 0 1x10
+    alert_rule_test:
+      - { alertname: BatonNodeDown, eval_time: 4m }
+      - alertname: BatonNodeDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "1 nodes are down. Their replicas are rebuilt elsewhere after the grace time."
+              advice: "Start them, or `baton node remove` those that are gone for good."
+
+  - interval: 1m
+    input_series:
+      - series: up{job="baton-control", instance="c1"}
+        values: 1 0x10
+    alert_rule_test:
+      - { alertname: BatonControllerDown, eval_time: 5m }
+      - alertname: BatonControllerDown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: c1, job: baton-control }
+            exp_annotations:
+              summary: "The controller c1 does not answer."
+              advice: "Start baton-control there."
+
+  - interval: 1m
+    input_series:
+      - series: baton_control_volumes_degraded{job="baton-control", instance="c1"}
+        values: 0 7x40
+    alert_rule_test:
+      - { alertname: BatonVolumesDegraded, eval_time: 30m }
+      - alertname: BatonVolumesDegraded
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "7 volumes have a replica that is not current."
+              advice: "Restart no other node. `baton status` says what the rebuild is waiting for."
+
+  - interval: 1m
+    input_series:
+      - series: baton_control_stuck{job="baton-control", instance="c1"}
+        values: 0 2x20
+    alert_rule_test:
+      - { alertname: BatonCallsStuck, eval_time: 10m }
+      - alertname: BatonCallsStuck
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "2 creations, attachments or migrations can't be completed."
+              advice: "The controllers' logs say which member they are waiting for."
+
+  - interval: 1m
+    input_series:
+      - series: baton_node_used_bytes{job="baton-node", instance="n1", shard="0"}
+        values: 80x10 90x10
+      - series: baton_node_capacity_bytes{job="baton-node", instance="n1", shard="0"}
+        values: 100x21
+    alert_rule_test:
+      - { alertname: BatonNodeNearlyFull, eval_time: 10m }
+      - alertname: BatonNodeNearlyFull
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: "A shard of n1 is more than 85% full."
+              advice: "Add nodes, or delete or trim volumes."
+
+  - interval: 1m
+    input_series:
+      - series: baton_node_flush_seconds{job="baton-node", instance="n1", shard="0"}
+        values: 0.001x10 0.05x10
+    alert_rule_test:
+      - { alertname: BatonDiskSlow, eval_time: 10m }
+      - alertname: BatonDiskSlow
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: "A flush on n1 takes more than 40 ms."
+              advice: "Check its disk, and replace it if this goes on."
+
+  - interval: 1m
+    input_series:
+      - series: baton_node_damaged_blocks_total{job="baton-node", instance="n1", shard="0"}
+        values: 0x4 2x5
+      - series: baton_node_disk_write_errors_total{job="baton-node", instance="n1", shard="0"}
+        values: 0x10
+    alert_rule_test:
+      - { alertname: BatonDiskFailing, eval_time: 4m }
+      - alertname: BatonDiskFailing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: "The disk of n1 has damaged data or failed a write."
+              advice: "Data is repaired from the other replicas. Replace the disk if this comes again."
+
+  - interval: 1m
+    input_series:
+      - series: baton_host_request_seconds_bucket{job="baton-host", instance="h1", op="write", le="0.016"}
+        values: 0+1000x20 20900+900x20
+      - series: baton_host_request_seconds_bucket{job="baton-host", instance="h1", op="write", le="0.032"}
+        values: 0+1000x41
+      - series: baton_host_request_seconds_bucket{job="baton-host", instance="h1", op="write", le="+Inf"}
+        values: 0+1000x41
+    alert_rule_test:
+      - { alertname: BatonWritesSlow, eval_time: 20m }
+      - alertname: BatonWritesSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The fleet's p99 write latency is above 20 ms."
+              advice: "Look for slow or busy nodes on the live page. Writes held by a volume's own limit count too."
+
+  - interval: 1m
+    input_series:
+      - series: baton_host_errors_total{job="baton-host", instance="h1", errno="EPERM"}
+        values: 0x4 5x5
+    alert_rule_test:
+      - { alertname: BatonZombieWriter, eval_time: 4m }
+      - alertname: BatonZombieWriter
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: h1 }
+            exp_annotations:
+              summary: "A VM on h1 is writing to disks that have moved on. Nothing was harmed."
+              advice: "Destroy that copy of the VM."

@@ -1,0 +1,114 @@
+# Alerts for a Baton cluster. They rely on the job names in prometheus.yml.
+
+groups:
+  - name: baton-critical
+    rules:
+      - alert: BatonVolumesUnavailable
+        expr: max(baton_control_volumes_unavailable) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} volumes have no majority, and their I/O is held."
+          advice: "Bring their nodes back; `baton status` names them."
+
+      - alert: BatonGuestsGetErrors
+        expr: sum by (instance, errno) (increase(baton_host_errors_total{errno=~"EIO|ENOSPC"}[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "VMs on {{ $labels.instance }} get {{ $labels.errno }}."
+          advice: "For ENOSPC, add nodes or free space. For EIO, restore the volume from a backup."
+
+      - alert: BatonHostAgentDown
+        expr: up{job="baton-host"} == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The agent on {{ $labels.instance }} does not answer, so its VMs may have no disks."
+          advice: "Start baton-host there. If the machine is dead, force its VMs to other hosts."
+
+      - alert: BatonNoWorkingController
+        expr: absent(baton_control_catalog_up == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No controller can reach the catalog. I/O and failover go on, but nothing can be attached or repaired."
+          advice: "Start the controllers, and check etcd."
+
+      - alert: BatonReplicaStoppedItself
+        expr: sum by (instance) (increase(baton_node_halts_total[10m]) + increase(baton_node_replica_panics_total[10m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A replica on {{ $labels.instance }} lacked an acknowledged write, or broke an invariant."
+          advice: "Keep the node's log and data folder, and report it."
+
+  - name: baton-warning
+    rules:
+      - alert: BatonNodeDown
+        expr: max(baton_control_nodes_down) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes are down. Their replicas are rebuilt elsewhere after the grace time."
+          advice: "Start them, or `baton node remove` those that are gone for good."
+
+      - alert: BatonControllerDown
+        expr: up{job="baton-control"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The controller {{ $labels.instance }} does not answer."
+          advice: "Start baton-control there."
+
+      - alert: BatonVolumesDegraded
+        expr: max(baton_control_volumes_degraded) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} volumes have a replica that is not current."
+          advice: "Restart no other node. `baton status` says what the rebuild is waiting for."
+
+      - alert: BatonCallsStuck
+        expr: max(baton_control_stuck) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} creations, attachments or migrations can't be completed."
+          advice: "The controllers' logs say which member they are waiting for."
+
+      - alert: BatonNodeNearlyFull
+        expr: max by (instance) (baton_node_used_bytes / baton_node_capacity_bytes) > 0.85
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A shard of {{ $labels.instance }} is more than 85% full."
+          advice: "Add nodes, or delete or trim volumes."
+
+      - alert: BatonDiskSlow
+        expr: max by (instance) (baton_node_flush_seconds) > 0.04
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A flush on {{ $labels.instance }} takes more than 40 ms."
+          advice: "Check its disk, and replace it if this goes on."
+
+      - alert: BatonDiskFailing
+        expr: sum by (instance) (increase(baton_node_damaged_blocks_total[1h]) + increase(baton_node_disk_write_errors_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged data or failed a write."
+          advice: "Data is repaired from the other replicas. Replace the disk if this comes again."
+
+      - alert: BatonWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(baton_host_request_seconds_bucket{op="write"}[5m]))) > 0.02
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The fleet's p99 write latency is above 20 ms."
+          advice: "Look for slow or busy nodes on the live page. Writes held by a volume's own limit count too."
+
+      - alert: BatonZombieWriter
+        expr: sum by (instance) (increase(baton_host_errors_total{errno="EPERM"}[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A VM on {{ $labels.instance }} is writing to disks that have moved on. Nothing was harmed."
+          advice: "Destroy that copy of the VM."

@@ -1,0 +1,18 @@
+# Scrapes the cluster of docs/OPERATIONS.md. List each member's `address` and `metrics_port`.
+
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: baton-control
+    static_configs:
+      - targets: ["10.0.0.1:7402", "10.0.0.2:7402", "10.0.0.3:7402"]
+  - job_name: baton-node
+    static_configs:
+      - targets: ["10.0.1.1:7403", "10.0.1.2:7403", "10.0.1.3:7403"]
+  - job_name: baton-host
+    static_configs:
+      - targets: ["10.0.2.1:7404", "10.0.2.2:7404"]
