@@ -1,11 +1,19 @@
 //! Tests of the `baton` binary, on real clusters. They are one program, because each links slowly.
 
+mod access;
 mod api;
 mod bad_input;
+mod command_line;
+mod deployment;
+mod etcd;
 mod fencing;
 mod garbage;
 mod guest;
 mod harness;
 mod libvirt;
 mod live_migration;
+mod maintenance;
 mod outside_clients;
+mod page;
+mod up;
+mod volumes;

@@ -1,6 +1,6 @@
 //! Running programs, and judging how they ended.
 
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -26,9 +26,34 @@ pub struct Background(Child);
 impl Background {
     /// `more` are arguments that may hold spaces.
     pub fn start(words: &str, more: &[&str]) -> Self {
+        Self::spawn(Self::command(words).args(more))
+    }
+
+    /// For [`spawn`](Self::spawn), once it has been given a folder or a log.
+    pub fn command(words: &str) -> Command {
         let mut command = Command::new("setpriv");
-        command.arg("--pdeathsig=KILL").args(words.split_whitespace()).args(more);
-        Self(command.stdin(Stdio::null()).spawn().unwrap())
+        command.arg("--pdeathsig=KILL").args(words.split_whitespace()).stdin(Stdio::null());
+        command
+    }
+
+    pub fn spawn(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+
+    pub fn id(&self) -> u32 {
+        self.0.id()
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_none()
+    }
+
+    /// Sends the signal, and waits for the program's end.
+    #[track_caller]
+    pub fn end_with(mut self, signal: Signal) -> ExitStatus {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        wait_until("the program ended", || !self.is_running());
+        self.0.wait().unwrap()
     }
 
     pub fn kill(&self) {
@@ -37,7 +62,7 @@ impl Background {
 
     #[track_caller]
     pub fn wait_for_success(&mut self) {
-        wait_until("the program ended", || self.0.try_wait().unwrap().is_some());
+        wait_until("the program ended", || !self.is_running());
         assert!(self.0.wait().unwrap().success());
     }
 }

@@ -2,6 +2,7 @@
 
 mod api;
 mod command;
+mod load;
 
 use std::ops::Deref;
 use std::thread;
@@ -13,6 +14,7 @@ use tempfile::TempDir;
 
 pub use api::Api;
 pub use command::{Background, Ran, baton, run};
+pub use load::Load;
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 pub const MIB: u64 = 1 << 20;
@@ -85,6 +87,12 @@ pub fn noise(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     rand_pcg::Pcg64::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
+}
+
+/// The body of a plain `GET`, such as of a process's metrics.
+pub fn fetch(url: &str) -> Option<String> {
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    agent.get(url).call().ok()?.body_mut().read_to_string().ok()
 }
 
 #[track_caller]

@@ -1,0 +1,296 @@
+//! Each way in that must be shut.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use baton_api::{Node, Page, Volume, socket_of};
+use baton_nbd_client::Client;
+use baton_net::{Credentials, Directory, Endpoint, Event, Place};
+use baton_proto::admin::{self, AdminMessage};
+use baton_proto::*;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, GIB, MIB, Ran, TestCluster, baton, fetch, wait_until};
+
+/// Speaks the members' protocol with real credentials, and says whatever it likes.
+struct Intruder {
+    poll: mio::Poll,
+    endpoint: Endpoint,
+}
+
+impl Intruder {
+    fn join(cluster: &TestCluster, credentials: &Path) -> Self {
+        let config = fs::read_to_string(cluster.dir().join("config/n1.toml")).unwrap();
+        let controllers = toml::from_str::<baton_node::Config>(&config).unwrap().controllers;
+        let (poll, directory) = (mio::Poll::new().unwrap(), credentials.join("directory"));
+        let place = Place { address: Ipv4Addr::LOCALHOST.into(), listen: None, shard: 0 };
+        let endpoint =
+            Endpoint::new(poll.registry(), &Credentials::load(credentials).unwrap(), place);
+        let mut endpoint = endpoint.unwrap();
+        endpoint.join(Directory::open(directory), &controllers);
+        Self { poll, endpoint }
+    }
+
+    /// Turns until `goal` makes something of an event, or of a turn without one.
+    fn until<T>(&mut self, what: &str, mut goal: impl FnMut(Option<Event>) -> Option<T>) -> T {
+        let (mut events, mut found) = (mio::Events::with_capacity(16), None);
+        wait_until(what, || {
+            self.endpoint.flush(baton_net::now());
+            self.poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
+            events.iter().for_each(|event| _ = self.endpoint.handle_ready(event));
+            self.endpoint.receive(baton_net::now());
+            let events = std::iter::from_fn(|| self.endpoint.poll_event()).map(Some);
+            found = events.chain([None]).find_map(&mut goal);
+            found.is_some()
+        });
+        found.unwrap()
+    }
+
+    fn reach(&mut self, party: Party) {
+        if let Party::Shard(shard) = party {
+            self.endpoint.handle_output(Output::Connect(shard));
+        }
+        if !self.endpoint.is_up(party) {
+            self.until("it was connected", |event| {
+                (event? == Event::Link(party, Link::Up)).then_some(())
+            });
+        }
+    }
+
+    fn ask(&mut self, volume: &Volume, op: Op) -> Answer {
+        let target = Party::Shard(shard_of(volume.target.as_ref().unwrap()));
+        self.reach(target);
+        let (volume, seen) = (VolumeId(volume.id), Stamp::default());
+        self.endpoint
+            .send(target, Message::Request(Request { tag: 1, volume, seen, relay: false, op }));
+        self.until("it was answered", |event| match event? {
+            Event::Message(_, Message::Reply(reply)) => Some(reply.answer),
+            _ => None,
+        })
+    }
+}
+
+fn shard_of(node: &str) -> ShardId {
+    ShardId { node: NodeId::named(node), index: 0 }
+}
+
+fn issue(cluster: &TestCluster, authority: &str, member: &str) -> PathBuf {
+    let mut issue = baton(&format!("cert issue {member} --authority {authority} --out intruder"));
+    Ran::from(issue.current_dir(cluster.dir())).ok();
+    cluster.dir().join("intruder")
+}
+
+/// A healthy volume that h1 owns, with its connection.
+fn victim(cluster: &TestCluster) -> (Volume, Client) {
+    let mut disk =
+        Client::connect(&cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
+    disk.write(0, &[7; 4096]).unwrap();
+    cluster.api.wait_healthy("disk");
+    (cluster.api.volume("disk"), disk)
+}
+
+fn controller() -> Party {
+    Party::Control(ControlId::named("c1"))
+}
+
+#[test]
+fn a_host_touches_no_volume_that_is_not_its_own() {
+    let cluster = TestCluster::start();
+    let (volume, mut disk) = victim(&cluster);
+    let mut intruder = Intruder::join(&cluster, &issue(&cluster, "authority", "host h9"));
+    intruder.reach(controller());
+    intruder
+        .endpoint
+        .send(controller(), Message::Admin(AdminMessage::HostJoins { generations: vec![] }));
+
+    let (generation, blocks) = (Generation(volume.generation), Blocks { first: 0, count: 1 });
+    let grant = |host, generation| Grant { host: HostId::named(host), generation };
+    let next = Generation(generation.0 + 1);
+    let mut ops = vec![
+        Op::Describe,
+        Op::HandOver { to: None },
+        Op::Commit(Record::Offer(grant("h9", next))),
+        Op::Commit(Record::Release(generation)),
+    ];
+    // As the owner, as itself in the owner's generation, and as itself in the next.
+    for grant in [grant("h1", generation), grant("h9", generation), grant("h9", next)] {
+        let session = SessionId(1);
+        ops.extend([Op::Read { grant, blocks }, Op::Allocation { grant, blocks }]);
+        let zero = Record::Zero { writer: Writer { grant, session, sequence: 0 }, blocks };
+        let open = Record::Open { grant, previous: None, session };
+        ops.extend([Record::Claim(grant), open, zero].map(Op::Commit));
+    }
+    for op in ops {
+        match intruder.ask(&volume, op.clone()) {
+            Answer::Refused(Refusal::Denied | Refusal::Fenced)
+            | Answer::Committed { outcome: Outcome::Fenced, .. } => {}
+            answer => panic!("{op:?} got {answer:?}"),
+        }
+    }
+    assert_eq!(disk.read(0, 4096).unwrap(), [7; 4096]);
+    assert_eq!(cluster.api.volume("disk"), volume);
+}
+
+#[test]
+fn a_host_cannot_pose_as_a_node_a_controller_or_another_host() {
+    let cluster = TestCluster::start();
+    let (volume, mut disk) = victim(&cluster);
+    let credentials = issue(&cluster, "authority", "host h9");
+    for (role, name) in [("host", "h2"), ("node", "n1"), ("control", "c1")] {
+        let config = fs::read_to_string(cluster.dir().join(format!("config/{name}.toml"))).unwrap();
+        let edited = cluster.dir().join("edited.toml");
+        fs::write(&edited, config.replace(&format!("credentials/{name}"), "intruder")).unwrap();
+        for verb in ["check", "run"] {
+            Ran::from(baton(&format!("{role} {verb} --config")).arg(&edited)).failed(1, "host h9");
+        }
+    }
+
+    // An attacker would leave that check out, and just say what a node or a controller says.
+    let mut intruder = Intruder::join(&cluster, &credentials);
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
+    intruder.reach(controller());
+    for message in [
+        AdminMessage::HostJoins { generations: vec![] },
+        AdminMessage::NodeJoins { rack: "r9".into(), shards: 1, address },
+    ] {
+        intruder.endpoint.send(controller(), Message::Admin(message));
+    }
+    let remove = admin::Command::Remove { volume: VolumeId(volume.id) };
+    for node in ["n1", "n2", "n3"].map(|node| Party::Shard(shard_of(node))) {
+        intruder.reach(node);
+        for message in [
+            AdminMessage::Command { tag: 1, command: remove.clone() },
+            AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]),
+        ] {
+            intruder.endpoint.send(node, Message::Admin(message));
+        }
+        intruder.endpoint.send(node, Message::Ping);
+        intruder.until("the node had read all that", |event| {
+            matches!(event?, Event::Message(from, Message::Pong) | Event::Link(from, Link::Down) if from == node).then_some(())
+        });
+    }
+    disk.write(4096, &[8; 4096]).unwrap();
+    assert_eq!(disk.read(0, 4096).unwrap(), [7; 4096]);
+    assert_eq!(cluster.api.volume("disk").replicas, volume.replicas);
+    assert_eq!(cluster.api.get("nodes").ok::<Page<Node>>().items.len(), 3);
+}
+
+#[test]
+fn a_revoked_host_is_shut_out_for_good_even_with_the_controller_down() {
+    let cluster = TestCluster::start();
+    let (volume, mut disk) = victim(&cluster);
+    cluster.baton("cert revoke host h1").ok();
+    assert!(cluster.baton("cert revoked").ok().contains("h1"));
+    let spare = json!({ "name": "spare", "size_bytes": GIB });
+    cluster.api.post("volumes", spare).ok::<Volume>();
+    let attach = json!({ "name": "other", "host": "h1", "volumes": ["spare"] });
+    assert!(matches!(cluster.api.post("attachments", attach).status, 403 | 404 | 409));
+
+    // The agent redials for ever, so its log is where the refusals show.
+    let refusals =
+        || fs::read_to_string(cluster.process("h1").log()).unwrap().matches("revoked").count();
+    wait_until("h1 was refused", || refusals() > 0);
+    cluster.process("c1").kill().unwrap();
+    for node in ["n1", "n2", "n3"] {
+        cluster.process(node).kill().unwrap();
+        cluster.process(node).start().unwrap();
+    }
+    disk.send_write(0, &[9; 4096]).unwrap();
+    let before = refusals();
+    wait_until("the restarted nodes refused it too", || refusals() > before);
+
+    cluster.revive("c1");
+    assert_eq!(cluster.api.volume("disk").generation, volume.generation);
+    let rescued = cluster.api.begin("rescue", "vm", "h2");
+    cluster.api.step("rescue", "finish").ok::<Value>();
+    assert_eq!(
+        Client::connect(&rescued.exports["disk"]).unwrap().read(0, 4096).unwrap(),
+        [7; 4096]
+    );
+}
+
+#[test]
+fn the_api_wants_a_token_and_lets_a_reader_only_read() {
+    let cluster = TestCluster::start();
+    let (volume, _) = victim(&cluster);
+    let (url, token) = (cluster.manifest().api, cluster.token());
+    for wrong in ["", "wrong", &token[1..], &format!("{token}x")] {
+        Api::new(&url, wrong).get("volumes").refused(401, "");
+        Api::new(&url, wrong).delete("attachments/vm").refused(401, "");
+    }
+    assert_eq!(fetch(&format!("{url}/v1/status")), None);
+    cluster.baton("status --token wrong").failed(5, "token");
+
+    let reader = Api::new(&url, &cluster.manifest().read_token);
+    assert_eq!(reader.volume("disk"), volume);
+    let changes = [
+        ("POST", "volumes", json!({ "name": "new", "size_bytes": GIB })),
+        ("PATCH", "volumes/disk", json!({ "size_bytes": 2 * GIB })),
+        ("POST", "migrations", json!({ "id": "m", "attachment": "vm", "to": "h2" })),
+        ("POST", "revocations", json!({ "role": "host", "name": "h1" })),
+        ("POST", "nodes/n1/drain", Value::Null),
+        ("DELETE", "attachments/vm", Value::Null),
+    ];
+    for (method, path, body) in changes {
+        reader.call(method, path, body).refused(403, "");
+    }
+    assert_eq!(reader.volume("disk"), volume);
+}
+
+#[test]
+fn the_log_says_who_changed_what_and_holds_no_token() {
+    let cluster = TestCluster::start();
+    cluster.baton("volume create ledger --size 1G").ok();
+    cluster.baton("volume delete ledger").ok();
+    let log = fs::read_to_string(cluster.process("c1").log()).unwrap();
+    for method in ["POST", "DELETE"] {
+        let tells = |line: &str| ["admin", method, "ledger"].iter().all(|word| line.contains(word));
+        assert!(log.lines().any(tells), "{log}");
+    }
+    assert!(!log.contains(cluster.token()));
+}
+
+#[test]
+fn exports_keys_and_tokens_are_closed_to_other_users() {
+    const NOBODY: u32 = 65534;
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let secrets =
+        [socket_of(uri).unwrap(), "cluster.json", "layout.json", "config", "authority/ca.key"];
+    for secret in secrets.into_iter().chain(["credentials/h1/key.pem"]) {
+        let mode = fs::metadata(cluster.dir().join(secret)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o007, 0, "{secret} has mode {mode:o}");
+    }
+    // Only root can also try the door.
+    if rustix::process::geteuid().is_root() {
+        fs::set_permissions(cluster.dir(), fs::Permissions::from_mode(0o755)).unwrap();
+        let mut nbdinfo = Command::new("nbdinfo");
+        Ran::from(nbdinfo.arg(uri)).ok();
+        Ran::from(nbdinfo.uid(NOBODY).gid(NOBODY)).failed(1, "Permission denied");
+    }
+}
+
+#[test]
+fn a_new_volume_never_shows_a_deleted_ones_data() {
+    const SIZE: u64 = 16 * MIB;
+    let cluster = TestCluster::start();
+    for round in 0..3 {
+        let uri = &cluster.api.vm("vm", "h1", &["disk"], SIZE).exports["disk"];
+        let mut disk = Client::connect(uri).unwrap();
+        // A small write makes the store allocate around it.
+        disk.write(MIB + 512, &[0; 512]).unwrap();
+        assert!(disk.read(0, SIZE as u32).unwrap().iter().all(|&byte| byte == 0), "round {round}");
+        disk.write(0, &vec![0xa5; SIZE as usize]).unwrap();
+        cluster.baton("attachment delete vm").ok();
+        cluster.baton("volume delete disk").ok();
+        for node in ["n1", "n2", "n3"].iter().filter(|_| round == 1) {
+            cluster.process(node).kill().unwrap();
+            cluster.revive(node);
+        }
+    }
+}

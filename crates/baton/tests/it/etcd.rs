@@ -1,0 +1,161 @@
+//! Three controllers on a three-member etcd.
+
+use std::fs::File;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+
+use baton_api::{Attachment, Migration, MigrationState};
+use baton_local::{Role, Shape};
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::{
+    Api, Background, GIB, Load, Ran, TestCluster, baton, fetch, temporary_folder, wait_until,
+};
+
+struct Etcd {
+    urls: Vec<String>,
+    members: Vec<Option<Background>>,
+    _dir: TempDir,
+}
+
+impl Etcd {
+    fn start() -> Self {
+        let dir = temporary_folder();
+        // Nothing connects from this address, so its ports stay free once they are let go.
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let ports = [(); 6].map(|()| TcpListener::bind(format!("127.255.{high}.{low}:0")).unwrap());
+        let urls = ports.map(|port| format!("http://{}", port.local_addr().unwrap()));
+        let (clients, peers) = urls.split_at(3);
+        let all: Vec<_> = (0..3).map(|index| format!("e{index}={}", peers[index])).collect();
+        let member = |index: usize| {
+            let (client, peer, all) = (&clients[index], &peers[index], all.join(","));
+            let options = format!(
+                "--name e{index} --initial-cluster {all} --listen-client-urls {client} \
+                 --advertise-client-urls {client} --listen-peer-urls {peer} \
+                 --initial-advertise-peer-urls {peer}"
+            );
+            let log = File::create(dir.path().join(format!("e{index}.log"))).unwrap();
+            let mut etcd = Background::command(&format!("etcd {options}"));
+            Some(Background::spawn(etcd.current_dir(&dir).stderr(log)))
+        };
+        let members = (0..3).map(member).collect();
+        for url in clients {
+            wait_until("etcd was healthy", || fetch(&format!("{url}/health")).is_some());
+        }
+        Self { urls: clients.to_vec(), members, _dir: dir }
+    }
+
+    fn kill_leader(&mut self) {
+        let leads = |url: &String| {
+            fetch(&format!("{url}/metrics"))
+                .is_some_and(|it| it.contains("etcd_server_is_leader 1"))
+        };
+        self.members[self.urls.iter().position(leads).unwrap()] = None;
+    }
+}
+
+fn cluster_on(etcd: &Etcd) -> (TestCluster, Vec<Api>) {
+    let shape = Shape { controllers: 3, etcd: etcd.urls.clone(), ..Shape::default() };
+    let cluster = TestCluster::with(shape);
+    let urls = cluster.with_role(Role::Control).map(|it| it.entry().api.unwrap());
+    let apis = urls.map(|url| Api::new(&url, cluster.token())).collect();
+    (cluster, apis)
+}
+
+/// Moves a VM to and fro, sending each call to the next controller, as a load balancer would.
+fn shuttle(apis: &[Api], vm: &Attachment, moves: &AtomicUsize, stop: &AtomicBool) {
+    let mut apis = apis.iter().cycle();
+    let mut call = |path: String, body: Value| {
+        let mut answer = None;
+        wait_until(&format!("{path} was answered"), || {
+            let answer = answer.insert(apis.next().unwrap().send("POST", &path, &body.to_string()));
+            answer.status != 0 && answer.body["retryable"] != true
+        });
+        answer.unwrap().ok::<Migration>()
+    };
+    let mut disk = Client::connect(&vm.exports[&vm.name]).unwrap();
+    let mut hosts = ["h1", "h2"];
+    for round in (0_u64..).take_while(|_| !stop.load(Relaxed)) {
+        let (id, stamp) = (format!("{}-{round}", vm.name), round.to_le_bytes().repeat(64));
+        let begun =
+            call("migrations".into(), json!({ "id": id, "attachment": vm.name, "to": hosts[1] }));
+        disk.write(0, &stamp).unwrap();
+        if round % 3 == 2 {
+            assert_eq!(
+                call(format!("migrations/{id}/abort"), json!({})).state,
+                MigrationState::Aborted
+            );
+        } else {
+            assert_eq!(
+                call(format!("migrations/{id}/finish"), json!({})).state,
+                MigrationState::Finished
+            );
+            assert!(disk.write(0, &[0xff; 512]).unwrap_err().is_fenced());
+            disk = Client::connect(&begun.exports[&vm.name]).unwrap();
+            hosts.reverse();
+        }
+        assert_eq!(disk.read(0, 512).unwrap(), stamp);
+        moves.fetch_add(1, Relaxed);
+    }
+}
+
+#[test]
+fn losing_a_controller_and_an_etcd_member_interrupts_no_migration() {
+    let mut etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    let vms = ["a", "b", "c", "d"].map(|name| cluster.api.vm(name, "h1", &[name], GIB));
+    let (moves, stop) = (vms.each_ref().map(|_| AtomicUsize::new(0)), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let shuttles = vms.iter().zip(&moves);
+        let shuttles = shuttles.map(|(vm, moves)| scope.spawn(|| shuttle(&apis, vm, moves, &stop)));
+        let shuttles: Vec<_> = shuttles.collect();
+        let progress = || {
+            for (moves, shuttle) in moves.iter().zip(&shuttles) {
+                let goal = moves.load(Relaxed) + 6;
+                wait_until("each VM had moved", || {
+                    moves.load(Relaxed) >= goal || shuttle.is_finished()
+                });
+            }
+        };
+        let faults = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            progress();
+            cluster.process("c1").kill().unwrap();
+            progress();
+            etcd.kill_leader();
+            progress();
+            cluster.revive("c1");
+            cluster.process("c2").kill().unwrap();
+            progress();
+        }));
+        stop.store(true, Relaxed);
+        faults.unwrap();
+    });
+
+    let [first, last] = [&apis[0], &apis[2]].map(|api| api.get("attachments").ok::<Value>());
+    assert_eq!(first, last);
+    cluster.process("c1").kill().unwrap();
+    let by_the_last = Ran::from(baton("attachment list --json --dir").arg(cluster.dir())).ok();
+    assert_eq!(serde_json::from_str::<Value>(&by_the_last).unwrap(), first["items"]);
+}
+
+#[test]
+fn with_every_controller_and_etcd_down_io_failover_and_a_begun_switch_go_on() {
+    let etcd = Etcd::start();
+    let (cluster, _) = cluster_on(&etcd);
+    let source = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    let destination = &cluster.api.begin("move", "vm", "h2").exports["disk"];
+    cluster.api.wait_healthy("disk");
+    let target = cluster.api.volume("disk").target.unwrap();
+    let load = Load::start(source);
+
+    drop(etcd);
+    cluster.with_role(Role::Control).for_each(|controller| controller.kill().unwrap());
+    cluster.process(&target).kill().unwrap();
+    load.wait_for_writes(100);
+    load.stop().assert_on(destination);
+    Client::connect(destination).unwrap().write(0, &[1; 512]).unwrap();
+    assert!(Client::connect(source).and_then(|mut disk| disk.write(0, &[2; 512])).is_err());
+}

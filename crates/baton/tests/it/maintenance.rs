@@ -1,0 +1,121 @@
+//! A maintenance day, under load.
+
+use std::time::Duration;
+
+use baton_api::{Attachment, History, Node, NodeMode, Volume};
+use baton_local::{Role, Shape};
+
+use crate::harness::{GIB, Load, TestCluster, wait_until};
+
+/// VMs that write without pause, with enough disks that every node serves some.
+struct Fleet {
+    attachments: Vec<Attachment>,
+    loads: Vec<Load>,
+}
+
+impl Fleet {
+    fn on(cluster: &TestCluster) -> Self {
+        let vm = |index: usize| {
+            let (name, host) = (format!("vm{index}"), format!("h{}", index % 2 + 1));
+            cluster.api.vm(&name, &host, &[&name], GIB)
+        };
+        let attachments: Vec<_> = (0..8).map(vm).collect();
+        let loads = attachments.iter().map(|vm| Load::start(&vm.exports[&vm.name])).collect();
+        let fleet = Self { attachments, loads };
+        fleet.wait_healthy(cluster);
+        fleet
+    }
+
+    fn volumes(&self, cluster: &TestCluster) -> Vec<Volume> {
+        self.attachments.iter().map(|vm| cluster.api.volume(&vm.name)).collect()
+    }
+
+    fn wait_healthy(&self, cluster: &TestCluster) {
+        self.loads.iter().for_each(|load| load.wait_for_writes(20));
+        self.attachments.iter().for_each(|vm| cluster.api.wait_healthy(&vm.name));
+    }
+
+    /// Checks every disk, and tells the longest stall.
+    fn stop(self) -> Duration {
+        let written: Vec<_> = self.loads.into_iter().map(Load::stop).collect();
+        for (vm, written) in self.attachments.iter().zip(&written) {
+            written.assert_on(&vm.exports[&vm.name]);
+        }
+        written.iter().map(|written| written.longest_stall).max().unwrap()
+    }
+}
+
+#[test]
+fn a_drained_node_serves_nothing_and_the_history_says_why() {
+    let cluster = TestCluster::start();
+    let fleet = Fleet::on(&cluster);
+    let node = cluster.api.volume("vm0").target.unwrap();
+    cluster.baton(&format!("node drain {node}")).ok();
+    let drained = fleet.volumes(&cluster);
+    assert!(drained.iter().all(|volume| volume.target.as_ref().is_some_and(|it| *it != node)));
+
+    cluster.process(&node).kill().unwrap();
+    cluster.revive(&node);
+    fleet.wait_healthy(&cluster);
+    let epochs = |volumes: Vec<Volume>| volumes.into_iter().map(|it| it.epoch).collect::<Vec<_>>();
+    assert_eq!(epochs(fleet.volumes(&cluster)), epochs(drained), "the restart moved a target");
+    wait_until("the history named the drain", || {
+        let history: History = cluster.api.get("volumes/vm0/history").ok();
+        history.events.iter().any(|event| event.reason.contains("drain"))
+    });
+    println!("the longest stall was {:?}", fleet.stop());
+}
+
+#[test]
+fn a_drain_that_would_cost_a_volume_its_majority_is_refused() {
+    let cluster = TestCluster::start();
+    let fleet = Fleet::on(&cluster);
+    cluster.baton("node drain n1").ok();
+    cluster.baton("node drain n2").failed(4, "majority");
+    cluster.baton("node undrain n1").ok();
+
+    cluster.process("n3").kill().unwrap();
+    cluster.baton("node drain n2").failed(4, "majority");
+    assert_eq!(cluster.api.get("nodes/n2").ok::<Node>().mode, NodeMode::Active);
+    fleet.stop();
+}
+
+#[test]
+fn a_removed_node_is_needed_no_more() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let fleet = Fleet::on(&cluster);
+    // Only rack r1 has a second node.
+    cluster.baton("node remove n2").failed(4, "rack");
+    let holds = |node: &str| {
+        fleet.volumes(&cluster).iter().flat_map(|it| &it.replicas).any(|it| it.node == node)
+    };
+    let node = if holds("n1") { "n1" } else { "n4" };
+    assert!(cluster.baton(&format!("node remove {node} --timeout 120")).ok().contains("removed"));
+    assert!(!holds(node));
+
+    // With one more node gone, every volume depends on the replica that was moved.
+    cluster.process(node).kill().unwrap();
+    cluster.process("n2").kill().unwrap();
+    fleet.stop();
+}
+
+#[test]
+fn a_rolling_restart_of_every_process_loses_nothing() {
+    let cluster = TestCluster::with(Shape { cores_per_node: 2, ..Shape::default() });
+    let fleet = Fleet::on(&cluster);
+    for process in cluster.processes() {
+        let (name, is_node) = (process.name(), process.role() == Role::Node);
+        if is_node {
+            cluster.baton(&format!("node drain {name}")).ok();
+        }
+        process.stop().unwrap();
+        cluster.revive(name);
+        // As in the operator's guide, this is all the waiting there is before the next drain.
+        if is_node {
+            cluster.baton(&format!("node undrain {name}")).ok();
+        }
+        fleet.loads.iter().for_each(|load| load.wait_for_writes(20));
+    }
+    fleet.wait_healthy(&cluster);
+    fleet.stop();
+}
