@@ -1,0 +1,236 @@
+//! Damaged data is refused and can be repaired; a damaged journal is never taken for a whole one.
+
+use std::time::Duration;
+
+use baton_core::store::{Flawed, Store, StoreEvent};
+use baton_proto::peer::Want;
+use baton_proto::{Blocks, Payload, Record, VolumeId};
+use baton_store::{Config, OpenError};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::memory_disk::MemoryDisk;
+use crate::rig::{Rig, block, entry, payload, write_entry, writer};
+
+const VOLUME: VolumeId = VolumeId(1);
+const FIRST: Blocks = Blocks { first: 0, count: 4 };
+const SECOND: Blocks = Blocks { first: 4, count: 4 };
+
+fn with_two_writes() -> Rig {
+    let mut rig = Rig::tiny();
+    rig.create(VOLUME);
+    for (blocks, fill) in [(FIRST, 10), (SECOND, 20)] {
+        rig.write(VOLUME, blocks, fill);
+        rig.flush();
+    }
+    rig
+}
+
+fn damage(disk: &mut MemoryDisk, fill: u64) {
+    disk.find(&block(fill)).into_iter().for_each(|number| disk.flip_bit(number));
+}
+
+/// The header of the frame whose payload starts with this block.
+fn damage_header(disk: &mut MemoryDisk, fill: u64) {
+    disk.flip_bit(disk.find(&block(fill))[0] - 1);
+}
+
+fn repair(rig: &mut Rig, from: &mut Rig) {
+    let want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    let patch = from.gather(VOLUME, want);
+    rig.merge(VOLUME, patch);
+    assert_eq!(rig.store.flawed_extents(VOLUME), 0);
+}
+
+/// Writes to another extent until there has been a checkpoint.
+fn pass_a_checkpoint(rig: &mut Rig) {
+    let before = rig.store.stats().checkpoints;
+    for fill in 1..=3 {
+        rig.write(VOLUME, Blocks { first: 256, count: 64 }, 1000 * fill);
+    }
+    rig.wait_until("a checkpoint", |store| store.stats().checkpoints > before);
+}
+
+#[test]
+fn a_damaged_block_is_refused_remembered_and_repaired() {
+    let mut rig = with_two_writes();
+    damage(rig.store.disk_mut(), 11);
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert!(matches!(rig.events[..], [StoreEvent::Damaged { volume: VOLUME }]));
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+    rig.flush();
+
+    let mut rig = rig.lose_power();
+    let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1] };
+    assert_eq!(rig.store.next_flaw(VOLUME, 0), Some(want));
+    repair(&mut rig, &mut with_two_writes());
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+}
+
+#[test]
+fn the_scrub_finds_damage_that_no_one_reads() {
+    let mut rig = with_two_writes();
+    damage(rig.store.disk_mut(), 23);
+    rig.wait_until("the scrub", |store| store.flawed_extents(VOLUME) == 1);
+    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [7]);
+}
+
+#[test]
+fn a_damaged_page_becomes_a_gap_over_the_whole_history() {
+    let [mut rig, mut peer] = [(); 2].map(|()| with_two_writes());
+    pass_a_checkpoint(&mut rig);
+    pass_a_checkpoint(&mut peer);
+    let mut rig = rig
+        .restart(|disk| {
+            // The page is the one block that starts with the first block's checksum.
+            let sum = payload(10, 1).sums[0].to_le_bytes();
+            let page = disk.platter.blocks.iter().find(|(_, block)| block.starts_with(&sum));
+            disk.flip_bit(*page.unwrap().0);
+        })
+        .unwrap();
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
+    let history = 1..rig.next_index(VOLUME);
+    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().gaps, [history]);
+    repair(&mut rig, &mut peer);
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn damaged_data_in_the_middle_of_the_journal_costs_only_that_block() {
+    let rig = with_two_writes();
+    let flushed = rig.store.flushed();
+    let mut rig = rig.restart(|disk| damage(disk, 10)).unwrap();
+    assert_eq!((rig.store.flushed(), rig.store.recovery().cut_short), (flushed, false));
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn a_damaged_header_in_the_middle_of_the_journal_is_not_taken_for_its_end() {
+    let mut rig = with_two_writes();
+    rig.write(VOLUME, FIRST, 30);
+    rig.flush();
+    let flushed = rig.store.flushed();
+    let mut rig = rig.restart(|disk| damage_header(disk, 20)).unwrap();
+    assert!(rig.store.recovery().cut_short && rig.store.flushed() < flushed);
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+
+    // A frame of the same length leads up to the one that the cut left behind.
+    rig.write(VOLUME, SECOND, 40);
+    rig.flush();
+    let mut rig = rig.lose_power();
+    assert!(!rig.store.recovery().cut_short);
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+}
+
+#[test]
+fn a_damaged_unapplied_entry_keeps_its_place_in_the_log() {
+    let mut rig = with_two_writes();
+    for (blocks, fill) in [(FIRST, 30), (SECOND, 40)] {
+        rig.store.append(VOLUME, write_entry(rig.next_index(VOLUME), blocks, fill));
+        rig.flush();
+    }
+    let mut rig = rig.restart(|disk| damage(disk, 30)).unwrap();
+    assert_eq!(rig.store.recovery().damaged_entries, 1);
+    let intact = rig.store.unapplied(VOLUME).into_iter().map(|e| e.record.is_well_formed());
+    assert!(intact.eq([false, true]));
+    rig.store.apply(VOLUME);
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+}
+
+#[test]
+fn another_stores_journal_written_as_data_never_passes_for_this_ones() {
+    let mut forger = Rig::seeded(MemoryDisk::new(1), Config::tiny(), 666).unwrap();
+    for notes in 0..20 {
+        forger.store.save_notes(vec![notes]);
+        forger.flush();
+    }
+    let frames = forger.store.disk().platter.blocks.values().skip(2);
+    let payload = Payload::new(frames.flat_map(|frame| frame.to_vec()).collect());
+
+    let mut rig = with_two_writes();
+    let (index, blocks) = (rig.next_index(VOLUME), Blocks { first: 0, count: 20 });
+    let header = rig.store.disk().platter.blocks.last_key_value().unwrap().0 + 1;
+    rig.store
+        .append(VOLUME, entry(index, Record::Write { writer: writer(index), blocks, payload }));
+    rig.flush();
+    let rig = rig.restart(|disk| disk.flip_bit(header)).unwrap();
+    assert!(!rig.store.recovery().cut_short);
+    assert_eq!(rig.next_index(VOLUME), index);
+}
+
+#[test]
+fn either_copy_of_the_superblock_will_do_but_one_is_needed() {
+    let copies =
+        |disk: &MemoryDisk| disk.platter.blocks.keys().copied().take(2).collect::<Vec<_>>();
+    let mut rig = with_two_writes();
+    for copy in copies(rig.store.disk()) {
+        rig = rig.restart(|disk| disk.flip_bit(copy)).unwrap();
+        assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+    }
+    let both = rig.restart(|disk| copies(disk).into_iter().for_each(|copy| disk.flip_bit(copy)));
+    assert!(matches!(both, Err(OpenError::Damaged("superblock"))));
+}
+
+#[test]
+fn a_failing_write_is_retried_and_never_reported_flushed() {
+    let mut rig = with_two_writes();
+    rig.store.disk_mut().failures = 1.0;
+    let flushed = rig.store.flushed();
+    rig.write(VOLUME, FIRST, 30);
+    (0..100).for_each(|_| rig.turn(Duration::from_millis(10)));
+    assert_eq!(rig.store.flushed(), flushed);
+    assert!(rig.store.health(rig.now).flush_us > 900_000);
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(30, 4)));
+
+    rig.store.disk_mut().failures = 0.0;
+    rig.flush();
+    assert_eq!(rig.lose_power().read(VOLUME, FIRST), Ok(payload(30, 4)));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn whatever_bits_flip_no_wrong_block_is_served_and_no_loss_is_silent(
+        writes in prop::collection::vec((0..48u32, 1..=16u32), 1..300),
+        flips in prop::collection::vec(any::<Index>(), 1..30),
+    ) {
+        let mut rig = Rig::tiny();
+        rig.create(VOLUME);
+        let base = rig.next_index(VOLUME);
+        let writes = writes.iter().map(|(run, count)| Blocks { first: 16 * run, count: *count });
+        let writes: Vec<_> = writes.zip((100..).step_by(100)).collect();
+        for (blocks, fill) in &writes {
+            rig.write(VOLUME, *blocks, *fill);
+            rig.flush();
+        }
+        // Damage to the last commit alone looks like a torn write, so only witnesses can tell.
+        let written: Vec<_> = rig.store.disk().platter.blocks.clone().into_iter().collect();
+        rig.store.save_notes(Vec::new());
+        rig.flush();
+        let reopened = rig.restart(|disk| {
+            for (number, contents) in flips.iter().map(|flip| flip.get(&written)) {
+                if disk.platter.blocks.get(number) == Some(contents) {
+                    disk.flip_bit(*number);
+                }
+            }
+        });
+        let mut rig = match reopened {
+            Err(OpenError::Damaged(_)) => return Ok(()),
+            result => result.unwrap(),
+        };
+        let applied = rig.store.state(VOLUME).map_or(0, |state| state.applied.index + 1 - base);
+        prop_assert!(applied == writes.len() as u64 || rig.store.recovery().cut_short);
+        let mut expected = [0; 768];
+        for (blocks, fill) in &writes[..applied as usize] {
+            blocks.range().zip(*fill..).for_each(|(at, fill)| expected[at as usize] = fill);
+        }
+        // The cleaner and the scrub meet the damage too.
+        (0..200).for_each(|_| rig.turn(Duration::from_millis(5)));
+        for (first, fill) in (0..).zip(expected).filter(|_| applied > 0) {
+            let read = rig.read(VOLUME, Blocks { first, count: 1 });
+            prop_assert!(read == Err(Flawed) || read == Ok(payload(fill, 1)));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The real disk.
+
+use std::io::ErrorKind;
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use baton_core::store::Store;
+use baton_proto::{Blocks, ReplicaId, VolumeId};
+use baton_store::Config;
+use baton_store::disk::{Buffer, Delay, Disk, FileDisk, Operation};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::rig::{Rig, payload};
+
+const VOLUME: VolumeId = VolumeId(1);
+
+fn runs() -> impl Iterator<Item = (Blocks, u64)> {
+    (0..160).map(|run| (Blocks { first: run * 64, count: 64 }, u64::from(run) * 64 + 1))
+}
+
+fn filled(disk: FileDisk) -> Rig<FileDisk> {
+    let mut rig = Rig::open(disk, Config::tiny()).unwrap();
+    rig.create(VOLUME);
+    for (blocks, fill) in runs() {
+        rig.write(VOLUME, blocks, fill);
+        rig.flush();
+    }
+    rig
+}
+
+fn used_bytes(folder: &Path) -> u64 {
+    let files = folder.read_dir().unwrap();
+    files.map(|file| 512 * file.unwrap().metadata().unwrap().blocks()).sum()
+}
+
+#[test]
+fn what_the_ring_wrote_the_threads_read_and_the_other_way_round() {
+    let opens = [FileDisk::open, FileDisk::open_with_threads];
+    for (write, read) in [(opens[0], opens[1]), (opens[1], opens[0])] {
+        let folder = tempfile::tempdir().unwrap();
+        drop(filled(write(folder.path(), Delay::default()).unwrap()));
+        let disk = read(folder.path(), Delay::default()).unwrap();
+        let mut rig = Rig::open(disk, Config::tiny()).unwrap();
+        for (blocks, fill) in runs() {
+            assert_eq!(rig.read(VOLUME, blocks), Ok(payload(fill, blocks.count)));
+        }
+    }
+}
+
+#[test]
+fn a_removed_volume_gives_its_space_back_to_the_file_system() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut rig = filled(FileDisk::open(folder.path(), Delay::default()).unwrap());
+    assert!(used_bytes(folder.path()) > 40 << 20);
+    rig.store.remove(VOLUME, ReplicaId(1));
+    rig.wait_for("the space", |_| (used_bytes(folder.path()) < 4 << 20).then_some(()));
+}
+
+#[test]
+fn a_new_store_takes_next_to_no_space() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path(), Delay::default()).unwrap();
+    let mut rig = Rig::open(disk, Config::default()).unwrap();
+    (0..1000).for_each(|volume| rig.create(VolumeId(volume)));
+    rig.flush();
+    assert!(used_bytes(folder.path()) < 256 << 10);
+}
+
+#[test]
+fn a_folder_in_use_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let _first = FileDisk::open(folder.path(), Delay::default()).unwrap();
+    let second = FileDisk::open(folder.path(), Delay::default());
+    assert_eq!(second.err().map(|error| error.kind()), Some(ErrorKind::WouldBlock));
+}
+
+#[test]
+fn a_delayed_operation_finishes_late_and_wakes_the_loop() {
+    let (folder, delay) = (tempfile::tempdir().unwrap(), Delay::default());
+    let mut disk = FileDisk::open(folder.path(), delay.clone()).unwrap();
+    delay.set(Duration::from_millis(50));
+    let started = Instant::now();
+    disk.push(7, Operation::Write { offset: 0, buffer: Buffer::zeroed(4096), durable: true });
+    disk.submit();
+    let done = loop {
+        let patience = Timespec { tv_sec: 30, tv_nsec: 0 };
+        let wait = || poll(&mut [PollFd::new(&disk, PollFlags::IN)], Some(&patience));
+        assert_eq!(rustix::io::retry_on_intr(wait), Ok(1));
+        rustix::io::read(disk.as_fd(), &mut [0; 8]).unwrap();
+        if let Some(done) = disk.poll() {
+            break done;
+        }
+    };
+    assert!(done.tag == 7 && done.result.is_ok());
+    assert!(started.elapsed() >= Duration::from_millis(50));
+}

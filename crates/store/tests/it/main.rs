@@ -1,0 +1,9 @@
+//! The store against a model, on a disk in memory that misbehaves, and on real files.
+
+mod damage;
+mod files;
+mod memory_disk;
+mod model;
+mod random;
+mod rig;
+mod space;

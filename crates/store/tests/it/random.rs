@@ -1,0 +1,299 @@
+//! Random calls, crashes and failing writes, with every answer checked against the model.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_core::store::{Store, StoreEvent, Ticket, Vote};
+use baton_proto::peer::{Content, Patch, PatchBlock, Want};
+use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Position, ReplicaId, VolumeId};
+use baton_store::Config;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::memory_disk::MemoryDisk;
+use crate::model::{EXTENTS, Model, Step, VOLUMES, fills, versions};
+use crate::rig::{Rig, owned_state, payload, skip_writes, write_entry, zero_entry};
+
+#[derive(Clone, Debug)]
+enum Action {
+    On(VolumeId, Call),
+    Notes(usize),
+    Turns(usize, Duration),
+    Crash { power: bool },
+}
+
+/// Spans count back from a little past the applied index.
+#[derive(Clone, Debug)]
+enum Call {
+    Write { blocks: Blocks, replacing: usize, apply: bool },
+    Zero(Blocks),
+    Apply,
+    Vote(u64),
+    Install { writes: u64, changed: Vec<Extent> },
+    Remove(u64),
+    Read(Blocks),
+    Gather(Extent, Range<u64>),
+    Merge { extent: Extent, blocks: BTreeMap<u8, (u64, u8)>, behind: u64, lacking: Range<u64> },
+}
+
+fn blocks() -> impl Strategy<Value = Blocks> {
+    (0..EXTENTS, 0..256u32, prop_oneof![1..4u32, 1..=64u32]).prop_map(|(extent, first, count)| {
+        Blocks { first: extent * 256 + first, count: count.min(256 - first) }
+    })
+}
+
+fn call() -> impl Strategy<Value = Call> {
+    let edge = || prop_oneof![0..=EXTENTS * 256, (0..=EXTENTS).prop_map(|extent| extent * 256)];
+    let span = || (0..20u64, 0..20u64).prop_map(|(start, length)| start..start + length);
+    let patch = prop::collection::btree_map(any::<u8>(), (0..20u64, 0..12u8), 0..80);
+    prop_oneof![
+        60 => (blocks(), 0..12usize, prop::bool::weighted(0.8)).prop_map(|(blocks, back, apply)| {
+            Call::Write { blocks, replacing: back.saturating_sub(9), apply }
+        }),
+        4 => (edge(), edge()).prop_filter("empty", |(a, b)| a != b).prop_map(|(a, b)| {
+            Call::Zero(Blocks { first: a.min(b), count: a.abs_diff(b) })
+        }),
+        16 => Just(Call::Apply),
+        2 => (0..100u64).prop_map(Call::Vote),
+        2 => (0..6u64, vec(0..EXTENTS, 0..3))
+            .prop_map(|(writes, changed)| Call::Install { writes, changed }),
+        1 => (1..100u64).prop_map(Call::Remove),
+        20 => blocks().prop_map(Call::Read),
+        2 => (0..EXTENTS, span()).prop_map(|(extent, gap)| Call::Gather(extent, gap)),
+        6 => (0..EXTENTS, patch, 0..8u64, span()).prop_map(|(extent, blocks, behind, lacking)| {
+            Call::Merge { extent, blocks, behind, lacking }
+        }),
+    ]
+}
+
+fn action() -> impl Strategy<Value = Action> {
+    prop_oneof![
+        100 => (0..VOLUMES, call()).prop_map(|(volume, call)| Action::On(VolumeId(volume), call)),
+        2 => prop_oneof![0..100usize, 0..20_000usize].prop_map(Action::Notes),
+        50 => (1..12usize, 0..8000u64).prop_map(|(n, us)| Action::Turns(n, Duration::from_micros(us))),
+        3 => any::<bool>().prop_map(|power| Action::Crash { power }),
+    ]
+}
+
+/// The fill of each block read, unless the read is refused.
+type Answer = Option<Vec<u64>>;
+
+struct Trial {
+    rig: Rig,
+    model: Model,
+    /// The model as of the flushed position, and the steps since with the positions returned.
+    flushed: Model,
+    unflushed: VecDeque<(Step, Option<Position>)>,
+    /// What each read under way may answer.
+    reads: BTreeMap<Ticket, (VolumeId, Blocks, Vec<Answer>)>,
+    last_fill: u64,
+}
+
+impl Trial {
+    fn new(seed: u64) -> Self {
+        let mut disk = MemoryDisk::new(seed);
+        (disk.eagerness, disk.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], 0.02);
+        let rig = Rig::open(disk, Config::tiny()).unwrap();
+        let (model, flushed, unflushed, reads) = Default::default();
+        Self { rig, model, flushed, unflushed, reads, last_fill: 0 }
+    }
+
+    fn act(mut self, action: Action) -> Self {
+        match action {
+            Action::On(volume, call) => self.call(volume, call),
+            Action::Notes(length) => {
+                let notes = vec![self.fresh_fill() as u8 ^ length as u8; length];
+                let position = self.rig.store.save_notes(notes.clone());
+                self.step(Step::Notes(notes), Some(position));
+            }
+            Action::Turns(count, each) => (0..count).for_each(|_| self.rig.turn(each)),
+            Action::Crash { power } => return self.crash(power),
+        }
+        self.check_reads();
+        let flushed = Some(self.rig.store.flushed());
+        let durable = self.unflushed.iter().rposition(|(_, at)| at.is_some() && *at <= flushed);
+        for (step, _) in self.unflushed.drain(..durable.map_or(0, |last| last + 1)) {
+            self.flushed.take(&step);
+        }
+        self
+    }
+
+    fn call(&mut self, id: VolumeId, call: Call) {
+        let Some(volume) = self.model.volumes.get(&id) else {
+            let (vote, state) = (Vote::default(), owned_state(0));
+            let position = self.rig.store.install(id, vote, state.clone(), &Default::default());
+            return self.step(Step::Install(id, vote, Box::new(state), Vec::new()), Some(position));
+        };
+        let (applied, unapplied) = (volume.state.applied.index, volume.unapplied.len());
+        let next = applied + 1 + unapplied as u64;
+        let back = |steps: u64| (applied + 4).saturating_sub(steps).max(1);
+        match call {
+            Call::Write { blocks, replacing, apply } => {
+                let index = next - replacing.min(unapplied) as u64;
+                let entry = write_entry(index, blocks, self.fresh_fill());
+                self.append(id, entry);
+                if apply {
+                    self.call(id, Call::Apply);
+                }
+            }
+            Call::Zero(blocks) => self.append(id, zero_entry(next, blocks)),
+            Call::Apply if unapplied == 0 => {}
+            Call::Apply => {
+                self.rig.store.apply(id);
+                self.step(Step::Apply(id), None);
+            }
+            Call::Vote(epoch) => {
+                let vote = Vote { me: ReplicaId(1), epoch: Epoch(epoch), voted_for: None };
+                let position = self.rig.store.save_vote(id, vote);
+                self.step(Step::Vote(id, vote), Some(position));
+            }
+            Call::Install { writes, changed } => {
+                let (vote, mut state) = (volume.vote, volume.state.clone());
+                skip_writes(&mut state, writes);
+                let bitmap = changed.iter().collect();
+                let position = self.rig.store.install(id, vote, state.clone(), &bitmap);
+                self.step(Step::Install(id, vote, Box::new(state), changed), Some(position));
+            }
+            Call::Remove(up_to) => {
+                self.reads.retain(|_, (volume, ..)| *volume != id);
+                let position = self.rig.store.remove(id, ReplicaId(up_to));
+                self.step(Step::Remove(id, ReplicaId(up_to)), Some(position));
+            }
+            Call::Read(blocks) => {
+                let ticket = self.rig.ticket();
+                self.reads.insert(ticket, (id, blocks, vec![volume.read(blocks)]));
+                self.rig.store.read(ticket, id, blocks);
+            }
+            Call::Gather(extent, gap) => {
+                self.gather(id, extent, back(gap.end + 1)..back(gap.start))
+            }
+            Call::Merge { extent, blocks, behind, lacking } => {
+                let blocks = blocks.into_iter().map(|(block, (age, kind))| {
+                    let content = match kind {
+                        0 => Content::Damaged,
+                        1 => Content::Zeros,
+                        _ => Content::Data(payload(self.fresh_fill(), 1)),
+                    };
+                    PatchBlock { block, version: back(age), content }
+                });
+                let blocks = blocks.collect();
+                let flaw = self.rig.store.next_flaw(id, extent).filter(|w| w.extent == extent);
+                let want = flaw.unwrap_or(Want { extent, gaps: Vec::new(), damaged: Vec::new() });
+                let gap = back(lacking.end)..back(lacking.start);
+                self.merge(id, Patch { want, applied: back(behind), gaps: vec![gap], blocks });
+            }
+        }
+    }
+
+    fn append(&mut self, id: VolumeId, entry: Entry) {
+        let position = self.rig.store.append(id, entry.clone());
+        self.step(Step::Append(id, entry), Some(position));
+    }
+
+    fn gather(&mut self, id: VolumeId, extent: Extent, gap: Range<Index>) {
+        let start = gap.start.min(gap.end);
+        let patch = self.rig.gather(id, Want { extent, gaps: vec![gap], damaged: Vec::new() });
+        let volume = &self.model.volumes[&id];
+        let blocks = volume.blocks.range(extent * 256..(extent + 1) * 256);
+        let expected = blocks.filter(|(_, (version, _))| *version >= start);
+        let expected: BTreeSet<_> = expected.map(|(block, version)| (*block, *version)).collect();
+        let gathered = versions(&patch).collect();
+        let wrong: Vec<_> = expected.symmetric_difference(&gathered).collect();
+        assert!(wrong.is_empty(), "{:?} differs in {wrong:?}", patch.want);
+        assert_eq!(patch.applied, volume.state.applied.index);
+        let missing = volume.missing.iter().filter(|(gapped, _)| *gapped == extent);
+        assert!(patch.gaps.into_iter().flatten().eq(missing.map(|(_, index)| *index)));
+    }
+
+    fn merge(&mut self, id: VolumeId, patch: Patch) {
+        self.rig.merge(id, patch.clone());
+        for (block, version) in versions(&patch) {
+            self.step(Step::MergeBlock(id, block, version), None);
+        }
+        let spoken = |i: &Index| *i <= patch.applied && !patch.gaps.iter().any(|g| g.contains(i));
+        let closed = patch.want.gaps.iter().cloned().flatten().filter(spoken).collect();
+        self.step(Step::CloseGaps(id, patch.want.extent, closed), None);
+    }
+
+    fn step(&mut self, step: Step, position: Option<Position>) {
+        self.model.take(&step);
+        self.unflushed.push_back((step, position));
+        for (volume, blocks, allowed) in self.reads.values_mut() {
+            allowed.push(self.model.volumes[volume].read(*blocks));
+        }
+    }
+
+    fn check_reads(&mut self) {
+        for event in self.rig.events.drain(..) {
+            let StoreEvent::Read { ticket, result, .. } = event else { panic!("{event:?}") };
+            if let Some((_, blocks, allowed)) = self.reads.remove(&ticket) {
+                let answer = result.ok().as_ref().map(fills);
+                assert!(allowed.contains(&answer), "{blocks:?} held {answer:?}, not {allowed:?}");
+            }
+        }
+    }
+
+    fn crash(mut self, power: bool) -> Self {
+        let flushed = self.rig.store.flushed();
+        self.rig = if power { self.rig.lose_power() } else { self.rig.restart(|_| {}).unwrap() };
+        assert!(self.rig.store.flushed() >= flushed);
+        assert!(!self.rig.store.recovery().cut_short);
+        let found = Model::observe(&mut self.rig);
+        while self.flushed != found {
+            let (step, _) = self.unflushed.pop_front().expect("the store is as after some call");
+            self.flushed.take(&step);
+        }
+        self.model = found;
+        self.unflushed.clear();
+        self.reads.clear();
+        self
+    }
+
+    fn check_everything(&mut self) {
+        while !self.reads.is_empty() {
+            self.rig.wait_for("the reads", |rig| rig.events.first().map(drop));
+            self.check_reads();
+        }
+        assert!(Model::observe(&mut self.rig) == self.model);
+        for (id, volume) in &self.model.volumes {
+            let runs = self.rig.store.allocated(*id, Blocks { first: 0, count: EXTENTS * 256 });
+            let allocated: BTreeSet<_> = runs.into_iter().flat_map(Blocks::range).collect();
+            let since = volume.state.applied.index / 2;
+            let changed = self.rig.store.changed_since(*id, since);
+            for (block, (version, fill)) in &volume.blocks {
+                assert!(*fill == Some(0) || allocated.contains(&u64::from(*block)));
+                assert!(*version <= since || changed.contains(block / 256));
+            }
+            let damaged = volume.blocks.iter().filter(|(_, (_, fill))| fill.is_none());
+            let flawed = damaged.map(|(block, _)| block / 256);
+            let flawed: BTreeSet<_> = flawed.chain(volume.missing.iter().map(|m| m.0)).collect();
+            assert_eq!(self.rig.store.flawed_extents(*id), flawed.len() as u64);
+            // Gathering has loaded every page, which makes the count exact.
+            let data = volume.blocks.values().filter(|(_, fill)| fill.is_some_and(|f| f > 0));
+            assert_eq!(self.rig.store.used_bytes(*id), 4096 * data.count() as u64);
+        }
+    }
+
+    /// Far enough from the last that no two blocks are alike.
+    fn fresh_fill(&mut self) -> u64 {
+        self.last_fill += 100;
+        self.last_fill
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn every_answer_and_every_restart_agrees_with_the_model(
+        seed: u64,
+        actions in vec(action(), 0..1200),
+    ) {
+        let mut trial = actions.into_iter().fold(Trial::new(seed), Trial::act);
+        trial.check_everything();
+        trial.rig.flush();
+        let expected = trial.model.clone();
+        prop_assert!(trial.crash(true).model == expected);
+    }
+}

@@ -1,0 +1,163 @@
+//! Space and replay stay bounded, and a full store can still be emptied.
+
+use std::time::Duration;
+
+use baton_core::store::Store;
+use baton_proto::peer::Space;
+use baton_proto::{Blocks, ReplicaId, VolumeId};
+use baton_store::Config;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+use crate::memory_disk::MemoryDisk;
+use crate::rig::{Rig, block, payload, write_entry};
+
+const VOLUME: VolumeId = VolumeId(1);
+const MIB: u64 = 1 << 20;
+const RUN_BLOCKS: u32 = 8;
+
+fn run(number: u32) -> Blocks {
+    Blocks { first: number * RUN_BLOCKS, count: RUN_BLOCKS }
+}
+
+/// A volume that is written in runs, and what each run holds.
+struct Filled {
+    rig: Rig,
+    fills: Vec<u64>,
+    last_fill: u64,
+}
+
+impl Filled {
+    fn new(disk: MemoryDisk, capacity_bytes: Option<u64>) -> Self {
+        let config = Config { capacity_bytes, cached_pages: 16, ..Config::tiny() };
+        let mut rig = Rig::open(disk, config).unwrap();
+        rig.create(VOLUME);
+        Self { rig, fills: Vec::new(), last_fill: 0 }
+    }
+
+    fn with(bytes: u64) -> Self {
+        let mut this = Self::new(MemoryDisk::new(1), None);
+        while this.rig.store.used_bytes(VOLUME) < bytes {
+            this.write(this.fills.len());
+        }
+        this
+    }
+
+    fn write(&mut self, number: usize) {
+        self.last_fill += 100;
+        self.fills.resize(self.fills.len().max(number + 1), 0);
+        self.fills[number] = self.last_fill;
+        self.rig.write(VOLUME, run(number as u32), self.last_fill);
+        self.rig.flush();
+    }
+
+    fn overwrite(&mut self, times: usize, mut check: impl FnMut(&Rig)) {
+        let mut random = Pcg64::seed_from_u64(1);
+        for _ in 0..times * self.fills.len() {
+            self.write(random.random_range(0..self.fills.len()));
+            check(&self.rig);
+        }
+    }
+
+    fn restart_and_verify(self) {
+        let mut rig = self.rig.lose_power();
+        assert!(rig.store.recovery().replayed_bytes < 4 * MIB);
+        for (number, fill) in (0..).zip(self.fills) {
+            assert_eq!(rig.read(VOLUME, run(number)), Ok(payload(fill, RUN_BLOCKS)));
+        }
+    }
+
+    fn space(&self) -> Space {
+        self.rig.store.health(self.rig.now).space
+    }
+}
+
+#[test]
+fn overwriting_for_ever_takes_bounded_space_and_bounded_replay() {
+    let mut filled = Filled::with(32 * MIB);
+    filled.overwrite(8, |rig| assert!(rig.store.disk().used_bytes() < 48 * MIB));
+    filled.restart_and_verify();
+}
+
+#[test]
+fn a_store_near_its_capacity_can_be_overwritten_without_running_low() {
+    let mut filled = Filled::new(MemoryDisk::new(1), Some(64 * MIB));
+    while filled.rig.store.usage().used_bytes < filled.rig.store.usage().capacity_bytes / 10 * 9 {
+        filled.write(filled.fills.len());
+    }
+    filled.overwrite(4, |rig| {
+        assert!(rig.store.disk().used_bytes() <= 64 * MIB);
+        assert_eq!(rig.store.health(rig.now).space, Space::Ample);
+    });
+    filled.restart_and_verify();
+}
+
+#[test]
+fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it() {
+    let mut small_disk = MemoryDisk::new(1);
+    small_disk.size_bytes = 32 * MIB;
+    for (disk, capacity) in [(small_disk, None), (MemoryDisk::new(1), Some(32 * MIB))] {
+        let mut filled = Filled::new(disk, capacity);
+        while filled.space() == Space::Ample {
+            filled.write(filled.fills.len());
+        }
+        assert_eq!(filled.space(), Space::Low);
+        assert!(filled.rig.store.usage().used_bytes > 16 * MIB);
+        while filled.space() == Space::Low {
+            filled.write(filled.fills.len());
+        }
+        assert!(filled.rig.store.disk().used_bytes() <= 32 * MIB);
+
+        filled.rig.zero(VOLUME, Blocks { first: 0, count: 4096 });
+        filled.rig.wait_for("room", |rig| {
+            (rig.store.health(rig.now).space == Space::Ample).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_trim_gives_its_space_back_even_if_the_store_restarts_at_once() {
+    let mut rig = Filled::with(32 * MIB).rig;
+    rig.zero(VOLUME, Blocks { first: 0, count: 8192 });
+    rig.flush();
+    let mut rig = rig.lose_power();
+    assert_eq!(rig.store.used_bytes(VOLUME), 0);
+    rig.wait_until("the space", |store| store.disk().used_bytes() < 3 * MIB);
+}
+
+#[test]
+fn an_entry_that_is_never_applied_outlives_its_segment() {
+    let (mut filled, idle) = (Filled::with(MIB), VolumeId(2));
+    filled.rig.create(idle);
+    let entry = write_entry(filled.rig.next_index(idle), run(0), 1);
+    filled.rig.store.append(idle, entry.clone());
+    filled.rig.flush();
+    let first_home = filled.rig.store.disk().find(&block(1));
+    filled.overwrite(30, |_| {});
+    assert_ne!(filled.rig.store.disk().find(&block(1)), first_home);
+    assert_eq!(filled.rig.lose_power().store.unapplied(idle), [entry]);
+}
+
+#[test]
+fn a_volume_never_shows_what_was_removed_before_it() {
+    let mut rig = Filled::with(2 * MIB).rig;
+    rig.store.remove(VOLUME, ReplicaId(1));
+    rig.create(VOLUME);
+    rig.flush();
+    assert_eq!(rig.lose_power().read(VOLUME, Blocks { first: 0, count: 1 }), Ok(payload(0, 1)));
+}
+
+#[test]
+fn ten_thousand_idle_volumes_cause_no_writes_and_one_wake_a_second() {
+    let mut rig = Rig::open(MemoryDisk::new(1), Config::default()).unwrap();
+    (0..10_000).for_each(|volume| rig.create(VolumeId(volume)));
+    rig.flush();
+    (0..10).for_each(|_| rig.turn(Duration::from_millis(10)));
+    let commits = rig.store.stats().commits;
+    for _ in 0..30 {
+        let rest = rig.store.poll_timeout().unwrap() - rig.now;
+        assert_eq!(rest, Duration::from_secs(1));
+        rig.turn(rest);
+    }
+    assert_eq!(rig.store.stats().commits, commits);
+}
