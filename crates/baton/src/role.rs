@@ -20,7 +20,7 @@ pub enum Verb {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
         #[command(flatten)]
-        logging: Logging,
+        logging: Box<Logging>,
     },
     /// Check a config file and the certificate that it names, and start nothing
     Check {
