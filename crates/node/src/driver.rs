@@ -108,9 +108,12 @@ impl Driver {
 
     /// The disk's event needs no handling, since every turn takes in what the disk has finished.
     fn wait(&mut self, events: &mut Events, deadline: Time) -> io::Result<()> {
-        match self.poll.poll(events, until(deadline.min(self.endpoint.poll_timeout()))) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
-            result => result?,
+        let deadline = deadline.min(self.endpoint.poll_timeout());
+        // io_uring interrupts the wait in order to post completions.
+        while let Err(error) = self.poll.poll(events, until(deadline)) {
+            if error.kind() != ErrorKind::Interrupted {
+                return Err(error);
+            }
         }
         for event in &*events {
             self.endpoint.handle_ready(event);
