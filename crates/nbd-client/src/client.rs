@@ -86,7 +86,8 @@ impl Client {
     /// The next answer: its request, and a read's data or the error number.
     pub fn receive(&mut self) -> Result<(Request, Result<Vec<u8>, Errno>), Error> {
         let mut header = [0; REPLY_BYTES];
-        self.stream.read_exact(&mut header)?;
+        // Once the connection is lost, no answer is to come.
+        self.stream.read_exact(&mut header).inspect_err(|_| self.in_flight.clear())?;
         let Reply { cookie, error } = Reply::decode(&header)?;
         let request = self.in_flight.remove(&cookie);
         let request = request.ok_or(Error::Protocol("a reply answers no request"))?;
