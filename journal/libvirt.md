@@ -14,7 +14,9 @@ the guest moves all the same, and an abort would then fence the only copy left.
 
 **Found by trying it.**
 - libvirt 9.0 accepts `<reconnect delay>` for NBD and drops it, so an agent's restart pauses a guest.
-  docs/HYPERVISORS.md says so, and a test shows that it resumes unharmed.
+  We guessed that one `virsh resume` would do, and the test of that failed: the guest paused again
+  with no progress, and ran after a second resume. With no delay, QEMU fails the request that starts
+  its reconnect. docs/HYPERVISORS.md and the test now resume until the guest stays running.
 - Two daemons run on one machine, without root, each in user, host-name and pid namespaces. With
   libvirtd as the namespace's first process, starting a guest took 81 s and a migration 122 s
   (measured): nobody reaped QEMU's probes, and libvirt waited 40 s for each to vanish. With a shell

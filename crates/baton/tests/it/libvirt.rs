@@ -156,12 +156,18 @@ fn a_migration_that_is_cancelled_or_loses_its_destination_is_aborted() {
 #[test]
 fn a_guest_paused_by_a_restart_of_its_agent_resumes_unharmed() {
     let (scene, h1, _h2) = Scene::start();
+    let is_paused = || h1.virsh(&format!("domstate --reason {VM}")).ok().contains("I/O error");
     scene.cluster.process("h1").kill().unwrap();
-    // Before 9.2, libvirt gives QEMU no reconnect delay. Since then, this takes that long.
-    wait_until("the guest was paused", || {
-        h1.virsh(&format!("domstate --reason {VM}")).ok().contains("paused (I/O error)")
-    });
+    wait_until("the guest was paused", is_paused);
+    let synced = scene.console.synced();
+
     scene.cluster.revive("h1");
-    h1.virsh(&format!("resume {VM}")).ok();
+    // With no reconnect delay, the request that makes QEMU dial a disk again fails all the same.
+    wait_until("the guest went on", || {
+        if is_paused() {
+            h1.virsh(&format!("resume {VM}")).ok();
+        }
+        scene.console.synced() > synced + 2
+    });
     scene.assert_nothing_lost(&h1, &[]);
 }
