@@ -6,8 +6,9 @@ use baton_api::Change;
 use baton_proto::admin::{Cause, Report, Takeover};
 use baton_proto::{Epoch, ShardId};
 
+use super::Roster;
 use crate::catalog::Row;
-use crate::catalog::rows::{Happening, VolumeName, WRITES_MAX, event};
+use crate::catalog::rows::{Happening, Placed, WRITES_MAX, event};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 
@@ -26,21 +27,23 @@ impl Controller {
     }
 
     async fn record_together(&self, shard: ShardId, takeovers: &[Takeover]) -> Result<()> {
-        let node = self.fleet.roster().node_name(shard);
-        let happening = |&Takeover { volume, epoch: Epoch(epoch), cause }| {
-            Happening::new(volume, epoch, event(Change::Target, Some(&node), epoch, reason(cause)))
-        };
-        let happenings: Vec<_> = takeovers.iter().map(happening).collect();
-        let ids: Vec<_> = takeovers.iter().map(|takeover| takeover.volume.to_string()).collect();
-        let slots: Vec<_> = happenings.iter().map(Row::key).collect();
-
+        let roster = self.fleet.roster();
         let mut transaction = self.catalog.transaction();
-        let names = transaction.get_each::<VolumeName>(&ids).await?;
-        let recorded = transaction.get_each::<Happening>(&slots).await?;
-        for ((new, name), old) in happenings.iter().zip(names).zip(recorded) {
+        let keys: Vec<_> = takeovers.iter().map(|it| format!("{shard}/{}", it.volume)).collect();
+        let placed = transaction.get_each::<Placed>(&keys).await?;
+        let mut happenings = Vec::new();
+        for (takeover, placed) in takeovers.iter().zip(placed) {
+            // Otherwise it has been deleted, or this replica is on its way out.
+            let Some(placed) = placed else { continue };
+            let (node, Epoch(epoch)) = (roster.node_name(shard), takeover.epoch);
+            let event =
+                event(Change::Target, Some(&node), epoch, reason(takeover.cause, &placed, &roster));
+            happenings.push(Happening::new(placed.id, epoch, event));
+        }
+        let slots: Vec<_> = happenings.iter().map(Row::key).collect();
+        for (new, old) in happenings.iter().zip(transaction.get_each::<Happening>(&slots).await?) {
             // Every controller hears of it, and the first to record it is enough.
-            let is_news = old.is_none_or(|old| old.event.number < new.event.number);
-            if is_news && name.is_some_and(|name| !name.deleted) {
+            if old.is_none_or(|old| old.event.number < new.event.number) {
                 self.targets.note(new.id, shard);
                 transaction.put(new);
             }
@@ -49,14 +52,16 @@ impl Controller {
     }
 }
 
-fn reason(cause: Cause) -> &'static str {
-    match cause {
-        Cause::Founded => "the volume was created",
-        Cause::HandedOver => {
-            "the last target handed over: a drain, a move, balancing or a slow disk"
+fn reason(cause: Cause, placed: &Placed, roster: &Roster) -> String {
+    let drained = placed.shards.into_iter().find(|&shard| !roster.is_active(shard));
+    match (cause, drained) {
+        (Cause::HandedOver, Some(shard)) => format!("{} was drained", roster.node_name(shard)),
+        (Cause::HandedOver, None) => {
+            "handed over, for a move, for balance or from a slow disk".into()
         }
-        Cause::TargetLost => "both other replicas lost the last target",
-        Cause::TargetRestarted => "the last target's node restarted",
-        Cause::NoTarget => "the replicas knew of no target, after a restart or a loss of majority",
+        (Cause::Founded, _) => "the volume was created".into(),
+        (Cause::TargetLost, _) => "both other replicas lost the last target".into(),
+        (Cause::TargetRestarted, _) => "the last target's node restarted".into(),
+        (Cause::NoTarget, _) => "there was none, after a restart or a loss of majority".into(),
     }
 }
