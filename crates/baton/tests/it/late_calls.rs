@@ -1,0 +1,235 @@
+//! Calls that come late, race each other, or lose their controller or a host half-way.
+
+use std::sync::Barrier;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use baton_api::{Attachment, Change, Exports, History, Migration, MigrationState, Page, Status};
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, GIB, TestCluster, wait_until};
+
+/// Well below any timeout that a call could have sat out.
+const NO_WAIT: Duration = Duration::from_millis(2500);
+
+fn writes(uri: &str) -> bool {
+    Client::connect(uri).and_then(|mut disk| disk.write(0, &[1; 4096])).is_ok()
+}
+
+fn all_closed(exports: &Exports) -> bool {
+    exports.values().all(|uri| Client::connect(uri).is_err())
+}
+
+/// The host that owns all of them, from their own logs. Unlike a look at a migration, this
+/// completes nothing.
+fn sole_owner(api: &Api, vm: &Attachment) -> Option<String> {
+    let mut owners: Vec<_> = vm.volumes.iter().map(|volume| api.volume(volume).owner).collect();
+    owners.dedup();
+    owners.pop().flatten().filter(|_| owners.is_empty())
+}
+
+fn three_disk_vms(api: &Api, count: usize) -> Vec<Attachment> {
+    let vm = |index| {
+        let disks = ["a", "b", "c"].map(|disk| format!("vm{index}-{disk}"));
+        api.vm(&format!("vm{index}"), "h1", &disks.each_ref().map(String::as_str), GIB)
+    };
+    (0..count).map(vm).collect()
+}
+
+#[test]
+fn the_calls_of_an_earlier_migration_change_nothing_when_repeated_later() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["a", "b"], GIB);
+    api.begin("given-up", "vm", "h2");
+    api.step("given-up", "abort").ok::<Value>();
+    // More moves than a volume remembers former owners.
+    for round in 0..8 {
+        api.begin(&format!("m{round}"), "vm", ["h2", "h1"][round % 2]);
+        api.step(&format!("m{round}"), "finish").ok::<Value>();
+    }
+    let before: Attachment = api.get("attachments/vm").ok();
+    let open = api.begin("open", "vm", "h2");
+
+    assert_eq!(api.begin("given-up", "vm", "h2").state, MigrationState::Aborted);
+    assert_eq!(api.step("given-up", "abort").ok::<Migration>().state, MigrationState::Aborted);
+    for (id, to) in [("m0", "h2"), ("m6", "h2"), ("m7", "h1")] {
+        assert_eq!(api.begin(id, "vm", to).state, MigrationState::Finished);
+        for step in ["switch", "finish"] {
+            assert_eq!(api.step(id, step).ok::<Migration>().state, MigrationState::Finished);
+        }
+        api.step(id, "abort").refused(409, "switched");
+    }
+    let other_arguments = json!({ "id": "m0", "attachment": "vm", "to": "h1" });
+    api.post("migrations", other_arguments).refused(409, "other arguments");
+    api.delete("attachments/vm").refused(409, "open");
+
+    assert!(before.exports.values().all(|uri| writes(uri)));
+    assert_eq!(api.get("migrations/open").ok::<Migration>(), open);
+    let events = api.get("volumes/b/history").ok::<History>().events;
+    let owners: Vec<_> = events.iter().filter(|event| event.change == Change::Owner).collect();
+    assert!(owners.len() == 9 && owners.is_sorted_by(|a, b| a.number < b.number && a.to != b.to));
+}
+
+#[test]
+fn the_api_shows_a_switch_that_the_first_write_made() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    for vm in three_disk_vms(api, 2) {
+        let begun = api.begin(&vm.name, &vm.name, "h2");
+        assert!(writes(&begun.exports[&vm.volumes[2]]));
+        if vm.name == "vm0" {
+            assert_eq!(api.get("migrations/vm0").ok::<Migration>().state, MigrationState::Switched);
+        }
+        let moved: Attachment = api.get(&format!("attachments/{}", vm.name)).ok();
+        assert_eq!((moved.host, moved.exports), (begun.to, begun.exports));
+    }
+}
+
+#[test]
+fn finish_against_abort_has_one_winner_however_many_copies_race() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let vm = three_disk_vms(api, 1).remove(0);
+    let (mut hosts, mut aborts) = (["h1", "h2"], 0);
+    for round in 0..100 {
+        let (id, start) = (format!("m{round}"), Barrier::new(4));
+        let mut steps = ["finish", "abort", "finish", "abort"];
+        steps.rotate_left(round % 2);
+        let race = |step| {
+            api.begin(&id, "vm0", hosts[1]);
+            start.wait();
+            (step, api.step(&id, step).status)
+        };
+        let answers = thread::scope(|scope| {
+            steps.map(|step| scope.spawn(move || race(step))).map(|racer| racer.join().unwrap())
+        });
+        let state = api.get(&format!("migrations/{id}")).ok::<Migration>().state;
+        let winner = if state == MigrationState::Aborted { "abort" } else { "finish" };
+        assert_eq!(answers, steps.map(|step| (step, if step == winner { 200 } else { 409 })));
+        match winner {
+            "abort" => aborts += 1,
+            _ => hosts.reverse(),
+        }
+        assert_eq!(sole_owner(api, &vm).as_deref(), Some(hosts[0]));
+    }
+    assert!((1..100).contains(&aborts), "there was no race: {aborts} aborts");
+}
+
+#[test]
+fn a_new_controller_completes_what_a_killed_one_left_at_any_step() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let vms = three_disk_vms(api, 24);
+    // Each VM moves to and fro until the controller dies under it, and its caller then gives up.
+    let shuttle = |vm: &Attachment, life: u32| {
+        let mut at: Attachment = api.get(&format!("attachments/{}", vm.name)).ok();
+        for round in 0.. {
+            let (id, to) =
+                (format!("{}-{life}-{round}", vm.name), if at.host == "h1" { "h2" } else { "h1" });
+            let begin = json!({ "id": id, "attachment": vm.name, "to": to }).to_string();
+            let step = if round % 2 == 0 { "finish" } else { "abort" };
+            if api.send("POST", "migrations", &begin).status != 200
+                || api.send("POST", &format!("migrations/{id}/{step}"), "").status != 200
+            {
+                break;
+            }
+            if step == "finish" {
+                at.host = to.into();
+            }
+        }
+    };
+    for life in 0..3 {
+        let generations = || vms.iter().map(|vm| api.volume(&vm.volumes[0]).generation);
+        let highest = generations().max().unwrap();
+        thread::scope(|scope| {
+            vms.iter().for_each(|vm| drop(scope.spawn(move || shuttle(vm, life))));
+            wait_until("every VM had moved", || generations().all(|it| it > highest));
+            cluster.process("c1").kill().unwrap();
+        });
+        cluster.revive("c1");
+
+        // Status reads the catalog alone, so it is the sweep that gets it there.
+        let mut left = Vec::new();
+        wait_until("the sweep had been", || {
+            left = api.get("status").ok::<Status>().migrations;
+            let is_true = |it: &Migration| {
+                let vm = vms.iter().find(|vm| vm.name == it.attachment).unwrap();
+                let owner = if it.state == MigrationState::Open { &it.from } else { &it.to };
+                !it.exports.is_empty() && sole_owner(api, vm).as_ref() == Some(owner)
+            };
+            left.iter().all(is_true)
+        });
+        assert!(!left.is_empty(), "the kill interrupted nothing");
+        for migration in left {
+            let step = if migration.state == MigrationState::Open { "abort" } else { "finish" };
+            api.step(&migration.id, step).ok::<Value>();
+        }
+        for vm in api.get("attachments").ok::<Page<Attachment>>().items {
+            assert_eq!((sole_owner(api, &vm), &vm.migration), (Some(vm.host.clone()), &None));
+            assert!(vm.exports.values().all(|uri| writes(uri)));
+        }
+    }
+}
+
+#[test]
+fn no_call_waits_for_a_host_that_is_stopped_and_it_is_put_right_when_it_returns() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let moved = api.vm("moved", "h1", &["a"], GIB);
+    let detached = api.vm("detached", "h1", &["b"], GIB);
+    let stayed = api.vm("stayed", "h2", &["c"], GIB);
+    let kept = api.vm("kept", "h1", &["d"], GIB);
+    let inbound = api.begin("inbound", "stayed", "h1");
+
+    cluster.process("h1").pause().unwrap();
+    let start = Instant::now();
+    api.begin("outbound", "moved", "h2");
+    api.step("outbound", "finish").ok::<Value>();
+    api.step("inbound", "abort").ok::<Value>();
+    assert_eq!(api.delete("attachments/detached").status, 204);
+    assert!(start.elapsed() < NO_WAIT, "{:?}", start.elapsed());
+    assert_eq!((api.volume("b").owner, writes(&stayed.exports["c"])), (None, true));
+
+    // Killed as it is, it never reads those commands.
+    cluster.process("h1").kill().unwrap();
+    cluster.revive("h1");
+    let over = [moved.exports, detached.exports, inbound.exports];
+    wait_until("what was over was closed", || over.iter().all(all_closed));
+    assert!(writes(&kept.exports["d"]));
+
+    cluster.process("h1").kill().unwrap();
+    cluster.process("h1").empty_data().unwrap();
+    cluster.revive("h1");
+    wait_until("the lost export was back", || writes(&kept.exports["d"]));
+}
+
+#[test]
+fn a_migration_to_a_dead_host_is_refused_as_retryable_and_holds_nothing_up() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    cluster.process("h2").kill().unwrap();
+    wait_until("h2 was missed", || api.get("hosts/h2").body["up"] == false);
+    let begin = json!({ "id": "m", "attachment": "vm", "to": "h2" }).to_string();
+    let answer = api.send("POST", "migrations", &begin);
+    assert_eq!((answer.status, &answer.body["retryable"]), (503, &json!(true)));
+    assert_eq!(api.delete("attachments/vm").status, 204);
+}
+
+#[test]
+fn a_controller_that_has_lost_its_catalog_erases_and_closes_nothing() {
+    let cluster = TestCluster::start();
+    let vm = cluster.api.vm("vm", "h1", &["disk"], GIB);
+    cluster.process("c1").kill().unwrap();
+    cluster.process("c1").empty_data().unwrap();
+    cluster.revive("c1");
+    wait_until("status named each member that the catalog lacks", || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().filter(|problem| problem.message.contains("no record")).count() == 4
+    });
+    let new = json!({ "name": "new", "size_bytes": GIB }).to_string();
+    assert_eq!(cluster.api.send("POST", "volumes", &new).status, 503);
+    assert!(writes(&vm.exports["disk"]));
+}

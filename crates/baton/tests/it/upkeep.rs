@@ -1,0 +1,173 @@
+//! What the controller does unasked: repair, clearing up, and balancing.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use baton_api::{Change, History, Node, Page, Severity, Status, Volume, VolumeHealth};
+use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::json;
+
+use crate::harness::{GIB, Load, MIB, TestCluster, noise, wait_until};
+
+fn nodes_of(volume: &Volume) -> BTreeSet<String> {
+    volume.replicas.iter().map(|replica| replica.node.clone()).collect()
+}
+
+fn volumes(cluster: &TestCluster) -> Vec<Volume> {
+    cluster.api.get("volumes").ok::<Page<Volume>>().items
+}
+
+fn node(cluster: &TestCluster, name: &str) -> Node {
+    cluster.api.get(&format!("nodes/{name}")).ok()
+}
+
+fn create(cluster: &TestCluster, count: usize) -> Vec<Volume> {
+    let new = |index| json!({ "name": format!("v{index}"), "size_bytes": GIB });
+    (0..count).map(|index| cluster.api.post("volumes", new(index)).ok()).collect()
+}
+
+fn attach(cluster: &TestCluster, volume: &str) -> String {
+    cluster.api.vm(volume, "h1", &[volume], GIB).exports[volume].clone()
+}
+
+/// Restarts the controller, to balance almost at once.
+fn end_hold_down(cluster: &TestCluster) {
+    let controller = cluster.process("c1");
+    let config = controller.entry().argv.pop().unwrap();
+    fs::write(&config, fs::read_to_string(&config).unwrap() + "[upkeep]\nhold_down_s = 2\n")
+        .unwrap();
+    controller.kill().unwrap();
+    cluster.revive("c1");
+}
+
+fn reasons(cluster: &TestCluster, volume: &str, change: Change) -> Vec<String> {
+    let events = cluster.api.get(&format!("volumes/{volume}/history")).ok::<History>().events;
+    events.into_iter().filter(|event| event.change == change).map(|event| event.reason).collect()
+}
+
+#[test]
+fn a_lost_nodes_replicas_are_rebuilt_in_its_rack_and_its_leftovers_go_when_it_returns() {
+    let cluster =
+        TestCluster::with(Shape { nodes: 6, repair_grace_s: Some(3), ..Shape::default() });
+    let before = create(&cluster, 40);
+    let busy = before.iter().find(|volume| volume.target.as_deref() == Some("n1")).unwrap();
+    let uri = attach(&cluster, &busy.name);
+    let load = Load::start(&uri);
+    load.wait_for_writes(500);
+
+    cluster.process("n1").kill().unwrap();
+    let moved = |node: String| if node == "n1" { "n4".into() } else { node };
+    let is_rebuilt = |old: &Volume| {
+        let new = cluster.api.volume(&old.name);
+        new.health == VolumeHealth::Healthy
+            && nodes_of(&new) == nodes_of(old).into_iter().map(moved).collect()
+    };
+    wait_until("every volume was whole again", || before.iter().all(is_rebuilt));
+    assert_eq!(reasons(&cluster, &busy.name, Change::Replica), ["n1 was away for too long"]);
+    assert!(reasons(&cluster, &busy.name, Change::Target)[1].contains("lost the last target"));
+
+    cluster.revive("n1");
+    wait_until("n1 held nothing", || {
+        matches!(node(&cluster, "n1"), Node { up: true, replicas: 0, .. })
+    });
+    // Now the volume depends on the rebuilt replica.
+    let other = nodes_of(busy).into_iter().find(|node| node != "n1").unwrap();
+    cluster.process(&other).kill().unwrap();
+    load.wait_for_writes(100);
+    load.stop().assert_on(&uri);
+}
+
+#[test]
+fn a_node_that_is_away_briefly_is_not_replaced_and_drops_what_was_deleted_meanwhile() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let mut held = create(&cluster, 8);
+    held.retain(|volume| nodes_of(volume).contains("n1"));
+    cluster.process("n1").kill().unwrap();
+    wait_until("status said what was wrong", || {
+        let status: Status = cluster.api.get("status").ok();
+        let is_named = status.problems.iter().any(|it| it.message.contains("node n1 in rack r1"));
+        is_named && status.degraded.count == held.len() as u64 && status.health == Severity::Warning
+    });
+    assert_eq!(cluster.api.delete(&format!("volumes/{}", held.pop().unwrap().name)).status, 204);
+
+    cluster.revive("n1");
+    wait_until("all was well, and the deleted volume gone", || {
+        let status: Status = cluster.api.get("status").ok();
+        status.health == Severity::Ok && node(&cluster, "n1").replicas == held.len() as u64
+    });
+    assert!(held.iter().all(|old| nodes_of(&cluster.api.volume(&old.name)) == nodes_of(old)));
+}
+
+#[test]
+fn a_volume_is_created_with_one_rack_down_and_is_unavailable_with_two() {
+    let cluster = TestCluster::start();
+    cluster.process("n1").kill().unwrap();
+    assert_eq!(create(&cluster, 1)[0].health, VolumeHealth::Degraded);
+    cluster.revive("n1");
+    cluster.api.wait_healthy("v0");
+
+    cluster.process("n2").kill().unwrap();
+    cluster.process("n3").pause().unwrap();
+    let volume = cluster.api.volume("v0");
+    assert_eq!(volume.health, VolumeHealth::Unavailable);
+    assert!(["n2", "n3"].iter().all(|node| volume.reason.as_ref().unwrap().contains(node)));
+    wait_until("status named the volume", || {
+        let status: Status = cluster.api.get("status").ok();
+        status.health == Severity::Critical && status.unavailable.first == ["v0"]
+    });
+}
+
+#[test]
+fn a_shard_that_serves_all_the_load_sheds_some_targets_each_of_them_once() {
+    let cluster = TestCluster::start();
+    let mut hot = create(&cluster, 24);
+    hot.retain(|volume| volume.target.as_deref() == Some("n1"));
+    let readers =
+        hot.iter().map(|volume| Client::connect(&attach(&cluster, &volume.name)).unwrap());
+    let readers: Vec<_> = readers.collect();
+    end_hold_down(&cluster);
+    std::thread::scope(|scope| {
+        for mut disk in readers {
+            scope.spawn(move || while disk.read(0, 4096).is_ok() {});
+        }
+        let _ends_the_readers = scopeguard::guard((), |()| cluster.process("h1").kill().unwrap());
+        wait_until("every node served some of them", || {
+            let targets = hot.iter().filter_map(|volume| cluster.api.volume(&volume.name).target);
+            targets.collect::<BTreeSet<_>>().len() == 3
+        });
+    });
+    let changes = |old: &Volume| cluster.api.volume(&old.name).epoch - old.epoch;
+    assert!(hot.iter().all(|old| changes(old) <= 1) && hot.iter().any(|old| changes(old) == 0));
+}
+
+#[test]
+fn a_full_node_gives_replicas_to_an_empty_one_and_a_full_cluster_takes_no_volume() {
+    let shape = Shape { nodes: 4, capacity_bytes: Some(GIB), ..Shape::default() };
+    let cluster = TestCluster::with(shape);
+    // Racks r2 and r3 have one node each, which holds everything. In r1, n1 gets all the data.
+    let mut filled = create(&cluster, 8);
+    filled.retain(|volume| nodes_of(volume).contains("n1"));
+    let share = node(&cluster, "n1").capacity_bytes / 10 / MIB * MIB;
+    let disks: Vec<_> = filled.iter().map(|volume| attach(&cluster, &volume.name)).collect();
+    let write =
+        |uri: &str, offset| Client::connect(uri)?.write(offset, &noise(offset, MIB as usize));
+    for uri in &disks {
+        (0..share).step_by(MIB as usize).for_each(|offset| write(uri, offset).unwrap());
+    }
+    end_hold_down(&cluster);
+    let on_n4 = || {
+        volumes(&cluster)
+            .iter()
+            .filter(|it| it.used_bytes > 0 && nodes_of(it).contains("n4"))
+            .count()
+    };
+    wait_until("n4 had taken half of them", || on_n4() == filled.len() / 2);
+
+    let mut offsets = (share..GIB).step_by(MIB as usize);
+    while write(&disks[0], offsets.next().unwrap()).is_ok() {}
+    let mut names = (0..).map(|index| json!({ "name": format!("more{index}"), "size_bytes": GIB }));
+    wait_until("there was no room", || {
+        cluster.api.post("volumes", names.next().unwrap()).status == 507
+    });
+}
