@@ -1,7 +1,10 @@
 //! Nodes and hosts, as an operator sees and steers them. The steward does the moving.
 
+use std::collections::BTreeSet;
+use std::time::Instant;
+
 use baton_api::{self as api, NodeMode, Page, Paging};
-use baton_proto::limits::REPLICAS;
+use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::{Condition, Identity, Party, Role, ShardId};
 use futures_util::future::try_join_all;
 
@@ -79,7 +82,20 @@ impl Controller {
         node.mode = mode;
         transaction.put(&node);
         self.commit_roster(transaction).await?;
+        if mode == NodeMode::Draining {
+            self.await_reports(&node).await;
+        }
         Ok(self.show_node(node).await)
+    }
+
+    /// A drain is done when the node shows no targets, so no earlier report may be shown: it may
+    /// be from before the node had any.
+    async fn await_reports(&self, node: &Node) {
+        let now = Instant::now();
+        let is_stale = |shard| self.fleet.sighting(shard).is_some_and(|it| it.up && it.at < now);
+        while node.shard_ids().any(is_stale) {
+            tokio::time::sleep(REPORT_INTERVAL / 20).await;
+        }
     }
 
     pub async fn placed_on(&self, node: &Node) -> Result<Vec<Placed>> {
@@ -118,7 +134,7 @@ impl Controller {
     async fn check_replaceable(&self, node: &Node, roster: &Roster) -> Result<()> {
         let stays = |other: &&Node| other.name != node.name && other.mode != NodeMode::Removing;
         let others: Vec<_> = roster.nodes_in_use().filter(stays).collect();
-        let racks: std::collections::BTreeSet<_> = others.iter().map(|other| &other.rack).collect();
+        let racks: BTreeSet<_> = others.iter().map(|other| &other.rack).collect();
         let loses_rack = racks.len() < REPLICAS && !racks.contains(&node.rack);
         let is_needed = others.len() < REPLICAS || (loses_rack && self.node_as_reported(node).up);
         if is_needed && !self.placed_on(node).await?.is_empty() {
