@@ -32,7 +32,9 @@ behind can't let anyone back in.
 acceptor has the last word, and if two hellos cross, the lower shard's wins. That alone is not
 enough: the loser's hello may be read after the winner is up, and would then replace it with a
 connection that is already dead. So hellos are numbered, and an older one never replaces a newer. A
-test runs 199 interleavings and demands exactly one `Link::Up` at each end.
+test runs 500 interleavings and demands exactly one `Link::Up` at each end. Its first version passed
+with either rule removed, because it interleaved whole turns, in which hellos never cross. It now
+interleaves polling, reading and flushing, and fails without either.
 
 **The monitoring port** is a thread and `httparse`. axum would bring a runtime to each of 600
 agents, and `tiny_http` a pool of threads that has no upper bound.

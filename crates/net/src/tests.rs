@@ -69,12 +69,20 @@ struct Member {
 impl Member {
     /// Takes a turn only if a real driver would, so that a missed wake-up hangs the test.
     fn turn(&mut self) {
+        if self.poll() {
+            self.receive();
+            self.endpoint.flush(now());
+        }
+    }
+
+    fn poll(&mut self) -> bool {
         let mut events = Events::with_capacity(256);
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
-        if events.is_empty() && now() < self.endpoint.poll_timeout() {
-            return;
-        }
         assert!(events.iter().all(|event| self.endpoint.handle_ready(event)));
+        !events.is_empty() || now() >= self.endpoint.poll_timeout()
+    }
+
+    fn receive(&mut self) {
         self.endpoint.receive(now());
         while let Some(event) = self.endpoint.poll_event() {
             match event {
@@ -82,7 +90,6 @@ impl Member {
                 Event::Message(_, message) => self.messages.push(message),
             }
         }
-        self.endpoint.flush(now());
     }
 
     fn shard(&self) -> ShardId {

@@ -4,6 +4,8 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use baton_proto::admin::AdminMessage;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg32;
 use socket2::{SockFilter, SockRef};
 
 use super::*;
@@ -37,18 +39,26 @@ fn two_shards_that_dial_each_other_settle_on_one_connection_without_flapping() {
     let cluster = Cluster::new();
     let credentials = ["n1", "n2"].map(|name| cluster.credentials(Role::Node, name));
     let place = Place { address: LOOPBACK, listen: Some(0), shard: 0 };
-    // Each bit of the schedule says which of the two takes the next turn.
-    for schedule in (1..200u64).map(|i| i.wrapping_mul(0x9e37_79b9_7f4a_7c15)) {
+    for schedule in 0..500 {
         let [mut a, mut b] = credentials.each_ref().map(|own| cluster.start_at(own, place));
         a.dial(&b);
         b.dial(&a);
-        (0..64).for_each(|bit| if schedule >> bit & 1 == 0 { a.turn() } else { b.turn() });
+        // With whole turns, one end would always see the other's hello before it sent its own.
+        let mut rng = Pcg32::seed_from_u64(schedule);
+        for _ in 0..200 {
+            let end = if rng.random() { &mut a } else { &mut b };
+            match rng.random_range(0..3) {
+                0 => _ = end.poll(),
+                1 => end.receive(),
+                _ => end.endpoint.flush(now()),
+            }
+        }
         run_until([&mut a, &mut b], |[a, b]| a.is_up() && b.is_up());
         a.endpoint.send(b.party, Message::Ping);
         run_until([&mut a, &mut b], |[a, b]| {
             b.messages.len() == 1 && [a, b].iter().all(|end| end.endpoint.parties().len() == 1)
         });
-        assert_eq!([a.links, b.links], [[Link::Up]; 2], "schedule {schedule:x}");
+        assert_eq!([a.links, b.links], [[Link::Up]; 2], "schedule {schedule}");
     }
 }
 
