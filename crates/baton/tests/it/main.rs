@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod bad_input;
+mod bench;
 mod command_line;
 mod deployment;
 mod etcd;

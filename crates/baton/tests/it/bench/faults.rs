@@ -1,0 +1,108 @@
+//! Each fault, under load and with moves under way. A clean run has had every answer checked, and
+//! no stall over 10 s; these add the counts. Tighter times are for the benchmark to show.
+
+use super::Outcome;
+
+/// Returns the run, after checking how many times any one volume changed its target.
+#[track_caller]
+fn survives(workload: &str, changes: std::ops::RangeInclusive<u32>) -> Outcome {
+    let run = Outcome::clean(&format!("faults/{workload}"));
+    let most = run.get("max_target_changes") as u32;
+    assert!(changes.contains(&most), "a volume changed its target {most} times");
+    assert!(run.get("moves/finished") > 0.0);
+    run
+}
+
+#[test]
+fn a_glitch_of_all_hosts_or_of_everything_changes_no_target() {
+    assert!(survives("glitch", 0..=0).get("stall_ms/p50") > 2500.0, "the glitch was not felt");
+}
+
+#[test]
+fn a_host_that_cannot_reach_a_target_is_relayed() {
+    survives("cut-hosts", 0..=0);
+}
+
+#[test]
+fn two_nodes_that_cannot_reach_each_other_do_not_fight_over_targets() {
+    survives("cut-nodes", 0..=1);
+}
+
+#[test]
+fn a_silent_node_loses_each_target_once() {
+    survives("node-silent", 1..=1);
+}
+
+#[test]
+fn a_paused_rack_is_failed_over_without_the_control_plane() {
+    survives("rack-paused", 1..=1);
+}
+
+#[test]
+fn nothing_is_lost_with_a_node_that_never_returns() {
+    survives("killed-for-good", 1..=1);
+}
+
+#[test]
+fn a_target_that_restarts_during_a_total_glitch_is_replaced_once() {
+    survives("killed-in-a-glitch", 1..=1);
+}
+
+#[test]
+fn nothing_is_lost_when_every_node_is_killed_at_once() {
+    survives("all-killed", 1..=1);
+}
+
+#[test]
+fn a_node_that_returns_with_its_disk_can_stand_in_for_another() {
+    survives("disk-kept", 1..=2);
+}
+
+#[test]
+fn a_node_that_returns_with_an_empty_disk_can_stand_in_for_another() {
+    survives("disk-empty", 1..=2);
+}
+
+#[test]
+fn a_node_that_returns_with_an_old_disk_can_stand_in_for_another() {
+    survives("disk-old", 1..=2);
+}
+
+#[test]
+fn an_old_disk_and_a_lagging_replica_do_not_make_a_majority() {
+    survives("old-beside-lagging", 1..=3);
+}
+
+#[test]
+fn a_restarted_agent_carries_on_and_its_old_writes_never_land_late() {
+    survives("agents-killed", 0..=0);
+}
+
+#[test]
+fn every_move_ends_whatever_step_the_controller_dies_at() {
+    assert!(survives("control-killed", 0..=0).get("moves/aborted") > 0.0);
+}
+
+#[test]
+fn zombies_are_fenced() {
+    assert!(survives("zombies", 0..=0).get("fenced_writes") > 0.0);
+}
+
+#[test]
+fn a_pileup_is_done_within_ten_seconds_and_changes_no_target() {
+    let run = survives("pileup", 0..=0);
+    assert_eq!(run.get("moves/finished"), 300.0);
+    assert!(run.get("events/0/to_s") - run.get("events/0/from_s") <= 10.0);
+}
+
+#[test]
+fn a_slow_disk_costs_each_volume_at_most_one_change_of_target() {
+    survives("slow-disk", 0..=1);
+}
+
+#[test]
+fn overload_is_pushed_back_and_changes_no_target() {
+    let run = survives("overload", 0..=0);
+    assert!(run.get("offered_iops") >= 2.0 * run.get("achieved_iops"), "it was no overload");
+    assert!(run.get("rss_mib/nodes") <= 1024.0 && run.get("rss_mib/hosts") <= 256.0);
+}
