@@ -123,7 +123,7 @@ pub enum Answer {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Progress {
-    /// Requests that are waiting or in flight.
+    /// Requests that are waiting or in flight, and one more while the load has any yet to make.
     pub pending: u64,
     /// Requests answered since the last time of asking, and the latencies of the load among them.
     pub answered: u64,

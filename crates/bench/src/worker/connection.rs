@@ -16,6 +16,8 @@ pub struct Connection {
     pub vm: usize,
     pub disk: usize,
     pub path: Path,
+    /// Its agent is being killed, so its end will be no error.
+    pub is_doomed: bool,
     /// Each request's cookie, which is its op's index, and the data that its success brings.
     in_flight: Vec<(usize, usize)>,
     /// What the socket had no room for, and how much of that has since gone.
@@ -35,7 +37,18 @@ impl Connection {
         let source = &mut SourceFd(&stream.as_raw_fd());
         registry.register(source, token, Interest::READABLE).expect("a socket can be polled");
         let (in_flight, unsent, partial) = Default::default();
-        Self { stream, token, vm, disk, path, in_flight, unsent, sent: 0, partial }
+        Self {
+            stream,
+            token,
+            vm,
+            disk,
+            path,
+            in_flight,
+            unsent,
+            sent: 0,
+            partial,
+            is_doomed: false,
+        }
     }
 
     pub fn in_flight(&self) -> impl ExactSizeIterator<Item = usize> {

@@ -209,7 +209,7 @@ impl Engine {
                 let pending = self.wires.progress.pending;
                 let fresh = Progress { pending, ..Progress::default() };
                 let mut progress = mem::replace(&mut self.wires.progress, fresh);
-                progress.pending += (self.sweep.len() + self.due.len()) as u64;
+                progress.pending += self.sweep.len() as u64 + u64::from(!self.due.is_empty());
                 return Some(Answer::Progress(Box::new(progress)));
             }
             Order::Judge(context) => return Some(self.judge(&context)),

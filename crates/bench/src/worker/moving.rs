@@ -129,12 +129,22 @@ impl Vm {
 
     /// Some hosts have stopped, died or returned.
     pub fn hosts_change(&mut self, hosts: &[usize], state: HostState, wires: &mut Wires) {
-        if hosts.contains(&self.seat(self.current).host) && !self.has_left(self.current) {
-            if state == HostState::Up {
+        let seat = self.seat(self.current);
+        match state {
+            _ if !hosts.contains(&seat.host) => {}
+            HostState::Up => {
                 self.history.resumed.push(wires.clock.now());
                 (0..self.disks.len()).for_each(|disk| self.pump(disk, wires));
-            } else if state == HostState::Stopped && !self.arrivals.is_idle() {
-                // A stop that caught no write in flight would test nothing.
+            }
+            HostState::Killed => {
+                seat.links
+                    .iter()
+                    .flatten()
+                    .for_each(|link| wires.connections[*link].is_doomed = true);
+            }
+            HostState::Stopped if self.arrivals.is_idle() => {}
+            // A stop that caught no write in flight would test nothing.
+            HostState::Stopped => {
                 for disk in 0..self.disks.len() {
                     let access = self.probe(disk);
                     self.send_now(self.current, disk, access, Purpose::Zombie, wires);

@@ -238,13 +238,13 @@ impl Vm {
 
     /// The agent has closed a connection. As QEMU does, the VM dials again and resends.
     fn lose(&mut self, link: usize, wires: &mut Wires) {
-        let Connection { disk, path: Path { tenure, .. }, .. } = wires.connections[link];
+        let Connection { disk, path: Path { tenure, .. }, is_doomed, .. } = wires.connections[link];
         self.hang_up(link, wires);
         if !self.has_left(tenure) {
             let seat = self.seat(tenure);
             wires.dial(&seat.exports[disk], self.id, disk, tenure);
-            let is_expected = tenure != self.current || wires.state(seat.host) == HostState::Killed;
-            self.history.hangups += u64::from(!is_expected);
+            let was_killed = is_doomed || wires.state(seat.host) == HostState::Killed;
+            self.history.hangups += u64::from(tenure == self.current && !was_killed);
         }
     }
 
