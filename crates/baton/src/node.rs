@@ -88,24 +88,32 @@ impl ClusterVerb {
             Self::Drain { name, timeout } => {
                 let node = api.drain_node(&name).await?;
                 let wait = Wait { doing: "draining", unit: "targets", timeout_s: Some(timeout) };
-                wait.watch(api, out, node, |node| (node.targets > 0).then_some(node.targets)).await
+                let left = async |node: &Node| Ok(Some(node.targets).filter(|&left| left > 0));
+                wait.watch(api, out, node, left).await
             }
             Self::Undrain { name, timeout } => {
                 let node = api.undrain_node(&name).await?;
                 let wait = Wait { doing: "catching up", unit: "extents", timeout_s: Some(timeout) };
-                let left = |node: &Node| {
-                    (!node.up || node.rebuilding_extents > 0).then_some(node.rebuilding_extents)
-                };
-                wait.watch(api, out, node, left).await
+                wait.watch(api, out, node, async |node| catch_up_left(api, node).await).await
             }
             Self::Remove { name, timeout } => {
                 let node = api.remove_node(&name).await?;
                 let wait = Wait { doing: "removing", unit: "replicas", timeout_s: timeout };
-                let left = |node: &Node| (node.mode != NodeMode::Removed).then_some(node.replicas);
+                let is_removed = |node: &Node| node.mode == NodeMode::Removed;
+                let left = async |node: &Node| Ok((!is_removed(node)).then_some(node.replicas));
                 wait.watch(api, out, node, left).await
             }
         }
     }
+}
+
+/// Only the other nodes' targets know that this one's logs are behind, and they count those volumes
+/// as degraded. While some other node is down that count says nothing, and is not waited for.
+async fn catch_up_left(api: &Client, node: &Node) -> Result<Option<u64>, Error> {
+    let status = api.status().await?;
+    let all_are_up = status.nodes.iter().all(|node| node.up || node.mode == NodeMode::Removed);
+    let is_behind = node.rebuilding_extents > 0 || (all_are_up && status.degraded.count > 0);
+    Ok((is_behind || !node.up).then_some(node.rebuilding_extents))
 }
 
 /// A wait for work that the cluster does by itself.
@@ -122,13 +130,13 @@ impl Wait {
         api: &Client,
         out: Output,
         mut node: Node,
-        left: impl Fn(&Node) -> Option<u64>,
+        left: impl AsyncFn(&Node) -> Result<Option<u64>, Error>,
     ) -> Result<(), Error> {
         let Self { doing, unit, timeout_s } = self;
         let (name, mode, began) = (node.name.clone(), node.mode, Instant::now());
         let bar = out.progress(format!("{doing} {name}"), 0, &format!("{{pos}} of {{len}} {unit}"));
         let mut most = 0;
-        while let Some(left) = left(&node) {
+        while let Some(left) = left(&node).await? {
             most = left.max(most);
             bar.set_length(most);
             bar.set_position(most - left);

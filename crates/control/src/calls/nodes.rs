@@ -82,18 +82,18 @@ impl Controller {
         node.mode = mode;
         transaction.put(&node);
         self.commit_roster(transaction).await?;
-        if mode == NodeMode::Draining {
-            self.await_reports(&node).await;
+        if mode != NodeMode::Removing {
+            self.await_reports().await;
         }
         Ok(self.show_node(node).await)
     }
 
     /// A drain is done when the node shows no targets, so no earlier report may be shown: it may
-    /// be from before the node had any.
-    async fn await_reports(&self, node: &Node) {
+    /// be from before the node had any. Likewise, after a restart, for other nodes' reports of
+    /// what it still lacks.
+    async fn await_reports(&self) {
         let now = Instant::now();
-        let is_stale = |shard| self.fleet.sighting(shard).is_some_and(|it| it.up && it.at < now);
-        while node.shard_ids().any(is_stale) {
+        while self.fleet.sightings().iter().any(|(_, sighting)| sighting.at < now) {
             tokio::time::sleep(REPORT_INTERVAL / 20).await;
         }
     }
