@@ -12,7 +12,7 @@ test_packages=(
     busybox-static e2fsprogs qemu-system-x86          # a real guest
     fio libnbd-bin qemu-utils                         # real NBD clients
     libvirt-clients libvirt-daemon                    # the libvirt recipe
-    chromium curl etcd-server jq prometheus
+    chromium curl etcd-server jq prometheus systemd   # what an operator uses
 )
 compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-extra qemu-utils)
 

@@ -31,6 +31,10 @@ pub struct Config {
     /// only controller.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub etcd: Vec<String>,
+    /// For an `https` etcd: a folder like `credentials`, from etcd's authority. That can't be the
+    /// cluster's, or etcd would let every host change the catalog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub etcd_credentials: Option<PathBuf>,
     #[serde(default)]
     pub upkeep: Upkeep,
 }
@@ -68,6 +72,8 @@ pub enum ConfigError {
     WeakToken(String),
     #[error("`etcd` takes URLs such as \"http://10.0.0.1:2379\", not {0:?}")]
     EtcdUrl(String),
+    #[error("an https etcd needs `etcd_credentials`: a folder with ca.pem, cert.pem and key.pem")]
+    EtcdCredentials,
     #[error("`upkeep.rebuilds_per_shard` must be at least 1")]
     NoRebuilds,
 }
@@ -79,7 +85,8 @@ impl Config {
             token.len() < TOKEN_CHARS_MIN || !token.bytes().all(|byte| byte.is_ascii_graphic())
         };
         let mut tokens = self.admin_tokens.iter().chain(&self.read_tokens);
-        let is_url = |url: &&String| url.starts_with("http://") || url.starts_with("https://");
+        let is_https = |url: &String| url.starts_with("https://");
+        let is_url = |url: &String| url.starts_with("http://") || is_https(url);
         if self.address.is_unspecified() {
             Err(ConfigError::Address(self.address))
         } else if (1..ports.len()).any(|i| ports[..i].contains(&ports[i])) {
@@ -90,6 +97,8 @@ impl Config {
             Err(ConfigError::WeakToken(holder.clone()))
         } else if let Some(url) = self.etcd.iter().find(|url| !is_url(url)) {
             Err(ConfigError::EtcdUrl(url.clone()))
+        } else if self.etcd_credentials.is_none() && self.etcd.iter().any(is_https) {
+            Err(ConfigError::EtcdCredentials)
         } else if self.upkeep.rebuilds_per_shard == 0 {
             Err(ConfigError::NoRebuilds)
         } else {

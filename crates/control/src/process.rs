@@ -73,7 +73,8 @@ async fn serve(config: Config) -> Result<(), Error> {
     let catalog = if config.etcd.is_empty() {
         Catalog::embedded(&folder.path().join("catalog.redb"))?
     } else {
-        Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(&config.credentials)?)
+        let credentials = config.etcd_credentials.as_ref().unwrap_or(&config.credentials);
+        Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(credentials)?)
     };
     check_format(&catalog).await?;
 

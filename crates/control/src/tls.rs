@@ -24,7 +24,7 @@ pub fn for_api(credentials: &Path) -> Result<ServerConfig, TlsError> {
     Ok(builder.with_no_client_auth().with_single_cert(chain, key)?)
 }
 
-/// An `https` etcd has certificates from the cluster's authority, and may ask for ours.
+/// An `https` etcd has certificates from this folder's authority, and may ask for ours.
 pub fn for_etcd(credentials: &Path) -> Result<ClientConfig, TlsError> {
     let (chain, key) = own(credentials)?;
     let mut roots = RootCertStore::empty();

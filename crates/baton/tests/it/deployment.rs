@@ -15,42 +15,58 @@ use crate::harness::{
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 const TOKEN: &str = "an-admin-token-of-good-length";
 
-/// A network of its own with the guide's addresses, which are not loopback ones.
+/// Network namespaces on one bridge stand in for the guide's machines.
 struct Site {
+    /// The operator's machine, which has the bridge.
+    desk: Machine,
     running: Vec<Background>,
     dir: TempDir,
 }
 
-impl Site {
-    fn new() -> Self {
-        let dir = temporary_folder();
-        let script =
-            "ip link set lo up; ip route add local 10.0.0.0/16 dev lo; touch up; exec sleep inf";
-        let mut holder = Background::command("unshare --map-root-user --net sh -ec");
-        let site =
-            Self { running: vec![Background::spawn(holder.arg(script).current_dir(&dir))], dir };
-        wait_until("the network was up", || site.dir.path().join("up").exists());
-        site
+/// The process that holds a network namespace open.
+struct Machine(Background);
+
+impl Machine {
+    fn boot(mut unshare: Command) -> Self {
+        let machine = Self(Background::spawn(unshare.args(["--net", "sleep", "inf"])));
+        let program = format!("/proc/{}/comm", machine.0.id());
+        wait_until("it had its namespace", || fs::read_to_string(&program).unwrap() == "sleep\n");
+        machine.ip(&["link set lo up"]);
+        machine
     }
 
     fn command(&self, words: &str) -> Command {
-        let mut command =
-            Background::command("nsenter --user --net --preserve-credentials --target");
-        command.arg(self.running[0].id().to_string()).args(words.split_whitespace());
+        let pid = self.0.id();
+        Background::command(&format!(
+            "nsenter --user --net --preserve-credentials -t {pid} {words}"
+        ))
+    }
+
+    fn ip(&self, commands: &[&str]) {
+        for words in commands {
+            Ran::from(&mut self.command(&format!("ip {words}"))).ok();
+        }
+    }
+}
+
+impl Site {
+    fn new() -> Self {
+        let desk = Machine::boot(Background::command("unshare --map-root-user"));
+        desk.ip(&["link add lan up type bridge", "address add 10.0.9.1/16 dev lan"]);
+        Self { desk, running: Vec::new(), dir: temporary_folder() }
+    }
+
+    fn run(&self, words: &str) -> Ran {
+        let mut command = self.desk.command(words);
         command.env("BATON_API", "https://10.0.0.1:7400").env("BATON_TOKEN", TOKEN);
-        command.env("BATON_CA", "ca/ca.pem").current_dir(&self.dir);
-        command
+        Ran::from(command.env("BATON_CA", "ca/ca.pem").current_dir(&self.dir))
     }
 
     fn baton(&self, words: &str) -> Ran {
-        Ran::from(&mut self.command(&format!("{BATON} {words}")))
+        self.run(&format!("{BATON} {words}"))
     }
 
-    fn start(&mut self, words: &str) {
-        self.running.push(Background::spawn(&mut self.command(words)));
-    }
-
-    /// Issues the nth member of a role its certificate, edits the example config, and starts it.
+    /// Gives the nth member of a role a machine, a certificate and the example config, edited.
     fn install(&mut self, role: Role, n: u8) {
         let (letter, subnet) = match role {
             Role::Control => ('c', "10.0.0"),
@@ -58,6 +74,11 @@ impl Site {
             Role::Host => ('h', "10.0.2"),
         };
         let (name, dir) = (format!("{letter}{n}"), self.dir.path().display().to_string());
+        let machine = Machine::boot(self.desk.command("unshare"));
+        let cable = format!("type veth peer name eth0 netns {}", machine.0.id());
+        self.desk.ip(&[&format!("link add {name} up master lan {cable}")]);
+        machine.ip(&["link set eth0 up", &format!("address add {subnet}.{n}/16 dev eth0")]);
+
         let issue = format!("cert issue {role} {name} --authority ca --out {name}/etc/{role}");
         self.baton(&format!("{issue} --also-named {subnet}.{n}")).ok();
         let config = fs::read_to_string(format!("{DEPLOY}/config/{role}.toml"))
@@ -74,19 +95,42 @@ impl Site {
             .replace("READ-TOKEN", "a-read-token-of-good-length");
         fs::write(format!("{dir}/{name}.toml"), config).unwrap();
         assert!(self.baton(&format!("{role} check --config {name}.toml")).ok().contains("is good"));
-        self.start(&format!("{BATON} {role} run --config {name}.toml --log warn"));
+
+        let mut commands =
+            vec![machine.command(&format!("{BATON} {role} run --config {name}.toml"))];
+        if role == Role::Control {
+            let issue =
+                format!("cert issue control {name} --authority etcd-ca --out {name}/etc/etcd");
+            self.baton(&format!("{issue} --also-named {subnet}.{n}")).ok();
+            commands.push(etcd(&machine, n));
+        }
+        for command in &mut commands {
+            self.running.push(Background::spawn(command.current_dir(&self.dir)));
+        }
+        self.running.push(machine.0);
     }
 }
 
+/// The nth member of etcd, with its settings in the environment as Debian's unit passes them.
+fn etcd(machine: &Machine, n: u8) -> Command {
+    let mut etcd = machine.command("etcd --logger zap --log-level warn");
+    let settings = fs::read_to_string(format!("{DEPLOY}/config/etcd.env")).unwrap();
+    for line in settings.lines().filter(|line| line.starts_with("ETCD_")) {
+        let (key, value) = line.split_once('=').unwrap();
+        let own = value.replace("/etc/etcd", "c1/etc/etcd").replace("c1", &format!("c{n}"));
+        let own = own.replace("10.0.0.1", &format!("10.0.0.{n}"));
+        etcd.env(key, if key == "ETCD_INITIAL_CLUSTER" { value } else { &own });
+    }
+    etcd
+}
+
 #[test]
-fn the_example_configs_make_a_cluster_whose_api_speaks_only_tls() {
+fn the_example_configs_make_a_cluster_with_its_api_and_etcd_behind_tls() {
     let mut site = Site::new();
     site.baton("cert authority ca").ok();
+    site.baton("cert authority etcd-ca").ok();
     site.baton("cert authority ca").failed(1, "already");
-    // The configs also name two more members of etcd and a third controller, which are down.
-    let etcd = "http://10.0.0.2:2379";
-    site.start(&format!("etcd --listen-client-urls {etcd} --advertise-client-urls {etcd} --log-outputs etcd.log --logger zap"));
-    for (role, count) in [(Role::Control, 2), (Role::Node, 3), (Role::Host, 1)] {
+    for (role, count) in [(Role::Control, 3), (Role::Node, 3), (Role::Host, 1)] {
         (1..=count).for_each(|n| site.install(role, n));
     }
     wait_until("all had joined", || {
@@ -100,12 +144,20 @@ fn the_example_configs_make_a_cluster_whose_api_speaks_only_tls() {
     Client::connect(&attached.exports["disk"]).unwrap().write(0, &[1; 4096]).unwrap();
 
     site.baton("status --api http://10.0.0.1:7400").failed(7, "no answer");
-    site.baton("cert authority other").ok();
-    site.baton("status --ca other/ca.pem").failed(7, "certificate");
+    site.baton("status --ca etcd-ca/ca.pem").failed(7, "certificate");
     let curl = format!("curl -sS --noproxy * --cacert ca/ca.pem --oauth2-bearer {TOKEN}");
-    let answer =
-        Ran::from(&mut site.command(&format!("{curl} https://10.0.0.1:7400/v1/volumes/disk")));
+    let answer = site.run(&format!("{curl} https://10.0.0.1:7400/v1/volumes/disk"));
     assert!(answer.ok().contains(r#""owner":"h1""#));
+
+    let read_catalog_as = |credentials: &str| {
+        let curl = format!(
+            "curl -fsS --noproxy * --cacert etcd-ca/ca.pem --cert {credentials}/cert.pem \
+             --key {credentials}/key.pem -d {{\"key\":\"YQ==\"}} https://10.0.0.1:2379/v3/kv/range"
+        );
+        site.run(&curl)
+    };
+    read_catalog_as("c2/etc/etcd").ok();
+    assert_ne!(read_catalog_as("h1/etc/host").code, Some(0), "a host can reach the catalog");
 }
 
 #[test]
