@@ -15,6 +15,7 @@ use super::Stats;
 use super::budget::{Budget, RepairPace};
 use super::identity::{Identity, Witness};
 use super::peers::Peers;
+use super::tuning::FAREWELLS_MAX;
 use crate::store::{Store, Ticket};
 
 /// Where a reply goes.
@@ -51,6 +52,8 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub outputs: VecDeque<Output>,
     /// In order of position.
     pub held: VecDeque<(Position, Held)>,
+    /// The latest last words, oldest first.
+    pub farewells: VecDeque<(ShardId, Envelope)>,
     pub alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
     /// Targets with something to send at the end of this turn.
     pub dirty: Vec<VolumeId>,
@@ -77,6 +80,21 @@ impl Context {
             appended.mark = self.identity.mark_for(Witness::Peer(life.disk), self.store.flushed());
         }
         self.send_peer(to, PeerMessage::Replica(envelope));
+    }
+
+    /// Sends a message to or from a replica that has been removed. Nobody will answer it, so it is
+    /// sent again on each new connection, in case it was lost with the last.
+    pub fn send_farewell(&mut self, to: ShardId, envelope: Envelope) {
+        self.farewells.drain(..self.farewells.len().saturating_sub(FAREWELLS_MAX));
+        self.farewells.push_back((to, envelope.clone()));
+        self.send_envelope(to, envelope);
+    }
+
+    pub fn repeat_farewells(&mut self, to: ShardId) {
+        for (_, envelope) in self.farewells.iter().filter(|(shard, _)| *shard == to) {
+            let message = Message::Peer(PeerMessage::Replica(envelope.clone()));
+            self.outputs.push_back(Output::Send(Party::Shard(to), message));
+        }
     }
 
     pub fn send_once_flushed(&mut self, position: Position, to: ShardId, envelope: Envelope) {

@@ -94,12 +94,17 @@ impl Identity {
     }
 
     /// Whether a replica whose fellow voters have these disks may vote and answer: all of them
-    /// must have vouched for this one, or one of them and the catalog.
-    pub fn is_vouched_for(&self, fellows: impl Iterator<Item = DiskId> + Clone) -> bool {
+    /// must have vouched for this one, or one of them and the catalog. That one may be a `caller`
+    /// who became a voter while the replica was away.
+    pub fn is_vouched_for(
+        &self,
+        fellows: impl Iterator<Item = DiskId> + Clone,
+        caller: Option<DiskId>,
+    ) -> bool {
         let vouched = |disk| self.vouchers.contains(&Witness::Peer(disk));
         self.fresh
             || fellows.clone().all(vouched)
-            || (self.vouchers.contains(&Witness::Catalog) && fellows.clone().any(vouched))
+            || (self.vouchers.contains(&Witness::Catalog) && fellows.chain(caller).any(vouched))
     }
 
     /// Our present mark, which a witness gets only once we have passed its old one.

@@ -90,6 +90,7 @@ impl<S: Store + 'static> Shard<S> {
                 stats: Stats::default(),
                 outputs: Default::default(),
                 held: Default::default(),
+                farewells: Default::default(),
                 alarms: Default::default(),
                 dirty: Vec::new(),
                 takeovers: Vec::new(),
@@ -123,7 +124,10 @@ impl<S: Store + 'static> Shard<S> {
     pub fn handle_link(&mut self, now: Time, party: Party, link: Link) {
         self.observe(now);
         match (party, link) {
-            (Party::Shard(shard), Link::Up) => self.beat(shard),
+            (Party::Shard(shard), Link::Up) => {
+                self.beat(shard);
+                self.cx().repeat_farewells(shard);
+            }
             (Party::Shard(shard), Link::Refused) => self.cx.peers.refused(self.cx.now, shard),
             (Party::Control(control), Link::Up) => {
                 self.controllers.insert(control);

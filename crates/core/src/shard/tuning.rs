@@ -44,6 +44,8 @@ pub const HEDGE_AFTER: Duration = ms(5);
 /// How long after its last entry a target tells its followers the commit index, and falls silent.
 /// Until then that rides on the next append for free.
 pub const SETTLE_AFTER: Duration = ms(1000);
+/// How many last words, to or from removed replicas, are kept to be said again.
+pub const FAREWELLS_MAX: usize = 1024;
 
 // Elections.
 

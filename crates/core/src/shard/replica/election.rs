@@ -64,6 +64,11 @@ impl Election {
         *self = Self { followed, active_at: self.active_at, ..Self::default() };
     }
 
+    /// This replica is not the target, whatever it was before.
+    pub fn lose(&mut self, id: ReplicaId) {
+        self.followed.take_if(|followed| followed.id == id);
+    }
+
     /// A volume that someone is using goes ahead of the idle ones.
     pub fn note_activity(&mut self, now: Time) {
         self.active_at = Some(now);
@@ -111,7 +116,7 @@ impl Election {
             return true;
         }
         // A target that canvasses has said that it no longer leads.
-        self.followed.take_if(|followed| followed.id == envelope.from);
+        self.lose(envelope.from);
         if self.target(cx, group).is_some() || cx.peers.touch(sender) < needed_touch(group) {
             return false;
         }

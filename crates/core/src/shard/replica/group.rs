@@ -370,6 +370,9 @@ impl Group {
     }
 
     fn change_members(&mut self, cx: &mut Context, members: Vec<Member>) {
+        // A removed member erases itself once we say that we have applied this. If a restart then
+        // took us back, we would wait for its vote for ever.
+        self.logged_at = cx.store.sync();
         let old = std::mem::replace(&mut self.members, members);
         let removed = old.iter().filter(|member| self.member(member.id).is_none());
         let removed = removed.map(|member| (member.id, ConfChangeType::RemoveNode));

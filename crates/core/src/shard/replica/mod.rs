@@ -19,7 +19,7 @@ mod target;
 use baton_proto::admin::{Report, Takeover};
 use baton_proto::peer::{Body, Envelope, PeerMessage, Round, Space};
 use baton_proto::{Answer, Index, Op, Record, ReplicaId, Reply, Request, ShardId, Stamp};
-use baton_proto::{Time, VolumeId};
+use baton_proto::{DiskId, Time, VolumeId};
 use raft::StateRole;
 
 pub use self::catch_up::join;
@@ -63,6 +63,12 @@ impl Replica {
     }
 
     pub fn retire(mut self, cx: &mut Context) {
+        // Our shard lives on, so nothing else would tell the others that their target is gone.
+        if self.group.fate == Fate::Dismissed && self.group.leads() {
+            for member in &self.group.members {
+                cx.send_farewell(member.shard, self.group.envelope(member.id, Body::Gone));
+            }
+        }
         self.step_down(cx);
         self.repair.retire(cx);
     }
@@ -101,6 +107,10 @@ impl Replica {
     }
 
     pub fn handle_envelope(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
+        if !self.vouched_for {
+            let caller = cx.peers.life(sender).map(|life| life.disk);
+            self.check_vouchers(cx, caller);
+        }
         if self.is_active() {
             let was_candidate = self.group.raft.state == StateRole::Candidate;
             self.group.sender = Some((envelope.from, sender));
@@ -171,12 +181,8 @@ impl Replica {
 
     /// Another witness has vouched for the disk.
     pub fn handle_voucher(&mut self, cx: &mut Context) {
-        if !self.vouched_for && cx.identity.is_vouched_for(self.group.fellows().map(|m| m.disk)) {
-            self.vouched_for = true;
-            self.election.plan(cx, &mut self.group);
-            if !self.group.whole {
-                self.repair.look_for_flaws(cx, &mut self.group);
-            }
+        if !self.vouched_for {
+            self.check_vouchers(cx, None);
         }
     }
 
@@ -221,6 +227,16 @@ impl Replica {
         self.vouched_for && !self.halted
     }
 
+    fn check_vouchers(&mut self, cx: &mut Context, caller: Option<DiskId>) {
+        if cx.identity.is_vouched_for(self.group.fellows().map(|fellow| fellow.disk), caller) {
+            self.vouched_for = true;
+            self.election.plan(cx, &mut self.group);
+            if !self.group.whole {
+                self.repair.look_for_flaws(cx, &mut self.group);
+            }
+        }
+    }
+
     fn dispatch(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
         let Self { group, election, repair, target, .. } = self;
         let (from, epoch) = (envelope.from, envelope.epoch);
@@ -228,6 +244,7 @@ impl Replica {
             (Body::Fetch(want), _) => repair.handle_fetch(cx, group, from, want),
             (Body::Patch(patch), _) => repair.handle_patch(cx, group, from, patch),
             (Body::Dismiss, _) => group.fate = Fate::Dismissed,
+            (Body::Gone, None) => election.lose(from),
 
             // A deposed target learns of the later epoch from any answer.
             (Body::Confirm { .. } | Body::Append { .. } | Body::Snapshot { .. }, _)

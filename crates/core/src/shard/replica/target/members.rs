@@ -58,7 +58,7 @@ impl Target {
         self.press_hand_over(cx, group);
         if !self.reshaping.removed.is_empty() && self.is_reshaped(cx, group) {
             for member in self.reshaping.removed.drain(..) {
-                cx.send_envelope(member.shard, group.envelope(member.id, Body::Dismiss));
+                cx.send_farewell(member.shard, group.envelope(member.id, Body::Dismiss));
             }
         }
         let is_free = self.working && self.hand_over.is_none() && self.is_ready(group);
