@@ -9,6 +9,7 @@ use super::tuning::*;
 
 #[derive(Default)]
 pub struct Budget {
+    pub memory: Memory,
     /// Entries that targets here keep for their followers.
     pub log_bytes: usize,
     /// Writes that wait to be admitted, and reads under way.
@@ -22,8 +23,12 @@ pub struct Budget {
 }
 
 impl Budget {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, ..Self::default() }
+    }
+
     pub fn has_log_room(&self) -> bool {
-        self.log_bytes < TARGET_LOG_BYTES
+        self.log_bytes < self.memory.target_log_bytes
     }
 
     /// Notes that an entry went to the journal, as a target's or a follower's.
@@ -39,7 +44,11 @@ impl Budget {
     }
 
     pub fn volume_window_bytes(&self, now: Time) -> usize {
-        if now < self.shared_until { SHARED_WINDOW_BYTES } else { VOLUME_WINDOW_BYTES }
+        if now < self.shared_until {
+            self.memory.shared_window_bytes
+        } else {
+            self.memory.volume_window_bytes
+        }
     }
 }
 

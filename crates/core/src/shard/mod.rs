@@ -25,9 +25,11 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
 
+use self::budget::Budget;
 use self::context::{Caller, Context, Held};
 use self::identity::Identity;
 use self::replica::{Fate, Replica};
+pub use self::tuning::Memory;
 use self::tuning::*;
 use crate::store::{Store, StoreEvent};
 
@@ -67,7 +69,11 @@ pub struct Shard<S> {
 
 impl<S: Store + 'static> Shard<S> {
     /// `seed` must be fresh on each start, since ids are drawn from it.
-    pub fn new(id: ShardId, mut store: S, seed: u64, now: Time) -> Self {
+    pub fn new(id: ShardId, store: S, seed: u64, now: Time) -> Self {
+        Self::with_memory(id, store, seed, now, Memory::DEFAULT)
+    }
+
+    pub fn with_memory(id: ShardId, mut store: S, seed: u64, now: Time, memory: Memory) -> Self {
         let mut rng = Pcg64Mcg::seed_from_u64(seed);
         let identity = Identity::start(&mut store, BootId(rng.random()), DiskId(rng.random()));
         let mut shard = Self {
@@ -83,7 +89,7 @@ impl<S: Store + 'static> Shard<S> {
                 now,
                 identity,
                 peers: Default::default(),
-                budget: Default::default(),
+                budget: Budget::new(memory),
                 repairs: Default::default(),
                 health: store.health(now),
                 disk_is_slow: false,
@@ -169,7 +175,7 @@ impl<S: Store + 'static> Shard<S> {
 
     /// While this is false, the driver leaves hosts' requests in their sockets.
     pub fn accepts_host_input(&self) -> bool {
-        self.cx.budget.pending_bytes < PENDING_BYTES
+        self.cx.budget.pending_bytes < self.cx.budget.memory.pending_bytes
     }
 
     /// The requests and log entries that are in memory. It takes a pass over all replicas.

@@ -19,21 +19,61 @@ pub const REPAIR_STEPS_PER_TURN: usize = 8;
 
 // Back-pressure.
 
-/// A volume's uncommitted writes. Any more wait their turn at the target.
-pub const VOLUME_WINDOW_BYTES: usize = 4 * MIB;
-/// The same, while other volumes are writing, whose flushes a flood would lengthen.
-pub const SHARED_WINDOW_BYTES: usize = 512 * KIB;
+/// How much a shard holds in memory before it pushes back.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    /// A volume's uncommitted writes. Any more wait their turn at the target.
+    pub volume_window_bytes: usize,
+    /// The same, while other volumes are writing, whose flushes a flood would lengthen.
+    pub shared_window_bytes: usize,
+    /// Past this much log in all its targets, a shard keeps none for followers that lag.
+    pub laggard_log_bytes: usize,
+    /// Past this much, it admits no write until its healthy followers have caught up.
+    pub target_log_bytes: usize,
+    /// Past this much in requests that it has taken and not begun or answered, it takes no more.
+    pub pending_bytes: usize,
+    /// Past this much unwritten in its store, a follower drops appends, and gets them again later.
+    pub backlog_bytes: usize,
+    pub appends_in_flight: usize,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}
+
+impl Memory {
+    pub const DEFAULT: Self = Self {
+        volume_window_bytes: 4 * MIB,
+        shared_window_bytes: 512 * KIB,
+        laggard_log_bytes: 16 * MIB,
+        target_log_bytes: 32 * MIB,
+        pending_bytes: 32 * MIB,
+        backlog_bytes: 128 * MIB,
+        appends_in_flight: 128,
+    };
+
+    /// So little that a simulation meets every limit with a few requests.
+    pub const TINY: Self = Self {
+        volume_window_bytes: 16 * KIB,
+        shared_window_bytes: 8 * KIB,
+        laggard_log_bytes: 24 * KIB,
+        target_log_bytes: 48 * KIB,
+        pending_bytes: 48 * KIB,
+        backlog_bytes: 192 * KIB,
+        appends_in_flight: 3,
+    };
+
+    const fn is_consistent(&self) -> bool {
+        self.shared_window_bytes <= self.volume_window_bytes
+            && self.laggard_log_bytes + self.volume_window_bytes < self.target_log_bytes
+            && self.target_log_bytes < self.backlog_bytes
+    }
+}
+
 /// How long after another volume's write the shard counts as shared.
 pub const SHARED_FOR: Duration = ms(100);
-/// Past this much log in all its targets, a shard keeps none for followers that lag.
-pub const LAGGARD_LOG_BYTES: usize = 16 * MIB;
-/// Past this much, it admits no write until its healthy followers have caught up.
-pub const TARGET_LOG_BYTES: usize = 32 * MIB;
-/// Past this much in requests that it has taken and not begun or answered, it takes no more.
-pub const PENDING_BYTES: usize = 32 * MIB;
-/// Past this much unwritten in its store, a follower drops appends, and gets them again later.
-pub const BACKLOG_BYTES: usize = 128 * MIB;
-pub const APPENDS_IN_FLIGHT: usize = 128;
 
 // Replication.
 
@@ -82,10 +122,8 @@ pub const PATCH_OVERHEAD_BYTES: usize = 16 * KIB;
 pub const REPAIR_AGAIN_AFTER: (Duration, Duration) = (ms(500), ms(60_000));
 
 const _: () = {
-    assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= SHARED_WINDOW_BYTES);
-    assert!(SHARED_WINDOW_BYTES <= VOLUME_WINDOW_BYTES);
-    assert!(LAGGARD_LOG_BYTES + VOLUME_WINDOW_BYTES < TARGET_LOG_BYTES);
-    assert!(TARGET_LOG_BYTES < BACKLOG_BYTES);
+    assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= Memory::DEFAULT.shared_window_bytes);
+    assert!(Memory::DEFAULT.is_consistent() && Memory::TINY.is_consistent());
 };
 
 /// The wait before try number `tries` of something that backs off between these two bounds.

@@ -21,7 +21,6 @@ use super::log::{Log, outline};
 use crate::shard::beats::on_the_beat;
 use crate::shard::context::{Context, Held};
 use crate::shard::peers::Peer;
-use crate::shard::tuning::APPENDS_IN_FLIGHT;
 use crate::store::Vote;
 
 static NO_LOGGER: LazyLock<slog::Logger> =
@@ -67,7 +66,7 @@ impl Group {
             id: vote.me.0,
             pre_vote: true,
             skip_bcast_commit: true,
-            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            max_inflight_msgs: cx.budget.memory.appends_in_flight,
             // The log limits an append by its payloads, which the library never sees.
             max_size_per_msg: u32::MAX.into(),
             ..Default::default()

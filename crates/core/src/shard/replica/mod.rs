@@ -28,7 +28,6 @@ use self::group::Group;
 use self::repair::Repair;
 use self::target::Target;
 use super::context::{Caller, Context};
-use super::tuning::BACKLOG_BYTES;
 use crate::store::StoreEvent;
 
 /// What the shard must do with a replica after an event.
@@ -294,7 +293,8 @@ impl Replica {
         if !entries.iter().zip(previous.index + 1..).all(|(entry, at)| entry.stamp.index == at) {
             return;
         }
-        if cx.health.space == Space::Exhausted || cx.store.usage().backlog_bytes > BACKLOG_BYTES {
+        let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
+        if cx.health.space == Space::Exhausted || is_backlogged {
             let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
             entries.truncate(fits.count());
         }

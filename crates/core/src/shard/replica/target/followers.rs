@@ -167,7 +167,7 @@ impl Followers {
     /// How much of the log no follower needs. One that is lost gets a snapshot when it returns. So
     /// does one that lags, once the shard is short of memory. The others set the volume's pace.
     pub fn floor(&self, cx: &Context, group: &Group) -> Index {
-        let has_memory = cx.budget.log_bytes < LAGGARD_LOG_BYTES;
+        let has_memory = cx.budget.log_bytes < cx.budget.memory.laggard_log_bytes;
         let needs = self.all.iter().filter_map(|follower| {
             let (peer, progress) = (cx.peers.reach(&follower.member)?, follower.progress(group));
             let waits = has_memory || follower.keeps_up(cx, group, peer);
