@@ -97,6 +97,8 @@ pub struct Device {
     /// The pages of the latest durable writes.
     latest: [Range<u64>; 4],
     ailments: Ailments,
+    /// Its latest write failed.
+    has_failed: bool,
     page_limit: u64,
 }
 
@@ -117,6 +119,7 @@ impl SimDisk {
             operations: 0,
             latest: Default::default(),
             ailments: Ailments::default(),
+            has_failed: false,
             page_limit: CAPACITY_BYTES / PAGE_BYTES as u64,
         })))
     }
@@ -133,6 +136,11 @@ impl Device {
 
     pub fn next_completion(&self) -> Option<Time> {
         self.under_way.keys().next().map(|&(time, _)| time)
+    }
+
+    /// It has taken all that it has been given.
+    pub fn is_at_rest(&self) -> bool {
+        self.under_way.is_empty() && !self.has_failed
     }
 
     pub fn afflict(&mut self, ailments: Ailments) {
@@ -307,6 +315,9 @@ impl Disk for SimDisk {
             _ => device.ailments.failing_percent,
         });
         let result = device.perform(began, &mut operation, fails);
+        if let Operation::Write { .. } = operation {
+            device.has_failed = result.is_err();
+        }
         Some(Completion { tag, operation, result })
     }
 

@@ -10,6 +10,9 @@ use baton_sim::swarm::{self, Tally};
 use clap::Parser;
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Baton's simulator. Set RAYON_NUM_THREADS to use fewer cores.
 #[derive(Parser)]
 enum Command {

@@ -1,6 +1,6 @@
 //! A storage node of one shard: what `baton-node` does, less the sockets and threads.
 
-use baton_core::shard::Shard;
+use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::{Blocks, Payload, ShardId, Time, VolumeId};
 use baton_store::{Config, LogStore};
@@ -16,6 +16,7 @@ const OUR_TICKET: u64 = u64::MAX;
 pub struct Node {
     pub id: ShardId,
     pub disk: SimDisk,
+    memory: Memory,
     pub shard: Option<Shard<LogStore<SimDisk>>>,
     /// The disk may hold damage that nobody has found yet.
     pub is_damaged: bool,
@@ -24,9 +25,9 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: ShardId, dice: Dice) -> Self {
+    pub fn new(id: ShardId, dice: Dice, memory: Memory) -> Self {
         let disk = SimDisk::new(dice, Image::default());
-        Self { id, disk, shard: None, is_damaged: false, has_forgotten: false }
+        Self { id, disk, memory, shard: None, is_damaged: false, has_forgotten: false }
     }
 
     pub fn start(&mut self, local: Time, dice: &mut Dice) -> Verdict {
@@ -40,7 +41,13 @@ impl Node {
             }
         };
         let is_cut_short = store.recovery().cut_short;
-        let shard = self.shard.insert(Shard::new(self.id, store, dice.entropy(), local));
+        let shard = self.shard.insert(Shard::with_memory(
+            self.id,
+            store,
+            dice.entropy(),
+            local,
+            self.memory,
+        ));
         if is_cut_short {
             shard.quarantine();
         }
@@ -59,6 +66,11 @@ impl Node {
 
     pub fn store(&self) -> Option<&LogStore<SimDisk>> {
         self.shard.as_ref().map(Shard::store)
+    }
+
+    /// How much damage the store has come upon in this run.
+    pub fn damage_found(&self) -> u64 {
+        self.store().map_or(0, |store| store.stats().damaged_blocks + store.stats().damaged_pages)
     }
 
     /// Reads as the scrub would: the shard hears only of damage.

@@ -5,19 +5,23 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use baton_core::shard::Memory;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{NodeId, Op, ShardId, VolumeId};
+use strum::VariantArray;
 
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
 use crate::guest::{BLOCK_SECTORS, VOLUME_BLOCKS};
 use crate::{Ailments, Backup, Fault, Kind, Load, Pid, Plan, Shape, Trace, Verb, World};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, VariantArray)]
 enum Act {
     CutLink,
     Isolate,
     Split,
+    /// A target is cut off with its owner, and the VM is moved away.
+    Maroon,
     Glitch,
     Flap,
     Lag,
@@ -41,37 +45,6 @@ enum Act {
     HandOver,
     OldCall,
 }
-
-const ACTS: [Act; 25] = {
-    use Act::*;
-    [
-        CutLink,
-        Isolate,
-        Split,
-        Glitch,
-        Flap,
-        Lag,
-        Garble,
-        Reset,
-        Pause,
-        Kill,
-        PowerOff,
-        Blackout,
-        SlowDisk,
-        FailingDisk,
-        FullDisk,
-        Clock,
-        EmptyDisk,
-        OldDisk,
-        Rot,
-        Flood,
-        Migrate,
-        Reattach,
-        Place,
-        HandOver,
-        OldCall,
-    ]
-};
 
 /// The moments at which a fault may lie in wait.
 const AMBUSHES: [Kind; 10] = {
@@ -129,11 +102,13 @@ impl Swarm {
         let (nodes, hosts) = (dice.pick(&[3, 3, 4, 4, 5]), dice.pick(&[2, 2, 3]));
         let disks: &[usize] = dice.pick(&[&[1][..], &[1], &[2], &[3], &[1, 1], &[2, 1], &[2, 2]]);
         let vm = |&disks: &usize| (0..disks).map(|_| some_nodes(&mut dice, nodes)).collect();
-        let shape = Shape { nodes, hosts, vms: disks.iter().map(vm).collect() };
+        let vms = disks.iter().map(vm).collect();
+        let shape =
+            Shape { nodes, hosts, memory: dice.pick(&[Memory::DEFAULT, Memory::TINY]), vms };
 
         let share = dice.pick(&[15, 30, 50, 100]);
-        let mut acts = vec![dice.pick(&ACTS)];
-        for act in ACTS {
+        let mut acts = vec![dice.pick(Act::VARIANTS)];
+        for &act in Act::VARIANTS {
             let copies = if dice.percent(share) { dice.pick(&[1, 1, 3]) } else { 0 };
             acts.extend(std::iter::repeat_n(act, copies));
         }
@@ -212,6 +187,17 @@ impl Swarm {
             Act::Split => {
                 let (a, b): (Vec<_>, Vec<_>) = everyone.iter().partition(|_| dice.percent(50));
                 world.partition(&a, &b, span);
+            }
+            Act::Maroon => {
+                let vm = world.vm_of(volume);
+                let mut island = Vec::from_iter(world.home(vm));
+                island.extend(world.targets(volume).last());
+                let rest: Vec<_> =
+                    everyone.into_iter().filter(|pid| !island.contains(pid)).collect();
+                world.partition(&island, &rest, span + ms(500));
+                let plan = Plan::Migrate { finish_after: ms(10), abort_after: None };
+                let host = world.host_pids().find(|host| rest.contains(host));
+                world.begin(vm, host.expect("there are two hosts"), plan);
             }
             Act::Glitch => world.cut(&everyone, &everyone, span),
             Act::Flap => {

@@ -67,6 +67,14 @@ impl Catalog {
         Export { attachment: vm.to_string(), grant, claimed, volumes }
     }
 
+    pub fn vm_of(&self, volume: VolumeId) -> usize {
+        self.vms.iter().position(|vm| vm.volumes.contains(&volume)).expect("each volume is a VM's")
+    }
+
+    pub fn home_of(&self, volume: VolumeId) -> Option<Grant> {
+        self.vms[self.vm_of(volume)].home
+    }
+
     /// The move to `to`, unless it is over.
     pub fn current(&mut self, vm: usize, to: Grant) -> Option<&mut Move> {
         self.vms[vm].moving.as_mut().filter(|moving| moving.to == to)

@@ -118,7 +118,8 @@ impl Controller {
         for (id, is_created, is_moving) in volumes {
             if !is_created {
                 self.run(|script| script.create(id));
-            } else if is_moving {
+            }
+            if is_moving {
                 self.run(|script| script.place(id));
             }
         }

@@ -141,8 +141,8 @@ impl Script {
             }
             self.sleep(POLL).await;
         }
-        let vm = self.catalog().vms.iter().position(|vm| vm.volumes.contains(&id));
-        self.refresh(vm.expect("each volume is some VM's")).await
+        let vm = self.catalog().vm_of(id);
+        self.refresh(vm).await
     }
 
     pub async fn just(self, call: Call) -> Verdict {

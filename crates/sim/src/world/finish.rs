@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_core::store::Store;
+use baton_proto::admin::Command;
 use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Blocks, VolumeId};
 
@@ -10,6 +11,7 @@ use super::{World, pid_of};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
 use crate::dice::ms;
 use crate::guest::{BLOCK_SECTORS, Load, VOLUME_BLOCKS, Verb};
+use crate::network::Pid;
 
 /// P4's bound.
 const PROGRESS: Duration = ms(10_000);
@@ -36,6 +38,7 @@ impl World {
         self.demand(PROGRESS, "the data was not read back", |w| w.waiting_since().is_none())?;
         self.run_for(GLANCE)?;
         self.demand_repair()?;
+        self.sweep()?;
         self.wiretap.conclude()?;
         self.compare_replicas()?;
         Ok(self)
@@ -63,11 +66,28 @@ impl World {
         self.demand(REPAIR, "the replicas are not whole and in place", |world| {
             world.waiting_since().is_none()
                 && world.volumes().into_iter().all(|v| world.is_at_rest(v))
-        })?;
-        self.demand(REPAIR, "a shard that is at rest holds on to memory", |world| {
-            world.node_pids().all(|node| world.shard(node).is_some_and(|s| s.buffered_bytes() == 0))
         })
-        .map_err(|violation| Violation { promise: Promise::BoundedMemory, ..violation })
+    }
+
+    /// Removes the replicas that never heard of their dismissal, as a controller's sweep does.
+    /// Then no shard has any reason to keep a request or an entry in memory.
+    fn sweep(&mut self) -> Verdict {
+        for (volume, node) in self
+            .volumes()
+            .into_iter()
+            .flat_map(|v| self.node_pids().map(move |n| (v, n)))
+            .collect::<Vec<_>>()
+        {
+            let is_held = self.nodes[node].store().is_some_and(|s| s.state(volume).is_some());
+            if is_held && !self.placement(volume).contains(&node) {
+                self.controller.tell(self.nodes[node].id, Command::Remove { volume });
+            }
+        }
+        self.wake_all();
+        let is_empty = |w: &Self, node| w.shard(node).is_some_and(|s| s.buffered_bytes() == 0);
+        let failure = "a shard that is at rest holds on to memory";
+        let verdict = self.demand(REPAIR, failure, |w| w.node_pids().all(|node| is_empty(w, node)));
+        verdict.map_err(|violation| Violation { promise: Promise::BoundedMemory, ..violation })
     }
 
     fn demand(&mut self, limit: Duration, failure: &str, done: impl Fn(&Self) -> bool) -> Verdict {
@@ -95,38 +115,41 @@ impl World {
     /// Each replica's own copy is judged as if a guest had read it.
     fn compare_replicas(&mut self) -> Verdict {
         for volume in self.volumes() {
-            let homes = self
-                .controller
-                .catalog()
-                .vms
-                .iter()
-                .find(|vm| vm.volumes.contains(&volume))
-                .and_then(|vm| vm.home);
+            let home = self.controller.catalog().home_of(volume);
             let owner =
                 self.state(volume).and_then(|state| Some(state.ownership.owner.as_ref()?.grant));
-            require!(WholeVms, owner == homes, "{volume} ends with {owner:?}, and not {homes:?}");
+            require!(WholeVms, owner == home, "{volume} ends with {owner:?}, and not {home:?}");
             for node in self.placement(volume) {
-                for blocks in self.written(volume) {
-                    self.compare(node, volume, blocks)?;
-                }
+                self.compare(node, volume)?;
             }
         }
         Ok(())
     }
 
-    fn compare(&mut self, node: usize, volume: VolumeId, blocks: Blocks) -> Verdict {
-        self.logbook.last_id += 1;
-        let (id, history) = (self.logbook.last_id, &mut self.logbook.history);
-        history
-            .begin_read(id, Operation { volume, sectors: sectors(blocks), ..Operation::default() });
-        let found =
-            self.nodes[node].examine(&mut self.now, &self.machines[node].clock, volume, blocks);
-        let verdict = match found.ok().filter(|payload| payload.is_intact()) {
-            Some(payload) => history.end_read(id, &payload.data).map_err(|v| v.detail),
-            None => Err(format!("{blocks:?} of {volume} can't be read")),
-        };
-        let detail = |detail| format!("on node {node}, {detail}");
-        verdict.map_err(|why| Violation { promise: Promise::Agreement, detail: detail(why) })
+    fn compare(&mut self, pid: Pid, volume: VolumeId) -> Verdict {
+        let damage_known = self.nodes[pid].damage_found();
+        for blocks in self.written(volume) {
+            self.logbook.last_id += 1;
+            let (id, history) = (self.logbook.last_id, &mut self.logbook.history);
+            let read = Operation { volume, sectors: sectors(blocks), ..Operation::default() };
+            history.begin_read(id, read);
+            let node = &mut self.nodes[pid];
+            let Ok(payload) =
+                node.examine(&mut self.now, &self.machines[pid].clock, volume, blocks)
+            else {
+                // Rot in a map page stays hidden for as long as the page is in the cache.
+                let is_news = node.is_damaged && node.damage_found() > damage_known;
+                require!(Agreement, is_news, "node {pid} can't read {blocks:?} of {volume}");
+                return Ok(());
+            };
+            let verdict = history.end_read(id, &payload.data);
+            require!(
+                Agreement,
+                verdict.is_ok() && payload.is_intact(),
+                "on node {pid}, {verdict:?}"
+            );
+        }
+        Ok(())
     }
 
     /// Every block that was ever written, in runs that one read may take.

@@ -1,7 +1,7 @@
 //! The faults that destroy data, and the envelope within which the promises cover them.
 //!
 //! - Only one node's disk is harmed at a time. Another may be once every volume again has three
-//!   whole replicas that agree on who they are. A disk with flipped bits, or with reads that fail,
+//!   whole replicas that agree on who they are, and have flushed that. A disk with flipped bits, or with reads that fail,
 //!   stays the harmed one until it is replaced, since the damage may lie unnoticed.
 //! - An old disk must be one that others can tell is old: the catalog has a later mark, and so has
 //!   one fellow of each of its replicas. Until it is found out, those fellows may be silent but
@@ -73,7 +73,8 @@ impl World {
     pub fn may_harm(&self, node: Pid) -> bool {
         let others_are_sound = self.nodes.iter().all(|n| !n.is_damaged || pid_of(n.id) == node);
         let are_whole = || self.volumes().into_iter().all(|volume| self.is_whole(volume));
-        others_are_sound && (self.losses.harmed == Some(node) || are_whole())
+        let is_flushed = || self.nodes.iter().all(|node| node.disk.device().is_at_rest());
+        others_are_sound && (self.losses.harmed == Some(node) || are_whole() && is_flushed())
     }
 
     pub fn may_crash(&self, pid: Pid) -> bool {

@@ -71,9 +71,9 @@ pub struct World {
 }
 
 impl World {
-    fn empty(mut dice: Dice, nodes: usize, hosts: usize, trace: Trace) -> Self {
+    fn empty(mut dice: Dice, &Shape { nodes, hosts, memory, .. }: &Shape, trace: Trace) -> Self {
         let shard = |n| ShardId { node: NodeId(n as u64), index: 0 };
-        let nodes: Vec<_> = (0..nodes).map(|n| Node::new(shard(n), dice.fork())).collect();
+        let nodes: Vec<_> = (0..nodes).map(|n| Node::new(shard(n), dice.fork(), memory)).collect();
         let host_ids = (nodes.len()..).take(hosts).map(|pid| HostId(pid as u64));
         let hosts: Vec<_> = host_ids.map(|id| Host::new(id, dice.fork())).collect();
         let parties = (nodes.iter().map(|node| Party::Shard(node.id)))

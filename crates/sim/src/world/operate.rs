@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_core::shard::Shard;
+use baton_core::shard::{Memory, Shard};
 use baton_core::store::Store;
 use baton_proto::admin::Command;
 use baton_proto::limits::REPLICAS;
@@ -23,6 +23,7 @@ use crate::traffic::Traffic;
 pub struct Shape {
     pub nodes: usize,
     pub hosts: usize,
+    pub memory: Memory,
     /// For each VM, the nodes of each of its volumes, the first target first.
     pub vms: Vec<Vec<[Pid; REPLICAS]>>,
 }
@@ -31,7 +32,7 @@ impl World {
     /// Starts every process. The controller then creates the volumes, numbered from 1, and
     /// attaches the VMs to the hosts in turn.
     pub fn new(dice: Dice, shape: &Shape, trace: Trace) -> Verdict<Self> {
-        let mut world = Self::empty(dice, shape.nodes, shape.hosts, trace);
+        let mut world = Self::empty(dice, shape, trace);
         for pid in 0..world.machines.len() {
             world.boot(pid)?;
         }
@@ -60,10 +61,7 @@ impl World {
 
     /// Has the guest that owns the volume make a request.
     pub fn request(&mut self, verb: Verb, volume: VolumeId, sectors: Range<u64>) {
-        let catalog = self.controller.catalog();
-        let home =
-            catalog.vms.iter().find(|vm| vm.volumes.contains(&volume)).and_then(|vm| vm.home);
-        drop(catalog);
+        let home = self.controller.catalog().home_of(volume);
         let guest = home.and_then(|home| {
             let host = self.hosts.iter_mut().find(|host| host.id == home.host)?;
             host.guests.get_mut(&home.generation)
@@ -120,6 +118,10 @@ impl World {
 
     pub fn volumes(&self) -> Vec<VolumeId> {
         self.controller.catalog().volumes.keys().copied().collect()
+    }
+
+    pub fn vm_of(&self, volume: VolumeId) -> usize {
+        self.controller.catalog().vm_of(volume)
     }
 
     pub fn placement(&self, volume: VolumeId) -> [Pid; REPLICAS] {

@@ -9,6 +9,7 @@ mod quiet;
 
 use std::time::Duration;
 
+use baton_core::shard::Memory;
 use baton_proto::VolumeId;
 use baton_sim::check::Verdict;
 use baton_sim::{Dice, Load, Pid, Shape, Trace, World, ms};
@@ -31,7 +32,7 @@ const FOREVER: Duration = ms(1_000_000);
 /// `BATON_SIM_TRACE=SEED` traces one telling.
 fn tell(story: impl Fn(&mut World) -> Verdict) {
     let vms = vec![vec![[0, 1, 2], [0, 2, 1]], vec![[1, 0, 2]]];
-    let shape = Shape { nodes: 4, hosts: 2, vms };
+    let shape = Shape { nodes: 4, hosts: 2, memory: Memory::DEFAULT, vms };
     let traced = std::env::var("BATON_SIM_TRACE").ok().and_then(|seed| seed.parse().ok());
     for seed in traced.map_or(0..SEEDS, |seed| seed..seed + 1) {
         println!("seed {seed}");
