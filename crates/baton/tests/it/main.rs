@@ -11,6 +11,7 @@ mod fencing;
 mod garbage;
 mod guest;
 mod harness;
+mod host_agent;
 mod late_calls;
 mod libvirt;
 mod live_migration;
