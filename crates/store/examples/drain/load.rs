@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
 use rand_pcg::Pcg64;
 
-const EXTENT: u32 = EXTENT_BLOCKS as u32;
+pub const EXTENT: u32 = EXTENT_BLOCKS as u32;
 
 struct Class {
     volumes: u64,

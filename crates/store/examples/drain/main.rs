@@ -10,6 +10,7 @@ mod load;
 mod shard;
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -42,6 +43,13 @@ struct Options {
     periods: usize,
     #[arg(long, default_value_t = 10)]
     period_s: u64,
+    /// Writes one block in this many more extents. The store's memory and restart time go by its
+    /// extents, so each stands for 1 MiB of data.
+    #[arg(long, default_value_t = 0)]
+    sparse_extents: u32,
+    /// Only opens the store in the folder. A process of its own shows what memory that takes.
+    #[arg(long, hide = true)]
+    reopen: bool,
 }
 
 /// One shard's figures for one period.
@@ -55,6 +63,9 @@ struct Period {
 
 fn main() {
     let options = Options::parse();
+    if options.reopen {
+        return reopen(&options);
+    }
     let folder = tempfile::tempdir_in(&options.folder).expect("the folder can be written to");
     let folders = || (0..options.shards).map(|shard| folder.path().join(shard.to_string()));
     let (started, filled) = (Instant::now(), Barrier::new(options.shards as usize));
@@ -71,10 +82,23 @@ fn main() {
         print(&shards.iter().map(|periods| &periods[period]).collect::<Vec<_>>(), &options);
     }
 
-    let restarted = Instant::now();
-    let store = open(&folder.path().join("0"), &options);
-    let (live, replayed) = (store.usage().used_bytes >> 20, store.recovery().replayed_bytes >> 20);
-    println!("one restart: {:.0?}, {live} MiB live, {replayed} MiB replayed", restarted.elapsed());
+    let mut reopen = Command::new(std::env::current_exe().expect("the program has a path"));
+    reopen.arg(folder.path().join("0")).arg("--reopen").status().expect("the program starts");
+}
+
+fn reopen(options: &Options) {
+    let resident_mib = || {
+        let status = procfs::process::Process::myself().and_then(|myself| myself.status());
+        status.ok().and_then(|status| status.vmrss).unwrap_or(0) >> 10
+    };
+    let (started, before_mib) = (Instant::now(), resident_mib());
+    let store = open(&options.folder, options);
+    println!(
+        "one restart: {:.0?}, {} MiB replayed, {} MiB of memory",
+        started.elapsed(),
+        store.recovery().replayed_bytes >> 20,
+        resident_mib() - before_mib,
+    );
 }
 
 fn open(folder: &Path, options: &Options) -> LogStore<FileDisk> {
@@ -93,7 +117,7 @@ fn open(folder: &Path, options: &Options) -> LogStore<FileDisk> {
 fn run(options: &Options, seed: u64, folder: PathBuf, filled: &Barrier) -> Vec<Period> {
     let mut shard = Shard::new(open(&folder, options));
     let mut load = Load::new(seed, options.size);
-    shard.fill(&load);
+    shard.fill(&load, options.sparse_extents);
     filled.wait();
     shard.timings = Timings::default();
     let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();

@@ -13,10 +13,12 @@ use baton_store::disk::FileDisk;
 use hdrhistogram::Histogram;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::load::Load;
+use crate::load::{EXTENT, Load};
 
 const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const SESSION: SessionId = SessionId(1);
+const SPARSE_VOLUME: VolumeId = VolumeId(u64::MAX);
+const IO_BLOCKS: u32 = IO_BLOCKS_MAX as u32;
 const FILL_BACKLOG_BYTES: usize = 4 << 20;
 
 /// In microseconds. Requests count from when they were handed to the store.
@@ -55,17 +57,20 @@ impl Shard {
         Self { store, timings, started: Instant::now(), data, sequences, unflushed }
     }
 
-    pub fn fill(&mut self, load: &Load) {
+    pub fn fill(&mut self, load: &Load, sparse_extents: u32) {
         let founder = |node| (ShardId { node: NodeId(node), index: 0 }, DiskId(node));
-        let mut state = State::new(1 << 30, [1, 2, 3].map(founder));
+        let mut state = State::new(1 << 32, [1, 2, 3].map(founder));
         let open = Record::Open { grant: GRANT, previous: None, session: SESSION };
         for (index, record) in (1..).zip([Record::Offer(GRANT), Record::Claim(GRANT), open]) {
             state.apply(&entry(index, record));
         }
-        for (volume, blocks) in load.working_sets() {
+        let dense =
+            load.working_sets().map(|(volume, blocks)| (volume, blocks, IO_BLOCKS, IO_BLOCKS));
+        let sparse = (SPARSE_VOLUME, sparse_extents * EXTENT, EXTENT, 1);
+        for (volume, blocks, stride, count) in dense.chain([sparse]) {
             self.store.install(volume, Vote::default(), state.clone(), &Default::default());
-            for first in (0..blocks).step_by(IO_BLOCKS_MAX as usize) {
-                self.write(volume, Blocks { first, count: IO_BLOCKS_MAX as u32 });
+            for first in (0..blocks).step_by(stride as usize) {
+                self.write(volume, Blocks { first, count });
                 while self.store.usage().backlog_bytes > FILL_BACKLOG_BYTES {
                     self.turn(None);
                 }
