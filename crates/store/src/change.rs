@@ -2,14 +2,14 @@
 
 use baton_core::store::Vote;
 use baton_proto::peer::Gaps;
-use baton_proto::{Entry, Extent, Index, Record, ReplicaId, State, VolumeId};
+use baton_proto::{Entry, Extent, Index, Position, Record, ReplicaId, State, VolumeId};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Owner, Segment};
+use crate::layout::{Location, Owner, Segment};
 use crate::map::{MapImage, Slot};
-use crate::segments::SegmentRow;
+use crate::segments::{ColdHead, SegmentRow, Summary};
 use crate::volume::Replica;
 
 /// Some changes have a payload: blocks that follow their frame's header. No change's effect
@@ -47,9 +47,13 @@ pub enum Change {
         index: Index,
         blocks: u32,
     },
-    /// Blocks that were repaired, moved or found damaged. Their locations count from the start
-    /// of the payload.
-    Put {
+    /// Blocks from a patch. Their locations count from the start of the payload.
+    Repair {
+        owner: Owner,
+        slots: Vec<(u8, Slot)>,
+    },
+    /// Blocks that were moved to the cold head, or found damaged.
+    Swap {
         owner: Owner,
         slots: Vec<(u8, Slot)>,
     },
@@ -71,6 +75,13 @@ pub enum Change {
     PageLost {
         owner: Owner,
     },
+    /// The cold head is durable up to `end`, with blocks of these owners.
+    ColdWritten {
+        end: Location,
+        position: Position,
+        owners: Vec<Owner>,
+    },
+    ColdClosed(Summary),
     /// Nothing points into the segment any more.
     Free(Segment),
     Image(Image),
@@ -82,6 +93,7 @@ pub enum Image {
     Tombstones(Vec<(VolumeId, ReplicaId)>),
     Replica(VolumeId, Box<Replica>),
     Map(VolumeId, MapImage),
+    Cold(Option<ColdHead>),
     Segments { first: Segment, rows: Vec<SegmentRow> },
 }
 
@@ -93,7 +105,7 @@ impl Change {
                 written(entry).map(|(extent, blocks)| ((*volume, extent), blocks.into()))
             }
             Self::MoveEntry { owner, blocks, .. } => Some((*owner, (*blocks).into())),
-            Self::Put { owner, slots } => {
+            Self::Repair { owner, slots } => {
                 let blocks = slots.iter().filter_map(|(_, slot)| slot.pointer()).count();
                 (blocks > 0).then_some((*owner, blocks as u64))
             }
@@ -111,13 +123,14 @@ impl Change {
             | Self::Append { volume, .. }
             | Self::Apply { volume }
             | Self::MoveEntry { owner: (volume, _), .. }
-            | Self::Put { owner: (volume, _), .. }
+            | Self::Repair { owner: (volume, _), .. }
+            | Self::Swap { owner: (volume, _), .. }
             | Self::Gaps { owner: (volume, _), .. }
             | Self::Page { owner: (volume, _), .. }
             | Self::Blank { owner: (volume, _), .. }
             | Self::PageLost { owner: (volume, _) }
             | Self::Image(Image::Replica(volume, _) | Image::Map(volume, _)) => Some(*volume),
-            Self::Notes(_) | Self::Free(_) | Self::Image(_) => None,
+            _ => None,
         }
     }
 }

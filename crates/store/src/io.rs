@@ -12,6 +12,7 @@ const READ_ATTEMPTS: u8 = 3;
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Commit,
+    Cold,
     Superblock,
     Page(Pointer),
     /// The blocks of a fetch, from this one on.

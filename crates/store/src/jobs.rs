@@ -23,8 +23,6 @@ use crate::volume::within;
 
 /// The longest read. Longer ones would keep the device from commits.
 const READ_BLOCKS_MAX: usize = 64;
-/// The blocks in one [`Change::Put`], so that it fits in a frame.
-const PUT_BLOCKS_MAX: usize = 32;
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
@@ -41,9 +39,15 @@ pub struct Jobs {
 pub struct Job {
     owner: Owner,
     task: Task,
-    /// Blocks to write anew, or to mark as damaged, before the task. Any that has changed since
-    /// it was read is left alone.
-    replace: Vec<Block>,
+    /// To be made before the task.
+    swaps: Vec<Swap>,
+}
+
+/// A new place for a block, unless the block has changed since it was read.
+pub struct Swap {
+    pub number: u8,
+    pub old: Slot,
+    pub new: Place,
 }
 
 pub enum Task {
@@ -60,7 +64,7 @@ pub enum Task {
     Count(Permit),
     /// Scrubs the extent, from this block on.
     Check(Permit, u8),
-    /// Nothing is left but to replace blocks.
+    /// Nothing is left but its swaps.
     Finish(Permit),
 }
 
@@ -87,8 +91,10 @@ impl Block {
         Self { number, slot, data: None }
     }
 
-    fn is_missing(&self) -> bool {
-        self.slot.pointer().is_some() && self.data.is_none()
+    /// What marks it as damaged, if it should have data and has none.
+    fn damage(&self) -> Option<Swap> {
+        let missing = self.slot.pointer().is_some() && self.data.is_none();
+        missing.then_some(Swap { number: self.number, old: self.slot, new: Place::Damaged })
     }
 
     fn fill(&mut self, data: Bytes) {
@@ -106,7 +112,11 @@ struct Fetch {
 
 impl<D: Disk> LogStore<D> {
     pub(crate) fn start(&mut self, owner: Owner, task: Task) {
-        self.resume(Job { owner, task, replace: Vec::new() });
+        self.swap_then(owner, Vec::new(), task);
+    }
+
+    pub(crate) fn swap_then(&mut self, owner: Owner, swaps: Vec<Swap>, task: Task) {
+        self.resume(Job { owner, task, swaps });
     }
 
     fn resume(&mut self, job: Job) {
@@ -118,8 +128,8 @@ impl<D: Disk> LogStore<D> {
         {
             return self.load_page(pointer, job);
         }
-        let Job { owner, task, replace } = job;
-        self.replace(owner, replace);
+        let Job { owner, task, swaps } = job;
+        self.swap(owner, swaps);
         match task {
             Task::Read(ticket, blocks) => self.start_read(owner, ticket, blocks),
             Task::Gather(ticket, want) | Task::Gathering(ticket, Patch { want, .. }) => {
@@ -205,8 +215,9 @@ impl<D: Disk> LogStore<D> {
         }
     }
 
-    fn finish_fetch(&mut self, Fetch { owner, task, mut blocks, .. }: Fetch) {
-        let (volume, intact) = (owner.0, !blocks.iter().any(Block::is_missing));
+    fn finish_fetch(&mut self, Fetch { owner, task, blocks, .. }: Fetch) {
+        let damaged: Vec<_> = blocks.iter().filter_map(Block::damage).collect();
+        let (volume, intact) = (owner.0, damaged.is_empty());
         match task {
             Task::Read(ticket, _) if intact => {
                 let result = Ok(join(blocks));
@@ -216,12 +227,10 @@ impl<D: Disk> LogStore<D> {
                 self.finish_gather(volume, ticket, patch, blocks);
             }
             Task::Evacuate(permit, _) => {
-                self.resume(Job { owner, task: Task::Finish(permit), replace: blocks });
+                self.upkeep.cold.add(owner, blocks.into_iter().filter(|b| b.data.is_some()));
+                self.swap_then(owner, damaged, Task::Finish(permit));
             }
-            task => {
-                blocks.retain(Block::is_missing);
-                self.resume(Job { owner, task, replace: blocks });
-            }
+            task => self.swap_then(owner, damaged, task),
         }
     }
 
@@ -239,33 +248,17 @@ impl<D: Disk> LogStore<D> {
         }
     }
 
-    fn replace(&mut self, owner: Owner, mut blocks: Vec<Block>) {
-        if blocks.is_empty() {
-            return;
-        }
+    fn swap(&mut self, owner: Owner, swaps: Vec<Swap>) {
         let view = self.loaded(owner);
-        blocks.retain(|block| view.slot(block.number) == block.slot);
-        let mut damaged = 0;
-        for block in blocks.iter_mut().filter(|block| block.is_missing()) {
-            block.slot.place = Place::Damaged;
-            damaged += 1;
-        }
+        let current = swaps.into_iter().filter(|swap| view.slot(swap.number) == swap.old);
+        let slots: Vec<_> = current.map(|s| (s.number, Slot { place: s.new, ..s.old })).collect();
+        let damaged = slots.iter().filter(|(_, slot)| slot.place == Place::Damaged).count();
         if damaged > 0 {
+            self.stats.damaged_blocks += damaged as u64;
             self.events.push_back(StoreEvent::Damaged { volume: owner.0 });
         }
-        self.stats.damaged_blocks += damaged;
-        self.stats.moved_blocks += blocks.len() as u64 - damaged;
-        self.put(owner, &blocks);
-    }
-
-    /// Gives the blocks these slots, and writes the data of those that have any.
-    pub(crate) fn put(&mut self, owner: Owner, blocks: &[Block]) {
-        for blocks in blocks.chunks(PUT_BLOCKS_MAX) {
-            let mut slots: Vec<_> = blocks.iter().map(|block| (block.number, block.slot)).collect();
-            let pointers = slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut());
-            (0..).zip(pointers).for_each(|(offset, pointer)| pointer.location = offset);
-            let payload = blocks.iter().filter_map(|block| block.data.clone());
-            self.record(Change::Put { owner, slots }, payload);
+        if !slots.is_empty() {
+            self.record(Change::Swap { owner, slots }, None);
         }
     }
 }

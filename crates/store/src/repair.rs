@@ -12,6 +12,9 @@ use crate::layout::Owner;
 use crate::map::{Place, Slot};
 use crate::store::LogStore;
 
+/// The blocks in one [`Change::Repair`], so that it fits in a frame.
+const REPAIR_BLOCKS_MAX: usize = 32;
+
 impl<D: Disk> LogStore<D> {
     pub(crate) fn start_gather(&mut self, owner: Owner, ticket: Ticket, want: Want) {
         // A block that was written in a gap and again since has only its later version left. The
@@ -53,8 +56,14 @@ impl<D: Disk> LogStore<D> {
         let rank = |slot: Slot| (slot.version, slot.place != Place::Damaged);
         let better = |block: &Block| rank(block.slot) > rank(view.slot(block.number));
         let blocks: Vec<_> = patch.blocks.into_iter().map(from_patch).filter(better).collect();
-        self.stats.repaired_blocks += blocks.len() as u64;
-        self.put(owner, &blocks);
+        for blocks in blocks.chunks(REPAIR_BLOCKS_MAX) {
+            let mut slots: Vec<_> = blocks.iter().map(|block| (block.number, block.slot)).collect();
+            let pointers = slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut());
+            (0..).zip(pointers).for_each(|(offset, pointer)| pointer.location = offset);
+            let payload: Vec<_> = blocks.iter().filter_map(|block| block.data.clone()).collect();
+            self.stats.repaired_blocks += payload.len() as u64;
+            self.record(Change::Repair { owner, slots }, payload);
+        }
 
         // This comes after the blocks in the journal, so no crash closes a gap without them.
         let mut unspoken = patch.gaps;

@@ -6,10 +6,14 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::{Extent, Position, VolumeId};
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Extent, Position, VolumeId, checksum};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{Geometry, Location, Owner, Pointer, Segment};
+
+/// The most that an owner takes in a summary.
+const OWNER_BYTES_MAX: usize = 15;
 
 pub struct Segments {
     pub geometry: Geometry,
@@ -18,6 +22,7 @@ pub struct Segments {
     ready: BTreeSet<Segment>,
     /// Free, and taking no space.
     hollow: BTreeSet<Segment>,
+    pub cold: Option<ColdHead>,
     /// Blocks that are dead, but still counted.
     pub drift: u64,
     /// The recount has passed every extent before this one.
@@ -36,7 +41,8 @@ pub struct SegmentRow {
 pub enum Status {
     /// It holds nothing that is needed. It is in one of the pools, unless it has been taken.
     Free { written: bool },
-    /// `first` is its first frame. The head of the journal has no summary yet.
+    /// `first` is its first frame, or for a cold segment the journal's last one back then. A head
+    /// has no summary yet.
     Used { first: Position, summary: Option<Summary> },
 }
 
@@ -45,6 +51,15 @@ pub enum Status {
 pub struct Summary {
     pub pointer: Pointer,
     pub blocks: u32,
+}
+
+/// The segment that the cleaner is filling.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ColdHead {
+    first: Position,
+    /// Its first unused block.
+    pub end: Location,
+    pub owners: Vec<Owner>,
 }
 
 /// The counts, as one volume changes them.
@@ -63,10 +78,31 @@ impl SegmentRow {
     const HOLLOW: Self = Self { status: Status::Free { written: false }, live: 0, recount: 0 };
 }
 
+impl Summary {
+    pub fn blocks_max(owners: usize) -> u64 {
+        ((owners + 1) * OWNER_BYTES_MAX).div_ceil(BLOCK_BYTES) as u64
+    }
+
+    /// With the blocks to write at `location`.
+    pub fn of(mut owners: Vec<Owner>, location: Location) -> (Self, Vec<u8>) {
+        owners.sort_unstable();
+        owners.dedup();
+        let mut list = postcard::to_stdvec(&owners).expect("every owner can be encoded");
+        let blocks = list.len().div_ceil(BLOCK_BYTES);
+        list.resize(blocks * BLOCK_BYTES, 0);
+        (Self { pointer: Pointer { location, sum: checksum(&list) }, blocks: blocks as u32 }, list)
+    }
+
+    /// `None` if what was read is damaged.
+    pub fn owners(self, list: &[u8]) -> Option<Vec<Owner>> {
+        postcard::from_bytes(Some(list).filter(|list| checksum(list) == self.pointer.sum)?).ok()
+    }
+}
+
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
-        let (ready, hollow, recounted) = Default::default();
-        Self { geometry, rows: vec![SegmentRow::HOLLOW], ready, hollow, drift: 0, recounted }
+        let (ready, hollow, cold, drift, recounted) = Default::default();
+        Self { geometry, rows: vec![SegmentRow::HOLLOW], ready, hollow, cold, drift, recounted }
     }
 
     pub fn rows(&self) -> &[SegmentRow] {
@@ -116,6 +152,20 @@ impl Segments {
         if let Status::Free { .. } = status {
             (row.live, row.recount) = (0, 0);
         }
+    }
+
+    pub fn extend_cold(&mut self, end: Location, position: Position, owners: Vec<Owner>) {
+        let head = self.cold.get_or_insert(ColdHead { first: position, end, owners: Vec::new() });
+        head.end = end;
+        head.owners.extend(owners);
+        let status = Status::Used { first: head.first, summary: None };
+        self.set(self.geometry.segment(end), status);
+    }
+
+    pub fn close_cold(&mut self, summary: Summary) {
+        let first = self.cold.take().map(|head| head.first).unwrap_or_default();
+        let segment = self.geometry.segment(summary.pointer.location);
+        self.set(segment, Status::Used { first, summary: Some(summary) });
     }
 
     pub fn restore(&mut self, first: Segment, rows: Vec<SegmentRow>) {

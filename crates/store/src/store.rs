@@ -41,14 +41,14 @@ pub struct LogStore<D> {
 pub struct Stats {
     pub commits: u64,
     pub write_errors: u64,
-    /// All that went into the journal, which includes the next four.
+    /// All that went into the journal, which includes the next three.
     pub journal_blocks: u64,
     pub appended_blocks: u64,
     pub repaired_blocks: u64,
-    /// By the cleaner.
-    pub moved_blocks: u64,
     pub pages_written: u64,
     pub pages_read: u64,
+    /// By the cleaner.
+    pub moved_blocks: u64,
     /// Written ahead of the journal.
     pub zeroed_blocks: u64,
     pub scrubbed_blocks: u64,
@@ -134,6 +134,7 @@ impl<D: Disk> LogStore<D> {
                 self.stats.write_errors += 1;
                 self.committer.retry(operation, now);
             }
+            Purpose::Cold => self.finish_cold(ok, now),
             Purpose::Page(pointer) => self.take_page(pointer, data(operation)),
             Purpose::Blocks(fetch, first) => self.take_blocks(fetch, first, data(operation)),
             Purpose::Summary => self.take_summary(data(operation)),
@@ -278,7 +279,8 @@ impl<D: Disk> Store for LogStore<D> {
 
     fn submit(&mut self, now: Time) {
         self.keep_up(now);
-        for write in self.committer.writes(&mut self.journal, now) {
+        let braking = self.is_pressed();
+        for write in self.committer.writes(&mut self.journal, braking, now) {
             self.stats.commits += 1;
             self.io.start(Purpose::Commit, write);
         }

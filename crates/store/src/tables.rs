@@ -42,6 +42,11 @@ impl Tables {
         match change {
             Change::Notes(notes) => self.notes = notes,
             Change::Free(segment) => self.segments.set(segment, Status::Free { written: true }),
+            Change::ColdWritten { end, position, owners } => {
+                self.segments.extend_cold(end, position, owners);
+            }
+            Change::ColdClosed(summary) => self.segments.close_cold(summary),
+            Change::Image(Image::Cold(head)) => self.segments.cold = head,
             Change::Remove { volume, up_to } => {
                 self.raise_tombstone(volume, up_to);
                 let used_blocks = self.volumes.remove(&volume)?.map.used_blocks();
@@ -150,7 +155,10 @@ fn change_volume(
         Change::Vote { vote, .. } => replica.vote = vote,
         Change::Install { vote, state, changed, .. } => volume.install(vote, *state, changed),
         Change::Gaps { owner: (_, extent), gaps } => replica.flaws.set_gaps(extent, gaps),
-        Change::Put { owner: (_, extent), mut slots } => {
+        Change::Swap { owner: (_, extent), slots } => {
+            volume.put(extent, slots.into_iter(), cache, ledger);
+        }
+        Change::Repair { owner: (_, extent), mut slots } => {
             for pointer in slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut()) {
                 pointer.location += payload;
             }
@@ -166,9 +174,7 @@ fn change_volume(
         Change::PageLost { owner: (_, extent) } => volume.lose_page(extent, cache, ledger),
         Change::Image(Image::Replica(_, image)) => *replica = *image,
         Change::Image(Image::Map(_, image)) => volume.map.restore(image),
-        Change::Notes(_) | Change::Remove { .. } | Change::Free(_) | Change::Image(_) => {
-            unreachable!("not a change within a volume")
-        }
+        _ => unreachable!("not a change within a volume"),
     }
     None
 }

@@ -4,7 +4,7 @@
 //! cargo run --release -p baton-store --example drain -- FOLDER
 //! ```
 //!
-//! At full size it takes about 2.7 GB of disk for each shard. It deletes what it wrote.
+//! At full size it takes about 2.9 GB of disk for each shard. It deletes what it wrote.
 
 mod load;
 mod shard;

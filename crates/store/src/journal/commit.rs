@@ -14,6 +14,9 @@ use crate::layout::{Superblock, blocks, bytes};
 const LINGER: Duration = Duration::from_secs(1);
 /// and how many blocks of them. It bounds what they add to the next commit that is awaited.
 const LINGER_BLOCKS_MAX: u64 = 32;
+/// How long even awaited changes are held back while the cleaner is falling behind. Writers then
+/// slow down, instead of being refused.
+const BRAKE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A flush longer ago than this says nothing about the disk now.
 const HEALTH_MEMORY: Duration = Duration::from_secs(10);
@@ -65,7 +68,7 @@ impl Committer {
     }
 
     /// The writes to start now.
-    pub fn writes(&mut self, journal: &mut Journal, now: Time) -> Vec<Operation> {
+    pub fn writes(&mut self, journal: &mut Journal, braking: bool, now: Time) -> Vec<Operation> {
         if let Some(commit) = &mut self.commit {
             let due = now >= commit.retry_at;
             return if due { std::mem::take(&mut commit.failed) } else { Vec::new() };
@@ -75,7 +78,7 @@ impl Committer {
         }
         let since = *self.lingering.get_or_insert(now);
         let may_linger = journal.backlog_blocks() < LINGER_BLOCKS_MAX && now < since + LINGER;
-        if may_linger && self.awaited <= self.flushed {
+        if (may_linger && self.awaited <= self.flushed) || (braking && now < since + BRAKE) {
             return Vec::new();
         }
         let frames = journal.seal(self.blocks_max);

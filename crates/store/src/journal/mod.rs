@@ -9,20 +9,18 @@ pub mod reader;
 
 use std::collections::VecDeque;
 
-use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
-use baton_proto::{Position, checksum};
+use baton_proto::Position;
+use baton_proto::limits::IO_BLOCKS_MAX;
 use bytes::Bytes;
 
 pub use commit::Committer;
 pub use frame::Kind;
 
 use crate::change::Change;
-use crate::layout::{Location, Owner, Pointer, Segment};
+use crate::layout::{Location, Owner, Segment};
 use crate::segments::{Segments, Status, Summary};
 use frame::{CHANGE_BYTES_MAX, Frame};
 
-/// The most that an owner takes in a summary.
-const OWNER_BYTES_MAX: usize = 15;
 /// A frame takes no further payload past this, so that a backlog can be cut into commits.
 const FRAME_BLOCKS_FULL: u64 = IO_BLOCKS_MAX;
 
@@ -142,23 +140,18 @@ impl Journal {
 
     /// Whether the head has room for these, and then still for its closing frame.
     fn fits(&self, blocks: u64, segments: &Segments) -> bool {
-        let summary = ((self.head.owners.len() + 2) * OWNER_BYTES_MAX).div_ceil(BLOCK_BYTES);
-        self.head.end + blocks + 1 + summary as u64 <= segments.geometry.end(self.head.segment)
+        let closing = 1 + Summary::blocks_max(self.head.owners.len() + 1);
+        self.head.end + blocks + closing <= segments.geometry.end(self.head.segment)
     }
 
     /// Closes the head, and goes on in the next segment.
     fn roll(&mut self, segments: &mut Segments) {
-        let mut owners = std::mem::take(&mut self.head.owners);
-        owners.sort_unstable();
-        owners.dedup();
-        let mut list = postcard::to_stdvec(&owners).expect("every owner can be encoded");
-        let blocks = list.len().div_ceil(BLOCK_BYTES);
-        list.resize(blocks * BLOCK_BYTES, 0);
-        let pointer = Pointer { location: self.head.end + 1, sum: checksum(&list) };
+        let owners = std::mem::take(&mut self.head.owners);
+        let (summary, list) = Summary::of(owners, self.head.end + 1);
         self.start_frame(Kind::Closing).attach(list.into());
-        self.advance(blocks as u64);
-        let summary = Some(Summary { pointer, blocks: blocks as u32 });
-        segments.set(self.head.segment, Status::Used { first: self.head.first, summary });
+        self.advance(summary.blocks.into());
+        let status = Status::Used { first: self.head.first, summary: Some(summary) };
+        segments.set(self.head.segment, status);
 
         let segment = std::mem::replace(&mut self.next, segments.take());
         let first = Position(self.last.0 + 1);

@@ -15,7 +15,7 @@ use baton_core::store::Store;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Extent, Position, Time, VolumeId, checksum};
 
-use super::{Credit, JOBS_MAX, STEP, STEPS_MAX, Turn};
+use super::{Credit, Pause, STEP, Turn};
 use crate::change::{Change, Image};
 use crate::disk::Disk;
 use crate::io::Purpose;
@@ -29,6 +29,8 @@ use crate::store::LogStore;
 const SPACING: u64 = 12;
 /// A checkpoint is paced to take this share of that journal.
 const SPAN: f64 = 0.4;
+/// The least pace once it has taken all of it. The foreground dirties at most one page a block.
+const OVERDUE_PACE: f64 = 2.0;
 const IDLE_BLOCKS_PER_MS: f64 = 0.5;
 const ROWS_PER_PIECE: usize = 192;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -37,6 +39,8 @@ pub struct Checkpointer {
     phase: Phase,
     /// The journal's size when the last checkpoint began.
     began_at: u64,
+    /// And by when it should have ended.
+    overdue_at: u64,
     /// Blocks that count toward the next one besides those written since.
     owed: u64,
     image_blocks: f64,
@@ -53,8 +57,8 @@ enum Phase {
     Resting,
     Folding(Owner),
     Imaging(Checkpoint, Piece),
-    /// Which copy is next, and when it may be written: never, while it is being written.
-    Publishing(usize, Option<Time>),
+    /// Which copy is next.
+    Publishing(usize, Pause),
 }
 
 /// The next piece of the image.
@@ -64,6 +68,7 @@ enum Piece {
     Tombstones(VolumeId),
     Replica(VolumeId),
     Map(VolumeId, Extent),
+    Cold,
     Segments(Segment),
 }
 
@@ -72,6 +77,7 @@ impl Checkpointer {
         Self {
             phase: Phase::Resting,
             began_at: 0,
+            overdue_at: 0,
             owed: replayed_blocks,
             image_blocks: 0.0,
             pace: 0.0,
@@ -99,15 +105,18 @@ impl<D: Disk> LogStore<D> {
             return;
         }
         let this = &mut self.upkeep.checkpointer;
+        if self.journal.blocks() > this.overdue_at {
+            this.pace = this.pace.max(OVERDUE_PACE);
+        }
         let hurry = if self.upkeep.cleaner.is_starved() { 4.0 } else { 1.0 };
         this.credit.earn(hurry * (turn.written * this.pace + turn.elapsed_ms * IDLE_BLOCKS_PER_MS));
-        for _ in 0..STEPS_MAX {
+        for _ in 0..turn.width {
             let this = &self.upkeep.checkpointer;
-            let may_go_on = this.credit.is_left() && this.permit.lent() < JOBS_MAX;
+            let may_go_on = this.credit.is_left() && this.permit.lent() < turn.width;
             match this.phase {
                 Phase::Folding(from) if may_go_on => self.fold_next(from),
                 Phase::Imaging(checkpoint, piece) if may_go_on => self.image(checkpoint, piece),
-                Phase::Publishing(copy, Some(at)) if at <= turn.now => {
+                Phase::Publishing(copy, pause) if pause.is_over(turn.now) => {
                     self.publish(copy);
                     break;
                 }
@@ -130,6 +139,7 @@ impl<D: Disk> LogStore<D> {
         let dirty: usize = self.tables.volumes.values().map(|v| v.map.dirty_extents()).sum();
         this.pace = (dirty as f64 + this.image_blocks) / (SPAN * interval as f64);
         (this.began_at, this.owed) = (self.journal.blocks(), 0);
+        this.overdue_at = this.began_at + interval;
         (this.phase, this.credit) = (Phase::Folding(Owner::default()), Credit::default());
         true
     }
@@ -183,7 +193,7 @@ impl<D: Disk> LogStore<D> {
                 self.superblock.previous = old;
                 self.superblock.revision += 1;
                 self.upkeep.checkpointer.kept_from = Some(old.first);
-                Phase::Publishing(0, Some(Time::default()))
+                Phase::Publishing(0, Pause::No)
             }
         };
     }
@@ -192,7 +202,7 @@ impl<D: Disk> LogStore<D> {
     fn piece(&self, piece: Piece) -> (Option<Change>, Option<Piece>) {
         let tables = &self.tables;
         let after = |volume: VolumeId| {
-            volume.0.checked_add(1).map_or(Piece::Segments(0), |id| Piece::Replica(VolumeId(id)))
+            volume.0.checked_add(1).map_or(Piece::Cold, |id| Piece::Replica(VolumeId(id)))
         };
         let (image, next) = match piece {
             Piece::Notes => {
@@ -210,13 +220,16 @@ impl<D: Disk> LogStore<D> {
                     let image = Image::Replica(*id, Box::new(volume.replica.clone()));
                     (Some(image), Some(Piece::Map(*id, 0)))
                 }
-                None => (None, Some(Piece::Segments(0))),
+                None => (None, Some(Piece::Cold)),
             },
             Piece::Map(id, from) => {
                 let image = tables.volumes.get(&id).map(|volume| volume.map.image(from));
                 let until = image.as_ref().and_then(|image| image.until);
                 let next = until.map_or(after(id), |until| Piece::Map(id, until));
                 (image.map(|image| Image::Map(id, image)), Some(next))
+            }
+            Piece::Cold => {
+                (Some(Image::Cold(tables.segments.cold.clone())), Some(Piece::Segments(0)))
             }
             Piece::Segments(first) => {
                 let rest = &tables.segments.rows()[first as usize..];
@@ -233,20 +246,20 @@ impl<D: Disk> LogStore<D> {
         if self.flushed() >= self.superblock.checkpoint.last {
             let write = write_superblock(&self.superblock, Superblock::COPIES[copy]);
             self.io.start(Purpose::Superblock, write);
-            self.upkeep.checkpointer.phase = Phase::Publishing(copy, None);
+            self.upkeep.checkpointer.phase = Phase::Publishing(copy, Pause::UnderWay);
         }
     }
 
     pub(crate) fn finish_superblock(&mut self, ok: bool, now: Time) {
         let this = &mut self.upkeep.checkpointer;
-        let Phase::Publishing(copy, None) = this.phase else {
+        let Phase::Publishing(copy, Pause::UnderWay) = this.phase else {
             unreachable!("only publishing writes the superblock")
         };
         if !ok {
             self.stats.write_errors += 1;
-            this.phase = Phase::Publishing(copy, Some(now + RETRY_PAUSE));
+            this.phase = Phase::Publishing(copy, Pause::Until(now + RETRY_PAUSE));
         } else if copy + 1 < Superblock::COPIES.len() {
-            this.phase = Phase::Publishing(copy + 1, Some(now));
+            this.phase = Phase::Publishing(copy + 1, Pause::No);
         } else {
             (this.phase, this.kept_from) = (Phase::Resting, None);
             self.stats.checkpoints += 1;

@@ -1,4 +1,4 @@
-//! The cleaner, which frees a segment by moving what is still live in it to the journal's head.
+//! The cleaner, which frees a segment by moving what is still live in it to the cold head.
 //!
 //! It visits each extent that the victim's summary names, and reads only the blocks that the map
 //! still points to. Nothing can come to point into a closed segment later, except an unapplied
@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use baton_core::store::Store;
-use baton_proto::{Time, checksum};
+use baton_proto::Time;
 use bytes::Bytes;
 
-use super::{Credit, JOBS_MAX, STEP, STEPS_MAX, Turn};
+use super::{Credit, STEP, Turn};
 use crate::change::{Change, written};
 use crate::disk::Disk;
 use crate::io::Purpose;
@@ -61,6 +61,15 @@ impl Cleaner {
         self.starved
     }
 
+    pub fn is_working(&self) -> bool {
+        self.victim.is_some()
+    }
+
+    /// The victim is not freed while a job holds one.
+    pub fn permit(&self) -> Permit {
+        self.permit.clone()
+    }
+
     pub fn look_again(&mut self) {
         self.look_at = Time::default();
     }
@@ -68,51 +77,55 @@ impl Cleaner {
 
 impl<D: Disk> LogStore<D> {
     pub(super) fn clean(&mut self, turn: Turn) {
-        if self.upkeep.cleaner.victim.is_some() {
+        if self.upkeep.cleaner.is_working() {
             self.work_on_victim(turn);
         }
-        if self.upkeep.cleaner.victim.is_none() && turn.now >= self.upkeep.cleaner.look_at {
+        let this = &self.upkeep.cleaner;
+        if !this.is_working() && turn.now >= this.look_at && !self.upkeep.pool.awaits_commit() {
             self.choose_victim(turn.now);
         }
-        if self.upkeep.cleaner.victim.is_some() {
+        if self.upkeep.cleaner.is_working() {
             self.upkeep.wake_by(turn.now + STEP);
         }
     }
 
     fn choose_victim(&mut self, now: Time) {
         let (kept_from, needed) = (self.kept_from(), self.excess() > 0);
-        let segment_blocks = self.segment_blocks();
+        let (segment_blocks, last) = (self.segment_blocks(), self.journal.last());
         let percent_max = if needed { WORTHWHILE_PERCENT } else { BARGAIN_PERCENT };
         let (rows, this) = (self.tables.segments.rows(), &mut self.upkeep.cleaner);
         let count = rows.len().min(CANDIDATES_MAX);
         let candidates = (this.look_from..).take(count).map(|at| at % rows.len());
-        let emptiest = candidates
-            .filter_map(|at| match rows[at] {
-                SegmentRow { status: Status::Used { first, summary }, live, .. }
-                    if first < kept_from =>
-                {
-                    Some((u64::from(live), at as Segment, summary?))
-                }
-                _ => None,
-            })
-            .min_by_key(|(live, ..)| *live)
-            .filter(|(live, ..)| live * 100 <= segment_blocks * percent_max);
+        let candidates = candidates.filter_map(|at| {
+            let SegmentRow { status: Status::Used { first, summary }, live, .. } = rows[at] else {
+                return None;
+            };
+            let (live, dead) = (f64::from(live), segment_blocks.saturating_sub(live.into()) as f64);
+            let allowed = first < kept_from && live <= (segment_blocks * percent_max / 100) as f64;
+            let victim = Victim {
+                segment: at as Segment,
+                summary: summary?,
+                visits: None,
+                price: (live + 1.0) / dead,
+            };
+            // A young segment will be emptier if it is left a while. An old one will not.
+            allowed.then(|| (((last.0 - first.0) as f64).sqrt() / victim.price, victim))
+        });
+        let best = candidates.max_by(|(a, _), (b, _)| a.total_cmp(b));
         this.look_from = (this.look_from + count) % rows.len();
-        this.starved = needed && emptiest.is_none();
-        let Some((live, segment, summary)) = emptiest else {
+        this.starved = needed && best.is_none();
+        let Some((_, victim)) = best else {
             this.look_at = now + if needed { STEP } else { LOOK_INTERVAL };
             return;
         };
-        let price = live as f64 / (segment_blocks - live) as f64;
-        this.victim = Some(Victim { segment, summary, visits: None, price });
+        let summary = this.victim.insert(victim).summary;
         self.io.read(Purpose::Summary, summary.pointer.location, summary.blocks.into());
     }
 
     pub(crate) fn take_summary(&mut self, data: Option<Bytes>) {
         let segment_blocks = self.segment_blocks() as f64;
         let victim = self.upkeep.cleaner.victim.as_mut().expect("a summary is read for a victim");
-        let intact = data.filter(|data| checksum(data) == victim.summary.pointer.sum);
-        let listed = intact.and_then(|data| postcard::from_bytes::<Vec<Owner>>(&data).ok());
+        let listed = data.and_then(|data| victim.summary.owners(&data));
         let owners = listed.unwrap_or_else(|| {
             tracing::warn!(victim.segment, "a summary is damaged, so every extent is searched");
             let everyone = self.tables.volumes.iter().flat_map(|(id, volume)| {
@@ -127,25 +140,28 @@ impl<D: Disk> LogStore<D> {
     }
 
     fn work_on_victim(&mut self, turn: Turn) {
-        let urge = self.excess().clamp(1, EXCESS_MAX) as f64;
+        let (urge, pressed) = (self.excess().clamp(1, EXCESS_MAX) as f64, self.is_pressed());
         let this = &mut self.upkeep.cleaner;
         let price = this.victim.as_ref().map_or(0.0, |victim| victim.price);
         let earned = turn.written * price / STEADY_EXCESS + turn.elapsed_ms * IDLE_BLOCKS_PER_MS;
-        this.credit.earn(urge * earned);
-        for _ in 0..STEPS_MAX {
+        this.credit.earn(if pressed { Credit::MAX } else { urge * earned });
+        for _ in 0..turn.width {
             let this = &mut self.upkeep.cleaner;
-            let Some(Victim { segment, visits: Some(visits), .. }) = &mut this.victim else {
-                return;
-            };
-            if visits.is_empty() && this.permit.lent() == 0 {
-                let segment = *segment;
-                return self.free(segment);
-            }
-            let may_go_on = this.credit.is_left() && this.permit.lent() < JOBS_MAX;
-            let Some((owner, from)) = visits.pop_if(|_| may_go_on) else { return };
+            let under_way = this.permit.lent() + self.upkeep.cold.waiting_blocks() / PIECE_BLOCKS;
+            let may_go_on = this.credit.is_left() && under_way < turn.width;
+            let visits = this.victim.as_mut().and_then(|victim| victim.visits.as_mut());
+            let Some((owner, from)) = visits.and_then(|v| v.pop_if(|_| may_go_on)) else { break };
             this.credit.spend(VISIT_COST);
-            let task = Task::Evacuate(this.permit.clone(), from);
+            let task = Task::Evacuate(this.permit(), from);
             self.start(owner, task);
+        }
+        let this = &self.upkeep.cleaner;
+        let all_read = |victim: &&Victim| {
+            victim.visits.as_ref().is_some_and(Vec::is_empty) && this.permit.lent() == 0
+        };
+        match this.victim.as_ref().filter(all_read) {
+            Some(victim) if self.upkeep.cold.waiting_blocks() == 0 => self.free(victim.segment),
+            all_read => self.write_cold(all_read.is_some(), turn.now),
         }
     }
 

@@ -1,11 +1,11 @@
 //! Work in the background, and its pace.
 //!
-//! What it writes rides in the foreground's commits, so it costs no flush of its own. To keep out
-//! of the tail it goes a few blocks at a time, in step with the foreground's writes; the clock
-//! drives it too, slowly, so that an idle store also gets its work done.
+//! To keep out of the tail it goes a few blocks at a time, in step with the foreground's writes.
+//! The clock drives it too, slowly, so that an idle store also gets its work done.
 
 mod checkpoint;
 mod cleaner;
+mod cold;
 mod pool;
 mod scrub;
 mod space;
@@ -25,14 +25,16 @@ use crate::store::LogStore;
 const STEP: Duration = Duration::from_millis(2);
 /// How often to look for work otherwise.
 const REST: Duration = Duration::from_secs(1);
-/// The most jobs that one kind of work has waiting for the disk.
-const JOBS_MAX: usize = 32;
-/// The most steps that one kind of work takes in a turn, which bounds how long it holds the loop.
-const STEPS_MAX: usize = 32;
+/// The jobs that one kind of work may have waiting for the disk, and the steps that it may take in
+/// a turn. That bounds how long it holds the loop.
+const WIDTH: usize = 32;
+/// The same, when the foreground's turns are long too, or when space is about to run out.
+const WIDTH_MAX: usize = 1024;
 
 pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
     cleaner: cleaner::Cleaner,
+    pub cold: cold::Cold,
     pool: pool::Pool,
     scrub: scrub::Scrub,
     room: space::Room,
@@ -49,6 +51,26 @@ struct Turn {
     elapsed_ms: f64,
     /// Blocks that the foreground has put in the journal.
     written: f64,
+    width: usize,
+}
+
+/// When the next operation of some kind may start.
+#[derive(Clone, Copy, Default)]
+enum Pause {
+    #[default]
+    No,
+    Until(Time),
+    UnderWay,
+}
+
+impl Pause {
+    fn is_over(self, now: Time) -> bool {
+        match self {
+            Self::No => true,
+            Self::Until(time) => time <= now,
+            Self::UnderWay => false,
+        }
+    }
 }
 
 /// An allowance, in blocks. A step may overdraw it, and the next then waits.
@@ -57,7 +79,7 @@ struct Credit(f64);
 
 impl Credit {
     /// What may be saved up while jobs wait for the disk.
-    const MAX: f64 = 1024.0;
+    const MAX: f64 = 4096.0;
 
     fn earn(&mut self, blocks: f64) {
         self.0 = (self.0 + blocks).min(Self::MAX);
@@ -77,6 +99,7 @@ impl Upkeep {
         Self {
             checkpointer: checkpoint::Checkpointer::new(blocks(recovery.replayed_bytes)),
             cleaner: Default::default(),
+            cold: Default::default(),
             pool: Default::default(),
             scrub: Default::default(),
             room: space::Room::new(segments, free_bytes),
@@ -102,12 +125,14 @@ impl Upkeep {
 
 impl<D: Disk> LogStore<D> {
     pub(crate) fn keep_up(&mut self, now: Time) {
-        let background = self.stats.moved_blocks + self.stats.pages_written;
-        let foreground = self.journal.blocks() - background;
+        let foreground = self.journal.blocks() - self.stats.pages_written;
+        let written = foreground - self.upkeep.foreground_blocks;
+        let width = if self.is_pressed() { WIDTH_MAX } else { written as usize };
         let turn = Turn {
             now,
             elapsed_ms: (now - self.upkeep.last_turn).min(4 * STEP).as_secs_f64() * 1e3,
-            written: (foreground - self.upkeep.foreground_blocks) as f64,
+            written: written as f64,
+            width: width.clamp(WIDTH, WIDTH_MAX),
         };
         (self.upkeep.last_turn, self.upkeep.foreground_blocks) = (now, foreground);
         self.upkeep.timeout = now + REST;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_core::store::Store;
 use baton_proto::{Position, Time};
 
-use super::{Credit, Turn};
+use super::{Credit, Pause, Turn};
 use crate::disk::{Buffer, Disk, Operation, Tag};
 use crate::io::Purpose;
 use crate::layout::{Location, Segment, bytes};
@@ -20,8 +20,9 @@ use crate::store::LogStore;
 const READY_SEGMENTS: u64 = 2;
 /// Beyond the cleaner's goal, a busy store keeps this many before it gives any back.
 const SPARE_SEGMENTS: u64 = 8;
+const RETIRING_MAX: u64 = 3;
 const ZEROING_PIECE_BLOCKS: u64 = 32;
-/// Blocks zeroed for each one that the foreground writes.
+/// Blocks zeroed for each one that is taken.
 const ZEROING_PACE: f64 = 1.5;
 /// Commits that average more than this are bulk. They need the bandwidth more than the latency.
 const BULK_COMMIT_BLOCKS: f64 = 64.0;
@@ -38,22 +39,23 @@ pub struct Pool {
     zeroing: Option<(Segment, Location)>,
     zeros: Option<Buffer>,
     credit: Credit,
-    /// When the next operation may start: never, while one is under way.
     paused: Pause,
     /// A moving average of the blocks in a commit, and the counts that it has taken in.
     commit_blocks: f64,
     counted: (u64, u64),
 }
 
-#[derive(Clone, Copy, Default)]
-enum Pause {
-    #[default]
-    No,
-    Until(Time),
-    UnderWay,
-}
-
 impl Pool {
+    pub fn retiring(&self) -> u64 {
+        self.retiring.len() as u64
+    }
+
+    /// The cleaner takes space before it gives any back, so it must not run far ahead of the
+    /// commits that make its gains usable.
+    pub fn awaits_commit(&self) -> bool {
+        self.retiring() >= RETIRING_MAX
+    }
+
     pub fn retire(&mut self, segment: Segment, freed: Position, watermark: Tag) {
         self.retiring.push_back((segment, freed, watermark));
     }
@@ -72,9 +74,9 @@ impl<D: Disk> LogStore<D> {
             let blocks = (self.stats.journal_blocks - pool.counted.1) as f64;
             pool.commit_blocks += (blocks - pool.commit_blocks) / 16.0;
             pool.counted = (self.stats.commits, self.stats.journal_blocks);
-        }
-        if pool.zeroing.is_some() && pool.commit_blocks < BULK_COMMIT_BLOCKS {
-            pool.credit.earn(turn.written * ZEROING_PACE);
+            if pool.commit_blocks < BULK_COMMIT_BLOCKS {
+                pool.credit.earn(blocks * ZEROING_PACE);
+            }
         }
         match self.upkeep.pool.paused {
             Pause::UnderWay => {}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_proto::{Extent, Time};
 
-use super::{Credit, STEP, STEPS_MAX, Turn};
+use super::{Credit, STEP, Turn};
 use crate::disk::Disk;
 use crate::jobs::{Block, Permit, Task};
 use crate::layout::{Owner, blocks, bytes};
@@ -69,7 +69,7 @@ impl<D: Disk> LogStore<D> {
             .scrub
             .credit
             .earn(turn.elapsed_ms * RECOUNT_EXTENTS_PER_MS + turn.written / 64.0);
-        for _ in 0..STEPS_MAX {
+        for _ in 0..turn.width {
             let this = &mut self.upkeep.scrub;
             if !this.credit.is_left() || this.counting.lent() > 0 {
                 return;

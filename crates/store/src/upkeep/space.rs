@@ -1,7 +1,7 @@
 //! How much of the disk the store may take, and when it counts as full.
 //!
 //! ```text
-//!  0 ──────────────────────────── ceiling ───────── Low ─── Exhausted ─── limit
+//!  0 ──────────────────────────── ceiling ─ pressed ─ Low ─ Exhausted ─── limit
 //!    the cleaner's goal lies here         └───────────── reserve ─────────────┘
 //! ```
 //!
@@ -20,6 +20,7 @@ use crate::segments::Segments;
 use crate::store::LogStore;
 
 const RESERVE_SEGMENTS: u64 = 16;
+const PRESSED_SEGMENTS: u64 = 10;
 const LOW_SEGMENTS: u64 = 6;
 const EXHAUSTED_SEGMENTS: u64 = 3;
 /// Of the space below the ceiling. Beyond it the cleaner would move six blocks for each one freed.
@@ -65,7 +66,7 @@ impl<D: Disk> LogStore<D> {
     }
 
     pub(crate) fn space(&self) -> Space {
-        let left = self.limit().saturating_sub(self.tables.segments.occupied());
+        let left = self.segments_left();
         if left <= EXHAUSTED_SEGMENTS {
             Space::Exhausted
         } else if left <= LOW_SEGMENTS || self.tables.used_blocks >= self.usable_blocks() {
@@ -73,6 +74,11 @@ impl<D: Disk> LogStore<D> {
         } else {
             Space::Ample
         }
+    }
+
+    /// The cleaner has work, and must do it at any cost if the store is not to run low.
+    pub(crate) fn is_pressed(&self) -> bool {
+        self.upkeep.cleaner.is_working() && self.segments_left() <= PRESSED_SEGMENTS
     }
 
     /// How much live data fits.
@@ -90,7 +96,7 @@ impl<D: Disk> LogStore<D> {
 
     /// The segments occupied beyond the goal.
     pub(super) fn excess(&self) -> u64 {
-        self.tables.segments.occupied().saturating_sub(self.goal())
+        self.occupied().saturating_sub(self.goal())
     }
 
     pub(super) fn ceiling(&self) -> u64 {
@@ -99,6 +105,14 @@ impl<D: Disk> LogStore<D> {
 
     pub(super) fn segment_blocks(&self) -> u64 {
         self.superblock.geometry.segment_blocks
+    }
+
+    fn segments_left(&self) -> u64 {
+        self.limit().saturating_sub(self.occupied())
+    }
+
+    fn occupied(&self) -> u64 {
+        self.tables.segments.occupied() - self.upkeep.pool.retiring()
     }
 
     fn limit(&self) -> u64 {

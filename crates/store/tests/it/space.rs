@@ -44,17 +44,22 @@ impl Filled {
     }
 
     fn write(&mut self, number: usize) {
+        self.write_unflushed(number);
+        self.rig.flush();
+    }
+
+    fn write_unflushed(&mut self, number: usize) {
         self.last_fill += 100;
         self.fills.resize(self.fills.len().max(number + 1), 0);
         self.fills[number] = self.last_fill;
         self.rig.write(VOLUME, run(number as u32), self.last_fill);
-        self.rig.flush();
     }
 
-    fn overwrite(&mut self, times: usize, mut check: impl FnMut(&Rig)) {
+    fn overwrite(&mut self, times: usize, depth: usize, mut check: impl FnMut(&Rig)) {
         let mut random = Pcg64::seed_from_u64(1);
-        for _ in 0..times * self.fills.len() {
-            self.write(random.random_range(0..self.fills.len()));
+        for _ in 0..times * self.fills.len() / depth {
+            (0..depth).for_each(|_| self.write_unflushed(random.random_range(0..self.fills.len())));
+            self.rig.flush();
             check(&self.rig);
         }
     }
@@ -75,7 +80,7 @@ impl Filled {
 #[test]
 fn overwriting_for_ever_takes_bounded_space_and_bounded_replay() {
     let mut filled = Filled::with(32 * MIB);
-    filled.overwrite(8, |rig| assert!(rig.store.disk().used_bytes() < 48 * MIB));
+    filled.overwrite(8, 1, |rig| assert!(rig.store.disk().used_bytes() < 48 * MIB));
     filled.restart_and_verify();
 }
 
@@ -85,7 +90,7 @@ fn a_store_near_its_capacity_can_be_overwritten_without_running_low() {
     while filled.rig.store.usage().used_bytes < filled.rig.store.usage().capacity_bytes / 10 * 9 {
         filled.write(filled.fills.len());
     }
-    filled.overwrite(4, |rig| {
+    filled.overwrite(4, 16, |rig| {
         assert!(rig.store.disk().used_bytes() <= 64 * MIB);
         assert_eq!(rig.store.health(rig.now).space, Space::Ample);
     });
@@ -133,7 +138,7 @@ fn an_entry_that_is_never_applied_outlives_its_segment() {
     filled.rig.store.append(idle, entry.clone());
     filled.rig.flush();
     let first_home = filled.rig.store.disk().find(&block(1));
-    filled.overwrite(30, |_| {});
+    filled.overwrite(30, 1, |_| {});
     assert_ne!(filled.rig.store.disk().find(&block(1)), first_home);
     assert_eq!(filled.rig.lose_power().store.unapplied(idle), [entry]);
 }
