@@ -99,7 +99,7 @@ impl Driver {
             .map_err(|error| Error::Store { path: path(), error })?;
         let recovery = *store.recovery();
         let mut shard = Shard::new(self.id, store, entropy(), now());
-        if recovery.cut_short {
+        if recovery.has_lost_writes() {
             shard.quarantine();
         }
         info!(id = %self.id, took = ?now() - start, ?recovery, "opened the store");

@@ -40,15 +40,10 @@ impl Node {
                 return self.start(local, dice);
             }
         };
-        let is_cut_short = store.recovery().cut_short;
-        let shard = self.shard.insert(Shard::with_memory(
-            self.id,
-            store,
-            dice.entropy(),
-            local,
-            self.memory,
-        ));
-        if is_cut_short {
+        let has_lost_writes = store.recovery().has_lost_writes();
+        let shard = Shard::with_memory(self.id, store, dice.entropy(), local, self.memory);
+        let shard = self.shard.insert(shard);
+        if has_lost_writes {
             shard.quarantine();
         }
         self.check()

@@ -39,6 +39,14 @@ pub struct Recovery {
     pub replayed_bytes: u64,
 }
 
+impl Recovery {
+    /// Whether the disk can no longer stand by all that it has flushed. A damaged entry counts: as
+    /// a target its replica would pass the damage on, in place of a write that is then acknowledged.
+    pub fn has_lost_writes(&self) -> bool {
+        self.cut_short || self.damaged_entries > 0
+    }
+}
+
 pub struct Recovered {
     /// As written for this run.
     pub superblock: Superblock,
