@@ -147,6 +147,10 @@ impl Repair {
     }
 
     pub fn handle_merged(&mut self, cx: &mut Context, group: &mut Group, ticket: Ticket) {
+        // A full disk takes nothing from a patch, which is no sign that the patch had nothing.
+        if cx.store.health(cx.now).space == Space::Exhausted {
+            self.jobs.iter_mut().for_each(|job| job.answered = 0);
+        }
         self.proceed_if(cx, group, |step| step == Step::Merging(ticket));
     }
 
