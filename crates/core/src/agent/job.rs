@@ -21,6 +21,9 @@ pub struct Job {
     pub pieces: u32,
     /// The bytes that it carries to or from the disk.
     pub data_bytes: u64,
+    /// It is being tried again after this error, and may have landed the first time. So if it is
+    /// then fenced, it fails with this: a client takes a fenced write to have changed nothing.
+    pub retried_after: Option<IoError>,
     gathered: Result<Gathered, IoError>,
 }
 
@@ -67,7 +70,8 @@ impl Jobs {
         self.window_bytes += REQUEST_BYTES + data_bytes;
         cx.stats.window_bytes += REQUEST_BYTES + data_bytes;
         let gathered = Ok(Gathered::Nothing);
-        let job = Job { id, bytes, issued_at: cx.now, pieces: 0, data_bytes, gathered };
+        let (issued_at, retried_after) = (cx.now, None);
+        let job = Job { id, bytes, issued_at, pieces: 0, data_bytes, retried_after, gathered };
         JobKey(self.open.insert(job))
     }
 
@@ -130,7 +134,7 @@ impl Job {
     fn gather(&mut self, part: Result<Part, IoError>) {
         let Ok(gathered) = &mut self.gathered else { return };
         match part {
-            Err(error) => self.gathered = Err(error),
+            Err(error) => self.gathered = Err(self.retried_after.unwrap_or(error)),
             Ok(Part::Changed) => {}
             Ok(Part::Data(blocks, data)) => {
                 let wanted = intersection(&self.bytes, &bytes_of(blocks));
