@@ -1,6 +1,7 @@
 //! The figures in VMs' records, in a form that adds up across workers.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 
 use hdrhistogram::Histogram;
@@ -92,7 +93,8 @@ pub struct Tally {
     pub stalls: Spread,
     pub handoffs: Vec<Range<Micros>>,
     pub fenced_writes: u64,
-    pub errors: u64,
+    /// How many there were of each kind.
+    pub errors: BTreeMap<String, u64>,
     /// Of the whole run, and not just the timed part.
     pub checked_ops: u64,
     pub read_back_bytes: u64,
@@ -102,7 +104,7 @@ impl Tally {
     /// A request that has no answer by `ended` counts as having taken until then.
     pub fn count(&mut self, history: &History, class: usize, timed: &Range<Micros>, ended: Micros) {
         self.handoffs.extend_from_slice(&history.handoffs);
-        self.errors += history.hangups;
+        self.count_errors("the agent closed the connection".into(), history.hangups);
         for disk in &history.disks {
             self.checked_ops += disk.ops.len() as u64;
             let mut slowest = None;
@@ -133,11 +135,21 @@ impl Tally {
             Outcome::Fenced | Outcome::Closed if had_left => {
                 self.fenced_writes += u64::from(op.access.kind == Kind::Write);
             }
-            Outcome::Fenced | Outcome::Failed { .. } => self.errors += 1,
+            Outcome::Fenced => self.count_errors("the owner was refused".into(), 1),
+            Outcome::Failed { errno } => {
+                let error = io::Error::from_raw_os_error(errno.cast_signed());
+                self.count_errors(format!("{:?}: {error}", op.access.kind), 1);
+            }
             Outcome::Done if op.purpose == Purpose::ReadBack => {
                 self.read_back_bytes += op.access.length;
             }
             _ => {}
+        }
+    }
+
+    fn count_errors(&mut self, kind: String, count: u64) {
+        if count > 0 {
+            *self.errors.entry(kind).or_default() += count;
         }
     }
 
@@ -159,7 +171,7 @@ impl Tally {
         self.stalls.add(&other.stalls);
         self.handoffs.extend(other.handoffs);
         self.fenced_writes += other.fenced_writes;
-        self.errors += other.errors;
+        other.errors.into_iter().for_each(|(kind, count)| self.count_errors(kind, count));
         self.checked_ops += other.checked_ops;
         self.read_back_bytes += other.read_back_bytes;
     }

@@ -67,6 +67,7 @@ pub struct Report {
     epoch_rises: u64,
     fenced_writes: u64,
     errors: u64,
+    errors_by_kind: BTreeMap<String, u64>,
     #[serde(flatten)]
     cost: Cost,
     peak_disk_mib: Option<f64>,
@@ -179,7 +180,8 @@ impl Report {
             max_target_changes: findings.max_target_changes,
             epoch_rises: findings.epoch_rises,
             fenced_writes: tally.fenced_writes,
-            errors: tally.errors,
+            errors: tally.errors.values().sum(),
+            errors_by_kind: tally.errors.clone(),
             cost: usage.map(|(before, after)| Cost::of(before, after, done)).unwrap_or_default(),
             peak_disk_mib: findings.peak_disk_bytes.map(mib),
             setup_s: round(seconds(findings.setup)),

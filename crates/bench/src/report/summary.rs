@@ -63,6 +63,9 @@ impl Report {
         let (changes, most) = (self.target_changes, self.max_target_changes);
         writeln!(f, "targets  {changes} changes, at most {most} on one volume")?;
         writeln!(f, "refused  {fenced_writes} writes of earlier owners; {errors} other errors")?;
+        for (kind, count) in &self.errors_by_kind {
+            writeln!(f, "{count:>14} × {kind}")?;
+        }
         if let Cost {
             cpu_s: Some(cpu),
             iops_per_busy_core: Some(iops),
