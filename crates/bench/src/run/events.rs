@@ -102,11 +102,11 @@ impl Run {
         hosts
     }
 
-    /// `served` is an earlier count, against which the busiest node is found.
+    /// By the seed, first from those that other faults have spared. `served` is an earlier count, against which the busiest node is found.
     pub async fn draw_nodes(&self, event: usize, served: &[u64]) -> Result<Vec<usize>, Error> {
         let mut nodes: Vec<_> = (0..self.stage.nodes.len()).collect();
         nodes.shuffle(&mut traffic::stream(self.workload.seed, "nodes", event));
-        nodes.sort_by_key(|node| !self.faults.is_node_up(*node));
+        nodes.sort_by_key(|&node| (!self.faults.is_node_up(node), self.faults.on_node(node)));
         match self.workload.events[event].action.nodes() {
             (count, None) => nodes.truncate(count.unwrap_or(0)),
             (_, Some(Pick::Rack)) => {

@@ -78,6 +78,14 @@ impl Faults {
         self.state(Role::Node, node) == HostState::Up
     }
 
+    /// How many faults a node is suffering now.
+    pub fn on_node(&self, node: usize) -> usize {
+        let is_on = |it: &Outage| {
+            it.span.end == NEVER && it.effect != Effect::Amnesia && it.nodes.contains(&node)
+        };
+        self.outages.borrow().iter().filter(|(outage, _)| is_on(outage)).count()
+    }
+
     /// Whether processes are being killed or started just now.
     pub fn is_changing(&self) -> bool {
         self.signalling.try_lock().is_err()
