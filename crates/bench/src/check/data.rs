@@ -23,6 +23,7 @@ struct Reign {
     /// `None` for the zeros that a disk starts with.
     write: Option<usize>,
     path: Path,
+    began_after: Micros,
     began_by: Micros,
     lasted_until: Micros,
     /// The op that shows `lasted_until`.
@@ -66,8 +67,15 @@ fn reign(touches: &[Touch], offset: u64, fence: &Fence, findings: &mut Findings)
     let lasted_until = ops[last_witness].sent;
     let write = match touches[0].value {
         Seen::Zeros => {
-            let path = Path::default();
-            return Some(Reign { write: None, path, began_by: 0, lasted_until, last_witness });
+            let (path, began_after, began_by) = Default::default();
+            return Some(Reign {
+                write: None,
+                path,
+                began_after,
+                began_by,
+                lasted_until,
+                last_witness,
+            });
         }
         Seen::Write(write) if touches.iter().any(|touch| touch.op == write) => write as usize,
         wrong => {
@@ -85,11 +93,19 @@ fn reign(touches: &[Touch], offset: u64, fence: &Fence, findings: &mut Findings)
     let began_by =
         reads().map(|read| ops[read].answered).fold(fence.deadline(&ops[write]), Ord::min);
     let landed = ops[write].outcome == Outcome::Done || touches.len() > 1;
-    let path = ops[write].path;
-    landed.then_some(Reign { write: Some(write), path, began_by, lasted_until, last_witness })
+    let (path, began_after) = (ops[write].path, ops[write].sent);
+    landed.then_some(Reign {
+        write: Some(write),
+        path,
+        began_after,
+        began_by,
+        lasted_until,
+        last_witness,
+    })
 }
 
-/// Two values of which neither can have come first: the one seen last, and the other.
+/// Two values of which neither can have come first. The one to blame is given first: the older, or
+/// if their writes overlapped, the one seen last.
 fn rivals(reigns: &mut [Reign]) -> Option<(&Reign, &Reign)> {
     reigns.sort_unstable_by_key(|reign| reign.began_by);
     // For each prefix, the reign in it that lasted longest.
@@ -99,8 +115,9 @@ fn rivals(reigns: &mut [Reign]) -> Option<(&Reign, &Reign)> {
         if let Some(&other) = longest[..before].last()
             && other.lasted_until > reign.began_by
         {
-            let is_last = other.lasted_until > reign.lasted_until;
-            return Some(if is_last { (other, reign) } else { (reign, other) });
+            let is_stale =
+                other.began_by < reign.began_after || other.lasted_until > reign.lasted_until;
+            return Some(if is_stale { (other, reign) } else { (reign, other) });
         }
         let so_far = longest.last().filter(|it| it.lasted_until > reign.lasted_until);
         longest.push(so_far.copied().unwrap_or(reign));

@@ -109,6 +109,14 @@ fn zeros_in_the_read_back_are_a_lost_write() {
 }
 
 #[test]
+fn a_stale_read_is_no_loss_if_the_write_is_read_back() {
+    let mut story = Story::new();
+    let written = story.write(1..2, Done);
+    story.read(3..4, Seen::Zeros).purpose = Purpose::ReadBack;
+    assert_eq!(story.read(5..6, written).breaks(), [P3]);
+}
+
+#[test]
 fn concurrent_writes_land_in_either_order_but_only_in_one() {
     for winner in [0, 1] {
         let mut story = Story::new();
