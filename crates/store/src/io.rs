@@ -1,13 +1,15 @@
 //! The disk operations under way, and what each is for.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
 
 use crate::disk::{Buffer, Completion, Disk, Operation, Tag};
 use crate::jobs::FetchId;
 use crate::layout::{Location, Pointer, Segment, bytes};
 
-/// A read that fails this often counts as damage.
-const READ_ATTEMPTS: u8 = 3;
+/// A read that fails even these counts as damage.
+const READ_RETRIES: u8 = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -25,46 +27,53 @@ pub enum Purpose {
 pub struct Io<D> {
     pub disk: D,
     next_tag: Tag,
-    /// With the attempts made so far.
-    under_way: BTreeMap<Tag, (Purpose, u8)>,
+    under_way: FxHashMap<Tag, UnderWay>,
+}
+
+struct UnderWay {
+    purpose: Purpose,
+    /// Where a read starts, and how many more times it may be tried.
+    read: Option<(Location, u8)>,
 }
 
 impl<D: Disk> Io<D> {
     pub fn new(disk: D) -> Self {
-        Self { disk, next_tag: 0, under_way: BTreeMap::new() }
+        Self { disk, next_tag: 0, under_way: FxHashMap::default() }
     }
 
     pub fn start(&mut self, purpose: Purpose, operation: Operation) {
-        self.under_way.insert(self.next_tag, (purpose, 1));
-        self.disk.push(self.next_tag, operation);
-        self.next_tag += 1;
+        self.push(UnderWay { purpose, read: None }, operation);
     }
 
     pub fn read(&mut self, purpose: Purpose, location: Location, blocks: u64) {
         let buffer = Buffer::zeroed(bytes(blocks) as usize);
-        self.start(purpose, Operation::Read { offset: bytes(location), buffer });
+        let read = Operation::Read { offset: bytes(location), buffer };
+        self.push(UnderWay { purpose, read: Some((location, READ_RETRIES)) }, read);
     }
 
     pub fn poll(&mut self) -> Option<(Purpose, Completion)> {
         loop {
             let done = self.disk.poll()?;
-            let (purpose, attempts) =
+            let UnderWay { purpose, read } =
                 self.under_way.remove(&done.tag).expect("the disk finishes what it was given");
-            let is_read = matches!(done.operation, Operation::Read { .. });
-            if done.result.is_ok() || !is_read || attempts == READ_ATTEMPTS {
-                return Some((purpose, done));
+            match read {
+                Some((location, retries @ 1..)) if done.result.is_err() => {
+                    let read = Some((location, retries - 1));
+                    self.push(UnderWay { purpose, read }, done.operation);
+                }
+                _ => return Some((purpose, done)),
             }
-            self.under_way.insert(done.tag, (purpose, attempts + 1));
-            self.disk.push(done.tag, done.operation);
         }
     }
 
-    /// Divides the operations started so far from those to come.
-    pub fn watermark(&self) -> Tag {
-        self.next_tag
+    pub fn is_reading(&self, locations: Range<Location>) -> bool {
+        let mut reads = self.under_way.values().filter_map(|under_way| under_way.read);
+        reads.any(|(location, _)| locations.contains(&location))
     }
 
-    pub fn has_finished_up_to(&self, watermark: Tag) -> bool {
-        self.under_way.first_key_value().is_none_or(|(oldest, _)| *oldest >= watermark)
+    fn push(&mut self, under_way: UnderWay, operation: Operation) {
+        self.under_way.insert(self.next_tag, under_way);
+        self.disk.push(self.next_tag, operation);
+        self.next_tag += 1;
     }
 }

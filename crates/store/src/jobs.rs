@@ -2,7 +2,7 @@
 //! for some of its blocks.
 //!
 //! A task chooses its blocks all at one moment. They stay where they are until they have been
-//! read, since a freed segment waits for every read that began before.
+//! read, since a freed segment waits for every read of it.
 
 use std::sync::Arc;
 

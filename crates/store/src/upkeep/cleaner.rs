@@ -212,7 +212,7 @@ impl<D: Disk> LogStore<D> {
     fn free(&mut self, segment: Segment) {
         self.record(Change::Free(segment), None);
         let position = self.sync();
-        self.upkeep.pool.retire(segment, position, self.io.watermark());
+        self.upkeep.pool.retire(segment, position);
         self.upkeep.cleaner.victim = None;
         self.stats.cleaned_segments += 1;
     }

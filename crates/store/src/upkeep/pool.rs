@@ -4,14 +4,13 @@
 //! A durable write into space that the file system has yet to allocate costs it a commit of its
 //! own, and takes several times as long.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_core::store::Store;
 use baton_proto::{Position, Time};
 
 use super::{Credit, Pause, Turn};
-use crate::disk::{Buffer, Disk, Operation, Tag};
+use crate::disk::{Buffer, Disk, Operation};
 use crate::io::Purpose;
 use crate::layout::{Location, Segment, bytes};
 use crate::store::LogStore;
@@ -33,8 +32,8 @@ const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Pool {
-    /// Freed segments. Each waits for that to be durable, and for the reads begun before.
-    retiring: VecDeque<(Segment, Position, Tag)>,
+    /// Freed segments. Each waits for that to be durable, and for any read of it to end.
+    retiring: Vec<(Segment, Position)>,
     /// The segment that is being zeroed, and its next block.
     zeroing: Option<(Segment, Location)>,
     zeros: Option<Buffer>,
@@ -56,18 +55,20 @@ impl Pool {
         self.retiring() >= RETIRING_MAX
     }
 
-    pub fn retire(&mut self, segment: Segment, freed: Position, watermark: Tag) {
-        self.retiring.push_back((segment, freed, watermark));
+    pub fn retire(&mut self, segment: Segment, freed: Position) {
+        self.retiring.push((segment, freed));
     }
 }
 
 impl<D: Disk> LogStore<D> {
     pub(super) fn tend_pool(&mut self, turn: Turn) {
         let (flushed, pool) = (self.flushed(), &mut self.upkeep.pool);
-        let unneeded = |(_, freed, watermark): &mut (Segment, Position, Tag)| {
-            *freed <= flushed && self.io.has_finished_up_to(*watermark)
+        let geometry = self.superblock.geometry;
+        let unneeded = |(segment, freed): &mut (Segment, Position)| {
+            *freed <= flushed
+                && !self.io.is_reading(geometry.start(*segment)..geometry.end(*segment))
         };
-        while let Some((segment, ..)) = pool.retiring.pop_front_if(unneeded) {
+        for (segment, _) in pool.retiring.extract_if(.., unneeded) {
             self.tables.segments.give_back(segment, true);
         }
         if self.stats.commits > pool.counted.0 {

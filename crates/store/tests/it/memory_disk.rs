@@ -26,6 +26,8 @@ pub struct MemoryDisk {
     pub eagerness: f64,
     /// The chance that a write fails.
     pub failures: f64,
+    /// Reads and writes that start at this block never happen.
+    pub stuck_at: Option<u64>,
     under_way: Vec<(Tag, Operation)>,
     random: Pcg64,
 }
@@ -41,6 +43,7 @@ impl MemoryDisk {
             size_bytes: 1 << 40,
             eagerness: 1.0,
             failures: 0.0,
+            stuck_at: None,
             under_way: Vec::new(),
             random: Pcg64::seed_from_u64(seed),
         }
@@ -114,6 +117,11 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn push(&mut self, tag: Tag, operation: Operation) {
+        if let Operation::Read { offset, .. } | Operation::Write { offset, .. } = operation
+            && self.stuck_at == Some(offset / BLOCK_BYTES as u64)
+        {
+            return;
+        }
         self.under_way.push((tag, operation));
     }
 

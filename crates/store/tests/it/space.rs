@@ -144,6 +144,28 @@ fn an_entry_that_is_never_applied_outlives_its_segment() {
 }
 
 #[test]
+fn a_segment_is_not_reused_while_a_read_of_it_is_under_way() {
+    let mut filled = Filled::with(MIB);
+    let read = block(filled.fills[0]);
+    let home = filled.rig.store.disk().find(&read)[0];
+    filled.rig.store.disk_mut().stuck_at = Some(home);
+    filled.rig.store.read(1, VOLUME, run(0));
+    filled.rig.store.disk_mut().stuck_at = None;
+    filled.overwrite(30, 1, |rig| assert!(rig.store.disk().platter.blocks[&home][..] == read));
+    assert!(filled.rig.store.stats().cleaned_segments > 10);
+}
+
+#[test]
+fn a_checkpoints_journal_is_kept_until_the_next_is_in_the_superblock() {
+    let mut filled = Filled::with(MIB);
+    filled.rig.store.disk_mut().stuck_at = Some(0);
+    filled.overwrite(30, 1, |_| {});
+    let mut rig = filled.rig.lose_power();
+    assert!(!rig.store.recovery().cut_short);
+    assert_eq!(rig.read(VOLUME, run(0)), Ok(payload(filled.fills[0], RUN_BLOCKS)));
+}
+
+#[test]
 fn a_volume_never_shows_what_was_removed_before_it() {
     let mut rig = Filled::with(2 * MIB).rig;
     rig.store.remove(VOLUME, ReplicaId(1));
