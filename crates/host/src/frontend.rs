@@ -115,7 +115,8 @@ impl Frontend {
         let Some(client) = self.clients.get_mut(&token) else { return self.accept(token) };
         if event.is_write_closed() || event.is_error() {
             // What it left unread must stay so. It may have reconnected and written newer data.
-            return self.drop_client(token);
+            self.clients.remove(&token);
+            return;
         }
         let had_input = client.has_input();
         client.handle_ready(event);
@@ -157,7 +158,7 @@ impl Frontend {
         while let Some(token) = self.with_output.pop() {
             let Some(client) = self.clients.get_mut(&token) else { continue };
             if client.send(&self.registry, token).is_err() || client.is_finished() {
-                self.drop_client(token);
+                self.clients.remove(&token);
             }
         }
         self.metrics.set_served(self.doors.len(), self.clients.len());
@@ -179,7 +180,7 @@ impl Frontend {
             Err(ClientError::Protocol(error)) => warn!(%generation, %error, "closing a client"),
             Err(ClientError::Io(error)) => debug!(%generation, %error, "lost a client"),
         }
-        self.drop_client(token);
+        self.clients.remove(&token);
         false
     }
 
@@ -233,10 +234,6 @@ impl Frontend {
         });
         let is_kept = |key: DiskKey| key.generation != generation || find(key.volume).is_some();
         self.requests.pending.retain(|_, pending| is_kept(pending.key));
-    }
-
-    fn drop_client(&mut self, token: Token) {
-        self.clients.remove(&token);
     }
 
     fn next_token(&mut self) -> Token {

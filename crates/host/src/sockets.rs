@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 
-use baton_proto::{Generation, HostId};
+use baton_proto::Generation;
 use mio::net::UnixListener;
 use nix::unistd::{Group, geteuid};
 
@@ -86,7 +86,7 @@ fn shortcut_to(folder: &Path) -> io::Result<PathBuf> {
         let advice = "is not ours alone: remove it, or set `sockets` to a short path";
         return Err(io::Error::other(format!("{} {advice}", links.display())));
     }
-    let link = links.join(format!("{:016x}", HostId::named(&folder.to_string_lossy()).0));
+    let link = links.join(format!("{:016x}", crc_fast::crc64_nvme(folder.as_os_str().as_bytes())));
     if fs::read_link(&link).ok().as_deref() != Some(folder) {
         symlink(folder, &link)?;
     }
