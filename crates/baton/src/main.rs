@@ -1,5 +1,6 @@
 //! The `baton` binary: every role's process, a local cluster, and the command line.
 
+mod allocator;
 mod attachment;
 mod bench;
 mod cert;
@@ -26,9 +27,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::error::Error;
 use crate::remote::Remote;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:

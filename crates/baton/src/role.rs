@@ -35,6 +35,9 @@ impl Verb {
             Self::Run { config, logging } => {
                 baton_local::die_with_launcher()?;
                 logging.install();
+                if role == Role::Node {
+                    crate::allocator::suit_a_node();
+                }
                 #[cfg(feature = "planted-bugs")]
                 plant_bug()?;
                 serve(role, &config).map_err(Error::Role)
