@@ -30,18 +30,21 @@ fn a_destination_that_cannot_reach_the_target_is_relayed_and_the_move_ends() {
 #[test]
 fn a_zombies_writes_arrive_ten_seconds_late_and_are_fenced_even_back_on_its_own_host() {
     tell(|world| {
+        // Idle for a moment, so that nothing holds the write back in the agent.
+        world.set_load(Load::IDLE);
+        drain(world, ms(100))?;
         for node in world.node_pids() {
             world.inflict(Fault::Lag { from: SOURCE, to: node, by: ms(10_000) }, ms(100));
         }
         world.request(baton_sim::Verb::Write, LEAD, 0..8);
+        world.set_load(Load::STEADY);
         world.run_for(ms(100))?;
         world.inflict(Fault::Pause(SOURCE), ms(9_000));
         world.begin(0, DESTINATION, FINISH);
         wait(world, ms(1000), "the move ends", |world| world.home(0) == Some(DESTINATION))?;
         world.run_for(ms(8000))?;
         migrate(world, SOURCE, ms(10_000))?;
-        assert!(fenced_writes(world) > 0);
-        Ok(())
+        wait(world, ms(2000), "the late writes are fenced", |world| fenced_writes(world) > 0)
     });
 }
 

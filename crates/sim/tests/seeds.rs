@@ -1,0 +1,83 @@
+//! Seeds: fresh ones, those that have ever failed, and proof that a seed can fail at all.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use baton_proto::planted::Bug;
+use baton_sim::check::Promise;
+use baton_sim::{Trace, swarm};
+use rayon::prelude::*;
+
+fn assert_all_hold(seeds: impl ParallelIterator<Item = u64>) {
+    let run = |seed| Some(format!("seed {seed}: {}", swarm::run(seed, Trace::default()).err()?));
+    let failures: Vec<_> = seeds.filter_map(run).collect();
+    assert!(failures.is_empty(), "see `baton-sim replay SEED` for {failures:#?}");
+}
+
+#[test]
+fn two_thousand_seeds_keep_every_promise() {
+    assert_all_hold((0..2000).into_par_iter());
+}
+
+#[test]
+fn every_seed_that_has_ever_failed_keeps_every_promise() {
+    let lists = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds = lists.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
+    assert_all_hold(seeds.collect::<Vec<_>>().into_par_iter());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let story = |seed| {
+        let lines = Rc::new(RefCell::new(Vec::new()));
+        let reader = lines.clone();
+        let tally =
+            swarm::run(seed, Trace::to(move |line| reader.borrow_mut().push(line.to_string())));
+        (lines.take(), tally)
+    };
+    for seed in 0..30 {
+        let (first, elsewhere) = (story(seed), std::thread::spawn(move || story(seed)));
+        assert!(first == elsewhere.join().unwrap(), "seed {seed}");
+        assert_eq!(first.1, swarm::run(seed, Trace::default()));
+        assert!(first.0 != story(seed + 1).0);
+    }
+}
+
+fn assert_caught(bug: Bug, promise: Promise) {
+    Bug::plant_in_thread(Some(bug));
+    let breaks =
+        |&seed: &u64| swarm::run(seed, Trace::default()).is_err_and(|v| v.promise == promise);
+    let seed = (0..2000).find(breaks).expect("no seed caught it");
+    Bug::plant_in_thread(None);
+    assert!(swarm::run(seed, Trace::default()).is_ok(), "seed {seed} fails without the bug too");
+}
+
+#[test]
+fn a_missing_fence_is_caught() {
+    assert_caught(Bug::NoFence, Promise::OneOwner);
+}
+
+#[test]
+fn an_acknowledgement_before_the_majority_is_caught() {
+    assert_caught(Bug::AckBeforeMajority, Promise::FreshReads);
+}
+
+#[test]
+fn a_read_from_a_deposed_target_is_caught() {
+    assert_caught(Bug::DeposedRead, Promise::OneTarget);
+}
+
+#[test]
+fn a_resend_applied_twice_is_caught() {
+    assert_caught(Bug::ResendAppliedTwice, Promise::ExactlyOnce);
+}
+
+#[test]
+fn a_dropped_request_is_caught() {
+    assert_caught(Bug::DroppedRequest, Promise::Progress);
+}
+
+#[test]
+fn an_abort_that_switches_one_disk_is_caught() {
+    assert_caught(Bug::AbortSwitchesOneDisk, Promise::SafeAbort);
+}
