@@ -4,10 +4,15 @@
 //! ends.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use baton_proto::limits::{HICCUP, SILENCE};
+use baton_proto::limits::{BEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::{Beat, Health};
 use baton_proto::{BootId, DiskId, Member, ShardId, Time};
+
+/// An echo dates from when its beat was sent, but counts as no older than this. Under overload
+/// beats queue behind data both ways, and a link that is slow but flowing is not lost.
+const ECHO_AGE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 
 /// One run of a shard on one disk. A target that has a new life no longer leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,7 +127,8 @@ impl Peers {
                 peer.unbroken_since = now;
             }
             (peer.life, peer.health, peer.echoed) = (Some(life), beat.health, sent);
-            peer.heard_at = peer.heard_at.max(sent);
+            let oldest = Time(now.0.saturating_sub(ECHO_AGE_MAX.as_micros() as u64));
+            peer.heard_at = peer.heard_at.max(sent).max(oldest);
             peer.touch = peer.judge(now);
         }
         let after = (peer.life, peer.touch);
@@ -170,5 +176,27 @@ impl Peers {
             heard_at: Time(0),
             unbroken_since: Time(0),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_whose_echoes_come_late_is_in_touch_for_as_long_as_they_come() {
+        let (mut peers, shard) = (Peers::default(), ShardId { node: NodeId(1), index: 0 });
+        let (boot, disk, health) = (BootId(1), DiskId(1), Health::default());
+        let beat = Beat { boot, disk, sent: Time(0), echo: None, mark: None, health, needed: true };
+        let mut now = Time(0);
+        for sent in (1..40).map(|beats| Time(0) + beats * BEAT_INTERVAL) {
+            now = sent + 2 * SILENCE;
+            peers.hear(now, shard, &beat, Some(sent));
+            assert_ne!(peers.touch(shard), Touch::Lost);
+        }
+        peers.tick(now + SILENCE);
+        assert_eq!(peers.touch(shard), Touch::Lost);
     }
 }
