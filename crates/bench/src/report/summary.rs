@@ -21,7 +21,7 @@ fn row<T: Copy>(
     let [p50, p99, p999, max] = [of.p50, of.p99, of.p999, of.max].map(ms);
     match of.count {
         0 => Ok(()),
-        count => writeln!(f, "{name:<18}{count:>9}{p50:>10.2}{p99:>10.2}{p999:>10.2}{max:>10.2}"),
+        count => writeln!(f, "{name:<22}{count:>9}{p50:>10.2}{p99:>10.2}{p999:>10.2}{max:>10.2}"),
     }
 }
 
@@ -38,10 +38,11 @@ impl Display for Report {
 impl Report {
     fn table(&self, f: &mut Formatter) -> fmt::Result {
         let from_us = |micros: u64| micros as f64 / 1000.0;
-        let title = format!("{}, in ms", self.name);
+        writeln!(f, "{}, seed {}", self.name, self.seed)?;
+        let title = "in ms";
         writeln!(
             f,
-            "{title:<18}{:>9}{:>10}{:>10}{:>10}{:>10}",
+            "{title:<22}{:>9}{:>10}{:>10}{:>10}{:>10}",
             "count", "p50", "p99", "p99.9", "max"
         )?;
         row(f, "write", &self.all.write_us, from_us)?;
