@@ -240,7 +240,7 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn used_bytes(&self, volume: VolumeId) -> u64 {
-        bytes(self.tables.volume(volume).map.used_blocks())
+        bytes(self.tables.volume(volume).map.size().data)
     }
 
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap {
@@ -300,7 +300,7 @@ impl<D: Disk> Store for LogStore<D> {
 
     fn usage(&self) -> Usage {
         Usage {
-            used_bytes: bytes(self.tables.used_blocks),
+            used_bytes: bytes(self.tables.size.total()),
             capacity_bytes: bytes(self.usable_blocks()),
             backlog_bytes: bytes(self.journal.backlog_blocks()) as usize,
         }

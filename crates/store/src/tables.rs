@@ -8,7 +8,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::change::{Change, Image};
 use crate::layout::{Geometry, Location, Owner, Pointer};
-use crate::map::{Base, Cache, Map, Page, View};
+use crate::map::{Base, Cache, Map, Page, Size, View};
 use crate::segments::{Ledger, Segments, Status};
 use crate::volume::{Logged, Volume};
 
@@ -19,7 +19,7 @@ pub struct Tables {
     pub segments: Segments,
     pub cache: Cache,
     /// Of all the volumes.
-    pub used_blocks: u64,
+    pub size: Size,
 }
 
 impl Tables {
@@ -30,7 +30,7 @@ impl Tables {
         cache.resize(pages);
         let (notes, tombstones, volumes) = Default::default();
         let segments = Segments::new(geometry);
-        Self { notes, tombstones, volumes, segments, cache, used_blocks: 0 }
+        Self { notes, tombstones, volumes, segments, cache, size: Size::default() }
     }
 
     /// Makes a change whose payload starts at `payload`. Applying an entry has an outcome.
@@ -49,9 +49,9 @@ impl Tables {
             Change::Image(Image::Cold(head)) => self.segments.cold = head,
             Change::Remove { volume, up_to } => {
                 self.raise_tombstone(volume, up_to);
-                let used_blocks = self.volumes.remove(&volume)?.map.used_blocks();
-                self.used_blocks -= used_blocks;
-                self.segments.drift += used_blocks;
+                let size = self.volumes.remove(&volume)?.map.size();
+                self.size -= size;
+                self.segments.drift += size.total();
             }
             Change::Install { volume, vote, state, changed }
                 if !self.volumes.contains_key(&volume) =>
@@ -121,9 +121,9 @@ impl Tables {
         edit: impl FnOnce(&mut Volume, &Cache, &mut Ledger) -> T,
     ) -> Option<T> {
         let volume = self.volumes.get_mut(&id)?;
-        self.used_blocks -= volume.map.used_blocks();
+        self.size -= volume.map.size();
         let result = edit(volume, &self.cache, &mut self.segments.ledger(id));
-        self.used_blocks += volume.map.used_blocks();
+        self.size += volume.map.size();
         Some(result)
     }
 

@@ -7,7 +7,7 @@
 mod page;
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{AddAssign, Bound, RangeBounds, SubAssign};
 
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::{Extent, Index};
@@ -30,7 +30,15 @@ pub struct Map {
     rows: BTreeMap<Extent, Row>,
     /// Each list is sorted by block.
     deltas: BTreeMap<Extent, Vec<Delta>>,
-    used_blocks: u64,
+    size: Size,
+}
+
+/// What some extents need of the disk, in blocks.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub data: u64,
+    /// One for each extent with data, whether it is written yet or not.
+    pub pages: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -72,11 +80,29 @@ pub struct View<'a> {
     deltas: &'a [Delta],
 }
 
+impl Size {
+    pub fn total(self) -> u64 {
+        self.data + self.pages
+    }
+}
+
+impl AddAssign for Size {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self { data: self.data + other.data, pages: self.pages + other.pages };
+    }
+}
+
+impl SubAssign for Size {
+    fn sub_assign(&mut self, other: Self) {
+        *self = Self { data: self.data - other.data, pages: self.pages - other.pages };
+    }
+}
+
 impl Row {
     const NEW: Self = Self { base: Base::Blank(0), version: 0, mapped: 0 };
 
-    fn used_blocks(&self) -> u64 {
-        EXTENT_BLOCKS.min(self.mapped.into())
+    fn size(&self) -> Size {
+        Size { data: EXTENT_BLOCKS.min(self.mapped.into()), pages: (self.mapped > 0).into() }
     }
 
     fn gain(&mut self, slot: Slot, account: &mut Account) {
@@ -95,8 +121,8 @@ impl Row {
 }
 
 impl Map {
-    pub fn used_blocks(&self) -> u64 {
-        self.used_blocks
+    pub fn size(&self) -> Size {
+        self.size
     }
 
     pub fn rows(&self, range: impl RangeBounds<Extent>) -> impl Iterator<Item = (Extent, &Row)> {
@@ -132,7 +158,7 @@ impl Map {
         let row = self.rows.entry(extent).or_insert(Row::NEW);
         let deltas = self.deltas.entry(extent).or_default();
         let base = View::new(row.base, &[], cache).ok();
-        self.used_blocks -= row.used_blocks();
+        self.size -= row.size();
         for (block, slot) in slots {
             let found = deltas.binary_search_by_key(&block, |delta| delta.block);
             let old = match found {
@@ -152,7 +178,7 @@ impl Map {
                 Err(at) => deltas.insert(at, Delta { block, slot, blind: old.is_none() }),
             }
         }
-        self.used_blocks += row.used_blocks();
+        self.size += row.size();
     }
 
     /// Squares the extent's blind deltas with its page, which has just been loaded.
@@ -161,7 +187,7 @@ impl Map {
         else {
             return;
         };
-        self.used_blocks -= row.used_blocks();
+        self.size -= row.size();
         deltas.retain_mut(|delta| {
             if !std::mem::take(&mut delta.blind) {
                 return true;
@@ -171,14 +197,15 @@ impl Map {
             row.lose(if wins { hidden } else { delta.slot }, account);
             wins
         });
-        self.used_blocks += row.used_blocks();
+        self.size += row.size();
     }
 
     /// Replaces the extent's page and deltas alike. Returns the row as it was.
     pub fn rebase(&mut self, extent: Extent, new: Row) -> Row {
         self.deltas.remove(&extent);
         let old = self.rows.insert(extent, new).unwrap_or(Row::NEW);
-        self.used_blocks = self.used_blocks + new.used_blocks() - old.used_blocks();
+        self.size += new.size();
+        self.size -= old.size();
         old
     }
 
@@ -207,7 +234,7 @@ impl Map {
         let range = (Bound::Included(image.from), end);
         self.deltas.extract_if(range, |_, _| true).for_each(drop);
         for (_, row) in self.rows.extract_if(range, |_, _| true) {
-            self.used_blocks -= row.used_blocks();
+            self.size -= row.size();
         }
         for (extent, row, deltas) in image.rows {
             self.rebase(extent, row);

@@ -61,7 +61,7 @@ impl<D: Disk> LogStore<D> {
         let drift = self.tables.segments.drift;
         let crowded = || self.upkeep.cleaner.is_starved() || self.goal() == self.ceiling();
         drift >= self.segment_blocks() / 2
-            && (drift >= self.tables.used_blocks / DRIFT_TOLERANCE || crowded())
+            && (drift >= self.tables.size.total() / DRIFT_TOLERANCE || crowded())
     }
 
     fn recount(&mut self, turn: Turn) {
@@ -103,7 +103,7 @@ impl<D: Disk> LogStore<D> {
             (this.cursor, this.check_at) = (Default::default(), now + self.config.scrub_rest);
             return;
         };
-        let in_time = bytes(self.tables.used_blocks) / ROUND_MAX.as_secs();
+        let in_time = bytes(self.tables.size.total()) / ROUND_MAX.as_secs();
         let blocks_per_s = blocks(self.config.scrub_bytes_per_s.max(in_time)).max(1);
         this.check_at = now + Duration::from_micros(1_000_000 * PIECE_BLOCKS as u64 / blocks_per_s);
         this.cursor = ((owner.0, owner.1 + 1), 0);

@@ -69,7 +69,7 @@ impl<D: Disk> LogStore<D> {
         let left = self.segments_left();
         if left <= EXHAUSTED_SEGMENTS {
             Space::Exhausted
-        } else if left <= LOW_SEGMENTS || self.tables.used_blocks >= self.usable_blocks() {
+        } else if left <= LOW_SEGMENTS || self.tables.size.total() >= self.usable_blocks() {
             Space::Low
         } else {
             Space::Ample
@@ -88,7 +88,7 @@ impl<D: Disk> LogStore<D> {
 
     /// How many segments may be occupied before the cleaner sets to work.
     pub(super) fn goal(&self) -> u64 {
-        let spread = self.tables.used_blocks * self.config.spread_percent / 100;
+        let spread = self.tables.size.total() * self.config.spread_percent / 100;
         let slack_max = if self.upkeep.room.idle { IDLE_SLACK_SEGMENTS } else { u64::MAX };
         let slack = self.config.slack_segments.min(slack_max);
         (spread.div_ceil(self.segment_blocks()) + slack).min(self.ceiling())

@@ -121,6 +121,21 @@ fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it() {
 }
 
 #[test]
+fn scattered_blocks_and_their_pages_are_not_moved_for_ever() {
+    let mut rig = Rig::tiny();
+    rig.create(VOLUME);
+    for extent in 0..4000 {
+        rig.write(VOLUME, Blocks { first: extent * 256, count: 1 }, 1);
+        rig.flush();
+    }
+    let mut rest = || {
+        (0..5000).for_each(|_| rig.turn(Duration::from_millis(5)));
+        rig.store.stats().commits
+    };
+    assert_eq!(rest(), rest());
+}
+
+#[test]
 fn a_trim_gives_its_space_back_even_if_the_store_restarts_at_once() {
     let mut rig = Filled::with(32 * MIB).rig;
     rig.zero(VOLUME, Blocks { first: 0, count: 8192 });
