@@ -2,10 +2,13 @@
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::thread;
+use std::time::Instant;
 
 use baton_api::{Migration, Status, Volume};
 use baton_nbd_client::Client;
-use serde_json::Value;
+use baton_proto::limits::REPORT_INTERVAL;
+use serde_json::{Value, json};
 
 use crate::harness::{Background, GIB, Ran, TestCluster, baton, wait_until};
 
@@ -81,6 +84,25 @@ fn status_says_what_is_wrong_and_what_to_do() {
 
     cluster.revive("n2");
     wait_until("all was well again", || status().problems.is_empty());
+}
+
+#[test]
+fn status_raises_no_alarm_over_volumes_that_are_being_created() {
+    let cluster = TestCluster::start();
+    let began = Instant::now();
+    thread::scope(|scope| {
+        for creator in 0..16 {
+            let api = &cluster.api;
+            scope.spawn(move || {
+                for index in (0..).take_while(|_| began.elapsed() < 3 * REPORT_INTERVAL) {
+                    let volume =
+                        json!({ "name": format!("v{creator}-{index}"), "size_bytes": GIB });
+                    api.post("volumes", volume).ok::<Volume>();
+                    assert_eq!(api.get("status").ok::<Status>().unavailable.count, 0);
+                }
+            });
+        }
+    });
 }
 
 #[test]

@@ -48,6 +48,8 @@ pub struct Replica {
     /// Enough witnesses agree that the disk is not old. Until then it neither votes nor answers.
     vouched_for: bool,
     halted: bool,
+    /// It knew of no target at the last report.
+    was_leaderless: bool,
 }
 
 impl Replica {
@@ -55,8 +57,15 @@ impl Replica {
         let group = Group::load(cx, volume)?;
         group.need_peers(cx);
         let (election, repair) = (Election::new(cx, &group), Repair::default());
-        let mut replica =
-            Self { group, election, repair, target: None, vouched_for: false, halted: false };
+        let mut replica = Self {
+            group,
+            election,
+            repair,
+            target: None,
+            vouched_for: false,
+            halted: false,
+            was_leaderless: false,
+        };
         replica.handle_voucher(cx);
         Some(replica)
     }
@@ -212,11 +221,12 @@ impl Replica {
         if !group.whole {
             report.flawed_extents += cx.store.flawed_extents(group.volume);
         }
+        // Every creation and handover leaves a moment with no target, which is no cause for alarm.
+        let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
+        let was_leaderless = std::mem::replace(&mut self.was_leaderless, is_leaderless);
         match &mut self.target {
             Some(target) => target.add_to_report(cx, group, report),
-            None if self.election.target(cx, group).is_none() => {
-                report.leaderless.add(group.volume)
-            }
+            None if is_leaderless && was_leaderless => report.leaderless.add(group.volume),
             None if group.log().weight_after(0) == 0 => group.free_buffers(),
             None => {}
         }
