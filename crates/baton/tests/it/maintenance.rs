@@ -119,3 +119,18 @@ fn a_rolling_restart_of_every_process_loses_nothing() {
     fleet.wait_healthy(&cluster);
     fleet.stop();
 }
+
+#[test]
+fn every_disk_is_replaced_in_turn_and_nothing_is_lost() {
+    let cluster = TestCluster::start();
+    let fleet = Fleet::on(&cluster);
+    for node in cluster.with_role(Role::Node) {
+        let name = node.name();
+        cluster.baton(&format!("node drain {name}")).ok();
+        node.stop().and_then(|()| node.empty_data()).unwrap();
+        cluster.revive(name);
+        cluster.baton(&format!("node undrain {name} --timeout 60")).ok();
+    }
+    fleet.wait_healthy(&cluster);
+    fleet.stop();
+}
