@@ -131,16 +131,23 @@ impl Volume {
     pub fn allocated(&self, blocks: Blocks, cache: &Cache) -> Vec<Blocks> {
         let mut runs = Vec::<Blocks>::new();
         for extent in &self.known_extents(blocks) {
-            let flawed = self.replica.flaws.extents().contains(extent);
-            let view = self.map.view(extent, cache).ok().filter(|_| !flawed);
-            let has_data =
-                |block: &u8| view.as_ref().is_none_or(|v| v.slot(*block).place != Place::Zeros);
-            for block in within(blocks, extent).filter(has_data) {
-                let first = extent * EXTENT_BLOCKS as u32 + u32::from(block);
+            let mut add = |block: u8, count: usize| {
+                let (first, count) =
+                    (extent * EXTENT_BLOCKS as u32 + u32::from(block), count as u32);
                 match runs.last_mut() {
-                    Some(run) if run.range().end == u64::from(first) => run.count += 1,
-                    _ => runs.push(Blocks { first, count: 1 }),
+                    Some(run) if run.range().end == u64::from(first) => run.count += count,
+                    _ => runs.push(Blocks { first, count }),
                 }
+            };
+            let flawed = self.replica.flaws.extents().contains(extent);
+            let mapped = u64::from(self.map.row(extent).mapped);
+            let mut asked = within(blocks, extent);
+            match self.map.view(extent, cache) {
+                _ if !flawed && mapped == 0 => {}
+                Ok(view) if !flawed && mapped < EXTENT_BLOCKS => {
+                    asked.filter(|b| view.slot(*b).place != Place::Zeros).for_each(|b| add(b, 1));
+                }
+                _ => asked.next().into_iter().for_each(|first| add(first, 1 + asked.len())),
             }
         }
         runs
