@@ -28,7 +28,7 @@ That test first ran all members in one network namespace. etcd compares a peer's
 its certificate, and there every connection came from the address that it went to. Each member now has
 a namespace of its own, which is also nearer to the real thing.
 
-## Bugs that the tests found
+## Bugs found
 
 - **A drain returned at once, with targets still on the node.** Its progress came from reports up to a
   second old, and the latest one was from before the node had any. An operator would have restarted it
@@ -36,6 +36,8 @@ a namespace of its own, which is also nearer to the real thing.
 - **`baton status` said "critical", and advised salvage, while 40,000 volumes were being created.** A
   report had caught replicas in the moment before their first election. A replica now counts as having
   no target only at its second report in a row.
+- **`baton volume delete ../attachments/vm` detached that VM.** Found by hand: the client pasted names
+  into its URLs, and the URL library resolved the dots. It now checks each name first.
 
 ## The live page
 

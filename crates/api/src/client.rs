@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use baton_proto::{NAME_RULE, is_valid_name};
 use reqwest::{Method, RequestBuilder, Response};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -42,6 +43,16 @@ impl Error {
             _ => None,
         }
     }
+}
+
+/// A call's path. Unchecked, a name such as `../attachments/db` would make it another call's.
+macro_rules! path {
+    ($template:literal, $($name:expr),+) => { format!($template, $(checked($name)?),+) };
+}
+
+fn checked(name: &str) -> Result<&str, ApiError> {
+    let complaint = || format!("{name:?} is not a name, which must be {NAME_RULE}");
+    is_valid_name(name).then_some(name).ok_or_else(|| ApiError::new(Code::Malformed, complaint()))
 }
 
 /// Clones share one pool of connections.
@@ -97,28 +108,28 @@ impl Client {
     }
 
     pub async fn volume(&self, name: &str) -> Result<Volume, Error> {
-        self.call(Method::GET, &format!("volumes/{name}")).await
+        self.call(Method::GET, &path!("volumes/{}", name)).await
     }
 
     pub async fn change_volume(&self, name: &str, change: &VolumeChange) -> Result<Volume, Error> {
-        self.answer(self.request(Method::PATCH, &format!("volumes/{name}")).json(change)).await
+        self.answer(self.request(Method::PATCH, &path!("volumes/{}", name)).json(change)).await
     }
 
     pub async fn delete_volume(&self, name: &str) -> Result<(), Error> {
-        self.send(self.request(Method::DELETE, &format!("volumes/{name}"))).await.map(drop)
+        self.send(self.request(Method::DELETE, &path!("volumes/{}", name))).await.map(drop)
     }
 
     pub async fn republish(&self, volume: &str, host: &str, epoch: u64) -> Result<Route, Error> {
         let report = Republish { host: host.to_owned(), epoch };
-        self.post(&format!("volumes/{volume}/republish"), &report).await
+        self.post(&path!("volumes/{}/republish", volume), &report).await
     }
 
     pub async fn salvage(&self, volume: &str, salvage: &Salvage) -> Result<Volume, Error> {
-        self.post(&format!("volumes/{volume}/salvage"), salvage).await
+        self.post(&path!("volumes/{}/salvage", volume), salvage).await
     }
 
     pub async fn history(&self, volume: &str) -> Result<History, Error> {
-        self.call(Method::GET, &format!("volumes/{volume}/history")).await
+        self.call(Method::GET, &path!("volumes/{}/history", volume)).await
     }
 
     pub async fn attach(
@@ -133,19 +144,19 @@ impl Client {
     }
 
     pub async fn attachment(&self, name: &str) -> Result<Attachment, Error> {
-        self.call(Method::GET, &format!("attachments/{name}")).await
+        self.call(Method::GET, &path!("attachments/{}", name)).await
     }
 
     pub async fn detach(&self, name: &str) -> Result<(), Error> {
-        self.send(self.request(Method::DELETE, &format!("attachments/{name}"))).await.map(drop)
+        self.send(self.request(Method::DELETE, &path!("attachments/{}", name))).await.map(drop)
     }
 
     pub async fn add_disk(&self, attachment: &str, volume: &str) -> Result<Attachment, Error> {
-        self.call(Method::PUT, &format!("attachments/{attachment}/volumes/{volume}")).await
+        self.call(Method::PUT, &path!("attachments/{}/volumes/{}", attachment, volume)).await
     }
 
     pub async fn remove_disk(&self, attachment: &str, volume: &str) -> Result<Attachment, Error> {
-        self.call(Method::DELETE, &format!("attachments/{attachment}/volumes/{volume}")).await
+        self.call(Method::DELETE, &path!("attachments/{}/volumes/{}", attachment, volume)).await
     }
 
     pub async fn begin_migration(
@@ -159,42 +170,42 @@ impl Client {
     }
 
     pub async fn migration(&self, id: &str) -> Result<Migration, Error> {
-        self.call(Method::GET, &format!("migrations/{id}")).await
+        self.call(Method::GET, &path!("migrations/{}", id)).await
     }
 
     pub async fn switch_migration(&self, id: &str) -> Result<Migration, Error> {
-        self.call(Method::POST, &format!("migrations/{id}/switch")).await
+        self.call(Method::POST, &path!("migrations/{}/switch", id)).await
     }
 
     pub async fn finish_migration(&self, id: &str) -> Result<Migration, Error> {
-        self.call(Method::POST, &format!("migrations/{id}/finish")).await
+        self.call(Method::POST, &path!("migrations/{}/finish", id)).await
     }
 
     pub async fn abort_migration(&self, id: &str) -> Result<Migration, Error> {
-        self.call(Method::POST, &format!("migrations/{id}/abort")).await
+        self.call(Method::POST, &path!("migrations/{}/abort", id)).await
     }
 
     pub async fn node(&self, name: &str) -> Result<Node, Error> {
-        self.call(Method::GET, &format!("nodes/{name}")).await
+        self.call(Method::GET, &path!("nodes/{}", name)).await
     }
 
     /// Starts a drain, which is done when [`node`](Self::node) shows no targets.
     pub async fn drain_node(&self, name: &str) -> Result<Node, Error> {
-        self.call(Method::POST, &format!("nodes/{name}/drain")).await
+        self.call(Method::POST, &path!("nodes/{}/drain", name)).await
     }
 
     /// Ends a drain or a removal.
     pub async fn undrain_node(&self, name: &str) -> Result<Node, Error> {
-        self.call(Method::POST, &format!("nodes/{name}/undrain")).await
+        self.call(Method::POST, &path!("nodes/{}/undrain", name)).await
     }
 
     /// Starts a removal, which is done when [`node`](Self::node) shows [`NodeMode::Removed`].
     pub async fn remove_node(&self, name: &str) -> Result<Node, Error> {
-        self.call(Method::POST, &format!("nodes/{name}/remove")).await
+        self.call(Method::POST, &path!("nodes/{}/remove", name)).await
     }
 
     pub async fn host(&self, name: &str) -> Result<Host, Error> {
-        self.call(Method::GET, &format!("hosts/{name}")).await
+        self.call(Method::GET, &path!("hosts/{}", name)).await
     }
 
     pub async fn revoke(&self, role: Role, name: &str) -> Result<Revocation, Error> {

@@ -60,6 +60,18 @@ fn a_malformed_request_gets_400() {
 }
 
 #[test]
+fn a_name_on_the_command_line_cannot_turn_one_call_into_another() {
+    let cluster = TestCluster::start();
+    let bystander = Bystander::on(&cluster);
+    for command in
+        ["volume delete ../attachments/vm", "attachment delete vm#2", "node drain n1/remove?"]
+    {
+        cluster.baton(command).failed(2, "is not a name");
+    }
+    bystander.assert_unharmed(&cluster);
+}
+
+#[test]
 fn an_unknown_name_gets_404() {
     let cluster = TestCluster::start();
     let (api, bystander) = (&cluster.api, Bystander::on(&cluster));
