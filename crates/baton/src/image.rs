@@ -24,6 +24,7 @@ const COUNT: &str = "{bytes} of {total_bytes}";
 pub struct Import {
     /// The new volume
     name: String,
+    /// The file to read
     image: PathBuf,
     /// The host agent that runs on this machine
     #[arg(long)]

@@ -12,15 +12,14 @@ pub struct Logging {
     /// A level, or levels by module, such as `warn,baton_core=debug`
     #[arg(long, env = "BATON_LOG", default_value = "info", value_name = "FILTER")]
     log: Targets,
+    /// One line of text for each event, or one JSON object
     #[arg(long, env = "BATON_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
     log_format: Format,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Format {
-    /// One line for each event, with its fields as key=value
     Text,
-    /// One object for each event
     Json,
 }
 

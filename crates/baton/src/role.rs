@@ -17,6 +17,7 @@ type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 pub enum Verb {
     /// Run one in the foreground
     Run {
+        /// Its settings, in TOML; deploy/config has an example for each role
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
         #[command(flatten)]
@@ -24,6 +25,7 @@ pub enum Verb {
     },
     /// Check a config file and the certificate that it names, and start nothing
     Check {
+        /// Its settings, in TOML; deploy/config has an example for each role
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },

@@ -31,7 +31,7 @@ pub struct Up {
     /// Storage nodes, named n1, n2, … [default: 3]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
-    /// Racks to spread the nodes over; a volume needs three [default: 3]
+    /// Racks to spread the nodes over [default: 3]
     #[arg(long, value_name = "N")]
     racks: Option<usize>,
     /// Host agents, named h1, h2, … [default: 2]

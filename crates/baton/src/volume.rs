@@ -51,14 +51,14 @@ enum Verb {
         size: u64,
     },
     /// Limit a volume's requests and bandwidth; what is left out stays as it is
-    #[command(arg_required_else_help = true)]
+    #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
     Limit {
         name: String,
         /// Requests a second, or 0 for no limit
-        #[arg(long, value_name = "N", required_unless_present = "bandwidth")]
+        #[arg(long, value_name = "N", group = "limits")]
         iops: Option<u64>,
         /// Bytes a second, such as 200M, or 0 for no limit
-        #[arg(long, value_name = "SIZE", value_parser = size::parse)]
+        #[arg(long, value_name = "SIZE", value_parser = size::parse, group = "limits")]
         bandwidth: Option<u64>,
     },
     /// List a volume's changes of owner, target and placement, with the reason for each
