@@ -1,9 +1,12 @@
 //! A controller's parts. Nothing here is lost with the process: the truth is in the volumes' logs
 //! and in the catalog, and any number of controllers may act on it at once.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_proto::ShardId;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Upkeep;
@@ -28,6 +31,8 @@ pub struct Controller {
     pub fleet: Fleet,
     pub marks: Marks,
     pub stuck: Stuck,
+    /// Shards that the audit has found to share a rack with another replica of some volume.
+    pub crowded: Mutex<HashSet<ShardId>>,
     pub metrics: Metrics,
     pub reading_roster: tokio::sync::Mutex<()>,
 }
@@ -49,6 +54,7 @@ impl Controller {
             fleet: Fleet::new(),
             marks: Marks::new(catalog.clone()),
             stuck: Stuck::default(),
+            crowded: Mutex::default(),
             reading_roster: tokio::sync::Mutex::default(),
             catalog,
             links,

@@ -138,6 +138,17 @@ impl Placer {
         Some(self.slots[at].shard)
     }
 
+    pub fn racks(&self) -> usize {
+        self.racks.len()
+    }
+
+    /// Whether `shard` shares its rack with another of a volume's `shards`, and need not.
+    pub fn is_crowded(&self, shard: ShardId, shards: &[ShardId]) -> bool {
+        let rack = |shard: &ShardId| self.slot_of.get(shard).map(|&at| self.slots[at].rack);
+        let in_its_rack = shards.iter().filter(|other| rack(other) == rack(&shard)).count();
+        self.racks() >= REPLICAS && rack(&shard).is_some() && in_its_rack > 1
+    }
+
     pub fn count_replica(&mut self, shard: ShardId) {
         if let Some(&at) = self.slot_of.get(&shard) {
             self.slots[at].load.replicas += 1;

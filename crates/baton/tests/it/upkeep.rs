@@ -31,14 +31,16 @@ fn attach(cluster: &TestCluster, volume: &str) -> String {
     cluster.api.vm(volume, "h1", &[volume], GIB).exports[volume].clone()
 }
 
-/// Restarts the controller, to balance almost at once.
+fn reconfigure(cluster: &TestCluster, name: &str, edit: impl FnOnce(String) -> String) {
+    let config = cluster.process(name).entry().argv.pop().unwrap();
+    fs::write(&config, edit(fs::read_to_string(&config).unwrap())).unwrap();
+    cluster.process(name).kill().unwrap();
+    cluster.revive(name);
+}
+
+/// Lets the controller balance almost at once.
 fn end_hold_down(cluster: &TestCluster) {
-    let controller = cluster.process("c1");
-    let config = controller.entry().argv.pop().unwrap();
-    fs::write(&config, fs::read_to_string(&config).unwrap() + "[upkeep]\nhold_down_s = 2\n")
-        .unwrap();
-    controller.kill().unwrap();
-    cluster.revive("c1");
+    reconfigure(cluster, "c1", |config| config + "[upkeep]\nhold_down_s = 2\n");
 }
 
 fn reasons(cluster: &TestCluster, volume: &str, change: Change) -> Vec<String> {
@@ -170,4 +172,17 @@ fn a_full_node_gives_replicas_to_an_empty_one_and_a_full_cluster_takes_no_volume
     wait_until("there was no room", || {
         cluster.api.post("volumes", names.next().unwrap()).status == 507
     });
+}
+
+#[test]
+fn replicas_that_share_a_rack_spread_out_once_there_is_a_third() {
+    let cluster = TestCluster::with(Shape { nodes: 5, racks: 2, ..Shape::default() });
+    let before = create(&cluster, 20);
+    reconfigure(&cluster, "n5", |config| config.replace("\"r1\"", "\"r3\""));
+    end_hold_down(&cluster);
+    let racks = |volume: &Volume| {
+        let nodes = nodes_of(&cluster.api.volume(&volume.name));
+        nodes.iter().map(|name| node(&cluster, name).rack).collect::<BTreeSet<_>>().len()
+    };
+    wait_until("every volume was in three racks", || before.iter().all(|it| racks(it) == 3));
 }

@@ -269,6 +269,8 @@ impl Controller {
         answer
             .ok_or(Failure::Silent(node.clone()))?
             .map_err(|error| Failure::Command(node, error))?;
+        // The survivor may have missed the latest move.
+        self.targets.commit(&volume, Record::Place(volume.placement.clone())).await?;
         let described = self.targets.describe(&volume).await?;
         let reason = "salvaged by an operator: acknowledged writes may be lost";
         let salvaged = event(Change::Target, Some(&salvage.node), described.epoch.0, reason);

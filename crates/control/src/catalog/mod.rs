@@ -4,6 +4,7 @@ mod backend;
 mod counter;
 mod embedded;
 mod etcd;
+mod grpc;
 pub mod rows;
 #[cfg(test)]
 mod tests;
@@ -56,6 +57,12 @@ impl Catalog {
         let first = after.map_or_else(|| path::<R>(prefix), |after| path::<R>(after) + "\0");
         let values = self.0.range(first..path::<R>(prefix) + "\x7f", limit).await?;
         values.iter().map(decode).collect()
+    }
+
+    /// The first rows whose keys come before `end`. etcd walks a whole range whatever the limit,
+    /// so this is far cheaper than a page of a long table.
+    pub async fn before<R: Row>(&self, end: &str, limit: usize) -> Result<Vec<R>, CatalogError> {
+        self.0.range(path::<R>("")..path::<R>(end), limit).await?.iter().map(decode).collect()
     }
 
     pub async fn all<R: Row>(&self, prefix: &str) -> Result<Vec<R>, CatalogError> {

@@ -4,10 +4,12 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use baton_proto::admin::{Command, Done};
+use baton_proto::limits::REPLICAS;
 use baton_proto::{HostId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
+use crate::catalog::Row;
 use crate::catalog::rows::{Ended, Migration, Placed, Volume, VolumeName, WRITES_MAX, now_ms};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
@@ -31,10 +33,15 @@ struct Audited {
 
 impl Controller {
     pub(super) async fn keep_auditing(&self) {
-        let mut audited = HashMap::new();
+        let (mut audited, mut racks) = (HashMap::new(), 0);
         // Whatever fails in one round is found again in a later one.
         for round in 0_u64.. {
             sleep(ROUND_INTERVAL).await;
+            // A new rack may give replicas that share one a better place.
+            let new_racks = self.fleet.placer().racks().min(REPLICAS);
+            if std::mem::replace(&mut racks, new_racks) < new_racks {
+                audited.clear();
+            }
             self.audit_shards(&mut audited).await;
             let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
@@ -63,10 +70,13 @@ impl Controller {
         }
     }
 
-    /// Removes the shard's leftovers, and says whether none remains.
+    /// Notes whether the shard is crowded, removes its leftovers, and says whether none remains.
     async fn audit_shard(&self, shard: ShardId) -> Result<bool> {
         let held = self.list(shard).await?;
         let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
+        if placed.iter().any(|placed| self.fleet.placer().is_crowded(shard, &placed.shards)) {
+            self.crowded.lock().insert(shard);
+        }
         let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
         let mut is_clean = true;
         for id in held.into_iter().filter(|id| !placed.contains(id)) {
@@ -116,8 +126,8 @@ impl Controller {
 
     async fn forget_old_migrations(&self) -> Result<()> {
         let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
-        let mut old = self.catalog.page::<Ended>("", None, WRITES_MAX / 2).await?;
-        old.retain(|ended| ended.at_ms < horizon_ms);
+        let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
+        let old = self.catalog.before::<Ended>(&horizon, WRITES_MAX / 2).await?;
         if old.is_empty() {
             return Ok(());
         }

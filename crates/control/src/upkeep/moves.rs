@@ -1,4 +1,5 @@
-//! Moving replicas: off nodes that are lost or being removed, and off the fullest shards.
+//! Moving replicas: off nodes that are lost or being removed, out of shared racks, and off the
+//! fullest shards.
 //!
 //! The steward only says where a volume's replicas should be. Its target copies the data and
 //! changes the members.
@@ -30,6 +31,8 @@ const MOVES_MAX: usize = 4096;
 enum Cause {
     Lost,
     Removed,
+    /// They were placed when there were too few racks.
+    Crowded,
     Overfull,
 }
 
@@ -62,14 +65,7 @@ impl Controller {
         moves.iter().flat_map(|one| &one.to).for_each(|&to| *arriving.entry(to).or_default() += 1);
         let mut plans: Vec<Plan> = Vec::new();
         for (cause, shard) in self.shards_to_relieve(moves.is_empty()) {
-            let after = cursors.remove(&shard);
-            let limit = if cause == Cause::Overfull { 1 } else { LOOKED_AT };
-            let page =
-                self.catalog.page::<Placed>(&format!("{shard}/"), after.as_deref(), limit).await?;
-            if page.len() == limit {
-                cursors.extend(page.last().map(|last| (shard, last.key())));
-            }
-            for placed in page {
+            for placed in self.next_candidates(cause, shard, cursors).await? {
                 let is_moving = cause != Cause::Lost && moves.iter().any(|one| one.id == placed.id);
                 let is_planned = plans.iter().any(|plan| plan.placed.id == placed.id);
                 if !is_moving && !is_planned && moves.len() + plans.len() < MOVES_MAX {
@@ -84,6 +80,29 @@ impl Controller {
         Ok(moves.len() + started)
     }
 
+    async fn next_candidates(
+        &self,
+        cause: Cause,
+        shard: ShardId,
+        cursors: &mut HashMap<ShardId, String>,
+    ) -> Result<Vec<Placed>> {
+        let (prefix, after) = (format!("{shard}/"), cursors.remove(&shard));
+        if cause == Cause::Crowded {
+            let mut all = self.catalog.all::<Placed>(&prefix).await?;
+            all.retain(|placed| self.fleet.placer().is_crowded(shard, &placed.shards));
+            if all.is_empty() {
+                self.crowded.lock().remove(&shard);
+            }
+            return Ok(all);
+        }
+        let limit = if cause == Cause::Overfull { 1 } else { LOOKED_AT };
+        let page = self.catalog.page::<Placed>(&prefix, after.as_deref(), limit).await?;
+        if page.len() == limit {
+            cursors.extend(page.last().map(|last| (shard, last.key())));
+        }
+        Ok(page)
+    }
+
     fn shards_to_relieve(&self, is_idle: bool) -> Vec<(Cause, ShardId)> {
         let mut shards = Vec::new();
         for node in self.fleet.roster().nodes_in_use() {
@@ -96,6 +115,7 @@ impl Controller {
             }
         }
         if is_idle && self.is_calm() {
+            shards.extend(self.crowded.lock().iter().map(|&shard| (Cause::Crowded, shard)));
             shards
                 .extend(overfull(&self.loads()).into_iter().map(|shard| (Cause::Overfull, shard)));
         }
@@ -152,6 +172,7 @@ impl Controller {
                 member.shard != placed.shard || *condition == Condition::Unreachable
             }),
             Cause::Removed => true,
+            Cause::Crowded => described.is_whole(),
             Cause::Overfull => {
                 let load = |shard| self.fleet.sighting(shard).map(|s| s.load()).unwrap_or_default();
                 described.is_whole()
@@ -171,6 +192,7 @@ impl Controller {
         let why = match cause {
             Cause::Lost => "was away for too long",
             Cause::Removed => "is being removed",
+            Cause::Crowded => "shared its rack with another replica",
             Cause::Overfull => "was fuller than others",
         };
         let reason = format!("{} {why}", roster.node_name(placed.shard));

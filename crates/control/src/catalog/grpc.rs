@@ -1,0 +1,174 @@
+//! The one call of etcd's that the catalog needs, `KV.Txn`, with the fields that it uses.
+//!
+//! The client libraries generate all of etcd's API at build time, and so need `protoc`.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use prost::Message;
+
+use super::backend::{CatalogError, Value};
+
+/// After this, the next member is tried. An election in etcd takes about as long.
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// etcd hangs up on a client that pings more often than every five seconds.
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+/// A byte that says "not compressed", and the message's length.
+const FRAME_HEADER_BYTES: usize = 5;
+
+pub struct Members {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    /// The one that answered last.
+    current: AtomicUsize,
+}
+
+impl Members {
+    pub fn new(urls: &[String], mut tls: rustls::ClientConfig) -> Self {
+        tls.alpn_protocols = vec![b"h2".to_vec()];
+        let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls)
+            .no_proxy()
+            .http2_prior_knowledge()
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .timeout(MEMBER_TIMEOUT)
+            .build()
+            .expect("these settings are valid");
+        let method = |url: &String| format!("{}/etcdserverpb.KV/Txn", url.trim_end_matches('/'));
+        Self { http, urls: urls.iter().map(method).collect(), current: AtomicUsize::new(0) }
+    }
+
+    /// Tries each member once, so the operations may be carried out more than once.
+    pub async fn transact(
+        &self,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<Response>, CatalogError> {
+        let count = operations.len();
+        let message = Txn { compare: Vec::new(), success: operations }.encode_to_vec();
+        let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+        let first = self.current.load(Ordering::Relaxed);
+        let mut failures = Vec::new();
+        for member in (first..self.urls.len()).chain(0..first) {
+            match self.call(&self.urls[member], frame.clone()).await {
+                Ok(done) if done.responses.len() == count => {
+                    self.current.store(member, Ordering::Relaxed);
+                    return Ok(done.responses);
+                }
+                Ok(_) => failures.push("an answer of the wrong length".into()),
+                Err(why) => failures.push(why),
+            }
+        }
+        Err(CatalogError::Unavailable(format!("etcd: {}", failures.join("; "))))
+    }
+
+    async fn call(&self, url: &str, frame: Vec<u8>) -> Result<Transacted, String> {
+        let request =
+            self.http.post(url).header("content-type", "application/grpc").header("te", "trailers");
+        let response = request.body(frame).send().await.map_err(|error| error.to_string())?;
+        // A call that fails has no message, and says why among its headers.
+        let why = response.headers().get("grpc-message").and_then(|why| why.to_str().ok());
+        let why = why.unwrap_or("no answer").to_owned();
+        let frame = response.bytes().await.map_err(|error| error.to_string())?;
+        Transacted::decode(frame.get(FRAME_HEADER_BYTES..).ok_or(why)?)
+            .map_err(|error| error.to_string())
+    }
+}
+
+#[derive(Message)]
+pub struct Txn {
+    #[prost(message, repeated, tag = "1")]
+    pub compare: Vec<Equals>,
+    #[prost(message, repeated, tag = "2")]
+    pub success: Vec<Operation>,
+}
+
+#[derive(Message)]
+pub struct Equals {
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(string, tag = "3")]
+    key: String,
+    #[prost(int64, optional, tag = "5")]
+    create_revision: Option<i64>,
+    #[prost(bytes = "vec", optional, tag = "7")]
+    value: Option<Value>,
+}
+
+impl Equals {
+    const CREATE_REVISION: i32 = 1;
+    const VALUE: i32 = 3;
+
+    /// `None` is an absent key, which counts as created at revision 0.
+    pub fn new(key: String, value: Option<Value>) -> Self {
+        match value {
+            Some(_) => Self { target: Self::VALUE, key, create_revision: None, value },
+            None => Self { target: Self::CREATE_REVISION, key, create_revision: Some(0), value },
+        }
+    }
+}
+
+/// Just one of these is set.
+#[derive(Message)]
+pub struct Operation {
+    #[prost(message, optional, tag = "1")]
+    pub get: Option<Keys>,
+    #[prost(message, optional, tag = "2")]
+    pub put: Option<Put>,
+    #[prost(message, optional, tag = "3")]
+    pub delete: Option<Keys>,
+    #[prost(message, optional, tag = "4")]
+    pub nested: Option<Txn>,
+}
+
+/// With no `end`, the first alone.
+#[derive(Message)]
+pub struct Keys {
+    #[prost(string, tag = "1")]
+    pub first: String,
+    #[prost(string, tag = "2")]
+    pub end: String,
+    #[prost(uint64, tag = "3")]
+    pub limit: u64,
+}
+
+#[derive(Message)]
+pub struct Put {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(bytes = "vec", tag = "2")]
+    pub value: Value,
+}
+
+#[derive(Message)]
+pub struct Transacted {
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    responses: Vec<Response>,
+}
+
+#[derive(Message)]
+pub struct Response {
+    #[prost(message, optional, tag = "1")]
+    found: Option<Found>,
+    #[prost(message, optional, tag = "4")]
+    pub nested: Option<Transacted>,
+}
+
+impl Response {
+    pub fn values(self) -> impl Iterator<Item = Value> {
+        self.found.into_iter().flat_map(|found| found.pairs).map(|pair| pair.value)
+    }
+}
+
+#[derive(Message)]
+struct Found {
+    #[prost(message, repeated, tag = "2")]
+    pairs: Vec<Pair>,
+}
+
+#[derive(Message)]
+struct Pair {
+    #[prost(bytes = "vec", tag = "5")]
+    value: Value,
+}
