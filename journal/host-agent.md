@@ -40,7 +40,9 @@ it last took, up to 4 s. A fixed timeout would double the load on a target just 
 - `Fenced` on write *n* ends *n* and all after it. Earlier ones wait for their own answers: they may
   have landed just in time, and EPERM for a write that a reader can see would be a wrong answer.
 - `NoSpace` lets the earlier writes finish, opens a new session, and only then fails the rest. Trims
-  caught behind it are tried again, since they are how room is freed.
+  caught behind it are tried again, since they are how room is freed. The simulator found the hole
+  in that: a trim could land, be tried again, meet the fence, and be answered EPERM as if it had
+  changed nothing. It now fails with the error that stopped it the first time.
 - If the lead volume's claim is committed and another's is then refused, writes that landed on the
   lead get EIO. An acknowledgement would claim that the source is fenced everywhere, and EPERM that
   the write never landed. It takes a second forced move in the middle of the first one's switch.
@@ -51,3 +53,13 @@ A disk may hold half of what is free in the agent's 32 MiB window: the dynamic t
 switches use for shared buffers. A fixed share for each disk wastes the window when one disk is busy,
 and first come, first served lets one unavailable volume stop the whole host. A disk with nothing in
 the window may always take one request, so the bound is 32 MiB and one request for each disk.
+
+## The tests
+
+Each race is a transcript in `agent/tests`, with the real `State` deciding every outcome. Six rules
+were then broken on purpose, one at a time (the wait for a block being read, the wait for the claim,
+the latest base in flight, the round in a tag, the growing patience, the restart of timers after a
+stall), and each made at least one test fail.
+
+A request of several pieces is not atomic. One that straddles the switch may land in part, before
+the new owner's claim, and be answered EPERM.
