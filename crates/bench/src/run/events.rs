@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use super::Run;
 use super::fleet::Vm;
 use super::moves::Manner;
-use crate::clock::{Micros, SECOND, micros, seconds};
+use crate::clock::{Micros, NEVER, SECOND, micros, seconds};
 use crate::report::Happening;
 use crate::traffic::{self, Rng};
 use crate::workload::{Action, Event, Pick};
@@ -61,9 +61,13 @@ impl Run {
         let hosts = self.draw_hosts(event.action.hosts(), &mut rng);
         let names = hosts.iter().map(|host| self.stage.hosts[*host].clone());
         let on = names.chain(nodes.iter().map(|node| self.stage.nodes[*node].clone())).collect();
-        let since_start = || seconds(self.clock.now().saturating_sub(start));
-        let mut happening =
-            Happening { event: event.action.name(), on, from_s: since_start(), to_s: 0.0 };
+        let since_start = |time: Micros| seconds(time.saturating_sub(start));
+        let mut happening = Happening {
+            event: event.action.name(),
+            on,
+            from_s: since_start(self.clock.now()),
+            to_s: 0.0,
+        };
         self.watch.say(&format!("{:5.1} s  {happening}", happening.from_s));
 
         let scene = Scene { index, event, hosts, nodes, rng };
@@ -71,6 +75,7 @@ impl Run {
             overlap: Duration::from_secs_f64(overlap_s),
             abort_share,
         };
+        let mut fault_end = None;
         match event.action {
             Action::Drain { over_s, overlap_s, abort_share, .. } => {
                 self.drain(scene, micros(over_s), live(overlap_s, abort_share)).await?;
@@ -79,11 +84,14 @@ impl Run {
                 self.churn(scene, per_s, live(overlap_s, abort_share)).await;
             }
             Action::Pileup { republish, ownership } => {
-                self.pileup(scene, republish, ownership).await?
+                self.pileup(scene, republish, ownership).await?;
             }
-            _ => self.inflict(scene).await?,
+            _ => fault_end = Some(self.inflict(scene).await?),
         }
-        happening.to_s = since_start();
+        happening.to_s = match fault_end {
+            Some(NEVER) => self.workload.duration_s,
+            end => since_start(end.unwrap_or(self.clock.now())),
+        };
         self.findings.borrow_mut().happenings.push(happening);
         Ok(())
     }

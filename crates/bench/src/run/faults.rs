@@ -104,7 +104,8 @@ impl Faults {
 }
 
 impl Run {
-    pub async fn inflict(&self, mut scene: Scene<'_>) -> Result<(), Error> {
+    /// Returns when the fault ended, which for a zombie is before its last move does.
+    pub async fn inflict(&self, mut scene: Scene<'_>) -> Result<Micros, Error> {
         let (hosts, nodes, action) =
             (scene.hosts.clone(), scene.nodes.clone(), &scene.event.action);
         let effect = match *action {
@@ -121,10 +122,9 @@ impl Run {
         let (begun, has_begun) = tokio::sync::oneshot::channel();
         let fault = async {
             let suffered = self.suffer(&scene, lasts, || _ = begun.send(())).await;
-            if !lasts {
-                self.faults.outages.borrow_mut()[entry].0.span.end = self.clock.now();
-            }
-            suffered
+            let end = if lasts { NEVER } else { self.clock.now() };
+            self.faults.outages.borrow_mut()[entry].0.span.end = end;
+            suffered.map(|()| end)
         };
         let rescue = async {
             if matches!(action, Action::Zombie { .. }) && has_begun.await.is_ok() {

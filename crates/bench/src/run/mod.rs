@@ -144,18 +144,19 @@ impl Run {
         self.watch.phase("filling the working sets");
         self.workers.order_all(Order::Fill).await?;
         let is_filled = self.settle().await?;
-        self.describe_fleet().await?;
+        if is_filled {
+            self.describe_fleet().await?;
+        }
         let before: Vec<_> = self.fleet.volumes().map(|volume| volume.epoch.get()).collect();
 
-        if is_filled && self.load().await? {
-            self.watch.phase("reading everything back");
-            self.workers.order_all(Order::ReadBack).await?;
-            self.settle().await?;
-        }
+        let is_answered = is_filled && self.load().await? && self.read_back().await?;
         let ended = self.clock.now();
 
         self.watch.phase("checking the record");
-        self.note_failure("describing the volumes", self.describe_fleet().await);
+        // A volume that answers no request would not describe itself either.
+        if is_answered {
+            self.note_failure("describing the volumes", self.describe_fleet().await);
+        }
         self.gather_services(0..self.stage.hosts.len()).await;
         self.judge_targets(&before);
         self.judge_histories(ended).await
@@ -192,6 +193,12 @@ impl Run {
             self.watch.phase("waiting for the last events and answers");
         };
         self.watching(async { tokio::join!(timing, self.play_events(&old_disks)) }).await?;
+        self.settle().await
+    }
+
+    async fn read_back(&self) -> Result<bool, Error> {
+        self.watch.phase("reading everything back");
+        self.workers.order_all(Order::ReadBack).await?;
         self.settle().await
     }
 

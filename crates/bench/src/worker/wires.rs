@@ -1,5 +1,6 @@
 //! What a worker's VMs share: connections, buffers, the clock and the counts.
 
+use std::io;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -20,6 +21,10 @@ use crate::stamp::{Author, Stamper};
 use crate::traffic::Access;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Or as much as the system allows. The default is too small for one write of 256 KiB, whose tail
+/// would then wait for another turn of the engine.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 /// Something that a VM wants done.
 #[derive(Clone, Copy)]
@@ -129,5 +134,7 @@ fn open(uri: &str) -> Result<UnixStream, baton_nbd_client::Error> {
     stream.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
     wire::handshake(&mut stream, &uri.export)?;
     stream.set_nonblocking(true)?;
+    rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)
+        .map_err(io::Error::from)?;
     Ok(stream)
 }

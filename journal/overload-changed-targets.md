@@ -1,0 +1,22 @@
+# Overload changed targets
+
+**Found by** `workloads/faults/overload.toml`, on real processes and a busy machine: 16 of 48 volumes,
+one node's share, changed target, though no process had stopped. The simulator had not shown it.
+
+**Cause.** Beats share a connection with appends, and an echo was dated from when its beat was *sent*.
+Under overload, logging showed beats queued behind as much as 15 MiB, and round trips of up to 716 ms,
+against a limit of 400. So a peer that was heard from all the time counted as silent. The failure itself
+did not recur in five more runs, since both followers must lose the target at once; the link from these
+round trips to it is reasoned, not observed.
+
+**Options.**
+
+- Let beats pass the queue. They would still wait in the kernel's buffers at both ends.
+- A second connection for beats. It doubles the sockets, and would call a peer alive whose data can't
+  get through.
+- Date an echo from its arrival. An echo rides on the peer's next beat, so that adds up to 50 ms to
+  every failover.
+- **Chosen:** date it from its sending, but count it as at most 100 ms old. Nothing changes on a quick
+  link, and a slow one is lost only after 300 ms with no new echo.
+
+A unit test in `shard/peers.rs` holds it, and 2,000 simulated seeds passed with it.
