@@ -38,3 +38,14 @@ interleaves polling, reading and flushing, and fails without either.
 
 **The monitoring port** is a thread and `httparse`. axum would bring a runtime to each of 600
 agents, and `tiny_http` a pool of threads that has no upper bound.
+
+**Profiles** (perf on the nodes, on a busy machine, so shares only). With 4 KiB requests the kernel
+takes about 60%, led by waking and switching threads; encryption takes 1 to 5%, and all copying 2 to
+6%. With 1 MiB writes, copying and encryption take about 14% each. So the extra copy in rustls stays.
+
+**Tried, and undecided.** Sending a turn's messages before its disk submission, and polling for
+150 µs before sleeping. The machine was losing a quarter of its time to other guests, and two runs of
+the unchanged code differed by half (4 KiB write at depth 1: p50 2.4 and 1.6 ms). Sending first showed
+no gain (2.5 and 2.9 ms). Polling's one run had the lowest latencies (write 1.3 ms; read 179 µs,
+against 522 and 305), and the most CPU for each read. Neither is in the code. Polling deserves a
+quiet machine.
