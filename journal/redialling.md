@@ -35,6 +35,9 @@ P-256 and X25519 all 7,200 were back after 0.37 to 0.89 s (six runs, on a machin
 meanwhile), with packets dropped on input or on output. The glitch itself costs about two cores of
 dialling. Session resumption would spare the signatures as well, and has not been tried.
 
+With real processes (6 nodes, 12 hosts, 1,000 IOPS, data in memory, one run each), cutting everything
+off for 0.5, 3 and 30 s stalled I/O for at most 0.64, 3.16 and 30.23 s, and changed no target.
+
 **A killed process** resets its connections. The redial is at once, then after 1, 2, 4… ms, since the
 dying listener may still take the first. But Linux frees a process's memory before it closes its
 sockets. Measured with a process that only touches memory, from SIGKILL to the peer's end of file:
