@@ -52,6 +52,6 @@ written ahead with zeros, about one block for each one taken. Bulk writes skip t
 We have no latency figure for the store alone that we trust. Every run with twelve shards met a
 machine so busy that the device was saturated at about 0.5 to 1 GB/s, where fio had seen 2.7. So the
 sizes of zeroing pieces and cold writes are reasoned, not tuned. Those runs did show two things about
-overload. With zeroing off, p99 while the pool grew was 10 to 15 ms, against 23 to 110 ms with it
+overload. With zeroing off, p99 while the pool grew was 10 to 15 ms, against 23 to 310 ms with it
 on (one run of each variant). And once the cleaner ran as well, `submit` at times held the loop for
 100 to 290 ms; we suspect that its reads use up the block layer's 256 requests.
