@@ -28,6 +28,21 @@ That test first ran all members in one network namespace. etcd compares a peer's
 its certificate, and there every connection came from the address that it went to. Each member now has
 a namespace of its own, which is also nearer to the real thing.
 
+## How long a drain stalls
+
+The goal is 100 ms. Measured once for each node: three nodes of two shards on one disk, 3,000 volumes,
+and fio offering 200 writes of 4 KiB a second, at depth 1, to each of 24 of them. The machine was busy
+with other work (load 50 on 32 cores), so each five-second run with a drain followed one without.
+
+| Targets moved | The command took | Slowest write | Without a drain |
+| --- | --- | --- | --- |
+| 1,001 | 1.9 s | 31 ms | 24 ms |
+| 1,501 | 0.9 s | 33 ms | 38 ms |
+| 2,252 | 1.0 s | 29 ms | 27 ms |
+
+The drain can't be told from the noise. The tests assert only the promised 10 s, since they share
+their machine.
+
 ## Bugs found
 
 - **A drain returned at once, with targets still on the node.** Its progress came from reports up to a
