@@ -7,6 +7,8 @@ mod etcd;
 mod grpc;
 pub mod rows;
 #[cfg(test)]
+mod scale;
+#[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;

@@ -38,14 +38,14 @@ async fn put(catalog: &Catalog, row: &impl Row) {
     transaction.commit().await.unwrap();
 }
 
-struct Etcd {
+pub struct Etcd {
     urls: Vec<String>,
     members: Vec<Child>,
     _folder: TempDir,
 }
 
 impl Etcd {
-    async fn start(members: usize) -> Self {
+    pub async fn start(members: usize) -> Self {
         let folder = TempDir::new().unwrap();
         let ports: Vec<_> =
             (0..2 * members).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
@@ -61,6 +61,7 @@ impl Etcd {
                 .args(["--name", &format!("m{i}"), "--initial-cluster", &cluster.join(",")])
                 .args(["--listen-client-urls", &urls[i], "--advertise-client-urls", &urls[i]])
                 .args(["--listen-peer-urls", &peers[i], "--initial-advertise-peer-urls", &peers[i]])
+                .args(["--quota-backend-bytes", "8000000000"])
                 .stderr(Stdio::null())
                 .spawn()
                 .expect("etcd is installed: scripts/setup.sh does that")
@@ -70,7 +71,7 @@ impl Etcd {
         etcd
     }
 
-    fn catalog(&self, namespace: &str) -> Catalog {
+    pub fn catalog(&self, namespace: &str) -> Catalog {
         let tls = rustls::ClientConfig::builder_with_provider(crate::tls::provider());
         let tls = tls.with_safe_default_protocol_versions().unwrap();
         let tls = tls.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();

@@ -1,0 +1,109 @@
+//! etcd with the catalog of ten times the target fleet. It prints what it measures:
+//!
+//! ```text
+//! cargo test --release -p baton-control scale -- --ignored --nocapture
+//! ```
+
+use std::time::Instant;
+
+use baton_api::Change;
+use baton_proto::admin::Limits;
+use baton_proto::{Generation, Grant, HostId, NodeId, Placement, ShardId, VolumeId};
+use futures_util::{StreamExt, stream};
+
+use super::rows::*;
+use super::tests::Etcd;
+use super::{Catalog, CatalogError};
+use crate::controller::repeat;
+
+const NODES: u64 = 1000;
+const HOSTS: u64 = 6000;
+const DISKS: u64 = 3;
+const VMS: u64 = 400_002 / DISKS;
+
+fn shard(number: u64) -> ShardId {
+    ShardId { node: NodeId::named(&format!("n{}", number % NODES)), index: 0 }
+}
+
+/// Every row that creating and attaching a VM leaves.
+async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
+    let (name, host, generation) =
+        (format!("vm{vm}"), format!("h{}", vm % HOSTS), Generation(vm + 1));
+    let (mut transaction, mut disks) = (catalog.transaction(), Vec::new());
+    for number in vm * DISKS..(vm + 1) * DISKS {
+        let id = VolumeId(number + 1);
+        let volume = Volume {
+            name: format!("{name}-{}", number % DISKS),
+            id,
+            size_blocks: 100 << 18,
+            placement: Placement { version: 0, shards: [0, 1, 2].map(|i| shard(number + i)) },
+            founders: None,
+            limits: Limits::default(),
+            attachment: Some(name.clone()),
+            highest: Generation(0),
+            owner_changes: 0,
+        };
+        transaction.put(&volume);
+        transaction.put(&VolumeName { id, name: volume.name.clone(), deleted: false });
+        volume.placed().iter().for_each(|placed| transaction.put(placed));
+        for change in [Change::Target, Change::Owner] {
+            transaction.put(&Happening::new(
+                id,
+                1,
+                event(change, Some(&host), 1, "it was created"),
+            ));
+        }
+        let stage = DiskStage::Exported { socket: format!("/run/baton/{generation}.sock") };
+        disks.push(Disk { name: volume.name, id, generation, stage, owner_changes: 1 });
+    }
+    let grant = Grant { generation, host: HostId::named(&host) };
+    transaction.put(&Exported { grant, attachment: name.clone() });
+    transaction.put(&Attachment { name, host, disks, highest: generation, migration: None });
+    transaction.commit().await
+}
+
+/// What a step of a migration reads and guards. A whole one takes three commits.
+async fn change_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
+    let mut transaction = catalog.transaction();
+    let mut attachment: Attachment = transaction.get(&format!("vm{vm}")).await?.unwrap();
+    let names: Vec<_> = attachment.disks.iter().map(|disk| disk.name.clone()).collect();
+    assert!(transaction.get_each::<Volume>(&names).await?.iter().all(Option::is_some));
+    attachment.highest.0 += VMS;
+    transaction.put(&attachment);
+    transaction.commit().await
+}
+
+async fn time<T>(
+    what: &str,
+    count: u64,
+    at_once: usize,
+    call: impl AsyncFn(u64) -> Result<T, CatalogError>,
+) {
+    let (start, call) = (Instant::now(), &call);
+    let calls = stream::iter(0..count).map(|i| repeat(move || async move { Ok(call(i).await?) }));
+    calls.buffer_unordered(at_once).for_each(async |result| drop(result.unwrap())).await;
+    let each = start.elapsed() / count as u32;
+    println!("{what}: {each:.1?} each, {:.0} a second", 1.0 / each.as_secs_f64());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement, which takes minutes and about 15 GB of memory"]
+async fn etcd_holds_400_000_volumes() {
+    let etcd = Etcd::start(3).await;
+    let catalog = &etcd.catalog("scale");
+    time("a VM added, 48 at once", VMS, 48, async |vm| add_vm(catalog, vm).await).await;
+    let spread = |i| i * 7919 % VMS;
+    time("a VM read", 1000, 1, async |i| {
+        catalog.get::<Attachment>(&format!("vm{}", spread(i))).await
+    })
+    .await;
+    time("a VM changed", 1000, 1, async |i| change_vm(catalog, spread(i)).await).await;
+    time("the same, 128 at once", 20_000, 128, async |i| change_vm(catalog, spread(i)).await).await;
+    time("a node's volumes", 20, 1, async |i| {
+        catalog.all::<Placed>(&format!("{}/", shard(i))).await
+    })
+    .await;
+    time("the unfinished work", 20, 1, async |_| catalog.all::<Unfinished>("").await).await;
+    time("the first page of volumes", 5, 1, async |_| catalog.page::<Volume>("", None, 100).await)
+        .await;
+}
