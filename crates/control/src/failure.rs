@@ -51,7 +51,8 @@ pub enum Failure {
     #[error("migration {0} was aborted: begin a new one")]
     Aborted(String),
     #[error(
-        "migration {0} has switched: the source must not resume. Finish it; to go back, begin a new one"
+        "migration {0} has switched: the source must not resume. Finish it; to go back, begin a \
+         new one"
     )]
     AlreadySwitched(String),
     #[error("the attachment is on {0} already: name another host")]
@@ -65,11 +66,13 @@ pub enum Failure {
     #[error("node {node} holds no replica of volume {volume}: name one that does")]
     NoReplica { node: String, volume: String },
     #[error(
-        "volume {volume} would lose its majority: wait until its replicas on other nodes than {node} are current, and none of those is drained"
+        "volume {volume} would lose its majority: wait until its replicas on other nodes than \
+         {node} are current, and none of those is drained"
     )]
     WouldLoseMajority { node: String, volume: String },
     #[error(
-        "no other node can take the replicas of {0}: add one first, in the same rack if there are only three"
+        "no other node can take the replicas of {0}: add one first, in the same rack if there \
+         are only three"
     )]
     Irreplaceable(String),
     #[error("{0} has been revoked: give it a certificate with a new name")]
@@ -77,7 +80,8 @@ pub enum Failure {
     #[error("the id of {0} is that of {1} too: give it a certificate with another name")]
     Collision(Identity, String),
     #[error(
-        "{0} holds volumes that this catalog has no record of: restore the catalog, or empty the member's data folder"
+        "{0} holds volumes that this catalog has no record of: restore the catalog, or empty the \
+         member's data folder"
     )]
     Stranger(Identity),
 
@@ -100,7 +104,8 @@ pub enum Failure {
     #[error("{0} says that {1}; try again")]
     Command(String, CommandError),
     #[error(
-        "attachment {0} has lost its volumes to another call, or to a salvage; try again, or detach it"
+        "attachment {0} has lost its volumes to another call, or to a salvage; try again, or \
+         detach it"
     )]
     Fenced(String),
 }

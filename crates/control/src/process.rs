@@ -36,7 +36,7 @@ pub enum Error {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Catalog(#[from] CatalogError),
-    #[error("the catalog has format {0}, and this version knows only {known}", known = Format::CURRENT.0)]
+    #[error("the catalog has format {0}, and this version only {known}", known = Format::CURRENT.0)]
     Format(u32),
     #[error("can't listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),

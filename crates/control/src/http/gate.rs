@@ -124,3 +124,22 @@ fn holder<'a>(tokens: &'a Tokens, headers: &HeaderMap) -> Option<&'a str> {
     let (holder, _) = tokens.iter().find(|(_, token)| is_sent(token))?;
     scheme.eq_ignore_ascii_case("bearer").then_some(holder)
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_lane_refuses_at_once_and_a_stuck_one_in_bounded_time() {
+        let (lane, start) = (Lane::new(), Instant::now());
+        let enter = async |_| (lane.enter().await, start.elapsed());
+        let entries = join_all((0..RUNNING_MAX + WAITING_MAX + 5).map(enter)).await;
+        let refused = || entries.iter().filter(|(turn, _)| turn.is_err()).map(|(_, after)| after);
+        assert_eq!(refused().count(), WAITING_MAX + 5);
+        assert_eq!(refused().filter(|&&after| after < WAIT_MAX).count(), 5);
+        drop(entries);
+        assert!(lane.enter().await.is_ok());
+    }
+}

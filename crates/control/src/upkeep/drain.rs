@@ -78,7 +78,7 @@ impl Controller {
                     && let Some(placed) = self.catalog.get::<Placed>(&key).await?
                     && let Some(heir) = shed(&mut loads, shard, &placed.shards, requests.into())
                 {
-                    tracing::info!(volume = placed.name, from = %shard, to = %heir, "balancing a target");
+                    tracing::info!(volume = placed.name, from = %shard, to = %heir, "balancing");
                     moved.insert(id, Instant::now());
                     self.hand_over(id, shard, heir).await;
                     break;

@@ -205,7 +205,7 @@ impl Controller {
         }
         transaction.put(&next);
         transaction.commit().await?;
-        tracing::info!(volume = volume.name, ?cause, from = ?next.from, to = ?next.to, "moving a replica");
+        tracing::info!(volume = volume.name, ?cause, from = ?next.from, to = ?next.to, "moving");
         self.targets.commit(&volume, Record::Place(volume.placement.clone())).await?;
         Ok(true)
     }
