@@ -23,7 +23,14 @@ now, and keeps the control.
 **Making abort and the first write collide.** An abort goes through HTTP and the catalog, and a write
 doesn't, so fired together the same side would nearly always win. A fixed range of delays would suit
 one machine. The test moves the head start against whichever side won last, and fails unless each
-wins a tenth of the rounds.
+wins a tenth of the rounds. In its first full run the write won 149 of 300.
+
+**The tests can fail.** With the planted bug `no-fence`, the race, both zombie tests and the resumed
+source each failed; with `abort-switches-one-disk`, the race did. Unplanted, they found no bug in
+Baton. They found one in our NBD client, which kept requests in flight on a closed connection.
+
+**A really fresh machine.** In a Debian 12 made by debootstrap, set-up at first stopped in silence:
+`dpkg-query` fails for a package that it has never heard of, and the usual machines know qemu-utils.
 
 **A client of our own** (`nbd-client`) is there for what no real one will do: send past the end,
 leave writes in flight, and not reconnect.
