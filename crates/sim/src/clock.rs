@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_proto::Time;
 
+pub const NEVER: Time = Time(u64::MAX);
 const TRUE_RATE: u64 = 1000;
 
 #[derive(Clone, Copy)]

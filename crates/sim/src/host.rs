@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 
 use baton_core::agent::{Agent, Event, Standing};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
-use baton_proto::{Generation, HostId, Message, Party, Time};
+use baton_proto::{Generation, HostId, Message, Output, Party, Time};
 
 use crate::check::{Author, Verdict, Wiretap, require};
+use crate::clock::{Clock, NEVER};
+use crate::controller::CONTROL;
 use crate::dice::{Dice, ms, us};
 use crate::guest::{Guest, Load, Logbook};
+use crate::network::Input;
 
 pub struct Host {
     pub id: HostId,
     dice: Dice,
-    pub agent: Option<Agent>,
+    agent: Option<Agent>,
     run: u32,
     /// What the agent keeps on its own disk.
     exports: BTreeMap<Generation, Export>,
@@ -21,7 +24,7 @@ pub struct Host {
     /// Commands that are answered once their sessions are open.
     exporting: Vec<(u64, Generation)>,
     /// Answers for the controller.
-    pub done: Vec<Message>,
+    done: Vec<Output>,
 }
 
 impl Host {
@@ -45,7 +48,14 @@ impl Host {
         self.exporting.clear();
     }
 
-    pub fn handle_message(&mut self, now: Time, local: Time, from: Party, message: Message) {
+    pub fn handle(&mut self, now: Time, local: Time, from: Party, input: Input) {
+        match input {
+            Input::Message(message) => self.handle_message(now, local, from, message),
+            Input::Link(link) => self.agent().handle_link(local, from, link),
+        }
+    }
+
+    fn handle_message(&mut self, now: Time, local: Time, from: Party, message: Message) {
         match message {
             Message::Admin(AdminMessage::Command { tag, command: Command::Export(export) }) => {
                 let generation = export.grant.generation;
@@ -67,13 +77,15 @@ impl Host {
         }
     }
 
+    /// Returns what the agent asks of the network, and when the host next needs a turn.
     pub fn turn(
         &mut self,
-        (now, local): (Time, Time),
+        (now, clock): (Time, &Clock),
         load: &Load,
         logbook: &mut Logbook,
         wiretap: &mut Wiretap,
-    ) -> Verdict {
+    ) -> Verdict<(Vec<Output>, Time)> {
+        let local = clock.read(now);
         let agent = self.agent.as_mut().expect("only a running host has turns");
         for guest in self.guests.values_mut() {
             for (id, key, io) in guest.burst(now, load, &mut self.dice, logbook) {
@@ -114,10 +126,14 @@ impl Host {
                 _ => self.answer(tag, Err(CommandError::Fenced)),
             }
         }
-        Ok(())
+        let mut outputs = std::mem::take(&mut self.done);
+        outputs.extend(std::iter::from_fn(|| self.agent().poll_output()));
+        let timeout = self.agent().poll_timeout().map_or(NEVER, |at| clock.reaches(at));
+        let bursts = self.guests.values().filter_map(|guest| guest.next_burst(load));
+        Ok((outputs, bursts.fold(timeout, Time::min)))
     }
 
-    pub fn agent(&mut self) -> &mut Agent {
+    fn agent(&mut self) -> &mut Agent {
         self.agent.as_mut().expect("only a running host has input")
     }
 
@@ -139,6 +155,6 @@ impl Host {
     }
 
     fn answer(&mut self, tag: u64, result: Result<Done, CommandError>) {
-        self.done.push(Message::Admin(AdminMessage::Done { tag, result }));
+        self.done.push(Output::Send(CONTROL, Message::Admin(AdminMessage::Done { tag, result })));
     }
 }

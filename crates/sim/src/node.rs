@@ -2,13 +2,14 @@
 
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
-use baton_proto::{Blocks, Payload, ShardId, Time, VolumeId};
+use baton_proto::{Blocks, Output, Party, Payload, ShardId, Time, VolumeId};
 use baton_store::{Config, LogStore};
 
 use crate::check::{Verdict, require};
-use crate::clock::Clock;
+use crate::clock::{Clock, NEVER};
 use crate::dice::Dice;
 use crate::disk::{Image, SimDisk};
+use crate::network::Input;
 
 /// No shard draws this ticket, so it ignores the answer.
 const OUR_TICKET: u64 = u64::MAX;
@@ -17,6 +18,7 @@ pub struct Node {
     pub id: ShardId,
     pub disk: SimDisk,
     memory: Memory,
+    config: Config,
     pub shard: Option<Shard<LogStore<SimDisk>>>,
     /// The disk may hold damage that nobody has found yet.
     pub is_damaged: bool,
@@ -25,13 +27,13 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: ShardId, dice: Dice, memory: Memory) -> Self {
+    pub fn new(id: ShardId, dice: Dice, memory: Memory, config: Config) -> Self {
         let disk = SimDisk::new(dice, Image::default());
-        Self { id, disk, memory, shard: None, is_damaged: false, has_forgotten: false }
+        Self { id, disk, memory, config, shard: None, is_damaged: false, has_forgotten: false }
     }
 
     pub fn start(&mut self, local: Time, dice: &mut Dice) -> Verdict {
-        let store = match LogStore::open(self.disk.clone(), Config::tiny(), dice.entropy()) {
+        let store = match LogStore::open(self.disk.clone(), self.config.clone(), dice.entropy()) {
             Ok(store) => store,
             Err(error) => {
                 require!(FreshReads, self.is_damaged, "{} can't open its store: {error}", self.id);
@@ -49,7 +51,30 @@ impl Node {
         self.check()
     }
 
-    pub fn check(&self) -> Verdict {
+    pub fn handle(&mut self, local: Time, from: Party, input: Input) {
+        match (&mut self.shard, input) {
+            (Some(shard), Input::Message(message)) => shard.handle_message(local, from, message),
+            (Some(shard), Input::Link(link)) => shard.handle_link(local, from, link),
+            (None, _) => {}
+        }
+    }
+
+    /// Returns what the shard asks of the network, and when it next needs a turn.
+    pub fn turn(&mut self, now: Time, clock: &Clock) -> Verdict<(Vec<Output>, Time)> {
+        let Some(shard) = &mut self.shard else { return Ok((Vec::new(), NEVER)) };
+        self.disk.device().advance(now);
+        shard.turn(clock.read(now));
+        let outputs = std::iter::from_fn(|| shard.poll_output()).collect();
+        let timeout = clock.reaches(shard.poll_timeout());
+        self.check()?;
+        Ok((outputs, self.disk.device().next_completion().unwrap_or(NEVER).min(timeout)))
+    }
+
+    pub fn running(&mut self) -> &mut Shard<LogStore<SimDisk>> {
+        self.shard.as_mut().expect("the node is running")
+    }
+
+    fn check(&self) -> Verdict {
         let Some(stats) = self.shard.as_ref().map(Shard::stats) else { return Ok(()) };
         let id = self.id;
         require!(NoPanic, stats.panics == 0, "the Raft library panicked on {id}");

@@ -13,7 +13,8 @@ use std::task::{Context, Poll, Waker};
 use baton_proto::admin::{AdminMessage, Command, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
-    Generation, Grant, HostId, Link, Message, Op, Party, Placement, ShardId, Time, VolumeId,
+    ControlId, Generation, Grant, HostId, Link, Message, Op, Party, Placement, ShardId, Time,
+    VolumeId,
 };
 
 use self::calls::{Call, Calls, Response};
@@ -22,6 +23,8 @@ use self::catalog::{Move, Vm, Volume};
 use self::scripts::Script;
 use crate::check::Verdict;
 use crate::dice::Dice;
+
+pub const CONTROL: Party = Party::Control(ControlId(0));
 
 /// What the scripts share.
 pub struct Desk {

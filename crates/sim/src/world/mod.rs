@@ -8,15 +8,16 @@ mod operate;
 use std::time::Duration;
 
 use baton_proto::limits::FRAME_BYTES_MAX;
-use baton_proto::{ControlId, HostId, Message, NodeId, Output, Party, ShardId, Time};
+use baton_proto::{HostId, Message, NodeId, Output, Party, ShardId, Time};
+use baton_store::Config;
 
 pub use self::faults::Fault;
 pub use self::losses::Backup;
 use self::losses::Losses;
 pub use self::operate::Shape;
 use crate::check::{Verdict, Wiretap, require};
-use crate::clock::Clock;
-use crate::controller::Controller;
+use crate::clock::{Clock, NEVER};
+use crate::controller::{CONTROL, Controller};
 use crate::dice::{Dice, us};
 use crate::guest::{Load, Logbook};
 use crate::host::Host;
@@ -25,7 +26,6 @@ use crate::node::Node;
 use crate::trace::Trace;
 use crate::traffic::{Kind, Traffic};
 
-const NEVER: Time = Time(u64::MAX);
 /// A process that asks for this many turns in a row, with no input and no wait, is spinning.
 const IDLE_TURNS_MAX: u32 = 1000;
 
@@ -73,12 +73,13 @@ pub struct World {
 impl World {
     fn empty(mut dice: Dice, &Shape { nodes, hosts, memory, .. }: &Shape, trace: Trace) -> Self {
         let shard = |n| ShardId { node: NodeId(n as u64), index: 0 };
-        let nodes: Vec<_> = (0..nodes).map(|n| Node::new(shard(n), dice.fork(), memory)).collect();
+        let nodes: Vec<_> =
+            (0..nodes).map(|n| Node::new(shard(n), dice.fork(), memory, Config::tiny())).collect();
         let host_ids = (nodes.len()..).take(hosts).map(|pid| HostId(pid as u64));
         let hosts: Vec<_> = host_ids.map(|id| Host::new(id, dice.fork())).collect();
         let parties = (nodes.iter().map(|node| Party::Shard(node.id)))
             .chain(hosts.iter().map(|host| Party::Host(host.id)))
-            .chain([Party::Control(ControlId((nodes.len() + hosts.len()) as u64))]);
+            .chain([CONTROL]);
         let machine = |party| Machine {
             party,
             clock: Clock::new(Time(0), Time(0)),
@@ -176,11 +177,15 @@ impl World {
                 had_input = true;
             }
         }
-        let wake_at = match self.role(pid) {
+        let (outputs, wake_at) = match self.role(pid) {
             Role::Node(node) => self.turn_node(node, &clock)?,
-            Role::Host(host) => self.turn_host(pid, host, &clock)?,
-            Role::Controller => self.turn_controller(pid)?,
+            Role::Host(host) => {
+                let Self { hosts, load, logbook, wiretap, .. } = self;
+                hosts[host].turn((now, &clock), load, logbook, wiretap)?
+            }
+            Role::Controller => self.turn_controller()?,
         };
+        self.emit(pid, outputs)?;
         let machine = &mut self.machines[pid];
         machine.wake_at = wake_at;
         machine.busy_until = now + self.dice.span(us(5), us(150));
@@ -193,62 +198,33 @@ impl World {
         let (now, party) = (self.now, self.machines[from].party);
         let local = self.machines[to].clock.read(now);
         self.trace.note(now, format_args!("{to} from {from}: {input:?}"));
-        match (self.role(to), input) {
-            (Role::Node(node), input) => {
-                let shard = self.nodes[node].shard.as_mut().expect("it is running");
-                match input {
-                    Input::Message(message) => shard.handle_message(local, party, message),
-                    Input::Link(link) => shard.handle_link(local, party, link),
-                }
-            }
-            (Role::Host(host), Input::Message(message)) => {
-                self.hosts[host].handle_message(now, local, party, message);
-            }
-            (Role::Host(host), Input::Link(link)) => {
-                self.hosts[host].agent().handle_link(local, party, link);
-            }
-            (Role::Controller, Input::Message(message)) => {
-                self.controller.handle_message(now, party, message);
-            }
-            (Role::Controller, Input::Link(link)) => self.controller.handle_link(party, link),
+        match self.role(to) {
+            Role::Node(node) => self.nodes[node].handle(local, party, input),
+            Role::Host(host) => self.hosts[host].handle(now, local, party, input),
+            Role::Controller => match input {
+                Input::Message(message) => self.controller.handle_message(now, party, message),
+                Input::Link(link) => self.controller.handle_link(party, link),
+            },
         }
     }
 
-    fn turn_node(&mut self, pid: Pid, clock: &Clock) -> Verdict<Time> {
-        let node = &mut self.nodes[pid];
-        node.disk.device().advance(self.now);
-        let shard = node.shard.as_mut().expect("it is running");
-        shard.turn(clock.read(self.now));
-        let mut outputs: Vec<_> = std::iter::from_fn(|| shard.poll_output()).collect();
-        if !shard.accepts_host_input() {
+    fn turn_node(&mut self, node: Pid, clock: &Clock) -> Verdict<(Vec<Output>, Time)> {
+        let (mut outputs, wake_at) = self.nodes[node].turn(self.now, clock)?;
+        // As the real network layer does, so that hosts which aren't being read don't give up.
+        if !self.nodes[node].running().accepts_host_input() {
             let pong = |host: &Host| Output::Send(Party::Host(host.id), Message::Pong);
             outputs.extend(self.hosts.iter().map(pong));
         }
-        let timeout = clock.reaches(shard.poll_timeout());
-        let wake_at = node.disk.device().next_completion().unwrap_or(NEVER).min(timeout);
-        node.check()?;
-        self.emit(pid, outputs).map(|()| wake_at)
+        Ok((outputs, wake_at))
     }
 
-    fn turn_host(&mut self, pid: Pid, host: usize, clock: &Clock) -> Verdict<Time> {
-        let controller = self.machines[self.controller_pid()].party;
-        let (host, times) = (&mut self.hosts[host], (self.now, clock.read(self.now)));
-        host.turn(times, &self.load, &mut self.logbook, &mut self.wiretap)?;
-        let mut outputs: Vec<_> = std::iter::from_fn(|| host.agent().poll_output()).collect();
-        outputs.extend(host.done.drain(..).map(|done| Output::Send(controller, done)));
-        let timeout = host.agent().poll_timeout().map_or(NEVER, |at| clock.reaches(at));
-        let bursts = host.guests.values().filter_map(|guest| guest.next_burst(&self.load));
-        let wake_at = bursts.fold(timeout, Time::min);
-        self.emit(pid, outputs).map(|()| wake_at)
-    }
-
-    fn turn_controller(&mut self, pid: Pid) -> Verdict<Time> {
+    fn turn_controller(&mut self) -> Verdict<(Vec<Output>, Time)> {
         for generation in self.controller.turn(self.now)? {
             self.wiretap.note_aborted(generation);
         }
         let sent = self.controller.take_sent().into_iter();
-        self.emit(pid, sent.map(|(to, message)| Output::Send(to, message)).collect())?;
-        Ok(self.controller.poll_timeout().unwrap_or(NEVER))
+        let outputs = sent.map(|(to, message)| Output::Send(to, message)).collect();
+        Ok((outputs, self.controller.poll_timeout().unwrap_or(NEVER)))
     }
 
     fn emit(&mut self, from: Pid, outputs: Vec<Output>) -> Verdict {
@@ -265,7 +241,8 @@ impl World {
     fn send(&mut self, from: Pid, party: Party, message: Message) -> Verdict {
         let to = match party {
             Party::Shard(shard) => pid_of(shard),
-            Party::Host(HostId(pid)) | Party::Control(ControlId(pid)) => pid as Pid,
+            Party::Host(HostId(pid)) => pid as Pid,
+            Party::Control(_) => self.controller_pid(),
         };
         let kind = Kind::of(&message);
         if matches!(kind, Kind::Append | Kind::Snapshot | Kind::Patch) {

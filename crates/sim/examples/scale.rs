@@ -1,0 +1,109 @@
+//! A fleet and one ten times its size, placed by the real placement, through a 3 s glitch of
+//! everything in which a rack is lost. What a node sends and holds must not grow with the fleet.
+//!
+//!     cargo run --release -p baton-sim --example scale
+
+use std::time::Duration;
+
+use baton_control::placement::{Load, Placer, Site};
+use baton_sim::check::Verdict;
+use baton_sim::{Dice, Fleet, ms};
+use cap::Cap;
+use mimalloc::MiMalloc;
+
+#[global_allocator]
+static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
+
+const RACK_NODES: usize = 10;
+const HOSTS_PER_NODE: usize = 6;
+/// Eight volumes to three VMs, as 40,000 are to 15,000.
+const VM_DISKS: [usize; 3] = [2, 3, 3];
+const GLITCH: Duration = ms(3000);
+const GROWTH_MAX: f64 = 1.5;
+
+/// Each is the mean over the nodes, and the greatest.
+struct Figures {
+    calm_messages_per_s: [f64; 2],
+    storm_messages: [f64; 2],
+    memory_mib: [f64; 2],
+}
+
+fn main() -> Verdict {
+    compare([100, 1000], 400)
+}
+
+#[test]
+fn a_node_sends_and_holds_no_more_in_a_fleet_three_times_the_size() -> Verdict {
+    compare([100, 300], 16)
+}
+
+fn compare(nodes: [usize; 2], volumes_per_node: usize) -> Verdict {
+    let (small, large) =
+        (measure(nodes[0], volumes_per_node)?, measure(nodes[1], volumes_per_node)?);
+    println!("per node (mean, most), with nodes:{:>22}{:>22}", nodes[0], nodes[1]);
+    for (name, [mean, most], [large_mean, large_most]) in [
+        ("messages a second, calm", small.calm_messages_per_s, large.calm_messages_per_s),
+        ("messages in the 7 s storm", small.storm_messages, large.storm_messages),
+        ("MiB after it", small.memory_mib, large.memory_mib),
+    ] {
+        println!("{name:34}{mean:11.1}{most:11.1}{large_mean:11.1}{large_most:11.1}");
+        assert!(large_mean <= GROWTH_MAX * mean && large_most <= GROWTH_MAX * most);
+    }
+    Ok(())
+}
+
+fn measure(nodes: usize, volumes_per_node: usize) -> Verdict<Figures> {
+    let mut fleet = Fleet::new(Dice::new(0), nodes, HOSTS_PER_NODE * nodes)?;
+    let mut placer = placer(nodes);
+    let vms = nodes * volumes_per_node * VM_DISKS.len() / VM_DISKS.iter().sum::<usize>();
+    for (vm, disks) in VM_DISKS.into_iter().cycle().take(vms).enumerate() {
+        fleet.add_vm(&Vec::from_iter((0..disks).map(|_| placer.place().expect("there is room"))));
+        if vm % nodes == 0 {
+            fleet.run_for(ms(2))?;
+        }
+    }
+    fleet.run_for(ms(4000))?;
+    fleet.take_sent();
+    fleet.run_for(ms(1000))?;
+    let (calm, before) = (fleet.take_sent(), fleet.targets().clone());
+
+    let lost = Vec::from_iter(0..RACK_NODES);
+    fleet.glitch(GLITCH, &lost);
+    fleet.run_for(GLITCH + ms(4000))?;
+    let mut moved = 0;
+    for (before, after) in before.values().zip(fleet.targets().values()) {
+        let is_lost = lost.contains(before.last().expect("each volume has had a target"));
+        assert_eq!(after.len(), before.len() + usize::from(is_lost), "{before:?} became {after:?}");
+        moved += usize::from(is_lost);
+    }
+    let (volumes, requests, stall) = (before.len(), fleet.answered(), fleet.longest_stall());
+    println!("{nodes} nodes, {volumes} volumes: {moved} changed target, once each, and no other");
+    println!("  {requests} requests checked; the longest stall was {stall:.2?}");
+    assert!(stall <= GLITCH + ms(2000));
+
+    let storm = fleet.take_sent();
+    let weigh = |node| {
+        let (shard, with) = (fleet.take_shard(node), ALLOCATOR.allocated());
+        drop(shard);
+        (with - ALLOCATOR.allocated()) as f64 / f64::from(1 << 20)
+    };
+    Ok(Figures {
+        calm_messages_per_s: spread(calm.iter().map(|&sent| sent as f64)),
+        storm_messages: spread(storm[RACK_NODES..].iter().map(|&sent| sent as f64)),
+        memory_mib: spread((RACK_NODES..nodes).map(weigh)),
+    })
+}
+
+fn placer(nodes: usize) -> Placer {
+    let site =
+        |n| Site { node: Fleet::shard_id(n).node, rack: (n / RACK_NODES).to_string(), shards: 1 };
+    let mut placer = Placer::new(&Vec::from_iter((0..nodes).map(site)), 0);
+    let load = Load { up: true, capacity_bytes: 1 << 48, ..Load::default() };
+    (0..nodes).for_each(|node| placer.set_load(Fleet::shard_id(node), load));
+    placer
+}
+
+fn spread(values: impl ExactSizeIterator<Item = f64>) -> [f64; 2] {
+    let count = values.len() as f64;
+    values.fold([0.0; 2], |[mean, most], value| [mean + value / count, most.max(value)])
+}

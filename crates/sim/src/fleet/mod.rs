@@ -1,0 +1,217 @@
+//! Thousands of processes, to see what each node sends and holds as the cluster grows.
+//!
+//! The shards, stores, agents and checks are those of a [`World`](crate::World), but all processes
+//! move in step over a plainer network. Time on the processor is not modelled.
+
+mod fabric;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_core::shard::{Memory, Shard};
+use baton_proto::admin::{AdminMessage, Command, Export, ExportedVolume, Limits};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Generation, Grant, HostId, Link, Message, NodeId, Output, Party};
+use baton_proto::{ShardId, State, Time, VolumeId};
+use baton_store::{Config, LogStore};
+
+use self::fabric::Fabric;
+use crate::check::{Verdict, Wiretap};
+use crate::clock::Clock;
+use crate::controller::CONTROL;
+use crate::dice::{Dice, ms, us};
+use crate::guest::{Load, Logbook, VOLUME_BLOCKS, VOLUME_SECTORS};
+use crate::host::Host;
+use crate::network::{Input, Pid};
+use crate::node::Node;
+
+const STEP: Duration = us(500);
+/// One host in this many has busy guests. The rest are idle.
+const BUSY_HOSTS: usize = 50;
+const BUSY: Load = Load { pause: Some(ms(400)), depth: 1, trim_percent: 0, ..Load::STEADY };
+
+pub struct Fleet {
+    now: Time,
+    nodes: Vec<Node>,
+    hosts: Vec<Host>,
+    /// These three are by process: the nodes, and then the hosts.
+    clocks: Vec<Clock>,
+    wake_at: Vec<Time>,
+    sent: Vec<u64>,
+    fabric: Fabric,
+    logbook: Logbook,
+    wiretap: Wiretap,
+    generation: Generation,
+    /// For each volume, the nodes that have reported becoming its target.
+    targets: BTreeMap<VolumeId, Vec<Pid>>,
+}
+
+impl Fleet {
+    pub fn new(mut dice: Dice, nodes: usize, hosts: usize) -> Verdict<Self> {
+        let (now, pids) = (Time(0), 0..nodes + hosts);
+        let clocks: Vec<_> =
+            pids.map(|_| Clock::new(now, now + dice.span(ms(1000), ms(9000)))).collect();
+        let mut fleet = Self {
+            now,
+            nodes: Vec::new(),
+            hosts: Vec::new(),
+            wake_at: vec![now; clocks.len()],
+            sent: vec![0; clocks.len()],
+            fabric: Fabric::new(dice.fork()),
+            logbook: Logbook::default(),
+            wiretap: Wiretap::default(),
+            generation: Generation(0),
+            targets: BTreeMap::new(),
+            clocks,
+        };
+        for (pid, local) in fleet.clocks.iter().map(|clock| clock.read(now)).enumerate() {
+            if pid < nodes {
+                let mut node =
+                    Node::new(Self::shard_id(pid), dice.fork(), Memory::DEFAULT, Config::default());
+                node.start(local, &mut dice)?;
+                node.running().handle_link(local, CONTROL, Link::Up);
+                fleet.nodes.push(node);
+            } else {
+                fleet.hosts.push_mut(Host::new(HostId(pid as u64), dice.fork())).start(now, local);
+            }
+        }
+        fleet.run_for(ms(20))?;
+        Ok(fleet)
+    }
+
+    pub fn shard_id(node: Pid) -> ShardId {
+        ShardId { node: NodeId(node as u64), index: 0 }
+    }
+
+    /// Creates a VM's volumes on these shards, already owned by the next host in turn.
+    pub fn add_vm(&mut self, placements: &[[ShardId; REPLICAS]]) {
+        let vm = self.generation.0 as usize;
+        let host = self.nodes.len() + vm % self.hosts.len();
+        self.generation.0 += 1;
+        let grant = Grant { generation: self.generation, host: HostId(host as u64) };
+        let volumes = placements.iter().map(|&shards| self.create(shards, grant)).collect();
+        let export = Export { attachment: vm.to_string(), grant, claimed: true, volumes };
+        self.command(host, Command::Export(Box::new(export)));
+    }
+
+    /// Cuts every path for a while. The `lost` nodes never come back.
+    pub fn glitch(&mut self, span: Duration, lost: &[Pid]) {
+        self.fabric.glitch(self.now, self.now + span, |pid| !lost.contains(&pid));
+        lost.iter().for_each(|&node| self.nodes[node].shard = None);
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Verdict {
+        let end = self.now + span;
+        while self.now < end {
+            self.now = self.now + STEP;
+            for (to, from, input) in self.fabric.step(self.now) {
+                self.deliver(self.party(from), to, input);
+            }
+            for pid in 0..self.wake_at.len() {
+                if self.wake_at[pid] <= self.now {
+                    self.turn(pid)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// How many messages each node has sent since this was last asked.
+    pub fn take_sent(&mut self) -> Vec<u64> {
+        self.sent[..self.nodes.len()].iter_mut().map(std::mem::take).collect()
+    }
+
+    pub fn targets(&self) -> &BTreeMap<VolumeId, Vec<Pid>> {
+        &self.targets
+    }
+
+    /// The longest that any request has waited, answered or not.
+    pub fn longest_stall(&self) -> Duration {
+        let guests = self.hosts.iter().flat_map(|host| host.guests.values());
+        let waits = guests.filter_map(|guest| Some(self.now - guest.waiting_since()?));
+        waits.fold(self.logbook.longest_stall, Duration::max)
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.logbook.answered
+    }
+
+    /// Takes a node's shard away, so that its memory can be weighed. Its disk stays.
+    pub fn take_shard(&mut self, node: Pid) -> Option<Shard<LogStore<crate::SimDisk>>> {
+        self.nodes[node].shard.take()
+    }
+
+    fn create(&mut self, shards: [ShardId; REPLICAS], grant: Grant) -> ExportedVolume {
+        let volume = VolumeId(self.targets.len() as u64 + 1);
+        let founder =
+            |shard: ShardId| (shard, self.nodes[shard.node.0 as Pid].running().report().disk);
+        let mut state = State::new(VOLUME_BLOCKS, shards.map(founder));
+        state.ownership.offer(grant);
+        state.ownership.claim(grant);
+        for shard in shards {
+            let state = Box::new(state.clone());
+            self.command(shard.node.0 as Pid, Command::Create { volume, state });
+        }
+        self.targets.insert(volume, Vec::new());
+        self.logbook.history.add_volume(volume, VOLUME_SECTORS);
+        let (name, shards, limits) = (volume.to_string(), shards.to_vec(), Limits::default());
+        ExportedVolume { id: volume, name, size_blocks: VOLUME_BLOCKS, shards, limits }
+    }
+
+    fn command(&mut self, to: Pid, command: Command) {
+        let message = Message::Admin(AdminMessage::Command { tag: 0, command });
+        self.deliver(CONTROL, to, Input::Message(message));
+    }
+
+    fn deliver(&mut self, from: Party, to: Pid, input: Input) {
+        let local = self.clocks[to].read(self.now);
+        self.wake_at[to] = self.now;
+        match to.checked_sub(self.nodes.len()) {
+            None => self.nodes[to].handle(local, from, input),
+            Some(host) => self.hosts[host].handle(self.now, local, from, input),
+        }
+    }
+
+    fn turn(&mut self, pid: Pid) -> Verdict {
+        let (now, clock) = (self.now, &self.clocks[pid]);
+        let (outputs, wake_at) = match pid.checked_sub(self.nodes.len()) {
+            None => self.nodes[pid].turn(now, clock)?,
+            Some(host) => {
+                let load = if host % BUSY_HOSTS == 0 { &BUSY } else { &Load::IDLE };
+                self.hosts[host].turn((now, clock), load, &mut self.logbook, &mut self.wiretap)?
+            }
+        };
+        self.wake_at[pid] = wake_at;
+        outputs.into_iter().try_for_each(|output| self.emit(pid, output))
+    }
+
+    fn emit(&mut self, from: Pid, output: Output) -> Verdict {
+        match output {
+            Output::Connect(shard) => self.fabric.connect(from, shard.node.0 as Pid),
+            Output::Forget(_) => {}
+            Output::Send(to, message) => {
+                self.sent[from] += 1;
+                self.wiretap.observe(self.party(from), to, &message)?;
+                match (to, message) {
+                    (
+                        Party::Shard(ShardId { node: NodeId(to), .. }) | Party::Host(HostId(to)),
+                        message,
+                    ) => {
+                        self.fabric.send(from, to as Pid, message);
+                    }
+                    (_, Message::Admin(AdminMessage::Report(report))) => {
+                        for takeover in &report.takeovers {
+                            self.targets.entry(takeover.volume).or_default().push(from);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn party(&self, pid: Pid) -> Party {
+        self.nodes.get(pid).map_or(Party::Host(HostId(pid as u64)), |node| Party::Shard(node.id))
+    }
+}
