@@ -37,6 +37,8 @@ pub struct Load {
     /// anywhere.
     pub partial_percent: u64,
     pub large_percent: u64,
+    /// All other requests fall in the first block or two.
+    pub is_narrow: bool,
 }
 
 impl Load {
@@ -47,6 +49,7 @@ impl Load {
         trim_percent: 5,
         partial_percent: 20,
         large_percent: 0,
+        is_narrow: false,
     };
     pub const IDLE: Self = Self { pause: None, ..Self::STEADY };
 }
@@ -128,6 +131,7 @@ impl Guest {
                 let verb = self.choose_verb(now, load, dice);
                 self.request(verb, dice.pick(&self.volumes), choose_sectors(verb, load, dice));
             }
+            self.resumes_at = self.resumes_at.min(now + 8 * pause);
             let is_hasty = dice.percent(25);
             self.burst_at = now + dice.span(if is_hasty { us(100) } else { pause / 4 }, pause);
             if now < self.resumes_at {
@@ -220,6 +224,7 @@ fn choose_sectors(verb: Verb, load: &Load, dice: &mut Dice) -> Range<u64> {
     let (within, longest) = match verb {
         Verb::Trim if dice.percent(20) => (0..VOLUME_BLOCKS, VOLUME_BLOCKS),
         _ if dice.percent(load.large_percent) => (0..VOLUME_BLOCKS, IO_BLOCKS_MAX + 8),
+        _ if load.is_narrow => (0..2, 1),
         Verb::Write => (dice.pick(&HOT_BLOCKS), 2),
         _ => (dice.pick(&HOT_BLOCKS), 6),
     };

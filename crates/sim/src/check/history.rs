@@ -18,7 +18,8 @@ use super::{Verdict, require};
 type Tick = u64;
 const NEVER: Tick = Tick::MAX;
 
-/// A generation, and a run of its agent. A later author's first write shuts out the earlier.
+/// A generation, and a run of its agent. A later generation's first write shuts out an earlier one,
+/// and a later run's first read does too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Author {
     pub generation: Generation,
@@ -164,10 +165,16 @@ impl History {
         if author.generation == *writer && !written.contains(&volume) {
             written.push(volume);
         }
-        for earlier in changes.iter_mut().filter(|change| change.operation.author < author) {
-            earlier.deadline = earlier.deadline.min(tick);
-        }
+        self.shut_out(volume, |earlier| earlier < author);
         Ok(())
+    }
+
+    /// From now on, no change by these authors may take effect.
+    fn shut_out(&mut self, volume: VolumeId, is_shut_out: impl Fn(Author) -> bool) {
+        let changes = self.changes.get_mut(&volume).into_iter().flatten();
+        for change in changes.filter(|change| is_shut_out(change.operation.author)) {
+            change.deadline = change.deadline.min(self.tick);
+        }
     }
 
     /// Every sector of the volume that anyone has tried to write.
@@ -182,13 +189,15 @@ impl History {
     }
 
     pub fn end_read(&mut self, id: u64, data: &[u8]) -> Verdict {
-        let (Operation { volume, sectors, .. }, begun) =
+        let (Operation { volume, sectors, author, .. }, begun) =
             self.reads.remove(&id).expect("it was begun");
         let bytes = (sectors.end - sectors.start) * SECTOR_BYTES;
         require!(FreshReads, data.len() as u64 == bytes, "read #{id} got {} bytes", data.len());
         let found = sectors.clone().zip(data.chunks(SECTOR_BYTES as usize));
         let found = found.map(|(sector, bytes)| (sector, origin(bytes, volume, sector)));
-        self.judge(id, volume, begun, found.collect())
+        self.judge(id, volume, begun, found.collect())?;
+        self.shut_out(volume, |other| other.generation == author.generation && other < author);
+        Ok(())
     }
 
     /// Block status: all that lies outside `allocated` has in effect been read as zeros.

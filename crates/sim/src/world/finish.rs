@@ -7,7 +7,7 @@ use baton_proto::admin::Command;
 use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Blocks, VolumeId};
 
-use super::{World, pid_of};
+use super::{Fault, World, pid_of};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
 use crate::dice::ms;
 use crate::guest::{BLOCK_SECTORS, Load, VOLUME_BLOCKS, Verb};
@@ -42,6 +42,18 @@ impl World {
         self.wiretap.conclude()?;
         self.compare_replicas()?;
         Ok(self)
+    }
+
+    /// Heals all but one node, which is switched off, and demands progress of the rest. That is
+    /// promised only if each volume has been created, and no disk has lost anything.
+    pub fn demand_progress_without(&mut self, node: Pid) -> Verdict {
+        let are_created = self.controller.catalog().volumes.values().all(|v| v.is_created);
+        if !are_created || self.nodes.iter().any(|node| node.has_forgotten) {
+            return Ok(());
+        }
+        self.heal()?;
+        self.inflict(Fault::PowerOff(node), 2 * PROGRESS);
+        self.demand_progress()
     }
 
     /// Every move ends, every request is answered, and each volume takes a new write.

@@ -1,22 +1,18 @@
-//! One seed's run. The seed picks a cluster, a load and a few kinds of trouble, and then strikes at
-//! random. Leaving most kinds out of each run lets the rest go deeper (Groce et al., "Swarm
-//! testing").
+//! All that a swarm can do to its world.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use baton_core::shard::Memory;
-use baton_proto::limits::REPLICAS;
 use baton_proto::{NodeId, Op, ShardId, VolumeId};
 use strum::VariantArray;
 
-use crate::check::{Promise, Verdict, Violation};
-use crate::dice::{Dice, ms, us};
+use super::{Swarm, some_nodes};
+use crate::check::Verdict;
+use crate::dice::{ms, us};
 use crate::guest::{BLOCK_SECTORS, VOLUME_BLOCKS};
-use crate::{Ailments, Backup, Fault, Kind, Load, Pid, Plan, Shape, Trace, Verb, World};
+use crate::{Ailments, Fault, Load, Pid, Plan, Verb};
 
 #[derive(Clone, Copy, Debug, PartialEq, VariantArray)]
-enum Act {
+pub enum Act {
     CutLink,
     Isolate,
     Split,
@@ -37,139 +33,21 @@ enum Act {
     Clock,
     EmptyDisk,
     OldDisk,
+    /// A disk forgets writes whose only other copy is on a target that has fallen silent.
+    Amnesia,
     Rot,
     Flood,
     Migrate,
+    /// Guests hammer one block while their VM moves, or its agent restarts.
+    Frenzy,
     Reattach,
     Place,
     HandOver,
     OldCall,
 }
 
-/// The moments at which a fault may lie in wait.
-const AMBUSHES: [Kind; 10] = {
-    use Kind::*;
-    [Claim, Committed, Appended, Members, Snapshot, Dismiss, Canvass, Ballot, TakeOver, Patch]
-};
-
-/// What a run that kept every promise has done.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
-    pub simulated: Duration,
-    pub requests: u64,
-    pub messages: u64,
-    pub acts: u64,
-    pub target_changes: u64,
-    pub snapshots: u64,
-}
-
-impl std::ops::Add for Tally {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            simulated: self.simulated + other.simulated,
-            requests: self.requests + other.requests,
-            messages: self.messages + other.messages,
-            acts: self.acts + other.acts,
-            target_changes: self.target_changes + other.target_changes,
-            snapshots: self.snapshots + other.snapshots,
-        }
-    }
-}
-
-pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
-    catch_unwind(AssertUnwindSafe(|| Swarm::new(seed, trace)?.run())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
-        let detail = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
-        Err(Violation { promise: Promise::NoPanic, detail })
-    })
-}
-
-struct Swarm {
-    dice: Dice,
-    world: World,
-    vms: usize,
-    acts: Vec<Act>,
-    backups: Vec<Backup>,
-    /// The longest that a fault lasts.
-    longest: Duration,
-}
-
 impl Swarm {
-    fn new(seed: u64, trace: Trace) -> Verdict<Self> {
-        let mut dice = Dice::new(seed);
-        let (nodes, hosts) = (dice.pick(&[3, 3, 4, 4, 5]), dice.pick(&[2, 2, 3]));
-        let disks: &[usize] = dice.pick(&[&[1][..], &[1], &[2], &[3], &[1, 1], &[2, 1], &[2, 2]]);
-        let vm = |&disks: &usize| (0..disks).map(|_| some_nodes(&mut dice, nodes)).collect();
-        let vms = disks.iter().map(vm).collect();
-        let shape =
-            Shape { nodes, hosts, memory: dice.pick(&[Memory::DEFAULT, Memory::TINY]), vms };
-
-        let share = dice.pick(&[15, 30, 50, 100]);
-        let mut acts = vec![dice.pick(Act::VARIANTS)];
-        for &act in Act::VARIANTS {
-            let copies = if dice.percent(share) { dice.pick(&[1, 1, 3]) } else { 0 };
-            acts.extend(std::iter::repeat_n(act, copies));
-        }
-        let longest = dice.pick(&[ms(300), ms(1200), ms(1200), ms(4000)]);
-        let world = World::new(dice.fork(), &shape, trace)?;
-        Ok(Self { dice, world, vms: disks.len(), acts, backups: Vec::new(), longest })
-    }
-
-    fn run(mut self) -> Verdict<Tally> {
-        let load = self.choose_load();
-        self.world.set_load(load);
-        if self.dice.percent(80) {
-            self.world.wait_until_attached()?;
-        }
-        let gap = self.dice.pick(&[ms(100), ms(400), ms(400), ms(1500)]);
-        let ambush_percent = self.dice.pick(&[0, 30, 80]);
-        let (mut acts, end) = (0, self.world.now() + self.dice.span(ms(2000), ms(10_000)));
-        while self.world.now() < end {
-            let sighted = if self.dice.percent(ambush_percent) {
-                self.world.run_until_sent(gap, self.dice.pick(&AMBUSHES))?
-            } else {
-                self.world.run_for(self.dice.span(gap / 16, gap)).map(|()| None)?
-            };
-            let (a, b) = sighted.unwrap_or_else(|| (self.victim(), self.victim()));
-            let (victim, other) = self.dice.pick(&[(a, b), (b, a)]);
-            let act = self.dice.pick(&self.acts);
-            self.act(act, victim, other)?;
-            self.world.run_for(self.dice.span(us(100), gap / 4))?;
-            acts += 1;
-        }
-        // Requests wake what has gone to sleep, and so can hide that it never would have.
-        if self.dice.percent(50) {
-            self.world.set_load(Load::IDLE);
-        }
-        let mut world = self.world.finish()?;
-        let traffic = world.take_traffic();
-        let changes = world.volumes().into_iter().map(|v| world.targets(v).len() as u64 - 1);
-        Ok(Tally {
-            simulated: world.now() - Default::default(),
-            requests: world.answered(),
-            messages: traffic.all_messages(),
-            acts,
-            target_changes: changes.sum(),
-            snapshots: traffic.messages(Kind::Snapshot),
-        })
-    }
-
-    fn choose_load(&mut self) -> Load {
-        let dice = &mut self.dice;
-        let (pause, depth) = dice.pick(&[(30, 1), (60, 3), (150, 4), (400, 12), (3000, 4)]);
-        Load {
-            pause: Some(ms(pause)),
-            depth,
-            read_percent: dice.pick(&[10, 40, 70]),
-            trim_percent: dice.pick(&[0, 5, 30]),
-            partial_percent: dice.pick(&[0, 20, 70]),
-            large_percent: dice.pick(&[0, 0, 0, 2]),
-        }
-    }
-
-    fn act(&mut self, act: Act, victim: Pid, other: Pid) -> Verdict {
+    pub(super) fn act(&mut self, act: Act, victim: Pid, other: Pid) -> Verdict {
         let (volume, node) = (self.volume(), victim % self.world.node_pids().end);
         let Self { dice, world, longest, .. } = self;
         let shortest = if dice.percent(30) { ms(1) } else { *longest / 4 };
@@ -235,6 +113,8 @@ impl Swarm {
             }
             Act::Clock => world.inflict(Fault::Drift(victim, dice.pick(&[10, 50, 200, 500])), span),
             Act::SlowDisk | Act::FailingDisk | Act::FullDisk => self.ail(act, node, span),
+            Act::Amnesia => self.amnesia(volume, span)?,
+            Act::Frenzy => self.frenzy(volume)?,
             Act::EmptyDisk | Act::OldDisk | Act::Rot => self.harm(act, node, span),
             _ => self.operate(act, volume, node),
         }
@@ -265,6 +145,42 @@ impl Swarm {
         }
     }
 
+    fn amnesia(&mut self, volume: VolumeId, span: Duration) -> Verdict {
+        let Self { dice, world, .. } = self;
+        let mut nodes = world.placement(volume);
+        nodes.sort_by_key(|node| (world.targets(volume).last() != Some(node), dice.entropy()));
+        let ([target, forgetter, laggard], everyone) = (nodes, world.everyone());
+        let Some(backup) = world.back_up(forgetter) else { return Ok(()) };
+        world.partition(&[laggard], &everyone, ms(1200));
+        world.run_for(ms(1200))?;
+        world.partition(&[target], &everyone, span + ms(800));
+        if dice.percent(70) && world.may_restore(&backup) {
+            world.restore(&backup, ms(1));
+        } else if world.may_harm(forgetter) {
+            world.wipe(forgetter, ms(1));
+        }
+        Ok(())
+    }
+
+    fn frenzy(&mut self, volume: VolumeId) -> Verdict {
+        let Self { dice, world, load, .. } = self;
+        let (vm, host) = (world.vm_of(volume), dice.choose(world.host_pids()));
+        let (pause, partial_percent) = (Some(ms(1)), 60);
+        world.set_load(Load { pause, depth: 2, partial_percent, is_narrow: true, ..Load::STEADY });
+        world.run_for(ms(2))?;
+        match world.home(vm) {
+            Some(home) if dice.percent(25) => world.inflict(Fault::Kill(home), us(10)),
+            _ => {
+                let abort_after = dice.percent(40).then(|| dice.span(ms(2), ms(12)));
+                let plan = Plan::Migrate { finish_after: ms(15), abort_after };
+                world.begin(vm, host.expect("there are hosts"), plan);
+            }
+        }
+        world.run_for(ms(12))?;
+        world.set_load(*load);
+        Ok(())
+    }
+
     fn operate(&mut self, act: Act, volume: VolumeId, node: Pid) {
         let Self { dice, world, .. } = self;
         let vm = dice.index(self.vms);
@@ -291,23 +207,4 @@ impl Swarm {
             _ => (0..dice.within(1..=5)).for_each(|_| world.repeat_an_old_call()),
         }
     }
-
-    fn volume(&mut self) -> VolumeId {
-        self.dice.pick(&self.world.volumes())
-    }
-
-    /// Targets suffer most, and then the other nodes.
-    fn victim(&mut self) -> Pid {
-        let volume = self.volume();
-        match (self.dice.below(3), self.world.targets(volume).last()) {
-            (0, Some(&target)) => target,
-            (1, _) => self.dice.index(self.world.node_pids().end),
-            _ => self.dice.pick(&self.world.everyone()),
-        }
-    }
-}
-
-fn some_nodes(dice: &mut Dice, nodes: usize) -> [Pid; REPLICAS] {
-    let mut left: Vec<Pid> = (0..nodes).collect();
-    std::array::from_fn(|_| left.swap_remove(dice.index(left.len())))
 }
