@@ -8,11 +8,14 @@ use rustc_hash::FxHashMap;
 use crate::dice::{Dice, ms};
 use crate::network::{Input, Pid};
 
+/// The lower one first.
+type Pair = (Pid, Pid);
+
 pub struct Fabric {
     dice: Dice,
     /// Each pair that wants a connection, and whether it has one.
-    links: FxHashMap<(Pid, Pid), bool>,
-    changes: BTreeMap<Time, Vec<((Pid, Pid), Link)>>,
+    links: FxHashMap<Pair, bool>,
+    changes: BTreeMap<Time, Vec<(Pair, Link)>>,
     /// Receiver, sender, and what arrives in the next step.
     in_flight: Vec<(Pid, Pid, Input)>,
 }
@@ -59,6 +62,6 @@ impl Fabric {
     }
 }
 
-fn pair(a: Pid, b: Pid) -> (Pid, Pid) {
+fn pair(a: Pid, b: Pid) -> Pair {
     (a.min(b), a.max(b))
 }
