@@ -1,0 +1,93 @@
+# The simulator
+
+`crates/sim` runs the real `Shard`, `LogStore` and `Agent` in one thread, from one seed. Only the
+controller is a stand-in: a script of the same calls, which may die at any `await` and repeat any
+call that it has ever made.
+
+    cargo run --release -p baton-sim -- run --seeds 200000     # about 3 ms a seed on 8 cores
+    cargo run --release -p baton-sim -- replay SEED
+
+## Choices
+
+- **No simulation framework.** `madsim` and `turmoil` stand in for tokio, and none of the code under
+  test uses tokio. With at most nine processes, the loop just asks each when it is next due.
+- **The network behaves as `baton-net` does,** since the protocol has no timer for an idle volume
+  and counts on `Link::Up` after a loss. A cut holds messages until the connection is given up. One
+  fault goes beyond TCP: it drops, repeats and reorders messages within a connection.
+- **The checker needs no search.** Each sector says which write it came from, so linearizability
+  comes down to comparing pairs of writes. A second checker reads the wire, where it sees answers
+  that no guest ever gets. Neither looks inside a shard until the end, when each replica's own
+  copy is judged like a guest's read.
+- **Tiny limits.** With the real memory limits a seed, which makes about 220 requests, never met
+  back-pressure. Half the seeds now use `Memory::TINY`.
+- **`stateright`** checks the real `Ownership`. Callers aren't modelled: the state holds every answer
+  so far, and any call that those allow may come at any time. Two disks and two moves with
+  restarted agents have 2,614,500 states, and three disks 2,527,992. Dropping the lead volume breaks
+  P5 and P6; acknowledging before every claim breaks P6 alone.
+
+## The envelope
+
+Cuts, pauses, crashes, power cuts, slow, full and failing disks and bad clocks overlap freely, on
+every process at once. Faults that destroy data are held to this (`world/losses.rs`):
+
+- One node's disk is harmed at a time, until each volume has three whole replicas again.
+- An old disk is one that the catalog and one fellow of each replica can tell is old, and those
+  fellows don't crash until it is found out.
+- A flipped bit spares the disk's last four durable writes. After a crash, damage in the last commit
+  looks just like a torn write that nobody was told of.
+
+So the owner's `seen` stamp, the last defence against an old disk, is never needed here: a halted
+target counts as a violation. Growing and deleting volumes, and I/O limits, aren't simulated.
+
+## Can it fail?
+
+Of 300 seeds, the planted bugs were caught by: no fence 74, an early acknowledgement 25, a resend
+applied twice 47, a dropped request 120, a torn abort 17, and a deposed target's read **none**. That
+one needs a target cut off together with a host that reads, so the swarm got an act that does just
+so; 5 of 500 seeds then caught it.
+
+Then 17 one-line mutants were made by hand, and each run on 1,500 seeds.
+
+| Mutant | Seeds that caught it |
+| --- | --- |
+| A write overtakes the read that widens another | 386 |
+| A new target reads before its first commit | 151 |
+| A disk bears any mark | 82 |
+| The cleaner leaves unapplied entries behind | 67 |
+| A follower acknowledges before its flush; a vote isn't flushed | 8; 7 |
+| A write is acknowledged before all claims | 3 |
+| A patch speaks for its sender's own gaps | 2 |
+| No flush on opening; a snapshot drops committed entries | 1; 1 |
+| A replica needs no voucher | 0, and 7 with the new act `Amnesia` |
+| A partial write reads before the claim | 0, and 1 with the new act `Frenzy` |
+| A read shares a confirmation that began before it | 0 |
+| A read doesn't wait for the session | 0 |
+| A freed segment is reused before that is flushed | 0 |
+| A patch omits blocks written past the gaps | 0 |
+| A change of members is logged before the last is applied | 0 |
+
+The last five are blind spots at that many seeds. They weren't tried on more.
+
+## Scale
+
+`examples/scale.rs` places 400 volumes a node with the real `Placer`, in racks of ten, one shard a
+node, six hosts a node, one host in fifty busy. Everything is cut off for 3 s, and one rack never
+returns. All figures are simulated, and time on the processor isn't modelled.
+
+| Per node: mean, and most | 100 nodes, 40,000 volumes | 1,000 nodes, 400,000 volumes |
+| --- | --- | --- |
+| Messages a second, calm | 397, 441 | 396, 494 |
+| Messages in the 7 s from the cut | 3,931, 5,802 | 3,305, 6,103 |
+| MiB of heap afterwards, nearly no data | 4.7, 4.9 | 4.7, 4.9 |
+| Volumes that changed target, each once | 4,000 | 4,002 |
+| Longest stall | 3.73 s | 3.68 s |
+
+It takes nine minutes and 16 GB. The small version in the tests first compared 40 nodes with 400, and
+failed, at 184 messages a second against 310: four racks are too few to give a node its full number
+of peers. It now compares 100 with 300.
+
+## Fuzzing
+
+`fuzz/run` gave each target a minute: NBD 1.1 million inputs, the wire 9.3 million, three live shards
+84,000, the journal 38,000. None crashed. Nonsense from another node does reach the Raft library's
+assertions, which the shard catches, as it was built to.
