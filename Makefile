@@ -3,7 +3,7 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 BATON := $(TARGET)/release/baton
 
-.PHONY: help build demo test lint setup compare
+.PHONY: help build demo test check lint setup compare
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -19,6 +19,12 @@ demo: build ## Drain a small fleet under load, through a zombie host and a node 
 test: lint ## Lint, then run every test, those with real clusters and guests included
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
+	python3 -m unittest discover -s check -t .
+	$(MAKE) check ARGS="--minutes 1 --seed 1"
+
+check: build ## Run the independent check of the promises (ARGS=--help for options)
+	@scripts/setup.sh check
+	python3 -m check --baton $(BATON) $(ARGS)
 
 lint: setup ## Check formatting, and run clippy with warnings denied
 	cargo fmt --all --check

@@ -1,18 +1,20 @@
 #!/bin/bash
 # Installs what a make target needs on Debian 12, and returns at once if it is all there.
 #
-#   setup.sh build|demo|test|compare
+#   setup.sh build|demo|check|test|compare
 #
 # Packages are installed as root, or through sudo. None of their services is started or enabled.
 set -euo pipefail
 
 build_packages=(gcc libc6-dev)
 demo_packages=(iproute2 nftables)
+check_packages=(iproute2 nftables python3)
 test_packages=(
     busybox-static e2fsprogs qemu-system-x86          # a real guest
     fio libnbd-bin qemu-utils                         # real NBD clients
     libvirt-clients libvirt-daemon                    # the libvirt recipe
     chromium curl etcd-server jq prometheus systemd   # what an operator uses
+    python3                                           # the independent check
 )
 compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-extra qemu-utils)
 
@@ -116,6 +118,7 @@ trap 'rm -rf "$scratch"' EXIT
 
 case ${1:-} in
 build) install_packages "${build_packages[@]}" ;;
+check) install_packages "${build_packages[@]}" "${check_packages[@]}" ;;
 demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
 compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
 test)
@@ -123,5 +126,5 @@ test)
     fetch_guest_kernel
     install_rust_tools
     ;;
-*) fail "usage: $0 build|demo|test|compare" ;;
+*) fail "usage: $0 build|demo|check|test|compare" ;;
 esac

@@ -1,0 +1,1 @@
+"""An independent check of Baton's promises. See README.md."""

@@ -1,0 +1,121 @@
+"""Records what clients send and get back while Baton is hurt, and judges it by the promises."""
+
+import argparse
+import asyncio
+import hashlib
+import logging
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import traceback
+from pathlib import Path
+
+from . import judge, record
+from .api import Api
+from .cluster import Cluster
+from .faults import FAULTS
+from .report import report
+from .run import run
+
+IN_NAMESPACE = "BATON_CHECK_IN_NAMESPACE"
+
+
+def parse_options():
+    def names(text):
+        return text.split(",")
+
+    parser = argparse.ArgumentParser("python3 -m check", description=__doc__)
+    add = parser.add_argument
+    add("--baton", type=Path, default=Path("target/release/baton"), metavar="PATH")
+    add("--minutes", type=float, default=3, help="how long faults go on (default: 3)")
+    add("--seed", type=int, default=random.randrange(10**6), help="default: a random one")
+    add("--dir", type=Path, help="where to make the run's folder, which is kept if it fails")
+    add("--keep", action="store_true", help="keep the record and the logs of a pass too")
+    add("--vms", type=int, default=6)
+    add("--think-ms", type=float, default=30, help="mean pause after a request (default: 30)")
+    add("--nodes", type=int, default=4)
+    add("--cores-per-node", type=int, default=1)
+    add("--faults", type=names, default=list(FAULTS), metavar="A,B", help=", ".join(FAULTS))
+    add = parser.add_argument_group("a running cluster, with faults from outside").add_argument
+    add("--hosts", type=names, metavar="A,B",
+        help="its agents on this machine; needs BATON_API, BATON_TOKEN and, for TLS, BATON_CA")
+    add("--judge", type=Path, metavar="RECORD", help="run nothing, and judge this record")
+    add("--outages", type=Path, metavar="FILE",
+        help="times with no majority, or no agent: lines of `START END [HOST]` in Unix time")
+    options = parser.parse_args()
+    if unknown := set(options.faults) - set(FAULTS):
+        parser.error(f"no such fault: {', '.join(unknown)}")
+    return options
+
+
+def enter_namespace():
+    """Starts again in a network namespace, where packet filters can touch nothing else."""
+    if IN_NAMESPACE not in os.environ:
+        os.environ[IN_NAMESPACE] = "1"
+        os.environ["PATH"] += ":/usr/sbin:/sbin"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *sys.orig_argv])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def run_locally(options, folder, recorder):
+    digest = hashlib.sha256(options.baton.read_bytes()).hexdigest()
+    print(f"{options.baton} has SHA-256 {digest}", flush=True)
+    cluster = Cluster(options.baton.resolve(), folder / "cluster", [
+        f"--nodes={options.nodes}", "--hosts=3", f"--cores-per-node={options.cores_per_node}",
+        f"--capacity={512 * options.cores_per_node}M"])  # Small, so that space is soon reused.
+    try:
+        cluster.wait_ready()
+        asyncio.run(run(options, Api(cluster.api, cluster.token), recorder, cluster))
+    finally:
+        cluster.stop()
+
+
+def make_record(options, folder):
+    recorder = record.Recorder(folder / "record.jsonl", seed=options.seed)
+    try:
+        if options.hosts:
+            env = os.environ
+            api = Api(env["BATON_API"].split(",")[0], env["BATON_TOKEN"], env.get("BATON_CA"))
+            asyncio.run(run(options, api, recorder))
+        else:
+            run_locally(options, folder, recorder)
+    except Exception:  # What was recorded until then is still worth judging.
+        recorder.add("cut_short", error=traceback.format_exc())
+    finally:
+        recorder.close()
+
+
+def passes(path, outages):
+    entries = record.load(path)
+    if outages:
+        record.add_outages(entries, outages)
+    violations = judge.violations(entries)
+    report(entries, violations)
+    return not violations
+
+
+def main():
+    options = parse_options()
+    if options.judge:
+        return 0 if passes(options.judge, options.outages) else 1
+    if not options.hosts:
+        enter_namespace()
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of each write to a dead agent.
+    folder = Path(tempfile.mkdtemp(prefix=f"baton-check-{options.seed}-", dir=options.dir))
+    print(f"Seed {options.seed}, in {folder}", flush=True)
+    make_record(options, folder)
+    has_passed = passes(folder / "record.jsonl", options.outages)
+    if has_passed and not options.keep:
+        shutil.rmtree(folder)
+    else:
+        print(f"The record and the logs are in {folder}")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,276 @@
+"""The faults. Each starts from a healthy cluster, and keeps within docs/PROMISES.md."""
+
+import asyncio
+import contextlib
+import signal
+from asyncio import sleep, to_thread
+
+from .cluster import cut
+
+LONG_S = 11.5  # Longer than the 10 s of P4, so that sitting a fault out can't pass.
+GLITCH_S = 3
+FAULTS = {}
+
+
+def fault(most_changes):
+    """Registers a fault, with the target changes that it may cause a volume (None: any)."""
+    def register(method):
+        FAULTS[method.__name__.replace("_", "-")] = method, most_changes
+        return method
+    return register
+
+
+class Nemesis:
+    def __init__(self, cluster, api, watch, recorder, rng):
+        self._cluster, self._api, self._watch = cluster, api, watch
+        self._recorder, self._rng = recorder, rng
+        self._nodes, self._hosts = cluster.nodes, cluster.hosts
+        # Damage may lie unnoticed, so only one node ever gets any: a good copy is always left.
+        self._rotten = rng.choice(self._nodes)
+
+    async def run(self, names, seconds):
+        """Deals the faults from a shuffled deck, so that all come before any comes twice."""
+        deadline, deck = self._recorder.now() + seconds, []
+        epochs = await self._watch.wait_healthy()
+        while epochs and self._recorder.now() < deadline:
+            deck = deck or self._rng.sample(names, len(names))
+            epochs = await self._inflict(deck.pop(), epochs)
+
+    async def _inflict(self, name, epochs):
+        method, most_changes = FAULTS[name]
+        start = self._recorder.now()
+        print(f"{start:6.1f} s  {name}", flush=True)
+        victims = await method(self)
+        await sleep(1)
+        await self._revive_crashed()
+        after = await self._watch.wait_healthy()
+        self._recorder.add("fault", name=name, victims=[victim.name for victim in victims],
+                           start=start, end=self._recorder.now(), most_changes=most_changes,
+                           before=epochs, after=after)
+        await self._revive_crashed()
+        for node in self._nodes:
+            counters = await to_thread(node.counters)
+            self._recorder.add("counters", node=node.name, time=self._recorder.now(), **{
+                name: counters.get(f"baton_node_{name}_total", 0)
+                for name in ("halts", "replica_panics", "damaged_blocks", "quarantines")})
+        return after
+
+    # One node, or one rack.
+
+    @fault(1)
+    async def kill_node(self):
+        return await self._hold(self._killed([self._node()]))
+
+    @fault(1)
+    async def restart_node(self):
+        return await self._hold(self._killed([self._node()]), 0)
+
+    @fault(1)
+    async def pause_node(self):
+        return await self._hold(self._paused([self._node()]))
+
+    @fault(1)
+    async def cut_rack(self):
+        rack = self._node().rack
+        return await self._hold(self._cut([node for node in self._nodes if node.rack == rack]))
+
+    @fault(1)
+    async def cut_node_one_way(self):
+        return await self._hold(self._cut([self._node()], ways=[self._rng.choice((1, -1))]))
+
+    @fault(1)
+    async def flap_link(self):
+        one, other, _ = self._one_of_each_rack()
+        for _ in range(4):
+            await self._hold(self._cut([one], [other]), self._rng.uniform(0.2, 1))
+            await sleep(self._rng.uniform(0.1, 0.6))
+        return [one, other]
+
+    @fault(1)
+    async def kill_node_and_controller(self):
+        return await self._hold(self._killed([self._node(), *self._cluster.controllers]))
+
+    # Disks.
+
+    @fault(1)
+    async def empty_disk(self):
+        async with self._killed([self._node()]) as (node,):
+            await to_thread(node.empty_disk)
+        return [node]
+
+    @fault(2)  # It is killed twice.
+    async def old_disk(self):
+        node = await self._back_up(self._node())
+        async with self._killed([node]):
+            await to_thread(node.restore_disk)
+        return [node]
+
+    @fault(None)
+    async def old_disk_beside_laggard(self):
+        """The only replica with the latest writes is silent. The other two must not go on."""
+        old, laggard, witness = self._one_of_each_rack()
+        await self._back_up(old)
+        async with contextlib.AsyncExitStack() as later:
+            async with self._paused([laggard]):
+                await sleep(2)
+                later.enter_context(self._outage())
+                await later.enter_async_context(self._paused([witness]))
+                async with self._killed([old]):
+                    await to_thread(old.restore_disk)
+            await sleep(GLITCH_S)
+        return [old, laggard, witness]
+
+    @fault(None)  # A target with a damaged disk may hand over at any time.
+    async def flip_bits(self):
+        await to_thread(self._rotten.flip_bits, self._rng, 500)
+        await sleep(2)
+        return [self._rotten]
+
+    @fault(None)
+    async def flip_bits_while_down(self):
+        async with self._killed([self._rotten]):
+            await to_thread(self._rotten.flip_bits, self._rng, 500)
+        return [self._rotten]
+
+    # No majority.
+
+    @fault(None)
+    async def kill_two_nodes(self):
+        with self._outage():
+            async with self._killed(self._one_of_each_rack()[:2]) as nodes:
+                await sleep(GLITCH_S)
+                _, status = await self._api.call("GET", "/status")
+                self._recorder.add("status", time=self._recorder.now(),
+                                   health=status.get("health"), problems=status.get("problems"))
+        return nodes
+
+    @fault(None)
+    async def kill_all_nodes(self):
+        with self._outage():
+            return await self._hold(self._killed(self._nodes), 0.5)
+
+    @fault(None)
+    async def kill_everything(self):
+        with self._outage(), self._outage(self._hosts):
+            return await self._hold(self._killed(self._cluster.processes), 0.5)
+
+    # What must move no target.
+
+    @fault(0)
+    async def cut_everything(self):
+        everything = self._cluster.processes
+        with self._outage():
+            return await self._hold(self._cut(everything, everything), GLITCH_S)
+
+    @fault(0)
+    async def cut_all_hosts(self):
+        with self._outage():
+            return await self._hold(self._cut(self._hosts), GLITCH_S)
+
+    @fault(0)
+    async def cut_host_from_node(self):
+        node = self._node()
+        return [node, *await self._hold(self._cut([self._host()], [node]), LONG_S)]
+
+    @fault(0)
+    async def kill_agent(self):
+        host = self._host()
+        with self._outage([host]):
+            return await self._hold(self._killed([host]), self._rng.choice((0, 2)))
+
+    @fault(0)
+    async def pause_agent(self):
+        """Its VMs are moved away meanwhile, so it wakes as a zombie with writes in flight."""
+        host = self._host()
+        with self._outage([host]):
+            return await self._hold(self._paused([host]), 10)
+
+    @fault(0)
+    async def kill_controller(self):
+        for _ in range(3):
+            await self._hold(self._killed(self._cluster.controllers), self._rng.random())
+            await sleep(self._rng.random())
+        return self._cluster.controllers
+
+    @fault(0)
+    async def pause_controller(self):
+        return await self._hold(self._paused(self._cluster.controllers), GLITCH_S)
+
+    @fault(0)
+    async def false_reports(self):
+        for volume, epoch in (await self._watch.wait_healthy() or {}).items():
+            await asyncio.gather(*(
+                self._api.require("POST", f"/volumes/{volume}/republish",
+                                  {"host": host.name, "epoch": reported})
+                for host in self._hosts for reported in [epoch, max(epoch - 1, 1)] * 8))
+        return []
+
+    # The means.
+
+    def _node(self):
+        return self._rng.choice(self._nodes)
+
+    def _host(self):
+        return self._rng.choice(self._hosts)
+
+    def _one_of_each_rack(self):
+        shuffled = self._rng.sample(self._nodes, len(self._nodes))
+        return list({node.rack: node for node in shuffled}.values())
+
+    def _note_crash(self, process):
+        if has_crashed := process.should_run and process.has_exited():
+            self._recorder.add("crash", name=process.name, time=self._recorder.now(),
+                               last_words=process.last_words())
+        return has_crashed
+
+    async def _revive_crashed(self):
+        """The run has failed by now, but may have more to find."""
+        for process in filter(self._note_crash, self._cluster.processes):
+            if process is self._rotten:
+                await to_thread(process.empty_disk)
+            await process.start()
+
+    async def _back_up(self, node):
+        """Copies a disk, and lets the copy grow older than the 2 s that the catalog can tell."""
+        async with self._killed([node]):
+            await to_thread(node.copy_disk)
+        await sleep(1)
+        await self._watch.wait_healthy()
+        await sleep(3)
+        return node
+
+    async def _hold(self, harm, seconds=None):
+        async with harm as victims:
+            await sleep(self._rng.choice((1, 3, LONG_S)) if seconds is None else seconds)
+        return victims
+
+    @contextlib.contextmanager
+    def _outage(self, hosts=()):
+        """Records a time that doesn't count toward the 10 s: for some hosts, or else for all."""
+        start = self._recorder.now()
+        yield
+        for name in [host.name for host in hosts] or [None]:
+            self._recorder.add("outage", start=start, end=self._recorder.now(), host=name)
+
+    @contextlib.asynccontextmanager
+    async def _killed(self, processes):
+        for process in processes:
+            self._note_crash(process)
+            process.kill()
+        yield processes
+        await asyncio.gather(*(process.start() for process in processes))
+
+    @contextlib.asynccontextmanager
+    async def _paused(self, processes):
+        for process in processes:
+            process.signal(signal.SIGSTOP)
+        yield processes
+        for process in processes:
+            process.signal(signal.SIGCONT)
+
+    @contextlib.asynccontextmanager
+    async def _cut(self, these, those=None, ways=(1, -1)):
+        those = those or [process for process in self._cluster.processes if process not in these]
+        await cut(*((these, those)[::way] for way in ways))
+        yield these
+        await cut()

@@ -1,0 +1,11 @@
+"""Judges a record. It knows nothing but the record, so a run can be judged again later."""
+
+from . import data, ownership, service
+from .turns import Turns
+
+
+def violations(record):
+    """Returns [(promise, evidence)]."""
+    turns = Turns(record)
+    return [violation for part in (data, ownership, service)
+            for violation in part.violations(record, turns)]

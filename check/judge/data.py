@@ -1,0 +1,195 @@
+"""Each sector must behave as one register that all hosts share: it must be linearizable.
+
+Every write's data is unique, so no search is needed (Gibbons and Korach, "Testing Shared
+Memories", 1997). A write and the reads that saw it show that its value had arrived by the earliest
+of their ends, and had not yet been replaced at the latest of their starts. The history is wrong if
+two values each had to come before the other. Only zeros aren't unique: a read of them needs some
+trim, or the blank disk, that can explain it.
+"""
+
+from bisect import bisect_left
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+from math import inf
+
+from ..payload import ZEROS
+from .promises import ATOMIC, FRESH, ONE_OWNER, SAFE_ABORT, UNDAMAGED, show
+from .turns import CHANGES
+
+BLOCK_SECTORS = 8
+
+
+@dataclass(slots=True)
+class Value:
+    io: object
+    arrived: float
+    lasted: float
+    last_seen_by: object = None
+
+    def __str__(self):
+        return show(self.io) + (f" seen by {show(self.last_seen_by)}" if self.last_seen_by else "")
+
+
+class Best:
+    """Finds, of the items whose time is before a given one, the one with the highest score."""
+
+    def __init__(self, items, time, score):
+        items = sorted(items, key=time)
+        self._times = [time(item) for item in items]
+        self._best = list(accumulate(items, lambda a, b: max(a, b, key=score)))
+
+    def before(self, time):
+        count = bisect_left(self._times, time)
+        return self._best[count - 1] if count else None
+
+
+def violations(record, turns):
+    by_volume = defaultdict(list)
+    for io in record["io"]:
+        if io.op in CHANGES or io.op == "read" and io.result == "ok":
+            by_volume[io.volume].append(io)
+    for ios in by_volume.values():
+        yield from _Volume(ios, turns).violations()
+
+
+def _runs(read):
+    """Yields (writer, first sector, end) for each run of what a read saw."""
+    first = read.first
+    for writer, count in read.saw:
+        yield writer, first, first + count
+        first += count
+
+
+def _edges(io):
+    return io.first, io.first + io.count
+
+
+class _Volume:
+    def __init__(self, ios, turns):
+        self._turns = turns
+        self._reads = [io for io in ios if io.op == "read"]
+        self._changes = [io for io in ios if io.op != "read"]
+        self._writes = {io.id: io for io in ios if io.op == "write"}
+        self._deadlines = self._find_deadlines(ios)
+
+    def violations(self):
+        yield from self._torn_blocks()
+        sightings = []
+        for read in self._reads:
+            for writer, first, end in _runs(read):
+                if promise := writer != ZEROS and self._forbidden(read, writer, first, end):
+                    source = show(self._writes[writer]) if writer in self._writes else "garbage"
+                    yield promise, f"{show(read)} saw {source} at sector {first}"
+                else:
+                    sightings.append((first, end, (read, writer)))
+        changes = [(*_edges(io), io) for io in self._changes]
+        for first, pieces in _cut_into_pieces(changes, sightings):
+            for promise, evidence in self._judge_piece(*pieces):
+                yield promise, f"at sector {first}: {evidence}"
+                break
+
+    def _find_deadlines(self, ios):
+        """The time by which each change has landed, if it ever does."""
+        answers = defaultdict(list)
+        for io in ios:
+            if io.result == "ok":
+                answers[io.turn].append(io)
+        first_answers = {turn: Best(answered, lambda io: -io.start, lambda io: -io.end)
+                         for turn, answered in answers.items()}
+        deadlines = {}
+        for io in self._changes:
+            deadline = inf if io.result in ("closed", "unanswered") else io.end
+            if io.result == "closed" and io.turn in first_answers:
+                # Its agent died. The restarted one's first answer shuts it out.
+                answer = first_answers[io.turn].before(-io.end)
+                deadline = answer.end if answer else inf
+            deadlines[io.id] = min(deadline, self._turns.of(io).fenced)
+        return deadlines
+
+    def _forbidden(self, read, writer, first, end):
+        """Returns the promise that is broken by the mere sight of this write here, if any."""
+        write = self._writes.get(writer)
+        if not write or first < write.first or end > _edges(write)[1] or read.end < write.start:
+            return UNDAMAGED
+        if self._turns.of(write).is_aborted:
+            return SAFE_ABORT
+        return ONE_OWNER if self._turns.of(write).is_fenced_at(write.start) else None
+
+    def _may_land(self, io):
+        turn = self._turns.of(io)
+        return not turn.is_aborted and not turn.is_fenced_at(io.start)
+
+    def _torn_blocks(self):
+        """Within a block, one value can give way to another only where one of them ends."""
+        zero_edges = {edge for io in self._changes if io.op != "write" for edge in _edges(io)}
+
+        def ends_at(writer, edge):
+            if writer == ZEROS:
+                return edge in zero_edges
+            return writer not in self._writes or edge in _edges(self._writes[writer])
+
+        for read in self._reads:
+            for (left, _, edge), (right, _, _) in pairwise(_runs(read)):
+                if edge % BLOCK_SECTORS and not ends_at(left, edge) and not ends_at(right, edge):
+                    yield ATOMIC, f"{show(read)} saw #{left} give way to #{right} at sector {edge}"
+
+    def _judge_piece(self, changes, sightings):
+        changes = [io for io in changes if self._may_land(io)]
+        values = {io.id: Value(io, self._deadlines[io.id], io.start)
+                  for io in changes if io.result == "ok"}
+        blank_reads = []
+        for read, writer in sightings:
+            if writer == ZEROS:
+                blank_reads.append(read)
+                continue
+            if writer not in values:  # It failed, yet it landed.
+                write = self._writes[writer]
+                values[writer] = Value(write, self._deadlines[writer], write.start)
+            value = values[writer]
+            value.arrived = min(value.arrived, read.end)
+            if read.start > value.lasted:
+                value.lasted, value.last_seen_by = read.start, read
+        landed = list(values.values())
+        yield from _owners_out_of_order(landed)
+        yield from _crossed(landed + [Value(read, read.end, read.start) for read in blank_reads])
+        yield from self._unexplained_zeros(blank_reads, changes, landed)
+
+    def _unexplained_zeros(self, blank_reads, changes, landed):
+        trims = Best((io for io in changes if io.op != "write"),
+                     lambda io: io.start, lambda io: self._deadlines[io.id])
+        writes = Best((value for value in landed if value.io.op == "write"),
+                      lambda value: value.arrived, lambda value: value.lasted)
+        for read in blank_reads:
+            trim, write = trims.before(read.end), writes.before(read.start)
+            if write and (not trim or self._deadlines[trim.id] < write.lasted):
+                yield FRESH, f"{show(read)} saw zeros after {write}"
+
+
+def _cut_into_pieces(*groups):
+    """Cuts groups of (first, end, item) at every edge. Yields each piece's items, by group."""
+    edges = sorted({edge for group in groups for first, end, _ in group for edge in (first, end)})
+    index = {edge: at for at, edge in enumerate(edges)}
+    pieces = [[[] for _ in edges] for _ in groups]
+    for group, lists in zip(groups, pieces):
+        for first, end, item in group:
+            for items in lists[index[first]:index[end]]:
+                items.append(item)
+    return zip(edges, zip(*pieces))
+
+
+def _owners_out_of_order(values):
+    newest = Best(values, lambda value: value.arrived, lambda value: value.io.turn)
+    for value in values:
+        other = newest.before(value.lasted)
+        if other and other.io.turn > value.io.turn:
+            yield ONE_OWNER, f"{value} outlived the later owner's {other}"
+
+
+def _crossed(values):
+    values = sorted(values, key=lambda value: value.arrived)
+    longest = Best(values, lambda value: value.arrived, lambda value: value.lasted)
+    for value in values:
+        other = longest.before(min(value.lasted, value.arrived))
+        if other and other.lasted > value.arrived:
+            yield FRESH, f"{other} outlived {value}"

@@ -1,0 +1,21 @@
+"""The names under which violations are reported, and how evidence is put."""
+
+FRESH = "P1, P3: an acknowledged write stays, and every later read reflects it"
+ONE_OWNER = "P2, P6: once a new owner has any of a VM's disks, no earlier owner writes to any"
+ONE_TARGET = "P4: a volume has one target at a time"
+TEN_SECONDS = "P4: I/O stalls for at most 10 s, and is never dropped"
+SAFE_ABORT = "P5: an aborted migration leaves ownership with the source"
+WHOLE_VMS = "P6: a VM's disks switch together or not at all"
+UNDAMAGED = "P7: damaged data is never served"
+ATOMIC = "A write is atomic for each 4 KiB block"
+NO_ERRORS = "The owner's I/O is held through a fault, and gets no error"
+NO_FLAPPING = "A fault changes a target at most once, and a glitch or a report not at all"
+MOVES_END = "Every migration ends finished or aborted, and the API says which"
+RECOVERY = "The cluster heals by itself, and says what is wrong until then"
+COMPLETE = "The check ran to its end"
+
+
+def show(io):
+    place = f" sectors {io.first}+{io.count}" if hasattr(io, "first") else ""
+    return (f"{io.op} #{io.id} ({io.volume}{place}, turn {io.turn}, "
+            f"{io.start:.4f} to {io.end:.4f} s, {io.result})")

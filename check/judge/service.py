@@ -1,0 +1,106 @@
+"""Stalls, targets and recovery."""
+
+from collections import defaultdict
+from operator import attrgetter
+
+from .data import Best
+from .promises import (COMPLETE, MOVES_END, NO_FLAPPING, ONE_OWNER, ONE_TARGET, RECOVERY,
+                       TEN_SECONDS, show)
+
+LIMIT_S = 10
+
+
+def violations(record, turns):
+    for io, wait in stalls(record, turns):
+        if wait > LIMIT_S or io.result == "unanswered":
+            yield TEN_SECONDS, f"{show(io)} waited {wait:.1f} s, outages aside"
+    for call in record["call"]:
+        if _time_outside(call.start, call.end, record["fault"] + record["outage"]) > LIMIT_S:
+            yield MOVES_END, f"this took over {LIMIT_S} s, faults aside: {call}"
+    yield from _one_at_a_time(ONE_TARGET, record["view"], "epoch", "target", record["takeover"])
+    yield from _one_at_a_time(ONE_OWNER, record["view"], "generation", "owner")
+    for fault, changes in target_changes(record):
+        for volume, epochs in changes.items():
+            if fault.most_changes is not None and len(epochs) > fault.most_changes:
+                yield NO_FLAPPING, (f"{fault.name} of {fault.victims} at {fault.start:.1f} s gave "
+                                    f"{volume} these targets: {epochs}")
+    yield from _recovery(record)
+    yield from _completeness(record)
+
+
+def stalls(record, turns):
+    """Yields (request, how long it waited while it had a majority and a running agent)."""
+    outages = {turn.host: [outage for outage in record["outage"]
+                           if outage.host in (None, turn.host)] for turn in turns}
+    for io in record["io"]:
+        turn = turns.of(io)
+        # An export that has been fenced needn't come back.
+        end = min(io.end, turn.may_be_fenced) if io.op == "connect" else io.end
+        yield io, _time_outside(io.start, end, outages[turn.host])
+
+
+def _time_outside(start, end, spans):
+    outside = 0
+    overlapping = [span for span in spans if span.start < end and span.end > start]
+    for span in sorted(overlapping, key=attrgetter("start")):
+        outside += max(span.start - start, 0)
+        start = max(start, span.end)
+    return outside + max(end - start, 0)
+
+
+def target_changes(record):
+    """Yields (fault, {volume: {epoch: target}}). An epoch that nobody won is no change."""
+    targets = defaultdict(dict)
+    for entry in record["view"]:
+        targets[entry.volume][entry.epoch] = entry.target
+    for entry in record["takeover"]:
+        targets[entry.volume][entry.epoch] = f"{entry.target} ({entry.reason})"
+    for fault in record["fault"]:
+        yield fault, {volume: {epoch: target for epoch, target in targets[volume].items()
+                               if fault.before[volume] < epoch <= last}
+                      for volume, last in (fault.after or {}).items()}
+
+
+def _one_at_a_time(promise, views, number_key, holder_key, more=()):
+    """An epoch or a generation has one holder, and never goes back."""
+    number, holder = attrgetter(number_key), attrgetter(holder_key)
+    first, by_volume = {}, defaultdict(list)
+    for entry in (*views, *more):
+        other = first.setdefault((entry.volume, number(entry)), entry)
+        if holder(other) != holder(entry):
+            yield promise, f"{other} and {entry}"
+    for view in views:
+        by_volume[view.volume].append(view)
+    for its_views in by_volume.values():
+        highest = Best(its_views, attrgetter("end"), number)
+        for view in its_views:
+            other = highest.before(view.start)
+            if other and number(other) > number(view):
+                yield promise, f"{view} came after {other}"
+
+
+def _recovery(record):
+    for entry in record["unhealed"] + record["crash"]:
+        yield RECOVERY, str(entry)[:1000]
+    for entry in record["counters"]:
+        if entry.halts or entry.replica_panics:
+            yield RECOVERY, str(entry)
+    for status in record["status"]:
+        if status.health == "ok" or not status.problems:
+            yield RECOVERY, f"with two nodes down: {status}"
+
+
+def _completeness(record):
+    for entry in record["cut_short"]:
+        yield COMPLETE, entry.error
+    last_change, last_sweep = {}, {}
+    for io in record["io"]:
+        if io.op == "write" and io.result == "ok":
+            last_change[io.volume] = max(last_change.get(io.volume, 0), io.end)
+        elif io.op == "read" and io.result == "ok" and hasattr(io, "sweep"):
+            last_sweep[io.volume] = io.start
+    if not record["volume"]:
+        yield COMPLETE, "the record has no volume"
+    for name in (volume.name for volume in record["volume"]):
+        if name not in last_change or last_sweep.get(name, 0) < last_change[name]:
+            yield COMPLETE, f"{name} was not written, and then read back whole"

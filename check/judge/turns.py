@@ -1,0 +1,71 @@
+"""When each turn, meaning one set of a VM's exports, may have lost the disks, and when it must."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from math import inf
+
+CHANGES = ("write", "trim", "zero")
+
+
+@dataclass
+class Turn:
+    vm: str
+    number: int
+    host: str
+    style: str
+    claim_sent: float = inf  # Its first write, switch or finish was sent,
+    claim_done: float = inf  # and the first succeeded.
+    abort_sent: float = inf
+    abort_done: float = inf
+    may_be_fenced: float = inf  # Before this, it must not be refused.
+    fenced: float = inf  # After this, no write of its may land.
+
+    @property
+    def is_aborted(self):
+        return self.abort_done < inf
+
+    def is_fenced_at(self, time):
+        return time > min(self.fenced, self.abort_done)
+
+    def note_claim(self, start, end, is_ok):
+        self.claim_sent = min(self.claim_sent, start)
+        if is_ok:
+            self.claim_done = min(self.claim_done, end)
+
+
+class Turns:
+    def __init__(self, record):
+        self._turns = {(entry.vm, entry.turn): Turn(entry.vm, entry.turn, entry.host, entry.style)
+                       for entry in record["turn"]}
+        for io in record["io"]:
+            if io.op in CHANGES:
+                self.of(io).note_claim(io.start, io.end, io.result == "ok")
+        for call in record["call"]:
+            turn = self.of(call)
+            if call.step in ("switch", "finish"):
+                turn.note_claim(call.start, call.end, call.ok)
+            elif call.step == "abort" and call.ok:
+                turn.abort_sent, turn.abort_done = call.start, call.end
+        self._fence_by_later_turns()
+
+    def __iter__(self):
+        return iter(self._turns.values())
+
+    def of(self, entry):
+        return self._turns[entry.vm, entry.turn]
+
+    def owner_after(self, entry):
+        """The turn that has the disks once the entry's own migration has ended."""
+        number = entry.turn
+        while self._turns[entry.vm, number].is_aborted:
+            number -= 1
+        return self._turns[entry.vm, number]
+
+    def _fence_by_later_turns(self):
+        sent, done = defaultdict(lambda: inf), defaultdict(lambda: inf)
+        for turn in sorted(self, key=lambda turn: -turn.number):
+            turn.may_be_fenced = min(sent[turn.vm], turn.abort_sent)
+            turn.fenced = done[turn.vm]
+            if not turn.is_aborted:
+                sent[turn.vm] = min(sent[turn.vm], turn.claim_sent)
+                done[turn.vm] = min(done[turn.vm], turn.claim_done)

@@ -1,0 +1,257 @@
+"""The judge can fail: each test doctors a sound record, and expects the promise that it breaks."""
+
+import itertools
+import random
+import unittest
+
+from check import judge, payload, record
+from check.judge import promises
+from check.payload import GARBAGE, ZEROS
+
+
+class Story(unittest.TestCase):
+    """A VM on h1 has written disks a and b. Its turn 1 would be on h2, and turn 2 on h1 again."""
+
+    def setUp(self):
+        self.entries, self.ids = [], itertools.count(1)
+        for turn, host in enumerate(("h1", "h2", "h1")):
+            self.add("turn", vm="vm", turn=turn, host=host, style="")
+        self.add("volume", name="b", sectors=16)
+        self.first = self.io("write", 1, 2)
+        self.read(999, 1000, self.io("write", 1, 2, volume="b", first=8), volume="b", first=8,
+                  sweep=True, turn=2)
+
+    def add(self, kind, **fields):
+        self.entries.append({"kind": kind, **fields})
+
+    def io(self, op, start, end, result="ok", **fields):
+        fields = {"id": next(self.ids), "turn": 0, "volume": "a", "first": 0, "count": 8, **fields}
+        self.add("io", op=op, vm="vm", start=start, end=end, result=result, **fields)
+        return fields["id"]
+
+    def read(self, start, end, writer, **fields):
+        self.io("read", start, end, saw=[[writer, 8]], **fields)
+
+    def call(self, step, start, end, status=200, code=None, state=None):
+        self.add("call", step=step, vm="vm", turn=1, start=start, end=end, ok=status == 200,
+                 status=status, code=code, state=state)
+
+    def view(self, start, epoch=1, target="n1", generation=1, owner="h1"):
+        self.add("view", volume="a", start=start, end=start + 0.1, epoch=epoch, target=target,
+                 generation=generation, owner=owner)
+
+    def expect(self, *broken):
+        found = judge.violations(record.by_kind(self.entries))
+        self.assertEqual({promise for promise, _ in found}, set(broken), found)
+
+
+class Data(Story):
+    def test_a_write_under_way_may_be_seen_or_not(self):
+        second = self.io("write", 3, 9)
+        self.read(4, 5, self.first)
+        self.read(6, 7, second)
+        self.expect()
+
+    def test_but_not_seen_and_then_unseen(self):
+        self.read(4, 5, self.io("write", 3, 9))
+        self.read(6, 7, self.first)
+        self.expect(promises.FRESH)
+
+    def test_a_stale_read_on_the_destination(self):
+        self.io("write", 3, 4, first=7, count=1)
+        self.read(5, 6, self.first, turn=1)
+        self.expect(promises.FRESH)
+
+    def test_a_write_lost_to_zeros(self):
+        self.io("trim", 0, 0.5)
+        self.read(3, 4, ZEROS)
+        self.expect(promises.FRESH)
+
+    def test_a_lost_trim(self):
+        self.io("trim", 3, 4)
+        self.read(5, 6, ZEROS)
+        self.expect()
+        self.read(7, 8, self.first)
+        self.expect(promises.FRESH)
+
+    def test_a_write_applied_twice(self):
+        one, other = self.io("write", 3, 12), self.io("write", 3, 12)
+        self.read(4, 5, one)
+        self.read(6, 7, other)
+        self.expect()
+        self.read(8, 9, one)
+        self.expect(promises.FRESH)
+
+    def test_a_dead_agents_write_lands_after_its_successors_request(self):
+        self.add("outage", start=3, end=5, host="h1")
+        lost = self.io("write", 3, 4, "closed")
+        self.read(8, 9, lost)
+        self.expect()
+        self.read(6, 6.5, self.first)
+        self.read(7, 7.5, self.first)
+        self.expect(promises.FRESH)
+
+    def test_damaged_data(self):
+        self.read(3, 4, GARBAGE)
+        self.expect(promises.UNDAMAGED)
+
+    def test_another_volumes_data(self):
+        self.read(3, 4, self.first, volume="b")
+        self.expect(promises.UNDAMAGED)
+
+    def test_a_torn_block(self):
+        self.io("read", 4, 5, saw=[[self.io("write", 3, 6), 3], [self.first, 5]])
+        self.expect(promises.ATOMIC)
+
+    def test_any_flipped_bit_or_misplaced_sector_is_garbage(self):
+        data = payload.make(7, 40, 1)
+        self.assertEqual(payload.identify(data + bytes(1024), 40), [[7, 1], [ZEROS, 2]])
+        self.assertEqual(payload.identify(data, 41), [[GARBAGE, 1]])
+        for bit in range(4096):
+            flipped = (int.from_bytes(data, "big") ^ 1 << bit).to_bytes(512, "big")
+            self.assertEqual(payload.identify(flipped, 40), [[GARBAGE, 1]])
+
+    def test_it_agrees_with_trying_every_order(self):
+        rng = random.Random(1)
+        for _ in range(1500):
+            self.setUp()
+            spans = [sorted(rng.uniform(3, 9) for _ in "se") for _ in range(6)]
+            writes = [(*span, self.io("write", *span), True) for span in spans[:3]]
+            reads = [(*span, rng.choice([self.first] + [write[2] for write in writes]), False)
+                     for span in spans[3:]]
+            for start, end, writer, _ in reads:
+                self.read(start, end, writer)
+            is_sound = not judge.violations(record.by_kind(self.entries))
+            self.assertEqual(is_sound, _has_order(self.first, writes + reads), self.entries)
+
+
+def _has_order(value, ops):
+    return not ops or any(
+        _has_order(writer, ops[:at] + ops[at + 1:])
+        for at, (start, _, writer, is_write) in enumerate(ops)
+        if (is_write or writer == value) and all(start < other[1] for other in ops))
+
+
+class Ownership(Story):
+    def test_a_zombie_is_refused(self):
+        self.io("write", 3, 5, turn=1)
+        self.io("write", 4, 4.5, "EPERM")
+        self.io("write", 6, 7, "closed")
+        self.expect()
+
+    def test_a_zombie_is_acknowledged_on_the_other_disk(self):
+        self.io("write", 3, 4, turn=1)
+        self.io("write", 5, 6, volume="b")
+        self.expect(promises.ONE_OWNER)
+
+    def test_a_zombie_is_acknowledged_after_a_forced_switch(self):
+        self.call("switch", 3, 4)
+        self.io("trim", 5, 6)
+        self.expect(promises.ONE_OWNER)
+
+    def test_a_zombie_is_refused_yet_applied_once_the_vm_is_back(self):
+        self.io("write", 3, 4, turn=2)
+        self.read(7, 8, self.io("write", 5, 6, "EPERM"), turn=2)
+        self.expect(promises.ONE_OWNER)
+
+    def test_a_write_in_flight_lands_over_the_new_owners(self):
+        self.io("write", 4, 5, turn=1)
+        self.read(10, 11, self.io("write", 3, 9), turn=1)
+        self.expect(promises.ONE_OWNER)
+
+    def test_the_owner_is_refused(self):
+        self.io("write", 3, 4, "EPERM")
+        self.expect(promises.NO_ERRORS)
+
+    def test_the_source_is_refused_after_an_abort(self):
+        self.call("abort", 3, 4)
+        self.io("write", 3, 4, "EPERM", turn=1)
+        self.expect()
+        self.io("write", 5, 6, "EPERM")
+        self.expect(promises.NO_ERRORS)
+
+    def test_an_aborted_destination_is_acknowledged(self):
+        self.call("abort", 3, 5)
+        self.io("write", 3, 4, turn=1)
+        self.expect(promises.SAFE_ABORT)
+
+    def test_an_aborted_destination_is_applied(self):
+        self.call("abort", 3, 5)
+        self.read(6, 7, self.io("write", 3, 4, "EPERM", turn=1))
+        self.expect(promises.SAFE_ABORT)
+
+    def test_both_abort_and_switch_win(self):
+        self.call("abort", 3, 5)
+        self.call("switch", 3, 5)
+        self.expect(promises.SAFE_ABORT)
+
+    def test_an_abort_leaves_the_disks_elsewhere(self):
+        self.call("abort", 3, 5)
+        self.add("settled", vm="vm", turn=1, host="h1", owners=[["h1", 1], ["h2", 2]])
+        self.expect(promises.SAFE_ABORT)
+
+    def test_an_abort_is_too_late_though_nobody_claimed(self):
+        self.call("abort", 3, 5, 409, "already_switched")
+        self.expect(promises.MOVES_END)
+
+    def test_half_a_vm_moves(self):
+        self.add("settled", vm="vm", turn=1, host="h2", owners=[["h2", 2], ["h1", 1]])
+        self.expect(promises.WHOLE_VMS)
+
+    def test_a_migration_stays_open(self):
+        self.call("look", 3, 4, state="open")
+        self.expect(promises.MOVES_END)
+
+    def test_two_owners_in_one_generation(self):
+        self.view(3)
+        self.view(4, owner="h2")
+        self.expect(promises.ONE_OWNER)
+
+
+class Service(Story):
+    def test_a_long_stall(self):
+        self.add("outage", start=3, end=20, host="h2")
+        self.io("write", 3, 13.1)
+        self.expect(promises.TEN_SECONDS)
+
+    def test_only_the_outage_itself_is_excused(self):
+        self.add("outage", start=4, end=20, host=None)
+        self.io("write", 3, 28)
+        self.expect()
+        self.io("write", 3, 30)
+        self.expect(promises.TEN_SECONDS)
+
+    def test_a_dropped_request(self):
+        self.add("outage", start=0, end=200, host=None)
+        self.io("write", 3, 123, "unanswered")
+        self.expect(promises.TEN_SECONDS)
+
+    def test_an_export_does_not_come_back(self):
+        self.io("connect", 3, 30, "closed")
+        self.expect(promises.TEN_SECONDS)
+
+    def test_two_targets_in_one_epoch(self):
+        self.view(3)
+        self.view(4, target="n2")
+        self.expect(promises.ONE_TARGET)
+
+    def test_a_deposed_target_answers(self):
+        self.view(3, epoch=2, target="n2")
+        self.view(4)
+        self.expect(promises.ONE_TARGET)
+
+    def test_a_target_flaps(self):
+        self.add("fault", name="kill-node", victims=["n1"], start=3, end=9, most_changes=1,
+                 before={"a": 1}, after={"a": 4})
+        self.view(6, epoch=4, target="n3")
+        self.expect()
+        self.view(4, epoch=2, target="n2")
+        self.expect(promises.NO_FLAPPING)
+
+    def test_a_node_never_catches_up(self):
+        self.add("unhealed", start=3, volumes={"a": {}})
+        self.expect(promises.RECOVERY)
+
+    def test_no_read_back(self):
+        self.io("write", 1001, 1002, volume="b")
+        self.expect(promises.COMPLETE)

@@ -1,0 +1,148 @@
+"""A VM that migrates without end, in every way that the documents allow.
+
+Its attachment is turn 0, and each migration's destination is the next turn.
+"""
+
+import asyncio
+import contextlib
+
+from .guest import Disk, Guest
+from .payload import SECTOR
+
+
+class Vm:
+    def __init__(self, name, disks, hosts, rng, *, api, recorder, tasks, think_s):
+        self.name, self.rng, self.think_s = name, rng, think_s
+        self.recorder, self.tasks = recorder, tasks
+        self.disks = [Disk(f"{name}-{index}", rng) for index in range(disks)]
+        self._api, self._hosts = api, hosts
+        self._host, self._last_host = rng.choice(hosts), None
+        self._newest_turn = self._owning_turn = 0
+        self._exports = self._guest = None
+
+    async def boot(self):
+        for disk in self.disks:
+            await self._api.require(
+                "POST", "/volumes", {"name": disk.name, "size_bytes": disk.sectors * SECTOR})
+            self.recorder.add("volume", name=disk.name, sectors=disk.sectors)
+        attachment = await self._api.require("POST", "/attachments", {
+            "name": self.name, "host": self._host, "volumes": [disk.name for disk in self.disks]})
+        self.recorder.add("turn", vm=self.name, turn=0, host=self._host, style="attach")
+        self._exports = attachment["exports"]
+        self._guest = Guest(self, 0, self._exports)
+        await self._guest.sweep("read")
+        await self._guest.sweep("write")
+
+    async def run(self, stopping):
+        self._guest.may_write = True
+        self._guest.start()
+        while not stopping.is_set():
+            await asyncio.sleep(self.rng.choice((0, 0.3, 1, 2, 6)))
+            await self._migrate()
+        self._guest.stop()
+        await self._guest.task
+
+    async def read_back(self):
+        await Guest(self, self._owning_turn, self._exports).sweep("read")
+
+    async def _migrate(self):
+        style = self.rng.choice((self._live, self._both_write, self._switch, self._finish,
+                                 self._abort, self._race_write, self._race_write, self._race_call))
+        others = [host for host in self._hosts if host != self._host]
+        goes_back = self._last_host and self.rng.random() < 0.5
+        to = self._last_host if goes_back else self.rng.choice(others)
+        self._newest_turn += 1
+        self.recorder.add("turn", vm=self.name, turn=self._newest_turn, host=to,
+                          style=style.__name__.lstrip("_"))
+        begun = await self._call("begin", "POST", "/migrations",
+                                 {"id": self._migration(), "attachment": self.name, "to": to})
+        if not begun:
+            return
+        loser = destination = Guest(self, self._newest_turn, begun["exports"])
+        destination.start()
+        await self._dawdle(0.3)
+        is_aborted = await style(destination)
+        destination.may_write = True
+        if not is_aborted:
+            await self._step("finish")
+            loser, self._guest = self._guest, destination
+            self._last_host, self._host = self._host, to
+            self._owning_turn, self._exports = self._newest_turn, begun["exports"]
+        # The loser lingers, often into the next move, which may be back to its own host.
+        asyncio.get_running_loop().call_later(self.rng.uniform(0, 4), loser.stop)
+        await self._look()
+
+    # The ways to migrate. Each returns whether it aborted the migration.
+
+    async def _live(self, destination):
+        """As QEMU does: the source drains, then the destination writes."""
+        self._guest.stop()
+        await asyncio.wait([self._guest.task], timeout=2)
+        return await self._both_write(destination)
+
+    async def _both_write(self, destination):
+        destination.may_write = True
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(destination.has_written.wait(), 30)
+        await self._dawdle(0.5)
+        return destination.has_written.is_set() and await self._step("abort")  # Too late.
+
+    async def _switch(self, destination):
+        await self._step("switch")
+        await self._dawdle(0.1)
+        destination.may_write = True
+        await self._dawdle(0.5)
+        return False
+
+    async def _finish(self, _):
+        return False
+
+    async def _abort(self, destination):
+        is_aborted = await self._step("abort")
+        destination.may_write = True
+        await self._step(self.rng.choice(("switch", "finish")))  # Too late.
+        return is_aborted
+
+    async def _race_write(self, destination):
+        abort = asyncio.create_task(self._late_step("abort", 2 * self.think_s / len(self.disks)))
+        destination.may_write = True
+        return await abort
+
+    async def _race_call(self, _):
+        rival = self.rng.choice(("switch", "finish"))
+        is_aborted, _ = await asyncio.gather(
+            self._late_step("abort", 0.003), self._late_step(rival, 0.003))
+        return is_aborted
+
+    async def _dawdle(self, most_s):
+        await asyncio.sleep(most_s * self.rng.random() ** 3)
+
+    async def _late_step(self, step, most_s):
+        await self._dawdle(most_s)
+        return await self._step(step)
+
+    async def _step(self, step):
+        return bool(await self._call(step, "POST", f"/migrations/{self._migration()}/{step}"))
+
+    def _migration(self):
+        return f"{self.name}-move-{self._newest_turn}"
+
+    async def _call(self, step, method, path, body=None):
+        """Records a call, and returns its answer if it succeeded."""
+        start = self.recorder.now()
+        status, answer = await self._api.call(method, path, body)
+        is_ok = 200 <= status < 300
+        self.recorder.add("call", step=step, vm=self.name, turn=self._newest_turn, start=start,
+                          end=self.recorder.now(), ok=is_ok, status=status,
+                          state=answer.get("state"), code=answer.get("code"),
+                          message=answer.get("message"))
+        return answer if is_ok else None
+
+    async def _look(self):
+        """Records where the API says that the VM's disks are, now that no move is under way."""
+        await self._call("look", "GET", f"/migrations/{self._migration()}")
+        attachment = await self._api.require("GET", f"/attachments/{self.name}")
+        volumes = [await self._api.require("GET", f"/volumes/{disk.name}") for disk in self.disks]
+        self.recorder.add("settled", vm=self.name, turn=self._newest_turn, host=attachment["host"],
+                          owners=[[volume["owner"], volume["generation"]] for volume in volumes
+                                  if volume["health"] != "unavailable"])

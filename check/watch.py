@@ -1,0 +1,53 @@
+"""Records what the API says of each volume's target, owner and health."""
+
+import asyncio
+
+RECOVERY_S = 60
+
+
+class Watch:
+    def __init__(self, api, recorder, volumes):
+        self.volumes = volumes
+        self._api, self._recorder = api, recorder
+
+    async def run(self, stopping):
+        while not stopping.is_set():
+            await self._look_at_all()
+            await asyncio.sleep(0.3)
+
+    async def wait_healthy(self):
+        """Returns each volume's epoch, once all are healthy. Gives up with None."""
+        start = self._recorder.now()
+        while True:
+            views = await self._look_at_all()
+            ailing = {name: view for name, view in views.items() if not _is_whole(view)}
+            if not ailing:
+                return {name: view["epoch"] for name, view in views.items()}
+            if self._recorder.now() > start + RECOVERY_S:
+                self._recorder.add("unhealed", start=start, volumes=ailing)
+                return None
+            await asyncio.sleep(0.2)
+
+    async def note_histories(self):
+        for name in self.volumes:
+            history = await self._api.require("GET", f"/volumes/{name}/history")
+            for event in history["events"]:
+                if event["change"] == "target":
+                    self._recorder.add("takeover", volume=name, epoch=event["number"],
+                                       target=event["to"], reason=event["reason"])
+
+    async def _look_at_all(self):
+        return dict(zip(self.volumes, await asyncio.gather(*map(self._look, self.volumes))))
+
+    async def _look(self, name):
+        start = self._recorder.now()
+        status, view = await self._api.attempt("GET", f"/volumes/{name}")
+        if status == 200 and view["target"] and view["health"] != "unavailable":
+            fields = {key: view[key] for key in ("owner", "generation", "target", "epoch")}
+            self._recorder.add("view", volume=name, start=start, end=self._recorder.now(), **fields)
+        return view
+
+
+def _is_whole(view):
+    states = [replica["state"] for replica in view.get("replicas", ())]
+    return view.get("health") == "healthy" and states == ["current"] * 3
