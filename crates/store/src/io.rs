@@ -14,7 +14,7 @@ const READ_RETRIES: u8 = 2;
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Commit,
-    WriteBack,
+    Cold,
     Superblock,
     Page(Pointer),
     /// The blocks of a fetch, from this one on.
@@ -32,8 +32,6 @@ pub struct Io<D> {
 
 struct UnderWay {
     purpose: Purpose,
-    /// Its tag when it was first tried.
-    first: Tag,
     /// Where a read starts, and how many more times it may be tried.
     read: Option<(Location, u8)>,
 }
@@ -44,27 +42,24 @@ impl<D: Disk> Io<D> {
     }
 
     pub fn start(&mut self, purpose: Purpose, operation: Operation) {
-        self.push(UnderWay { purpose, first: self.next_tag, read: None }, operation);
+        self.push(UnderWay { purpose, read: None }, operation);
     }
 
     pub fn read(&mut self, purpose: Purpose, location: Location, blocks: u64) {
         let buffer = Buffer::zeroed(bytes(blocks) as usize);
         let read = Operation::Read { offset: bytes(location), buffer };
-        self.push(
-            UnderWay { purpose, first: self.next_tag, read: Some((location, READ_RETRIES)) },
-            read,
-        );
+        self.push(UnderWay { purpose, read: Some((location, READ_RETRIES)) }, read);
     }
 
     pub fn poll(&mut self) -> Option<(Purpose, Completion)> {
         loop {
             let done = self.disk.poll()?;
-            let UnderWay { purpose, first, read } =
+            let UnderWay { purpose, read } =
                 self.under_way.remove(&done.tag).expect("the disk finishes what it was given");
             match read {
                 Some((location, retries @ 1..)) if done.result.is_err() => {
                     let read = Some((location, retries - 1));
-                    self.push(UnderWay { purpose, first, read }, done.operation);
+                    self.push(UnderWay { purpose, read }, done.operation);
                 }
                 _ => return Some((purpose, done)),
             }
@@ -74,16 +69,6 @@ impl<D: Disk> Io<D> {
     pub fn is_reading(&self, locations: Range<Location>) -> bool {
         let mut reads = self.under_way.values().filter_map(|under_way| under_way.read);
         reads.any(|(location, _)| locations.contains(&location))
-    }
-
-    pub fn next_tag(&self) -> Tag {
-        self.next_tag
-    }
-
-    /// Every read before this one has finished.
-    pub fn oldest_read(&self) -> Tag {
-        let reads = self.under_way.values().filter(|under_way| under_way.read.is_some());
-        reads.map(|read| read.first).min().unwrap_or(self.next_tag)
     }
 
     fn push(&mut self, under_way: UnderWay, operation: Operation) {
