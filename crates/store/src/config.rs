@@ -40,7 +40,7 @@ impl Default for Config {
             segment_bytes: Geometry::SEGMENT_BYTES_MAX,
             commit_bytes_max: 4 * MIB,
             checkpoint_segments: 16,
-            spread_percent: 160,
+            spread_percent: 200,
             slack_segments: 16,
             cached_pages: 16 * 1024,
             scrub_bytes_per_s: MIB,

@@ -1,5 +1,6 @@
 //! The disk operations under way, and what each is for.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -28,40 +29,78 @@ pub struct Io<D> {
     pub disk: D,
     next_tag: Tag,
     under_way: FxHashMap<Tag, UnderWay>,
+    /// Background reads that wait here, so that commits don't wait behind them in the device.
+    held_back: VecDeque<(Tag, u64)>,
+    background_reads: usize,
+    pub background_reads_max: usize,
+}
+
+/// Whether a client is waiting for a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Foreground,
+    Background,
 }
 
 struct UnderWay {
     purpose: Purpose,
     /// Where a read starts, and how many more times it may be tried.
     read: Option<(Location, u8)>,
+    urgency: Urgency,
 }
 
 impl<D: Disk> Io<D> {
     pub fn new(disk: D) -> Self {
-        Self { disk, next_tag: 0, under_way: FxHashMap::default() }
+        let (under_way, held_back) = Default::default();
+        Self {
+            disk,
+            next_tag: 0,
+            under_way,
+            held_back,
+            background_reads: 0,
+            background_reads_max: 1,
+        }
     }
 
     pub fn start(&mut self, purpose: Purpose, operation: Operation) {
-        self.push(UnderWay { purpose, read: None }, operation);
+        let tag = self.register(UnderWay { purpose, read: None, urgency: Urgency::Foreground });
+        self.disk.push(tag, operation);
     }
 
-    pub fn read(&mut self, purpose: Purpose, location: Location, blocks: u64) {
-        let buffer = Buffer::zeroed(bytes(blocks) as usize);
-        let read = Operation::Read { offset: bytes(location), buffer };
-        self.push(UnderWay { purpose, read: Some((location, READ_RETRIES)) }, read);
+    pub fn read(&mut self, purpose: Purpose, urgency: Urgency, location: Location, blocks: u64) {
+        let tag =
+            self.register(UnderWay { purpose, read: Some((location, READ_RETRIES)), urgency });
+        match urgency {
+            Urgency::Foreground => self.push_read(tag, blocks),
+            Urgency::Background => self.held_back.push_back((tag, blocks)),
+        }
+    }
+
+    pub fn submit(&mut self) {
+        while self.background_reads < self.background_reads_max
+            && let Some((tag, blocks)) = self.held_back.pop_front()
+        {
+            self.background_reads += 1;
+            self.push_read(tag, blocks);
+        }
+        self.disk.submit();
     }
 
     pub fn poll(&mut self) -> Option<(Purpose, Completion)> {
         loop {
             let done = self.disk.poll()?;
-            let UnderWay { purpose, read } =
+            let UnderWay { purpose, read, urgency } =
                 self.under_way.remove(&done.tag).expect("the disk finishes what it was given");
             match read {
                 Some((location, retries @ 1..)) if done.result.is_err() => {
                     let read = Some((location, retries - 1));
-                    self.push(UnderWay { purpose, read }, done.operation);
+                    let tag = self.register(UnderWay { purpose, read, urgency });
+                    self.disk.push(tag, done.operation);
                 }
-                _ => return Some((purpose, done)),
+                _ => {
+                    self.background_reads -= usize::from(urgency == Urgency::Background);
+                    return Some((purpose, done));
+                }
             }
         }
     }
@@ -71,9 +110,15 @@ impl<D: Disk> Io<D> {
         reads.any(|(location, _)| locations.contains(&location))
     }
 
-    fn push(&mut self, under_way: UnderWay, operation: Operation) {
-        self.under_way.insert(self.next_tag, under_way);
-        self.disk.push(self.next_tag, operation);
+    fn register(&mut self, under_way: UnderWay) -> Tag {
         self.next_tag += 1;
+        self.under_way.insert(self.next_tag, under_way);
+        self.next_tag
+    }
+
+    fn push_read(&mut self, tag: Tag, blocks: u64) {
+        let (location, _) = self.under_way[&tag].read.expect("it is a read");
+        let buffer = Buffer::zeroed(bytes(blocks) as usize);
+        self.disk.push(tag, Operation::Read { offset: bytes(location), buffer });
     }
 }

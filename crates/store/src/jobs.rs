@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::change::Change;
 use crate::disk::Disk;
-use crate::io::Purpose;
+use crate::io::{Purpose, Urgency};
 use crate::layout::{Location, Owner, Pointer};
 use crate::map::{Page, Place, Slot};
 use crate::store::LogStore;
@@ -150,7 +150,9 @@ impl<D: Disk> LogStore<D> {
         if waiting.len() == 1 {
             match self.journal.unwritten(pointer.location) {
                 Some(data) => self.take_page(pointer, Some(data)),
-                None => self.io.read(Purpose::Page(pointer), pointer.location, 1),
+                None => {
+                    self.io.read(Purpose::Page(pointer), Urgency::Foreground, pointer.location, 1)
+                }
             }
         }
     }
@@ -189,6 +191,8 @@ impl<D: Disk> LogStore<D> {
                 runs.push((at, location, 1));
             }
         }
+        let urgency =
+            if let Task::Read(..) = task { Urgency::Foreground } else { Urgency::Background };
         let fetch = Fetch { owner, task, blocks, reads: runs.len() };
         if runs.is_empty() {
             return self.finish_fetch(fetch);
@@ -197,7 +201,7 @@ impl<D: Disk> LogStore<D> {
         self.jobs.next_fetch += 1;
         self.jobs.fetches.insert(id, fetch);
         for (first, location, count) in runs {
-            self.io.read(Purpose::Blocks(id, first), location, count as u64);
+            self.io.read(Purpose::Blocks(id, first), urgency, location, count as u64);
         }
     }
 

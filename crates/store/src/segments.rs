@@ -22,6 +22,8 @@ pub struct Segments {
     ready: BTreeSet<Segment>,
     /// Free, and taking no space.
     hollow: BTreeSet<Segment>,
+    /// Bulk writes are under way, which don't mind hollow segments.
+    pub spares_ready: bool,
     pub cold: Option<ColdHead>,
     /// Blocks that are dead, but still counted.
     pub drift: u64,
@@ -102,7 +104,8 @@ impl Summary {
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
         let (ready, hollow, cold, drift, recounted) = Default::default();
-        Self { geometry, rows: vec![SegmentRow::HOLLOW], ready, hollow, cold, drift, recounted }
+        let rows = vec![SegmentRow::HOLLOW];
+        Self { geometry, rows, ready, hollow, spares_ready: false, cold, drift, recounted }
     }
 
     pub fn rows(&self) -> &[SegmentRow] {
@@ -126,7 +129,8 @@ impl Segments {
     /// The best segment to write to. There always is one: capacity is kept by refusing writes
     /// well before it runs out, and the journal must never be stuck.
     pub fn take(&mut self) -> Segment {
-        self.ready.pop_first().unwrap_or_else(|| self.take_hollow())
+        let ready = if self.spares_ready { None } else { self.ready.pop_first() };
+        ready.unwrap_or_else(|| self.take_hollow())
     }
 
     pub fn take_hollow(&mut self) -> Segment {

@@ -285,7 +285,7 @@ impl<D: Disk> Store for LogStore<D> {
             self.io.start(Purpose::Commit, write);
         }
         self.stats.journal_blocks = self.journal.blocks();
-        self.io.disk.submit();
+        self.io.submit();
     }
 
     fn poll_timeout(&self) -> Option<Time> {

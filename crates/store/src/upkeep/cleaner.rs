@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::{Credit, STEP, Turn};
 use crate::change::{Change, written};
 use crate::disk::Disk;
-use crate::io::Purpose;
+use crate::io::{Purpose, Urgency};
 use crate::jobs::{Block, Permit, Task};
 use crate::layout::{Owner, Pointer, Segment};
 use crate::map::Slot;
@@ -119,7 +119,12 @@ impl<D: Disk> LogStore<D> {
             return;
         };
         let summary = this.victim.insert(victim).summary;
-        self.io.read(Purpose::Summary, summary.pointer.location, summary.blocks.into());
+        self.io.read(
+            Purpose::Summary,
+            Urgency::Background,
+            summary.pointer.location,
+            summary.blocks.into(),
+        );
     }
 
     pub(crate) fn take_summary(&mut self, data: Option<Bytes>) {

@@ -31,6 +31,10 @@ const WIDTH: usize = 32;
 /// The same, when the foreground's turns are long too, or when space is about to run out.
 const WIDTH_MAX: usize = 1024;
 
+/// The reads that all background work together may have in the device.
+const READS_MIN: u64 = 4;
+const READS_MAX: u64 = 32;
+
 pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
     cleaner: cleaner::Cleaner,
@@ -138,6 +142,9 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.timeout = now + REST;
 
         self.measure_room(turn);
+        // The further the cleaner falls behind, the more of the device's queue it may take.
+        let behind = if self.is_pressed() { u64::MAX } else { self.excess() };
+        self.io.background_reads_max = behind.clamp(READS_MIN, READS_MAX) as usize;
         self.tend_pool(turn);
         // A disk that is stuck or failing must not have memory fill up behind it.
         if self.journal.backlog_blocks() < 16 * blocks(self.config.commit_bytes_max) {

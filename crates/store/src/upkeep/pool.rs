@@ -2,7 +2,9 @@
 //! giving surplus ones back.
 //!
 //! A durable write into space that the file system has yet to allocate costs it a commit of its
-//! own, and takes several times as long.
+//! own, and takes several times as long. Zeros cost as much bandwidth as data, though. So the room
+//! that the cleaner will want is stocked as the live data grows, at the expense of whoever is
+//! filling the store, and not later in the way of every overwrite.
 
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use baton_proto::{Position, Time};
 use super::{Credit, Pause, Turn};
 use crate::disk::{Buffer, Disk, Operation};
 use crate::io::Purpose;
-use crate::layout::{Location, Segment, bytes};
+use crate::layout::{Location, Segment, blocks, bytes};
 use crate::store::LogStore;
 
 /// How many written segments to have ready.
@@ -20,9 +22,12 @@ const READY_SEGMENTS: u64 = 2;
 /// Beyond the cleaner's goal, a busy store keeps this many before it gives any back.
 const SPARE_SEGMENTS: u64 = 8;
 const RETIRING_MAX: u64 = 3;
+/// The zeros in one write: beside small commits, and beside bulk ones.
 const ZEROING_PIECE_BLOCKS: u64 = 32;
-/// Blocks zeroed for each one that is taken.
-const ZEROING_PACE: f64 = 1.5;
+const BULK_PIECE_BLOCKS: u64 = 1024;
+/// Blocks zeroed for each one that is committed: for each segment that the stock lacks, and at most.
+const STOCKING_PACE: f64 = 0.05;
+const ZEROING_PACE_MAX: f64 = 1.5;
 /// Commits that average more than this are bulk. They need the bandwidth more than the latency.
 const BULK_COMMIT_BLOCKS: f64 = 64.0;
 /// A store that has written less than this may never need another segment.
@@ -45,6 +50,10 @@ pub struct Pool {
 }
 
 impl Pool {
+    fn is_bulk(&self) -> bool {
+        self.commit_blocks >= BULK_COMMIT_BLOCKS
+    }
+
     pub fn retiring(&self) -> u64 {
         self.retiring.len() as u64
     }
@@ -62,7 +71,9 @@ impl Pool {
 
 impl<D: Disk> LogStore<D> {
     pub(super) fn tend_pool(&mut self, turn: Turn) {
-        let (flushed, pool) = (self.flushed(), &mut self.upkeep.pool);
+        let (flushed, pace, lack) = (self.flushed(), self.zeroing_pace(), self.stock_lacking());
+        let pool = &mut self.upkeep.pool;
+        self.tables.segments.spares_ready = pool.is_bulk() && lack > 0;
         let geometry = self.superblock.geometry;
         let unneeded = |(segment, freed): &mut (Segment, Position)| {
             *freed <= flushed
@@ -75,15 +86,24 @@ impl<D: Disk> LogStore<D> {
             let blocks = (self.stats.journal_blocks - pool.counted.1) as f64;
             pool.commit_blocks += (blocks - pool.commit_blocks) / 16.0;
             pool.counted = (self.stats.commits, self.stats.journal_blocks);
-            if pool.commit_blocks < BULK_COMMIT_BLOCKS {
-                pool.credit.earn(blocks * ZEROING_PACE);
-            }
+            pool.credit.earn(blocks * pace);
         }
         match self.upkeep.pool.paused {
             Pause::UnderWay => {}
             Pause::Until(time) if turn.now < time => self.upkeep.wake_by(time),
             _ if self.has_surplus() => self.discard(),
             _ => self.zero_ahead(),
+        }
+    }
+
+    fn zeroing_pace(&self) -> f64 {
+        let (pool, lack) = (&self.upkeep.pool, self.stock_lacking());
+        let lack = lack + u64::from(pool.zeroing.is_some());
+        match pool.is_bulk() {
+            true if lack > 0 => ZEROING_PACE_MAX,
+            true => 0.0,
+            false if self.tables.segments.ready() < READY_SEGMENTS => ZEROING_PACE_MAX,
+            false => ZEROING_PACE_MAX.min(STOCKING_PACE * lack as f64),
         }
     }
 
@@ -111,23 +131,25 @@ impl<D: Disk> LogStore<D> {
 
     fn zero_ahead(&mut self) {
         let (geometry, ceiling) = (self.superblock.geometry, self.ceiling());
+        let lack = self.stock_lacking();
         let (segments, pool) = (&mut self.tables.segments, &mut self.upkeep.pool);
         if pool.zeroing.is_none()
-            && segments.ready() < READY_SEGMENTS
+            && (lack > 0 || (segments.ready() < READY_SEGMENTS && !pool.is_bulk()))
             && segments.allocated() < ceiling
             && self.stats.appended_blocks >= ZEROING_AFTER_BLOCKS
         {
             let segment = segments.take_hollow();
             pool.zeroing = Some((segment, geometry.start(segment)));
-            pool.credit = Credit::default();
         }
         let Some((segment, at)) = pool.zeroing.filter(|_| pool.credit.is_left()) else { return };
-        let fresh = || Buffer::zeroed(bytes(ZEROING_PIECE_BLOCKS) as usize);
-        let buffer = pool.zeros.take().unwrap_or_else(fresh);
+        let piece = if pool.is_bulk() { BULK_PIECE_BLOCKS } else { ZEROING_PIECE_BLOCKS };
+        let piece = piece.min(geometry.end(segment) - at);
+        let kept = pool.zeros.take().filter(|zeros| zeros.len() as u64 == bytes(piece));
+        let buffer = kept.unwrap_or_else(|| Buffer::zeroed(bytes(piece) as usize));
         // The last piece has the file system commit what it has allocated.
-        let durable = at + ZEROING_PIECE_BLOCKS == geometry.end(segment);
+        let durable = at + piece == geometry.end(segment);
         self.io.start(Purpose::Zeroing, Operation::Write { offset: bytes(at), buffer, durable });
-        pool.credit.spend(ZEROING_PIECE_BLOCKS as f64);
+        pool.credit.spend(piece as f64);
         pool.paused = Pause::UnderWay;
     }
 
@@ -136,8 +158,9 @@ impl<D: Disk> LogStore<D> {
         pool.zeros = write.into_buffer();
         pool.paused = if ok { Pause::No } else { Pause::Until(now + FAILURE_PAUSE) };
         let (segment, at) = pool.zeroing.take().expect("zeros are written to a segment");
-        let next = at + ZEROING_PIECE_BLOCKS;
-        self.stats.zeroed_blocks += ZEROING_PIECE_BLOCKS;
+        let piece = pool.zeros.as_ref().map_or(0, |zeros| blocks(zeros.len() as u64));
+        let next = at + piece;
+        self.stats.zeroed_blocks += piece;
         if ok && next < self.superblock.geometry.end(segment) {
             pool.zeroing = Some((segment, next));
         } else {

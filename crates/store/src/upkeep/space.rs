@@ -25,6 +25,10 @@ const LOW_SEGMENTS: u64 = 6;
 const EXHAUSTED_SEGMENTS: u64 = 3;
 /// Of the space below the ceiling. Beyond it the cleaner would move six blocks for each one freed.
 const LIVE_PERCENT_MAX: u64 = 85;
+/// What a store leaves free on its device, which others may share, before it stocks any room.
+const UNSTOCKED_SEGMENTS: u64 = 512;
+/// The cleaner settles a little above its goal, and needs segments of its own.
+const STOCK_SPARE_SEGMENTS: u64 = 7;
 /// After this long without a write, a store gives up its slack.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 const IDLE_SLACK_SEGMENTS: u64 = 4;
@@ -92,6 +96,16 @@ impl<D: Disk> LogStore<D> {
         let slack_max = if self.upkeep.room.idle { IDLE_SLACK_SEGMENTS } else { u64::MAX };
         let slack = self.config.slack_segments.min(slack_max);
         (spread.div_ceil(self.segment_blocks()) + slack).min(self.ceiling())
+    }
+
+    /// How many more segments to take from the device now, so as to have them when the goal is
+    /// reached. A small store, or one on a device that is filling up, takes only what it uses.
+    pub(super) fn stock_lacking(&self) -> u64 {
+        let live = self.tables.size.total() / self.segment_blocks();
+        let affordable = self.upkeep.room.device_segments.saturating_sub(UNSTOCKED_SEGMENTS);
+        let stock = (self.goal() + STOCK_SPARE_SEGMENTS).min(3 * live).min(affordable);
+        let wanted = if self.upkeep.room.idle { 0 } else { stock.min(self.ceiling()) };
+        wanted.saturating_sub(self.tables.segments.allocated())
     }
 
     /// The segments occupied beyond the goal.
