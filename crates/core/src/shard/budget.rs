@@ -67,8 +67,11 @@ impl RepairPace {
         (!self.queue.is_empty() && self.running < REPAIRS_AT_ONCE).then_some(self.next_at)
     }
 
-    pub fn charge(&mut self, now: Time, bytes: usize) {
+    /// A disk that is already struggling gets longer pauses, or a node's return could tip it over.
+    pub fn charge(&mut self, now: Time, bytes: usize, flush_us: u32) {
+        let strain = u64::from(flush_us).clamp(EASY_FLUSH_US, STRAIN_MAX * EASY_FLUSH_US);
         let micros = (bytes + PATCH_OVERHEAD_BYTES) as u64 * 1_000_000 / REPAIR_BYTES_PER_S;
+        let micros = micros * strain / EASY_FLUSH_US;
         self.next_at = self.next_at.max(now) + Duration::from_micros(micros);
     }
 }

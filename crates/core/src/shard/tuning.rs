@@ -116,6 +116,9 @@ pub const FETCH_TIME: Duration = ms(500);
 pub const REPAIRS_AT_ONCE: usize = 4;
 /// The pace of repair on a shard that is also serving I/O. An idle one is not paced.
 pub const REPAIR_BYTES_PER_S: u64 = 32 * MIB as u64;
+/// Flushes longer than this slow that pace in proportion, by up to this many times.
+pub const EASY_FLUSH_US: u64 = 500;
+pub const STRAIN_MAX: u64 = 6;
 /// What each patch is charged besides its data.
 pub const PATCH_OVERHEAD_BYTES: usize = 16 * KIB;
 /// When to go over a volume's flaws again: if some replica could not be asked, and if all were.

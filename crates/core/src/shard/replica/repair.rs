@@ -139,7 +139,7 @@ impl Repair {
         });
         cx.stats.repaired_blocks += data.clone().count() as u64;
         if job.paced && !cx.budget.is_idle(cx.now) {
-            cx.repairs.charge(cx.now, data.sum());
+            cx.repairs.charge(cx.now, data.sum(), cx.health.flush_us);
         }
         let ticket = cx.ticket();
         job.step = Step::Merging(ticket);
