@@ -114,7 +114,9 @@ impl Run {
             _ => Effect::Away,
         };
         let outage = Outage { span: self.clock.now()..NEVER, effect, hosts, nodes };
-        let lasts = scene.event.for_s.is_none() && self.can_last(&outage);
+        let lasts = scene.event.for_s.is_none()
+            && self.can_last(&outage)
+            && !self.is_disk_lost_after(scene.event.at_s);
         let entry = self.faults.outages.borrow().len();
         self.faults.outages.borrow_mut().push((outage, lasts));
 
@@ -155,6 +157,15 @@ impl Run {
         befalls_only_nodes
             && outage.effect != Effect::Cut
             && (lost.len() <= 1 || is_one_of_three_racks)
+    }
+
+    /// A node that returns without its data needs both other replicas in order to catch up.
+    fn is_disk_lost_after(&self, at_s: f64) -> bool {
+        self.workload.events.iter().any(|event| {
+            let loses_disk =
+                matches!(event.action, Action::Kill { disk: Disk::Empty | Disk::Old, .. });
+            loses_disk && event.for_s.is_some_and(|for_s| event.at_s + for_s >= at_s)
+        })
     }
 
     /// Begins the fault and, unless it `lasts`, ends it in its time.
