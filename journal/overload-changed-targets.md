@@ -20,3 +20,21 @@ round trips to it is reasoned, not observed.
   link, and a slow one is lost only after 300 ms with no new echo.
 
 A unit test in `shard/peers.rs` holds it, and 2,000 simulated seeds passed with it.
+
+## The same flapping gave a false ENOSPC
+
+The first drains on a starved machine showed from 22 to 2,333 errors at the VMs, on a disk with room.
+The report did not yet say which, so `workloads/flapping.toml` was written to provoke a suspect: a
+target counted a peer that was out of touch as a peer without room. It learns that it has lost its
+majority from an alarm, and with thousands of volumes those take many turns to ring. A write that came
+first was refused, and the refusal stood if the peers returned before the alarm.
+
+Measured with flapping of this kind: from 69 to 4,505 ENOSPC in seven runs of eight before the fix, and
+none in five after it. A target now refuses only if a majority is in touch and too few of them have
+room. That the drains' errors were these is likely, but was not seen.
+
+**Still open.** With the whole cluster on one shared core, the same flapping stalled requests for over
+10 s, and some targets changed. The likely cause: each time it loses its majority a target turns away all
+that it holds, and the hosts' resends queue behind the first copies, whose answers nobody will get. Runs
+with CPU to spare stalled for about a second. The workload is too sensitive to CPU to be part of
+`make test`, so no test there guards the ENOSPC fix.

@@ -218,8 +218,10 @@ impl Target {
     fn take_write(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
         self.count_request(cx, group);
         cx.stats.writes += 1;
-        let has_room = cx.health.space == Space::Ample
-            && group.reaches_majority(cx, |peer| peer.health.space == Space::Ample);
+        // Peers that are out of touch are not thereby full: such a write waits, or is turned away.
+        let is_crowded = !group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
+            && group.reaches_majority(cx, |_| true);
+        let has_room = cx.health.space == Space::Ample && !is_crowded;
         if has_room || self.hand_over.is_some() || matches!(record, Record::Zero { .. }) {
             self.enqueue(cx, caller, record);
         } else {
