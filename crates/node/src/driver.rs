@@ -1,6 +1,7 @@
 //! One shard's thread: it waits for the network and the disk, and gives the protocol its turns.
 
 use std::convert::Infallible;
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
@@ -9,11 +10,11 @@ use std::path::PathBuf;
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now, until};
 use baton_proto::admin::AdminMessage;
 use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
-use baton_store::LogStore;
 use baton_store::disk::{Delay, FileDisk};
+use baton_store::{LogStore, OpenError};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use tracing::{info, info_span};
+use tracing::{error, info, info_span};
 
 use crate::monitor::{Gauge, Reading};
 use crate::{Config, Error};
@@ -85,18 +86,16 @@ impl Driver {
 
     fn open(&self, delay: Delay) -> Result<Shard, Error> {
         let start = now();
-        let path = || self.folder.clone();
-        let disk = FileDisk::open(&self.folder, delay)
-            .map_err(|error| Error::File { path: path(), error })?;
-        self.poll.registry().register(
-            &mut SourceFd(&disk.as_raw_fd()),
-            DISK,
-            Interest::READABLE,
-        )?;
-        let config =
-            baton_store::Config { capacity_bytes: self.capacity_bytes, ..Default::default() };
-        let store = LogStore::open(disk, config, entropy())
-            .map_err(|error| Error::Store { path: path(), error })?;
+        let store = match self.open_store(delay.clone()) {
+            Err(Error::Store { error: error @ OpenError::Damaged(_), .. }) => {
+                let kept = self.set_aside()?;
+                error!(%error, ?kept, "starting empty; delete what is kept once all volumes are healthy");
+                self.open_store(delay)
+            }
+            opened => opened,
+        }?;
+        let disk = store.disk().as_raw_fd();
+        self.poll.registry().register(&mut SourceFd(&disk), DISK, Interest::READABLE)?;
         let recovery = *store.recovery();
         let mut shard = Shard::new(self.id, store, entropy(), now());
         if recovery.has_lost_writes() {
@@ -104,6 +103,25 @@ impl Driver {
         }
         info!(id = %self.id, took = ?now() - start, ?recovery, "opened the store");
         Ok(shard)
+    }
+
+    fn open_store(&self, delay: Delay) -> Result<LogStore<FileDisk>, Error> {
+        let path = || self.folder.clone();
+        let disk = FileDisk::open(&self.folder, delay)
+            .map_err(|error| Error::File { path: path(), error })?;
+        let config =
+            baton_store::Config { capacity_bytes: self.capacity_bytes, ..Default::default() };
+        LogStore::open(disk, config, entropy())
+            .map_err(|error| Error::Store { path: path(), error })
+    }
+
+    /// A store that can't be read is as good as a replaced disk, and its replicas are rebuilt. It is
+    /// not erased, in case it turns out to hold the last copy of something.
+    fn set_aside(&self) -> Result<PathBuf, Error> {
+        let kept = self.folder.with_extension(format!("damaged-{:08x}", entropy() as u32));
+        fs::rename(&self.folder, &kept)
+            .map_err(|error| Error::File { path: self.folder.clone(), error })?;
+        Ok(kept)
     }
 
     /// The disk's event needs no handling, since every turn takes in what the disk has finished.

@@ -54,9 +54,8 @@ pub enum Error {
 
 fn remedy(error: &OpenError) -> &'static str {
     match error {
-        OpenError::Io(_) => "check the disk, and if it must be replaced, start with an empty one",
-        OpenError::Damaged(_) => {
-            "move that folder away and start again, and its replicas will be rebuilt from the others"
+        OpenError::Io(_) | OpenError::Damaged(_) => {
+            "check the disk, and if it must be replaced, start with an empty one"
         }
         OpenError::Format(_) => "run the version that wrote it",
     }

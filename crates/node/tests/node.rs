@@ -149,6 +149,19 @@ fn a_shard_that_cannot_open_its_folder_ends_the_node() {
 }
 
 #[test]
+fn a_store_that_cannot_be_read_is_kept_and_the_shard_starts_empty() {
+    let mut fixture = Fixture::new();
+    let (data, rubbish) = (fixture.config.data.clone(), vec![0xA5; 1 << 20]);
+    fs::create_dir_all(data.join("shard-1")).unwrap();
+    fs::write(data.join("shard-1/segments-00"), &rubbish).unwrap();
+    fixture.start();
+    fixture.control_until(|f| f.answers("GET /ready", 200));
+    let folders = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+    let mut kept = folders.filter(|path| path.to_string_lossy().contains("shard-1.damaged-"));
+    assert!(fs::read(kept.next().unwrap().join("segments-00")).unwrap() == rubbish);
+}
+
+#[test]
 fn a_bad_setting_is_named() {
     let good = Fixture::new().config;
     let config = || good.clone();
