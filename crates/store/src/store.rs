@@ -68,7 +68,7 @@ impl<D: Disk> LogStore<D> {
         Ok(Self {
             journal: Journal::new(head, superblock.inherited, &mut tables.segments),
             committer: Committer::new(&superblock, config.commit_bytes_max),
-            upkeep: Upkeep::new(&tables.segments, disk.free_bytes(), &recovery),
+            upkeep: Upkeep::new(&tables, disk.free_bytes(), &recovery),
             io: Io::new(disk),
             jobs: Jobs::default(),
             events: VecDeque::new(),
@@ -88,9 +88,10 @@ impl<D: Disk> LogStore<D> {
         &self.stats
     }
 
-    /// The space that the store takes on the device, to the nearest segment above.
+    /// The space that the store takes on the device, as if all live data were at home too.
     pub fn allocated_bytes(&self) -> u64 {
-        bytes(self.tables.segments.allocated() * self.superblock.geometry.segment_blocks)
+        let journal = self.tables.segments.allocated() * self.superblock.geometry.segment_blocks;
+        bytes(journal + self.tables.size.data)
     }
 
     pub fn disk(&self) -> &D {
@@ -134,7 +135,10 @@ impl<D: Disk> LogStore<D> {
                 self.stats.write_errors += 1;
                 self.committer.retry(operation, now);
             }
-            Purpose::Cold => self.finish_cold(ok, now),
+            Purpose::WriteBack => {
+                self.stats.write_errors += u64::from(!ok);
+                self.upkeep.homes.finish(ok);
+            }
             Purpose::Page(pointer) => self.take_page(pointer, data(operation)),
             Purpose::Blocks(fetch, first) => self.take_blocks(fetch, first, data(operation)),
             Purpose::Summary => self.take_summary(data(operation)),
@@ -197,6 +201,7 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
+        self.release_homes(volume);
         self.record(Change::Remove { volume, up_to }, None);
         self.sync()
     }
