@@ -2,14 +2,14 @@
 
 use baton_core::store::Vote;
 use baton_proto::peer::Gaps;
-use baton_proto::{Entry, Extent, Index, Record, ReplicaId, State, VolumeId};
+use baton_proto::{Entry, Extent, Index, Position, Record, ReplicaId, State, VolumeId};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Home, Owner, Segment};
+use crate::layout::{Location, Owner, Segment};
 use crate::map::{MapImage, Slot};
-use crate::segments::SegmentRow;
+use crate::segments::{ColdHead, SegmentRow, Summary};
 use crate::volume::Replica;
 
 /// Some changes have a payload: blocks that follow their frame's header. No change's effect
@@ -52,7 +52,7 @@ pub enum Change {
         owner: Owner,
         slots: Vec<(u8, Slot)>,
     },
-    /// Blocks that were written back, or found damaged.
+    /// Blocks that were moved to the cold head, or found damaged.
     Swap {
         owner: Owner,
         slots: Vec<(u8, Slot)>,
@@ -75,10 +75,13 @@ pub enum Change {
     PageLost {
         owner: Owner,
     },
-    Home {
-        owner: Owner,
-        home: Home,
+    /// The cold head is durable up to `end`, with blocks of these owners.
+    ColdWritten {
+        end: Location,
+        position: Position,
+        owners: Vec<Owner>,
     },
+    ColdClosed(Summary),
     /// Nothing points into the segment any more.
     Free(Segment),
     Image(Image),
@@ -90,6 +93,7 @@ pub enum Image {
     Tombstones(Vec<(VolumeId, ReplicaId)>),
     Replica(VolumeId, Box<Replica>),
     Map(VolumeId, MapImage),
+    Cold(Option<ColdHead>),
     Segments { first: Segment, rows: Vec<SegmentRow> },
 }
 
@@ -124,7 +128,6 @@ impl Change {
             | Self::Gaps { owner: (volume, _), .. }
             | Self::Page { owner: (volume, _), .. }
             | Self::Blank { owner: (volume, _), .. }
-            | Self::Home { owner: (volume, _), .. }
             | Self::PageLost { owner: (volume, _) }
             | Self::Image(Image::Replica(volume, _) | Image::Map(volume, _)) => Some(*volume),
             _ => None,

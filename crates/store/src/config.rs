@@ -20,10 +20,10 @@ pub struct Config {
     pub commit_bytes_max: u64,
     /// The least journal between two checkpoints.
     pub checkpoint_segments: u64,
-    /// While there is room, the cleaner lets the segments in use grow to this share of the map
-    /// pages,
+    /// While there is room, the cleaner lets the segments in use grow to this share of the live
+    /// data,
     pub spread_percent: u64,
-    /// and this many more, which is the bound on the journal.
+    /// and this many more.
     pub slack_segments: u64,
     /// Map pages kept in memory, at 4 KiB for each 1 MiB extent.
     pub cached_pages: usize,
@@ -41,7 +41,7 @@ impl Default for Config {
             commit_bytes_max: 4 * MIB,
             checkpoint_segments: 16,
             spread_percent: 200,
-            slack_segments: 32,
+            slack_segments: 16,
             cached_pages: 16 * 1024,
             scrub_bytes_per_s: MIB,
             scrub_rest: Duration::from_secs(60),

@@ -15,7 +15,7 @@ const READ_RETRIES: u8 = 2;
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Commit,
-    WriteBack,
+    Cold,
     Superblock,
     Page(Pointer),
     /// The blocks of a fetch, from this one on.
@@ -44,8 +44,6 @@ pub enum Urgency {
 
 struct UnderWay {
     purpose: Purpose,
-    /// How many operations came before its first try.
-    first: Tag,
     /// Where a read starts, and how many more times it may be tried.
     read: Option<(Location, u8)>,
     urgency: Urgency,
@@ -65,22 +63,13 @@ impl<D: Disk> Io<D> {
     }
 
     pub fn start(&mut self, purpose: Purpose, operation: Operation) {
-        let tag = self.register(UnderWay {
-            purpose,
-            first: self.next_tag,
-            read: None,
-            urgency: Urgency::Foreground,
-        });
+        let tag = self.register(UnderWay { purpose, read: None, urgency: Urgency::Foreground });
         self.disk.push(tag, operation);
     }
 
     pub fn read(&mut self, purpose: Purpose, urgency: Urgency, location: Location, blocks: u64) {
-        let tag = self.register(UnderWay {
-            purpose,
-            first: self.next_tag,
-            read: Some((location, READ_RETRIES)),
-            urgency,
-        });
+        let tag =
+            self.register(UnderWay { purpose, read: Some((location, READ_RETRIES)), urgency });
         match urgency {
             Urgency::Foreground => self.push_read(tag, blocks),
             Urgency::Background => self.held_back.push_back((tag, blocks)),
@@ -100,12 +89,12 @@ impl<D: Disk> Io<D> {
     pub fn poll(&mut self) -> Option<(Purpose, Completion)> {
         loop {
             let done = self.disk.poll()?;
-            let UnderWay { purpose, first, read, urgency } =
+            let UnderWay { purpose, read, urgency } =
                 self.under_way.remove(&done.tag).expect("the disk finishes what it was given");
             match read {
                 Some((location, retries @ 1..)) if done.result.is_err() => {
                     let read = Some((location, retries - 1));
-                    let tag = self.register(UnderWay { purpose, first, read, urgency });
+                    let tag = self.register(UnderWay { purpose, read, urgency });
                     self.disk.push(tag, done.operation);
                 }
                 _ => {
@@ -119,16 +108,6 @@ impl<D: Disk> Io<D> {
     pub fn is_reading(&self, locations: Range<Location>) -> bool {
         let mut reads = self.under_way.values().filter_map(|under_way| under_way.read);
         reads.any(|(location, _)| locations.contains(&location))
-    }
-
-    pub fn next_tag(&self) -> Tag {
-        self.next_tag
-    }
-
-    /// Every read before this one has finished.
-    pub fn oldest_read(&self) -> Tag {
-        let reads = self.under_way.values().filter(|under_way| under_way.read.is_some());
-        reads.map(|read| read.first).min().unwrap_or(self.next_tag)
     }
 
     fn register(&mut self, under_way: UnderWay) -> Tag {

@@ -231,7 +231,7 @@ impl<D: Disk> LogStore<D> {
                 self.finish_gather(volume, ticket, patch, blocks);
             }
             Task::Evacuate(permit, _) => {
-                self.send_home(owner, blocks.into_iter().filter(|b| b.data.is_some()).collect());
+                self.upkeep.cold.add(owner, blocks.into_iter().filter(|b| b.data.is_some()));
                 self.swap_then(owner, damaged, Task::Finish(permit));
             }
             task => self.swap_then(owner, damaged, task),

@@ -15,12 +15,6 @@ pub type Segment = u32;
 /// The extent on whose behalf a block was written.
 pub type Owner = (VolumeId, Extent);
 
-/// The number of an extent's fixed place on the disk.
-pub type Home = std::num::NonZeroU32;
-
-/// Segments lie below this, and homes from here on.
-pub const HOMES: Location = 1 << 32;
-
 pub const fn bytes(blocks: u64) -> u64 {
     blocks * BLOCK_BYTES as u64
 }

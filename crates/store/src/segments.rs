@@ -10,7 +10,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Extent, Position, VolumeId, checksum};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Geometry, HOMES, Location, Owner, Pointer, Segment};
+use crate::layout::{Geometry, Location, Owner, Pointer, Segment};
 
 /// The most that an owner takes in a summary.
 const OWNER_BYTES_MAX: usize = 15;
@@ -24,6 +24,7 @@ pub struct Segments {
     hollow: BTreeSet<Segment>,
     /// Bulk writes are under way, which don't mind hollow segments.
     pub spares_ready: bool,
+    pub cold: Option<ColdHead>,
     /// Blocks that are dead, but still counted.
     pub drift: u64,
     /// The recount has passed every extent before this one.
@@ -42,7 +43,8 @@ pub struct SegmentRow {
 pub enum Status {
     /// It holds nothing that is needed. It is in one of the pools, unless it has been taken.
     Free { written: bool },
-    /// `first` is its first frame. A head has no summary yet.
+    /// `first` is its first frame, or for a cold segment the journal's last one back then. A head
+    /// has no summary yet.
     Used { first: Position, summary: Option<Summary> },
 }
 
@@ -51,6 +53,15 @@ pub enum Status {
 pub struct Summary {
     pub pointer: Pointer,
     pub blocks: u32,
+}
+
+/// The segment that the cleaner is filling.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ColdHead {
+    first: Position,
+    /// Its first unused block.
+    pub end: Location,
+    pub owners: Vec<Owner>,
 }
 
 /// The counts, as one volume changes them.
@@ -92,9 +103,9 @@ impl Summary {
 
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
-        let (ready, hollow, drift, recounted) = Default::default();
+        let (ready, hollow, cold, drift, recounted) = Default::default();
         let rows = vec![SegmentRow::HOLLOW];
-        Self { geometry, rows, ready, hollow, spares_ready: false, drift, recounted }
+        Self { geometry, rows, ready, hollow, spares_ready: false, cold, drift, recounted }
     }
 
     pub fn rows(&self) -> &[SegmentRow] {
@@ -147,6 +158,20 @@ impl Segments {
         }
     }
 
+    pub fn extend_cold(&mut self, end: Location, position: Position, owners: Vec<Owner>) {
+        let head = self.cold.get_or_insert(ColdHead { first: position, end, owners: Vec::new() });
+        head.end = end;
+        head.owners.extend(owners);
+        let status = Status::Used { first: head.first, summary: None };
+        self.set(self.geometry.segment(end), status);
+    }
+
+    pub fn close_cold(&mut self, summary: Summary) {
+        let first = self.cold.take().map(|head| head.first).unwrap_or_default();
+        let segment = self.geometry.segment(summary.pointer.location);
+        self.set(segment, Status::Used { first, summary: Some(summary) });
+    }
+
     pub fn restore(&mut self, first: Segment, rows: Vec<SegmentRow>) {
         for (segment, row) in (first..).zip(rows) {
             *self.row_mut(segment) = row;
@@ -172,7 +197,7 @@ impl Segments {
     }
 
     pub fn recount(&mut self, (volume, extent): Owner, live: impl Iterator<Item = Location>) {
-        for location in live.filter(|location| *location < HOMES) {
+        for location in live {
             self.row_at(location).recount += 1;
         }
         self.recounted = (volume, extent + 1);
@@ -210,18 +235,12 @@ impl Ledger<'_> {
 
 impl Account<'_> {
     pub fn gain(&mut self, location: Location) {
-        if location >= HOMES {
-            return;
-        }
         let row = self.segments.row_at(location);
         row.live += 1;
         row.recount += u32::from(self.recounted);
     }
 
     pub fn lose(&mut self, location: Location) {
-        if location >= HOMES {
-            return;
-        }
         let row = self.segments.row_at(location);
         row.live = row.live.saturating_sub(1);
         row.recount = row.recount.saturating_sub(self.recounted.into());

@@ -68,7 +68,7 @@ impl<D: Disk> LogStore<D> {
         Ok(Self {
             journal: Journal::new(head, superblock.inherited, &mut tables.segments),
             committer: Committer::new(&superblock, config.commit_bytes_max),
-            upkeep: Upkeep::new(&tables, disk.free_bytes(), &recovery),
+            upkeep: Upkeep::new(&tables.segments, disk.free_bytes(), &recovery),
             io: Io::new(disk),
             jobs: Jobs::default(),
             events: VecDeque::new(),
@@ -88,10 +88,9 @@ impl<D: Disk> LogStore<D> {
         &self.stats
     }
 
-    /// The space that the store takes on the device, as if all live data were at home too.
+    /// The space that the store takes on the device, to the nearest segment above.
     pub fn allocated_bytes(&self) -> u64 {
-        let journal = self.tables.segments.allocated() * self.superblock.geometry.segment_blocks;
-        bytes(journal + self.tables.size.data)
+        bytes(self.tables.segments.allocated() * self.superblock.geometry.segment_blocks)
     }
 
     pub fn disk(&self) -> &D {
@@ -135,10 +134,7 @@ impl<D: Disk> LogStore<D> {
                 self.stats.write_errors += 1;
                 self.committer.retry(operation, now);
             }
-            Purpose::WriteBack => {
-                self.stats.write_errors += u64::from(!ok);
-                self.upkeep.homes.finish(ok);
-            }
+            Purpose::Cold => self.finish_cold(ok, now),
             Purpose::Page(pointer) => self.take_page(pointer, data(operation)),
             Purpose::Blocks(fetch, first) => self.take_blocks(fetch, first, data(operation)),
             Purpose::Summary => self.take_summary(data(operation)),
@@ -201,7 +197,6 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
-        self.release_homes(volume);
         self.record(Change::Remove { volume, up_to }, None);
         self.sync()
     }

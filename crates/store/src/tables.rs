@@ -42,6 +42,11 @@ impl Tables {
         match change {
             Change::Notes(notes) => self.notes = notes,
             Change::Free(segment) => self.segments.set(segment, Status::Free { written: true }),
+            Change::ColdWritten { end, position, owners } => {
+                self.segments.extend_cold(end, position, owners);
+            }
+            Change::ColdClosed(summary) => self.segments.close_cold(summary),
+            Change::Image(Image::Cold(head)) => self.segments.cold = head,
             Change::Remove { volume, up_to } => {
                 self.raise_tombstone(volume, up_to);
                 let size = self.volumes.remove(&volume)?.map.size();
@@ -166,7 +171,6 @@ fn change_volume(
         Change::Blank { owner: (_, extent), version } => {
             volume.rebase(extent, Base::Blank(version), 0, &mut ledger.account(extent));
         }
-        Change::Home { owner: (_, extent), home } => volume.map.set_home(extent, home),
         Change::PageLost { owner: (_, extent) } => volume.lose_page(extent, cache, ledger),
         Change::Image(Image::Replica(_, image)) => *replica = *image,
         Change::Image(Image::Map(_, image)) => volume.map.restore(image),

@@ -107,8 +107,8 @@ impl Volume {
 
     /// Gives the extent a map that already takes in all its deltas.
     pub fn rebase(&mut self, extent: Extent, base: Base, mapped: u16, account: &mut Account) {
-        let row = Row { base, mapped, ..*self.map.row(extent) };
-        if let Base::Page(old) = self.map.rebase(extent, row).base {
+        let version = self.map.row(extent).version;
+        if let Base::Page(old) = self.map.rebase(extent, Row { base, version, mapped }).base {
             account.lose(old.location);
         }
         if let Base::Page(new) = base {
@@ -170,8 +170,7 @@ impl Volume {
 
     fn blank(&mut self, extent: Extent, blank: Index, ledger: &mut Ledger) {
         let version = self.map.row(extent).version.max(blank);
-        let row = Row { base: Base::Blank(blank), version, mapped: 0, ..*self.map.row(extent) };
-        let old = self.map.rebase(extent, row);
+        let old = self.map.rebase(extent, Row { base: Base::Blank(blank), version, mapped: 0 });
         ledger.write_off(u64::from(old.mapped) + u64::from(matches!(old.base, Base::Page(_))));
     }
 

@@ -9,14 +9,12 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, OFlags};
 
 use super::Operation;
-use crate::layout::{Geometry, HOMES, bytes};
+use crate::layout::Geometry;
 
 /// The disk is dealt out over the files in stripes. No operation crosses a segment's end, and so
 /// none crosses a stripe's.
 const FILES: u64 = 16;
 const STRIPE_BYTES: u64 = Geometry::SEGMENT_BYTES_MAX;
-/// A write that lengthens a file holds up its readers, so the homes' file starts long and sparse.
-const HOMES_BYTES_MIN: u64 = 1 << 40;
 /// The kernel holds a killed process's locks until its last write has landed.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -26,11 +24,7 @@ impl Files {
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let paths = (0..FILES).map(|number| folder.join(format!("segments-{number:02}")));
-        // Homes have a file to themselves, so that filling its holes never slows a commit.
-        let paths = paths.chain([folder.join("homes")]);
-        let files = paths.map(|path| open_locked(&path)).collect::<io::Result<Vec<_>>>()?;
-        let homes = &files[FILES as usize];
-        homes.set_len(homes.metadata()?.len().max(HOMES_BYTES_MIN))?;
+        let files = paths.map(|path| open_locked(&path)).collect::<io::Result<_>>()?;
         let folder = fs::canonicalize(folder)?;
         for folder in folder.ancestors().take(2) {
             File::open(folder)?.sync_all()?;
@@ -40,9 +34,6 @@ impl Files {
 
     /// The file that holds `offset`, and the offset within it.
     pub fn locate(&self, offset: u64) -> (&File, u64) {
-        if let Some(offset) = offset.checked_sub(bytes(HOMES)) {
-            return (&self.0[FILES as usize], offset);
-        }
         let (stripe, within) = (offset / STRIPE_BYTES, offset % STRIPE_BYTES);
         (&self.0[(stripe % FILES) as usize], stripe / FILES * STRIPE_BYTES + within)
     }

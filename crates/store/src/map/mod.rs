@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use page::{Page, Place, Slot};
 
-use crate::layout::{Home, Pointer};
+use crate::layout::Pointer;
 use crate::segments::Account;
 
 /// The rows and deltas in one piece of a checkpoint, give or take an extent.
@@ -48,7 +48,6 @@ pub struct Row {
     pub version: Index,
     /// Blocks with data. One that is under a blind delta may count twice.
     pub mapped: u16,
-    pub home: Option<Home>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +99,7 @@ impl SubAssign for Size {
 }
 
 impl Row {
-    const NEW: Self = Self { base: Base::Blank(0), version: 0, mapped: 0, home: None };
+    const NEW: Self = Self { base: Base::Blank(0), version: 0, mapped: 0 };
 
     fn size(&self) -> Size {
         Size { data: EXTENT_BLOCKS.min(self.mapped.into()), pages: (self.mapped > 0).into() }
@@ -132,10 +131,6 @@ impl Map {
 
     pub fn row(&self, extent: Extent) -> &Row {
         self.rows.get(&extent).unwrap_or(&Row::NEW)
-    }
-
-    pub fn set_home(&mut self, extent: Extent, home: Home) {
-        self.rows.entry(extent).or_insert(Row::NEW).home = Some(home);
     }
 
     /// The extents that have deltas.

@@ -68,6 +68,7 @@ enum Piece {
     Tombstones(VolumeId),
     Replica(VolumeId),
     Map(VolumeId, Extent),
+    Cold,
     Segments(Segment),
 }
 
@@ -201,7 +202,7 @@ impl<D: Disk> LogStore<D> {
     fn piece(&self, piece: Piece) -> (Option<Change>, Option<Piece>) {
         let tables = &self.tables;
         let after = |volume: VolumeId| {
-            volume.0.checked_add(1).map_or(Piece::Segments(0), |id| Piece::Replica(VolumeId(id)))
+            volume.0.checked_add(1).map_or(Piece::Cold, |id| Piece::Replica(VolumeId(id)))
         };
         let (image, next) = match piece {
             Piece::Notes => {
@@ -219,13 +220,16 @@ impl<D: Disk> LogStore<D> {
                     let image = Image::Replica(*id, Box::new(volume.replica.clone()));
                     (Some(image), Some(Piece::Map(*id, 0)))
                 }
-                None => (None, Some(Piece::Segments(0))),
+                None => (None, Some(Piece::Cold)),
             },
             Piece::Map(id, from) => {
                 let image = tables.volumes.get(&id).map(|volume| volume.map.image(from));
                 let until = image.as_ref().and_then(|image| image.until);
                 let next = until.map_or(after(id), |until| Piece::Map(id, until));
                 (image.map(|image| Image::Map(id, image)), Some(next))
+            }
+            Piece::Cold => {
+                (Some(Image::Cold(tables.segments.cold.clone())), Some(Piece::Segments(0)))
             }
             Piece::Segments(first) => {
                 let rest = &tables.segments.rows()[first as usize..];

@@ -1,4 +1,4 @@
-//! The cleaner, which frees the oldest segment by writing back what is still live in it.
+//! The cleaner, which frees a segment by moving what is still live in it to the cold head.
 //!
 //! It visits each extent that the victim's summary names, and reads only the blocks that the map
 //! still points to. Nothing can come to point into a closed segment later, except an unapplied
@@ -10,7 +10,6 @@ use baton_core::store::Store;
 use baton_proto::Time;
 use bytes::Bytes;
 
-use super::homes::Progress;
 use super::{Credit, STEP, Turn};
 use crate::change::{Change, written};
 use crate::disk::Disk;
@@ -22,7 +21,7 @@ use crate::segments::{SegmentRow, Status, Summary};
 use crate::store::LogStore;
 
 /// The blocks that one visit moves.
-const PIECE_BLOCKS: usize = 64;
+const PIECE_BLOCKS: usize = 16;
 /// What a visit costs even if it moves nothing, in blocks.
 const VISIT_COST: f64 = 0.125;
 /// At this excess the cleaner frees space exactly as fast as the foreground takes it.
@@ -31,6 +30,8 @@ const EXCESS_MAX: u64 = 32;
 const IDLE_BLOCKS_PER_MS: f64 = 0.5;
 /// A segment this empty is worth cleaning even with no excess: it is cheaper than a new one.
 const BARGAIN_PERCENT: u64 = 10;
+/// A segment fuller than this would take as much space again when moved.
+const WORTHWHILE_PERCENT: u64 = 94;
 /// How many segments are compared for one victim.
 const CANDIDATES_MAX: usize = 8192;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -90,8 +91,8 @@ impl<D: Disk> LogStore<D> {
 
     fn choose_victim(&mut self, now: Time) {
         let (kept_from, needed) = (self.kept_from(), self.excess() > 0);
-        let segment_blocks = self.segment_blocks();
-        let percent_max = if needed { u32::MAX.into() } else { BARGAIN_PERCENT };
+        let (segment_blocks, last) = (self.segment_blocks(), self.journal.last());
+        let percent_max = if needed { WORTHWHILE_PERCENT } else { BARGAIN_PERCENT };
         let (rows, this) = (self.tables.segments.rows(), &mut self.upkeep.cleaner);
         let count = rows.len().min(CANDIDATES_MAX);
         let candidates = (this.look_from..).take(count).map(|at| at % rows.len());
@@ -99,17 +100,18 @@ impl<D: Disk> LogStore<D> {
             let SegmentRow { status: Status::Used { first, summary }, live, .. } = rows[at] else {
                 return None;
             };
-            let live = f64::from(live);
+            let (live, dead) = (f64::from(live), segment_blocks.saturating_sub(live.into()) as f64);
             let allowed = first < kept_from && live <= (segment_blocks * percent_max / 100) as f64;
             let victim = Victim {
                 segment: at as Segment,
                 summary: summary?,
                 visits: None,
-                price: (live + 1.0) / segment_blocks as f64,
+                price: (live + 1.0) / dead,
             };
-            allowed.then_some((first, victim))
+            // A young segment will be emptier if it is left a while. An old one will not.
+            allowed.then(|| (((last.0 - first.0) as f64).sqrt() / victim.price, victim))
         });
-        let best = candidates.min_by_key(|(first, _)| *first);
+        let best = candidates.max_by(|(a, _), (b, _)| a.total_cmp(b));
         this.look_from = (this.look_from + count) % rows.len();
         this.starved = needed && best.is_none();
         let Some((_, victim)) = best else {
@@ -138,7 +140,7 @@ impl<D: Disk> LogStore<D> {
             });
             everyone.collect()
         });
-        victim.price += VISIT_COST * owners.len() as f64 / segment_blocks;
+        victim.price += (1.0 + victim.price) * VISIT_COST * owners.len() as f64 / segment_blocks;
         victim.visits = Some(owners.into_iter().rev().map(|owner| (owner, 0)).collect());
     }
 
@@ -150,7 +152,7 @@ impl<D: Disk> LogStore<D> {
         this.credit.earn(if pressed { Credit::MAX } else { urge * earned });
         for _ in 0..turn.width {
             let this = &mut self.upkeep.cleaner;
-            let under_way = this.permit.lent() + self.upkeep.homes.under_way();
+            let under_way = this.permit.lent() + self.upkeep.cold.waiting_blocks() / PIECE_BLOCKS;
             let may_go_on = this.credit.is_left() && under_way < turn.width;
             let visits = this.victim.as_mut().and_then(|victim| victim.visits.as_mut());
             let Some((owner, from)) = visits.and_then(|v| v.pop_if(|_| may_go_on)) else { break };
@@ -159,16 +161,12 @@ impl<D: Disk> LogStore<D> {
             self.start(owner, task);
         }
         let this = &self.upkeep.cleaner;
-        let Some(Victim { segment, visits, .. }) = &this.victim else { return };
-        let all_read = visits.as_ref().is_some_and(Vec::is_empty) && this.permit.lent() == 0;
-        let segment = *segment;
-        match self.write_back(all_read, turn) {
-            Progress::UnderWay => {}
-            Progress::Done => self.free(segment),
-            Progress::Failed => {
-                self.upkeep.cleaner.victim = None;
-                self.upkeep.cleaner.look_at = turn.now + LOOK_INTERVAL;
-            }
+        let all_read = |victim: &&Victim| {
+            victim.visits.as_ref().is_some_and(Vec::is_empty) && this.permit.lent() == 0
+        };
+        match this.victim.as_ref().filter(all_read) {
+            Some(victim) if self.upkeep.cold.waiting_blocks() == 0 => self.free(victim.segment),
+            all_read => self.write_cold(all_read.is_some(), turn.now),
         }
     }
 
@@ -196,7 +194,6 @@ impl<D: Disk> LogStore<D> {
         }
         this.credit.spend((self.journal.blocks() - before) as f64 + blocks.len() as f64);
         if !blocks.is_empty() {
-            self.give_home(owner);
             self.fetch(owner, Task::Evacuate(permit, from), blocks);
         }
     }

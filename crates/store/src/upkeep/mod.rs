@@ -5,7 +5,7 @@
 
 mod checkpoint;
 mod cleaner;
-mod homes;
+mod cold;
 mod pool;
 mod scrub;
 mod space;
@@ -18,8 +18,8 @@ use baton_proto::{Blocks, Time};
 use crate::Recovery;
 use crate::disk::Disk;
 use crate::layout::blocks;
+use crate::segments::Segments;
 use crate::store::LogStore;
-use crate::tables::Tables;
 
 /// How soon to go on with work that is under way, if nothing else happens.
 const STEP: Duration = Duration::from_millis(2);
@@ -38,7 +38,7 @@ const READS_MAX: u64 = 32;
 pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
     cleaner: cleaner::Cleaner,
-    pub homes: homes::Homes,
+    pub cold: cold::Cold,
     pool: pool::Pool,
     scrub: scrub::Scrub,
     room: space::Room,
@@ -99,14 +99,14 @@ impl Credit {
 }
 
 impl Upkeep {
-    pub fn new(tables: &Tables, free_bytes: u64, recovery: &Recovery) -> Self {
+    pub fn new(segments: &Segments, free_bytes: u64, recovery: &Recovery) -> Self {
         Self {
             checkpointer: checkpoint::Checkpointer::new(blocks(recovery.replayed_bytes)),
             cleaner: Default::default(),
-            homes: homes::Homes::new(tables),
+            cold: Default::default(),
             pool: Default::default(),
             scrub: Default::default(),
-            room: space::Room::new(tables, free_bytes),
+            room: space::Room::new(segments, free_bytes),
             last_turn: Time::default(),
             foreground_blocks: 0,
             timeout: Time::default(),

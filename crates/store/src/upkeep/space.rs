@@ -16,13 +16,11 @@ use baton_proto::peer::Space;
 use super::{REST, Turn};
 use crate::disk::Disk;
 use crate::layout::blocks;
+use crate::segments::Segments;
 use crate::store::LogStore;
-use crate::tables::Tables;
 
 const RESERVE_SEGMENTS: u64 = 16;
 const PRESSED_SEGMENTS: u64 = 10;
-/// How far the journal may overrun its bound before writers are slowed.
-const OVERRUN_SEGMENTS: u64 = 16;
 const LOW_SEGMENTS: u64 = 6;
 const EXHAUSTED_SEGMENTS: u64 = 3;
 /// Of the space below the ceiling. Beyond it the cleaner would move six blocks for each one freed.
@@ -45,16 +43,14 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn new(tables: &Tables, free_bytes: u64) -> Self {
-        let device_segments = device_segments(tables, free_bytes);
+    pub fn new(segments: &Segments, free_bytes: u64) -> Self {
+        let device_segments = device_segments(segments, free_bytes);
         Self { device_segments, measured: Time(0), appended: (0, Time(0)), idle: false }
     }
 }
 
-fn device_segments(tables: &Tables, free_bytes: u64) -> u64 {
-    let segments = &tables.segments;
-    segments.allocated()
-        + (tables.size.data + blocks(free_bytes)) / segments.geometry.segment_blocks
+fn device_segments(segments: &Segments, free_bytes: u64) -> u64 {
+    segments.allocated() + blocks(free_bytes) / segments.geometry.segment_blocks
 }
 
 impl<D: Disk> LogStore<D> {
@@ -64,7 +60,7 @@ impl<D: Disk> LogStore<D> {
         let (segments, room) = (&self.tables.segments, &mut self.upkeep.room);
         let ample = room.device_segments > segments.occupied() + 16 * RESERVE_SEGMENTS;
         if now - room.measured >= if ample { REST } else { REST / 50 } {
-            room.device_segments = device_segments(&self.tables, self.io.disk.free_bytes());
+            room.device_segments = device_segments(segments, self.io.disk.free_bytes());
             room.measured = now;
         }
         if room.appended.0 != self.stats.appended_blocks || room.appended.1 == Time(0) {
@@ -86,19 +82,17 @@ impl<D: Disk> LogStore<D> {
 
     /// The cleaner has work, and must do it at any cost if the store is not to run low.
     pub(crate) fn is_pressed(&self) -> bool {
-        self.upkeep.cleaner.is_working()
-            && (self.segments_left() <= PRESSED_SEGMENTS || self.excess() >= OVERRUN_SEGMENTS)
+        self.upkeep.cleaner.is_working() && self.segments_left() <= PRESSED_SEGMENTS
     }
 
     /// How much live data fits.
     pub(crate) fn usable_blocks(&self) -> u64 {
-        self.capacity().saturating_sub(RESERVE_SEGMENTS).saturating_mul(self.segment_blocks()) / 100
-            * LIVE_PERCENT_MAX
+        self.ceiling().saturating_mul(self.segment_blocks()) / 100 * LIVE_PERCENT_MAX
     }
 
     /// How many segments may be occupied before the cleaner sets to work.
     pub(super) fn goal(&self) -> u64 {
-        let spread = self.tables.size.pages * self.config.spread_percent / 100;
+        let spread = self.tables.size.total() * self.config.spread_percent / 100;
         let slack_max = if self.upkeep.room.idle { IDLE_SLACK_SEGMENTS } else { u64::MAX };
         let slack = self.config.slack_segments.min(slack_max);
         (spread.div_ceil(self.segment_blocks()) + slack).min(self.ceiling())
@@ -135,12 +129,7 @@ impl<D: Disk> LogStore<D> {
         self.tables.segments.occupied() - self.upkeep.pool.retiring()
     }
 
-    /// What the homes leave for the journal.
     fn limit(&self) -> u64 {
-        self.capacity().saturating_sub(self.tables.size.data / self.segment_blocks())
-    }
-
-    fn capacity(&self) -> u64 {
         let capacity = self.config.capacity_bytes.unwrap_or(u64::MAX);
         self.upkeep.room.device_segments.min(blocks(capacity) / self.segment_blocks())
     }
