@@ -21,6 +21,7 @@ mod targets;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
