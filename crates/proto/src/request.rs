@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
-use crate::{ReplicaId, State, VolumeId};
+use crate::{State, VolumeId};
 
 /// A request may be lost with its connection or its target, so the sender repeats it until it
 /// has a final answer.
@@ -34,10 +34,6 @@ pub enum Op {
     /// Make this voter the target, or with `None` any other that is up to date. Controllers only.
     /// It is answered with `Route` as soon as it has been tried.
     HandOver { to: Option<ShardId> },
-    /// A `Read` whose epoch the sender will confirm itself, with `Epoch`.
-    Peek { grant: Grant, blocks: Blocks },
-    /// Any replica answers at once with `Witness`.
-    Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,13 +65,6 @@ pub enum Answer {
         shards: Vec<ShardId>,
     },
     Refused(Refusal),
-    /// It counts once one of these voters has given an epoch no later than the reply's.
-    Unconfirmed {
-        payload: Payload,
-        fellows: Vec<ReplicaId>,
-    },
-    /// This replica has promised nothing to an epoch later than the reply's.
-    Witness(ReplicaId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

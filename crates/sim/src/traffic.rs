@@ -78,7 +78,7 @@ pub fn data_bytes(message: &Message) -> usize {
             }
         }
         Message::Reply(reply) | Message::Peer(PeerMessage::Relayed { reply, .. }) => {
-            if let Answer::Data(payload) | Answer::Unconfirmed { payload, .. } = &reply.answer {
+            if let Answer::Data(payload) = &reply.answer {
                 payload.data.len()
             } else {
                 0

@@ -8,14 +8,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_proto::{Answer, Message, Op, Outcome, Record, Refusal, Reply, Request};
-use baton_proto::{ShardId, Stamp, Time};
+use baton_proto::{Answer, Message, Op, Outcome, Record, Refusal, Reply, Request, Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
 use super::limits::{FLIGHT_BYTES_MAX, FLIGHTS_MAX, PATIENCE_MAX, PATIENCE_MIN, TICK};
 use super::route::{Leg, Route};
-use super::witness::Witness;
 
 const ROUND_BITS: u32 = u8::BITS;
 
@@ -31,9 +29,7 @@ pub struct Courier<T> {
     /// In order of their numbers.
     flights: VecDeque<Flight<T>>,
     flight_bytes: usize,
-    first_number: u64,
     next_number: u64,
-    witness: Witness,
     /// The latest entry acknowledged to us.
     seen: Stamp,
     round: u8,
@@ -55,9 +51,7 @@ impl<T> Courier<T> {
             route,
             flights: VecDeque::new(),
             flight_bytes: 0,
-            first_number: first,
             next_number: first,
-            witness: Witness::default(),
             seen: Stamp::default(),
             round: 0,
             leg: None,
@@ -99,39 +93,10 @@ impl<T> Courier<T> {
             (self.leg, self.unsent, self.round_began_at) = (leg, 0, cx.now);
             self.round = self.round.wrapping_add(1);
         }
-        let doubtful = self.witness.take_doubtful(cx.now);
         if let Some(leg) = leg {
-            for number in doubtful.into_iter().filter(|number| *number < self.unsent) {
-                if let Ok(at) = self.flights.binary_search_by_key(&number, |flight| flight.number) {
-                    cx.stats.resends += 1;
-                    self.send(
-                        cx,
-                        leg.shard,
-                        leg.relay.is_some(),
-                        number,
-                        self.flights[at].op.clone(),
-                    );
-                }
-            }
             self.send_unsent(cx, leg);
         }
         super::earliest(locate_at, Some(cx.now + TICK))
-    }
-
-    /// Keeps a reply that is half of a read's answer, and hands back any other.
-    pub fn keep_half(&mut self, now: Time, from: ShardId, reply: Reply) -> Option<Reply> {
-        let number = reply.tag >> ROUND_BITS;
-        match reply.answer {
-            _ if !(self.first_number..self.next_number).contains(&number) => return Some(reply),
-            Answer::Witness(replica) => self.witness.hear(number, replica, reply.epoch),
-            Answer::Unconfirmed { .. } => self.witness.hold(now, number, from, reply),
-            _ => return Some(reply),
-        }
-        None
-    }
-
-    pub fn poll_confirmed(&mut self) -> Option<(ShardId, Reply)> {
-        self.witness.poll_confirmed().map(|held| (held.from, held.reply))
     }
 
     /// The flight that this reply ends, if it ends one.
@@ -184,31 +149,19 @@ impl<T> Courier<T> {
 
     fn send_unsent(&mut self, cx: &mut Context, leg: Leg) {
         let first = self.flights.partition_point(|flight| flight.number < self.unsent);
-        let relay = leg.relay.is_some();
-        let mut asked = None;
         for flight in self.flights.range(first..) {
-            let is_resend = flight.number < self.never_sent;
-            let mut op = flight.op.clone();
-            if let Op::Read { grant, blocks } = op
-                && !is_resend
-                && !relay
-                && let Some(witness) = self.route.witness(cx, self.witness.choice)
-            {
-                (op, asked) = (Op::Peek { grant, blocks }, Some((witness, flight.number)));
-            }
-            cx.stats.resends += u64::from(is_resend);
-            cx.stats.relayed += u64::from(relay);
-            self.send(cx, leg.shard, relay, flight.number, op);
-        }
-        if let Some((witness, number)) = asked {
-            self.send(cx, witness, false, number, Op::Epoch);
+            let request = Request {
+                tag: flight.number << ROUND_BITS | u64::from(self.round),
+                volume: self.route.volume,
+                seen: self.seen,
+                relay: leg.relay.is_some(),
+                op: flight.op.clone(),
+            };
+            cx.stats.resends += u64::from(flight.number < self.never_sent);
+            cx.stats.relayed += u64::from(request.relay);
+            cx.paths.send(leg.shard, Message::Request(request));
         }
         (self.unsent, self.never_sent) = (self.next_number, self.next_number);
-    }
-
-    fn send(&self, cx: &mut Context, to: ShardId, relay: bool, number: u64, op: Op) {
-        let (tag, volume) = (number << ROUND_BITS | u64::from(self.round), self.route.volume);
-        cx.paths.send(to, Message::Request(Request { tag, volume, seen: self.seen, relay, op }));
     }
 
     fn position(&self, reply: &Reply) -> Option<usize> {

@@ -21,7 +21,6 @@ mod targets;
 #[cfg(test)]
 mod tests;
 mod throttle;
-mod witness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -121,14 +121,6 @@ impl Route {
         changed
     }
 
-    /// A replica other than the target that is within reach.
-    pub fn witness(&self, cx: &Context, choice: usize) -> Option<ShardId> {
-        let is_fit =
-            |shard: &&ShardId| **shard != self.target && cx.paths.connection(**shard).is_some();
-        let mut fit = self.shards.iter().filter(is_fit);
-        fit.nth(choice.checked_rem(fit.clone().count())?).copied()
-    }
-
     pub fn doubt(&mut self) {
         self.way = Way::Unknown;
     }

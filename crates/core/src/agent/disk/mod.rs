@@ -186,16 +186,6 @@ impl Disk {
 
     /// Hands the reply back if it may be meant for another generation's disk.
     pub fn handle_reply(&mut self, cx: &mut Context, from: ShardId, reply: Reply) -> Option<Reply> {
-        if let Some(reply) = self.courier.keep_half(cx.now, from, reply) {
-            return self.handle_answer(cx, from, reply);
-        }
-        while let Some((target, reply)) = self.courier.poll_confirmed() {
-            self.handle_answer(cx, target, reply);
-        }
-        None
-    }
-
-    fn handle_answer(&mut self, cx: &mut Context, from: ShardId, reply: Reply) -> Option<Reply> {
         let flight = self.courier.settle(cx.now, &reply);
         self.learn_route(cx, from, &reply, flight.is_some() || reply.tag == LOCATE_TAG);
         let Some(Flight { number, op, errand }) = flight else { return Some(reply) };

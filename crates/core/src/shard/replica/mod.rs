@@ -94,12 +94,6 @@ impl Replica {
     }
 
     pub fn handle_request(&mut self, cx: &mut Context, caller: Caller, request: Request) {
-        if request.op == Op::Epoch {
-            if self.is_active() {
-                self.group.reply(cx, caller, None, Answer::Witness(self.group.me));
-            }
-            return;
-        }
         if let Some(target) = &mut self.target {
             if target.lacks(cx, &self.group, caller, &request) {
                 return self.halt(cx, caller, request.seen);

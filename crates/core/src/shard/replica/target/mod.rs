@@ -91,7 +91,7 @@ impl Target {
         caller: Caller,
         request: Request,
     ) {
-        let is_read = matches!(request.op, Op::Read { .. } | Op::Peek { .. });
+        let is_read = matches!(request.op, Op::Read { .. });
         let trusts_itself = is_read && Bug::DeposedRead.is_planted();
         if !(self.working && has_seen(cx, group, &request) || trusts_itself) {
             return group.route(cx, caller, None);
@@ -111,16 +111,11 @@ impl Target {
                 cx.stats.reads += 1;
                 self.ask(cx, group, caller, Question::Read { grant, blocks });
             }
-            Op::Peek { grant, blocks } => {
-                self.count_request(cx, group);
-                cx.stats.reads += 1;
-                self.peek(cx, caller, Question::Read { grant, blocks });
-            }
             Op::Allocation { grant, blocks } => {
                 self.ask(cx, group, caller, Question::Allocation { grant, blocks });
             }
             Op::Describe => self.ask(cx, group, caller, Question::Describe),
-            Op::Locate | Op::Epoch => group.route_here(cx, caller),
+            Op::Locate => group.route_here(cx, caller),
             Op::HandOver { to } => self.hand_over_on_request(cx, group, caller, to),
         }
     }
@@ -336,10 +331,10 @@ fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
     use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
 
     let (grant, is_well_formed) = match op {
-        Op::Locate | Op::Epoch => return Ok(()),
+        Op::Locate => return Ok(()),
         Op::Commit(Record::Noop | Record::Members(_)) => return Err(Refusal::Denied),
         Op::Commit(record) => (record.grant(), record.is_well_formed()),
-        Op::Read { grant, blocks } | Op::Peek { grant, blocks } => {
+        Op::Read { grant, blocks } => {
             let fits = (1..=IO_BLOCKS_MAX).contains(&blocks.count.into());
             (Some(*grant), fits && blocks.in_one_extent())
         }

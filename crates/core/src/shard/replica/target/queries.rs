@@ -15,9 +15,6 @@ use crate::shard::replica::repair::Verdict;
 use crate::shard::tuning::*;
 use crate::store::{Flawed, Ticket};
 
-/// The round of a read that its host confirms.
-const NO_ROUND: u64 = 0;
-
 #[derive(Clone, Copy)]
 pub enum Question {
     Read {
@@ -95,16 +92,6 @@ impl Target {
         self.mark_dirty(cx, group);
     }
 
-    pub(super) fn peek(&mut self, cx: &mut Context, caller: Caller, question: Question) {
-        cx.budget.pending_bytes += question.weight();
-        self.queries.pending.push(Query {
-            caller,
-            question,
-            round: NO_ROUND,
-            work: Work::NotBegun,
-        });
-    }
-
     /// Returns the extent, if it must be repaired first.
     pub fn handle_read(
         &mut self,
@@ -165,7 +152,6 @@ impl Target {
                 }
             }
         }
-        self.confirm_odd_peeks(cx, group);
         let confirmed = self.confirmed_round(group);
         if confirmed >= self.queries.round {
             self.queries.unanswered_since = None;
@@ -173,39 +159,15 @@ impl Target {
         let is_final = |q: &mut Query| q.round <= confirmed && matches!(q.work, Work::Done(_));
         for query in self.queries.pending.extract_if(.., is_final) {
             cx.budget.pending_bytes -= query.question.weight();
-            let answer = match query.work {
-                Work::Done(Answer::Data(payload))
-                    if query.round == NO_ROUND && !Bug::DeposedRead.is_planted() =>
-                {
-                    let fellows = group.fellows().map(|fellow| fellow.id).collect();
-                    Answer::Unconfirmed { payload, fellows }
-                }
-                Work::Done(answer) => answer,
-                _ => continue,
-            };
-            group.answer(cx, query.caller, answer);
-        }
-    }
-
-    /// A host confirms only plain data, and only where one fellow makes a majority.
-    fn confirm_odd_peeks(&mut self, cx: &mut Context, group: &Group) {
-        let one_suffices = (1..=2).contains(&group.fellows().count());
-        let (round, mut any) = (self.queries.round + 1, false);
-        for query in self.queries.pending.iter_mut().filter(|query| query.round == NO_ROUND) {
-            if !(one_suffices
-                && matches!(query.work, Work::Reading { .. } | Work::Done(Answer::Data(_))))
-            {
-                (query.round, any) = (round, true);
+            if let Work::Done(answer) = query.work {
+                group.answer(cx, query.caller, answer);
             }
-        }
-        if any {
-            self.mark_dirty(cx, group);
         }
     }
 
     /// Begins one round for all of this turn's queries.
     pub(super) fn seek_confirmation(&mut self, cx: &mut Context, group: &mut Group) {
-        if self.queries.pending.iter().rev().any(|query| query.round > self.queries.round) {
+        if self.queries.pending.last().is_some_and(|query| query.round > self.queries.round) {
             self.queries.round += 1;
             let since = *self.queries.unanswered_since.get_or_insert(cx.now);
             let hedge = cx.now - since >= HEDGE_AFTER;
