@@ -132,6 +132,43 @@ class Nemesis:
             await to_thread(self._rotten.flip_bits, self._rng, 500)
         return [self._rotten]
 
+    @fault(None)
+    async def crash_during_rebuild(self):
+        """A replica that is being rebuilt is no part of a majority, so I/O may be held."""
+        emptied, other, _ = self._one_of_each_rack()
+        async with self._killed([emptied]):
+            await to_thread(emptied.empty_disk)
+        await sleep(self._rng.uniform(0, 0.6))
+        with self._outage():
+            return [emptied, *await self._hold(self._killed([other]), 1)]
+
+    # Maintenance.
+
+    @fault(1)
+    async def drain_and_restart(self):
+        node = self._node()
+        status, _ = await self._api.call("POST", f"/nodes/{node.name}/drain")
+        if status == 409:  # It hasn't yet heard that all is healthy again.
+            return []
+        await sleep(1)
+        await self._hold(self._killed([node]), 0.5)
+        await self._api.require("POST", f"/nodes/{node.name}/undrain")
+        return [node]
+
+    @fault(1)
+    async def retire_dead_node(self):
+        """Its replicas are rebuilt on another node of its rack. It returns with the stale ones."""
+        racks = [node.rack for node in self._nodes]
+        spares = [node for node in self._nodes if racks.count(node.rack) > 1]
+        if not spares:
+            return []
+        async with self._killed([self._rng.choice(spares)]) as (node,):
+            await self._api.require("POST", f"/nodes/{node.name}/remove")
+            await sleep(1)
+            await self._watch.wait_healthy()
+        await self._api.require("POST", f"/nodes/{node.name}/undrain")
+        return [node]
+
     # No majority.
 
     @fault(None)
