@@ -66,6 +66,7 @@ class Connection:
     def close(self, result="closed"):
         self.is_open = False
         self._writer.close()
+        self._receiver.cancel()
         for answer, _ in self._waiting.values():
             answer.set_result((result, b""))
         self._waiting.clear()
