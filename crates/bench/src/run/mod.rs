@@ -49,6 +49,9 @@ const PATIENCE: Micros = 25 * SECOND;
 /// Time for every worker to hear when the load begins.
 const NOTICE: Micros = SECOND / 5;
 
+/// As they happen. The report has them all.
+const FAILURES_TOLD_MAX: usize = 10;
+
 pub struct Options {
     pub site: Site,
     /// Without it, a local run starts as many as its load and its descriptors need.
@@ -187,9 +190,10 @@ impl Run {
         let timing = async {
             self.clock.sleep_until(timed.start).await;
             self.watch.phase("timed part");
-            let before = self.usage();
+            let before = self.usage().await;
             self.clock.sleep_until(timed.end).await;
-            self.findings.borrow_mut().usage = before.zip(self.usage());
+            let after = self.usage().await;
+            self.findings.borrow_mut().usage = before.zip(after);
             self.watch.phase("waiting for the last events and answers");
         };
         self.watching(async { tokio::join!(timing, self.play_events(&old_disks)) }).await?;
@@ -256,7 +260,9 @@ impl Run {
     fn fail(&self, failure: String) {
         let failures = &mut self.findings.borrow_mut().failures;
         if !failures.contains(&failure) {
-            self.watch.say(&failure);
+            if failures.len() < FAILURES_TOLD_MAX {
+                self.watch.say(&failure);
+            }
             failures.push(failure);
         }
     }

@@ -163,14 +163,16 @@ impl Run {
         *peak = Some(bytes).max(*peak);
     }
 
-    /// What the run's own processes have used so far.
-    pub fn usage(&self) -> Option<Usages> {
-        let cluster = &self.stage.cluster.as_ref()?.cluster;
-        let of = |role| cluster.with_role(role).map(|process| process.usage()).collect();
-        let roles =
-            Roles { nodes: of(Role::Node), hosts: of(Role::Host), control: of(Role::Control) };
-        let driver =
-            self.workers.pids().chain([std::process::id()]).filter_map(Usage::of).collect();
-        Some(Usages { roles, driver })
+    /// What the run's own processes have used so far. Asking hundreds of them must delay no event.
+    pub async fn usage(&self) -> Option<Usages> {
+        let local = self.stage.cluster.clone()?;
+        let driver: Vec<_> = self.workers.pids().chain([std::process::id()]).collect();
+        blocking(move || {
+            let of = |role| local.cluster.with_role(role).map(|process| process.usage()).collect();
+            let roles =
+                Roles { nodes: of(Role::Node), hosts: of(Role::Host), control: of(Role::Control) };
+            Some(Usages { roles, driver: driver.into_iter().filter_map(Usage::of).collect() })
+        })
+        .await
     }
 }
