@@ -25,8 +25,10 @@ const LOW_SEGMENTS: u64 = 6;
 const EXHAUSTED_SEGMENTS: u64 = 3;
 /// Of the space below the ceiling. Beyond it the cleaner would move six blocks for each one freed.
 const LIVE_PERCENT_MAX: u64 = 85;
-/// What a store leaves free on its device, which others may share, before it stocks any room.
-const UNSTOCKED_SEGMENTS: u64 = 512;
+/// What a store tries to leave free on its device, which others may share. To that end it stocks
+/// no room, and lets its spread fall as low as this.
+const LEFT_FREE_SEGMENTS: u64 = 512;
+const THRIFTY_SPREAD_PERCENT: u64 = 130;
 /// The cleaner settles a little above its goal, and needs segments of its own.
 const STOCK_SPARE_SEGMENTS: u64 = 7;
 /// After this long without a write, a store gives up its slack.
@@ -92,18 +94,25 @@ impl<D: Disk> LogStore<D> {
 
     /// How many segments may be occupied before the cleaner sets to work.
     pub(super) fn goal(&self) -> u64 {
-        let spread = self.tables.size.total() * self.config.spread_percent / 100;
         let slack_max = if self.upkeep.room.idle { IDLE_SLACK_SEGMENTS } else { u64::MAX };
         let slack = self.config.slack_segments.min(slack_max);
-        (spread.div_ceil(self.segment_blocks()) + slack).min(self.ceiling())
+        let spread = |percent: u64| {
+            (self.tables.size.total() * percent / 100).div_ceil(self.segment_blocks()) + slack
+        };
+        let affordable = self.affordable().max(spread(THRIFTY_SPREAD_PERCENT));
+        spread(self.config.spread_percent).min(affordable).min(self.ceiling())
+    }
+
+    /// The segments that the store can have, and still leave its device well short of full.
+    fn affordable(&self) -> u64 {
+        self.upkeep.room.device_segments.saturating_sub(LEFT_FREE_SEGMENTS)
     }
 
     /// How many more segments to take from the device now, so as to have them when the goal is
     /// reached. A small store, or one on a device that is filling up, takes only what it uses.
     pub(super) fn stock_lacking(&self) -> u64 {
         let live = self.tables.size.total() / self.segment_blocks();
-        let affordable = self.upkeep.room.device_segments.saturating_sub(UNSTOCKED_SEGMENTS);
-        let stock = (self.goal() + STOCK_SPARE_SEGMENTS).min(3 * live).min(affordable);
+        let stock = (self.goal() + STOCK_SPARE_SEGMENTS).min(3 * live).min(self.affordable());
         let wanted = if self.upkeep.room.idle { 0 } else { stock.min(self.ceiling()) };
         wanted.saturating_sub(self.tables.segments.allocated())
     }
