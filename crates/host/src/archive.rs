@@ -2,13 +2,15 @@
 //! thread of their own, and no I/O waits for it.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use baton_net::Directory;
 use baton_proto::Generation;
 use baton_proto::admin::Export;
+
+use crate::slots::Slots;
 
 /// Counts the changes handed to the archive.
 pub type Revision = u64;
@@ -32,12 +34,11 @@ impl Archive {
         directory: Directory,
         wake: impl Fn() + Send + 'static,
     ) -> io::Result<(Self, Vec<Export>)> {
-        let exports: Vec<Export> = match fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            text => serde_json::from_slice(&text?)?,
-        };
+        let (slots, text) = Slots::open(path)?;
+        let exports: Vec<Export> =
+            text.map_or(Ok(Vec::new()), |text| serde_json::from_slice(&text))?;
         let mut writer = Writer {
-            path: path.to_owned(),
+            slots,
             exports: exports
                 .iter()
                 .map(|export| (export.grant.generation, export.clone()))
@@ -71,7 +72,7 @@ impl Archive {
 }
 
 struct Writer {
-    path: PathBuf,
+    slots: Slots,
     exports: BTreeMap<Generation, Export>,
     is_saved: bool,
     /// Where the exports' shards listen, without which they would be of no use.
@@ -95,7 +96,7 @@ impl Writer {
     fn write(&mut self) -> io::Result<()> {
         if !self.is_saved {
             let text = serde_json::to_vec(&self.exports.values().collect::<Vec<_>>())?;
-            baton_daemon::write_atomically(&self.path, &text)?;
+            self.slots.save(&text)?;
             self.is_saved = true;
         }
         self.directory.save()

@@ -13,6 +13,7 @@ mod metrics;
 mod monitor;
 pub mod nbd;
 mod server;
+mod slots;
 mod sockets;
 
 use std::io;

@@ -54,7 +54,7 @@ impl Server {
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets, metrics.clone());
 
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
-        let path = config.data.join("exports.json");
+        let path = config.data.join("exports");
         let exports = Archive::open(&path, directory.clone(), wake.clone())
             .and_then(|(archive, saved)| {
                 let exports = Exports::new(HostId::named(&config.name), archive);
