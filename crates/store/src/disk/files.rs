@@ -93,6 +93,8 @@ fn open_locked(path: &Path) -> io::Result<File> {
         Err(error) if error.kind() == ErrorKind::InvalidInput => options.open(path),
         result => result,
     }?;
+    // Or each read dirties the inode, which the next commit may wait for. Only an owner may ask.
+    let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::fcntl_getfl(&file)? | OFlags::NOATIME);
     let deadline = Instant::now() + LOCK_PATIENCE;
     loop {
         match file.try_lock() {
