@@ -22,6 +22,8 @@ pub const FLIGHTS_MAX: usize = 256;
 
 /// How often timers are looked at while anything is outstanding.
 pub const TICK: Duration = Duration::from_millis(50);
+/// How often idle disks give back the memory that a burst made them take.
+pub const TIDY_INTERVAL: Duration = Duration::from_secs(5);
 /// A turn this late means that the agent itself was not running.
 pub const STALL: Duration = Duration::from_millis(150);
 /// After this long without a word from a shard that we wait for, it is pinged.

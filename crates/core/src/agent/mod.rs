@@ -34,7 +34,7 @@ use rustc_hash::FxHashMap;
 use self::attachment::Attachment;
 use self::disk::Disk;
 pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
-use self::limits::{AGENT_WINDOW_BYTES, STALL, UNEXPORTED_MAX};
+use self::limits::{AGENT_WINDOW_BYTES, STALL, TIDY_INTERVAL, UNEXPORTED_MAX};
 pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
 use self::paths::Paths;
 pub use self::targets::TargetRow;
@@ -48,7 +48,10 @@ pub struct Agent {
     unexported: BTreeSet<Generation>,
     /// The attachments that have had input since the last turn.
     stirred: Vec<Generation>,
+    /// Those with something outstanding. No timer runs for the rest.
+    waiting: BTreeSet<Generation>,
     wake_at: Option<Time>,
+    tidied_at: Time,
     cx: Context,
 }
 
@@ -72,7 +75,9 @@ impl Agent {
             generations: FxHashMap::default(),
             unexported: BTreeSet::new(),
             stirred: Vec::new(),
+            waiting: BTreeSet::new(),
             wake_at: None,
+            tidied_at: now,
             cx: Context {
                 now,
                 rng: Pcg64Mcg::seed_from_u64(seed),
@@ -190,9 +195,16 @@ impl Agent {
             self.disks_mut().for_each(|disk| disk.courier.route.hurry());
         }
         if paths_changed || self.wake_at.is_some_and(|at| at <= now) {
-            self.advance_all();
+            self.advance_waiting();
         } else {
             self.advance_stirred();
+            if self.waiting.is_empty() && self.wake_at.is_some() {
+                self.advance_waiting();
+            }
+        }
+        if now - self.tidied_at >= TIDY_INTERVAL {
+            self.tidied_at = now;
+            self.disks_mut().for_each(Disk::shrink_if_idle);
         }
     }
 
@@ -218,12 +230,11 @@ impl Agent {
         &self.cx.stats
     }
 
-    fn advance_all(&mut self) {
+    fn advance_waiting(&mut self) {
         self.wake_at = None;
-        self.stirred.extend(self.attachments.keys());
+        self.stirred.extend(&self.waiting);
         self.cx.paths.unwatch_all();
         self.advance_stirred();
-        self.disks_mut().for_each(Disk::shrink_if_idle);
         if self.cx.paths.check_watched(self.cx.now) {
             self.wake_at = Some(self.cx.now);
         }
@@ -233,9 +244,13 @@ impl Agent {
         self.stirred.sort_unstable();
         self.stirred.dedup();
         for generation in self.stirred.drain(..) {
-            if let Some(attachment) = self.attachments.get_mut(&generation) {
-                self.wake_at = earliest(self.wake_at, attachment.advance(&mut self.cx));
-            }
+            let attachment = self.attachments.get_mut(&generation);
+            let due = attachment.and_then(|attachment| attachment.advance(&mut self.cx));
+            self.wake_at = earliest(self.wake_at, due);
+            match due {
+                Some(_) => self.waiting.insert(generation),
+                None => self.waiting.remove(&generation),
+            };
         }
     }
 
