@@ -1,22 +1,16 @@
-//! The shard's side of the control plane: commands in, and a report out each second.
+//! The shard's side of the control plane: the commands that it takes.
 
-use std::cmp::Reverse;
-
-use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Report};
-use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
-use baton_proto::{ControlId, Message, Output, Party, ReplicaId, State, Time, VolumeId};
+use baton_proto::admin::{AdminMessage, Command, CommandError, Done};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{ControlId, ReplicaId, State, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
-use super::beats::on_the_beat;
 use super::context::Held;
 use super::identity::Witness;
 use crate::store::{Store, Vote};
 
 const LIST_PAGE: usize = 4096;
-const BUSIEST_MAX: usize = 8;
-/// Any more go missing from their volumes' histories.
-const TAKEOVERS_MAX: usize = 16 * 1024;
 
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
@@ -90,44 +84,5 @@ impl<S: Store + 'static> Shard<S> {
         store.install(volume, vote, state, &RoaringBitmap::new());
         self.load(volume);
         Ok(())
-    }
-
-    /// The one pass over all replicas that is made each second.
-    pub(super) fn send_report(&mut self) {
-        let cx: &mut super::Context = &mut self.cx;
-        self.next_report = on_the_beat(cx.now + REPORT_INTERVAL);
-        let usage = cx.store.usage();
-        let mut report = Report {
-            boot: cx.identity.boot,
-            disk: cx.disk(),
-            mark: cx.identity.mark_for(Witness::Catalog, cx.store.flushed()),
-            health: cx.health,
-            used_bytes: usage.used_bytes,
-            capacity_bytes: usage.capacity_bytes,
-            ..Report::default()
-        };
-        for replica in self.replicas.values_mut() {
-            replica.add_to_report(cx, &mut report);
-        }
-        for &volume in &self.quarantined {
-            report.quarantined.add(volume);
-        }
-        report.busiest.sort_unstable_by_key(|&(volume, requests)| (Reverse(requests), volume));
-        report.busiest.truncate(BUSIEST_MAX);
-        cx.takeovers.drain(..cx.takeovers.len().saturating_sub(TAKEOVERS_MAX));
-        if !self.controllers.is_empty() {
-            report.takeovers = std::mem::take(&mut cx.takeovers);
-        }
-
-        let lately = Time(cx.now.0.saturating_sub(3 * REPORT_INTERVAL.as_micros() as u64));
-        let unneeded = cx.peers.prune(lately);
-        cx.outputs.extend(unneeded.into_iter().map(Output::Forget));
-        cx.identity.save(&mut cx.store);
-
-        for &control in &self.controllers {
-            let message = AdminMessage::Report(Box::new(report.clone()));
-            cx.send(Party::Control(control), Message::Admin(message));
-        }
-        self.report = report;
     }
 }

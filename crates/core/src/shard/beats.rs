@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::Shard;
 use super::identity::Witness;
+use super::replica::Replica;
 use super::tuning::*;
 use crate::store::Store;
 
@@ -42,8 +43,10 @@ impl<S: Store + 'static> Shard<S> {
                 self.beat(shard);
             }
         }
-        if now >= self.next_report && self.cx.identity.is_durable(self.cx.store.flushed()) {
-            self.send_report();
+        if std::mem::take(&mut self.cx.peers.steadied) {
+            for volume in std::mem::take(&mut self.cx.unable_to_stand) {
+                self.with(volume, Replica::reconsider);
+            }
         }
         if !self.cx.peers.changed.is_empty() {
             let changed = std::mem::take(&mut self.cx.peers.changed);

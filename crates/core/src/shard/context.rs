@@ -1,7 +1,7 @@
 //! All that a shard's replicas share: the store, the peers, the clock, budgets and the way out.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use baton_proto::admin::{AdminMessage, Takeover};
@@ -59,6 +59,8 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub dirty: Vec<VolumeId>,
     /// For the next report.
     pub takeovers: Vec<Takeover>,
+    /// Replicas with no target, which wait for a majority to be steadily in touch.
+    pub unable_to_stand: BTreeSet<VolumeId>,
     pub rng: Pcg64Mcg,
     pub last_ticket: Ticket,
     pub store: S,

@@ -7,6 +7,7 @@
 mod admin;
 mod beats;
 mod budget;
+mod census;
 mod context;
 mod identity;
 mod peers;
@@ -26,6 +27,7 @@ use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
 
 use self::budget::Budget;
+use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::identity::Identity;
 use self::replica::{Fate, Replica};
@@ -61,6 +63,7 @@ pub struct Shard<S> {
     quarantined: BTreeSet<VolumeId>,
     controllers: BTreeSet<ControlId>,
     report: Report,
+    census: Option<Census>,
     next_beat: Time,
     next_report: Time,
     slow_since: Option<Time>,
@@ -81,6 +84,7 @@ impl<S: Store + 'static> Shard<S> {
             quarantined: BTreeSet::new(),
             controllers: BTreeSet::new(),
             report: Report::default(),
+            census: None,
             next_beat: now,
             next_report: now,
             slow_since: None,
@@ -99,6 +103,7 @@ impl<S: Store + 'static> Shard<S> {
                 farewells: Default::default(),
                 alarms: Default::default(),
                 dirty: Vec::new(),
+                unable_to_stand: BTreeSet::new(),
                 takeovers: Vec::new(),
                 rng,
                 last_ticket: 0,
@@ -153,6 +158,7 @@ impl<S: Store + 'static> Shard<S> {
         self.ring_alarms();
         self.admit_blocked();
         self.start_repairs();
+        self.take_census();
         while let Some(volume) = self.cx.dirty.pop() {
             self.with(volume, Replica::end_turn);
         }
@@ -169,7 +175,8 @@ impl<S: Store + 'static> Shard<S> {
         let alarm = cx.alarms.peek().map(|Reverse((at, _))| *at);
         let admission =
             (cx.budget.has_log_room() && !cx.budget.blocked.is_empty()).then_some(cx.now);
-        let others = [alarm, admission, cx.repairs.next_at(), cx.store.poll_timeout()];
+        let census = self.census.is_some().then_some(cx.now);
+        let others = [alarm, admission, census, cx.repairs.next_at(), cx.store.poll_timeout()];
         others.into_iter().flatten().fold(self.next_beat, Time::min)
     }
 

@@ -63,8 +63,10 @@ impl Peer {
 #[derive(Default)]
 pub struct Peers {
     peers: BTreeMap<ShardId, Peer>,
-    /// Those whose life or touch has changed since the replicas were last told.
+    /// Those lost, found or restarted since the replicas were last told.
     pub changed: Vec<ShardId>,
+    /// Some peer has become steady. That matters to few replicas, and happens often under strain.
+    pub steadied: bool,
 }
 
 impl Peers {
@@ -132,10 +134,12 @@ impl Peers {
             peer.touch = peer.judge(now);
         }
         let after = (peer.life, peer.touch);
-        if after != before {
+        let is_found = before.1 == Touch::Lost && after.1 != Touch::Lost;
+        if is_found || after.0 != before.0 {
             self.changed.push(shard);
         }
-        is_new || (before.1 == Touch::Lost && after.1 != Touch::Lost)
+        self.steadied |= after.1 == Touch::Steady && before.1 != Touch::Steady;
+        is_new || is_found
     }
 
     /// Its process is gone, so there is no need to wait out the silence.
@@ -151,8 +155,10 @@ impl Peers {
     pub fn tick(&mut self, now: Time) {
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.touch != Touch::Lost) {
             let touch = peer.judge(now);
-            if std::mem::replace(&mut peer.touch, touch) != touch {
-                self.changed.push(*shard);
+            match (std::mem::replace(&mut peer.touch, touch), touch) {
+                (_, Touch::Lost) => self.changed.push(*shard),
+                (Touch::Recent, Touch::Steady) => self.steadied = true,
+                _ => {}
             }
         }
     }

@@ -15,6 +15,7 @@ const fn ms(millis: u64) -> Duration {
 
 pub const WAKES_PER_TURN: usize = 64;
 pub const ADMISSIONS_PER_TURN: usize = 256;
+pub const COUNTS_PER_TURN: usize = 32;
 pub const REPAIR_STEPS_PER_TURN: usize = 8;
 
 // Back-pressure.

@@ -85,6 +85,9 @@ impl Election {
     /// Sets the alarm for standing, if the target is lost and we could win.
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
         if !self.should_stand(cx, group) {
+            if self.target(cx, group).is_none() {
+                cx.unable_to_stand.insert(group.volume);
+            }
             self.stand_at = None;
             return;
         }

@@ -9,6 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Appended, Body, Envelope, Round};
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Index, Member, Outcome, Position, Record, ReplicaId, ShardId};
@@ -32,6 +33,7 @@ pub struct Group {
     pub raft: Raft<Log>,
     /// As of the applied entry.
     pub members: Vec<Member>,
+    pub placed: [ShardId; REPLICAS],
     pub applied: Index,
     /// Entries up to here are on every replica that the target waits for.
     pub floor: Index,
@@ -73,12 +75,14 @@ impl Group {
         };
         let log = Log::new(state.applied, cx.store.unapplied(volume), initial);
         let (members, applied) = (state.members.clone(), state.applied.index);
+        let placed = state.placement.shards;
         let flushed_at = cx.store.sync();
         Some(Self {
             volume,
             me: vote.me,
             raft: Raft::new(&config, log, &NO_LOGGER).ok()?,
             members,
+            placed,
             applied,
             floor: 0,
             whole: cx.store.flawed_extents(volume) == 0,
@@ -260,7 +264,10 @@ impl Group {
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
-            Some(Record::Place(_)) => self.need_peers(cx),
+            Some(Record::Place(_)) => {
+                self.placed = self.state(cx).placement.shards;
+                self.need_peers(cx);
+            }
             _ => {}
         }
         Some(outcome)
@@ -281,8 +288,13 @@ impl Group {
     }
 
     pub fn need_peers(&self, cx: &mut Context) {
-        let placed = self.state(cx).placement.shards;
-        self.members.iter().map(|m| m.shard).chain(placed).for_each(|shard| cx.need_peer(shard));
+        self.involved().for_each(|shard| cx.need_peer(shard));
+    }
+
+    /// The shards that have a member, and those that should.
+    pub fn involved(&self) -> impl Iterator<Item = ShardId> {
+        let unplaced = self.members.iter().map(|m| m.shard).filter(|s| !self.placed.contains(s));
+        self.placed.into_iter().chain(unplaced)
     }
 
     /// Sends all that the library has queued. It must run before the log is next trimmed.

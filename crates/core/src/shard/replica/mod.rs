@@ -187,6 +187,14 @@ impl Replica {
         }
     }
 
+    /// Some peer is now steadily in touch, which may make a majority.
+    pub fn reconsider(&mut self, cx: &mut Context) {
+        if self.is_active() && self.target.is_none() {
+            self.election.reset_backoff();
+            self.election.plan(cx, &mut self.group);
+        }
+    }
+
     /// Another witness has vouched for the disk.
     pub fn handle_voucher(&mut self, cx: &mut Context) {
         if !self.vouched_for {

@@ -86,7 +86,7 @@ impl Target {
     /// A sound copy is given up only once the placement has three others.
     fn next_step(&self, cx: &Context, group: &Group) -> Option<Step> {
         let state = group.state(cx);
-        let placed = state.placement.shards;
+        let placed = group.placed;
         let is_placed = |member: &Member| placed.contains(&member.shard);
         let conditions = || self.followers.conditions(cx, group);
         let current = || conditions().filter(|(_, c)| *c == Condition::Current).map(|(m, _)| m);
@@ -162,7 +162,7 @@ impl Target {
         if self.hand_over.is_some() {
             return false;
         }
-        let placed = group.state(cx).placement.shards;
+        let placed = group.placed;
         let candidates = self.followers.iter().filter(|follower| {
             let member = &follower.member;
             member.voter

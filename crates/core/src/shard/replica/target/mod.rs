@@ -136,8 +136,7 @@ impl Target {
         group: &mut Group,
         changed: &[ShardId],
     ) {
-        let placed = group.state(cx).placement.shards;
-        if group.members.iter().map(|m| m.shard).chain(placed).any(|s| changed.contains(&s)) {
+        if group.involved().any(|shard| changed.contains(&shard)) {
             self.followers.reset_backoff();
             group.wake_now(cx);
         }
@@ -146,7 +145,13 @@ impl Target {
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
         let working = group.reaches_majority(cx, |_| true);
         match (std::mem::replace(&mut self.working, working), working) {
-            (true, false) => self.turn_away_all(cx, group, None),
+            (true, false) => {
+                // What is in the log may yet commit, and is then answered after all. If only its
+                // resend were, a link that flaps faster than resends are served would let nothing end.
+                let proposed = self.proposed.clone();
+                self.turn_away_all(cx, group, None);
+                self.proposed = proposed;
+            }
             (false, true) => announce(cx, group),
             _ => {}
         }

@@ -1,0 +1,82 @@
+//! The one pass over all replicas that is made each second, and the report that comes of it.
+//!
+//! It goes a few replicas at a time between turns of I/O. All at once, ten thousand of them would
+//! hold up every request on the shard for milliseconds.
+
+use std::cmp::Reverse;
+
+use baton_proto::admin::{AdminMessage, Report};
+use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::{Message, Output, Party, Time, VolumeId};
+
+use super::Shard;
+use super::beats::on_the_beat;
+use super::context::Context;
+use super::identity::Witness;
+use super::tuning::COUNTS_PER_TURN;
+use crate::store::Store;
+
+const BUSIEST_MAX: usize = 8;
+/// Any more go missing from their volumes' histories.
+const TAKEOVERS_MAX: usize = 16 * 1024;
+
+pub struct Census {
+    began: Time,
+    uncounted: Vec<VolumeId>,
+    draft: Report,
+}
+
+impl<S: Store + 'static> Shard<S> {
+    pub(super) fn take_census(&mut self) {
+        let cx: &mut Context = &mut self.cx;
+        if !cx.identity.is_durable(cx.store.flushed()) {
+            self.census = None;
+        } else if self.census.is_none() && cx.now >= self.next_report {
+            self.next_report = on_the_beat(cx.now + REPORT_INTERVAL);
+            let uncounted = self.replicas.keys().copied().collect();
+            self.census = Some(Census { began: cx.now, uncounted, draft: Report::default() });
+        }
+        let Some(Census { began, uncounted, draft }) = &mut self.census else { return };
+        // A shard whose turns are long must still get through them all in good time.
+        let count = COUNTS_PER_TURN * (1 + (cx.now - *began).as_millis() as usize / 50);
+        for volume in uncounted.drain(uncounted.len().saturating_sub(count)..) {
+            if let Some(replica) = self.replicas.get_mut(&volume) {
+                replica.add_to_report(cx, draft);
+            }
+        }
+        if let Some(census) = self.census.take_if(|census| census.uncounted.is_empty()) {
+            self.send_report(census);
+        }
+    }
+
+    fn send_report(&mut self, Census { began, draft, .. }: Census) {
+        let cx: &mut Context = &mut self.cx;
+        let lately = Time(began.0.saturating_sub(2 * REPORT_INTERVAL.as_micros() as u64));
+        let unneeded = cx.peers.prune(lately);
+        cx.outputs.extend(unneeded.into_iter().map(Output::Forget));
+        cx.identity.save(&mut cx.store);
+
+        let usage = cx.store.usage();
+        let mut report = Report {
+            boot: cx.identity.boot,
+            disk: cx.disk(),
+            mark: cx.identity.mark_for(Witness::Catalog, cx.store.flushed()),
+            health: cx.health,
+            used_bytes: usage.used_bytes,
+            capacity_bytes: usage.capacity_bytes,
+            ..draft
+        };
+        self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
+        report.busiest.sort_unstable_by_key(|&(volume, requests)| (Reverse(requests), volume));
+        report.busiest.truncate(BUSIEST_MAX);
+        cx.takeovers.drain(..cx.takeovers.len().saturating_sub(TAKEOVERS_MAX));
+        if !self.controllers.is_empty() {
+            report.takeovers = std::mem::take(&mut cx.takeovers);
+        }
+        for &control in &self.controllers {
+            let message = AdminMessage::Report(Box::new(report.clone()));
+            cx.send(Party::Control(control), Message::Admin(message));
+        }
+        self.report = report;
+    }
+}
