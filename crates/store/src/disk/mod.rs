@@ -3,6 +3,7 @@
 mod buffer;
 mod file;
 mod files;
+mod flusher;
 mod ring;
 mod workers;
 
