@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::files::Files;
-use super::flusher::Flusher;
 use super::ring::Ring;
 use super::workers::Workers;
 use super::{Completion, Disk, Operation, Tag};
@@ -25,9 +24,6 @@ pub struct FileDisk {
     signal: Arc<OwnedFd>,
     ring: Option<Ring>,
     workers: Workers,
-    flusher: Flusher,
-    /// Durable writes that are in the ring as plain ones, and go to the flusher next.
-    unflushed: Vec<Tag>,
     delay: Delay,
     /// Finished operations that are sitting out the delay.
     delayed: VecDeque<(Instant, Completion)>,
@@ -62,28 +58,12 @@ impl FileDisk {
         let files = Arc::new(Files::open(folder)?);
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let workers = Workers::new(files.clone(), signal.clone());
-        let (flusher, unflushed) = (Flusher::join(folder, signal.clone())?, Vec::new());
-        Ok(Self {
-            files,
-            signal,
-            ring: None,
-            workers,
-            flusher,
-            unflushed,
-            delay,
-            delayed: VecDeque::new(),
-        })
+        Ok(Self { files, signal, ring: None, workers, delay, delayed: VecDeque::new() })
     }
 }
 
 impl Disk for FileDisk {
-    fn push(&mut self, tag: Tag, mut operation: Operation) {
-        if let (Some(_), Operation::Write { durable: durable @ true, .. }) =
-            (&self.ring, &mut operation)
-        {
-            *durable = false;
-            self.unflushed.push(tag);
-        }
+    fn push(&mut self, tag: Tag, operation: Operation) {
         match (&mut self.ring, &operation) {
             (Some(ring), Operation::Read { .. } | Operation::Write { .. }) => {
                 ring.push(tag, operation);
@@ -100,18 +80,9 @@ impl Disk for FileDisk {
     }
 
     fn poll(&mut self) -> Option<Completion> {
-        while let Some(done) = self
-            .ring
-            .as_mut()
-            .and_then(Ring::poll)
-            .or_else(|| self.workers.poll())
-            .or_else(|| self.flusher.poll())
+        while let Some(done) =
+            self.ring.as_mut().and_then(Ring::poll).or_else(|| self.workers.poll())
         {
-            if let Some(at) = self.unflushed.iter().position(|tag| *tag == done.tag) {
-                self.unflushed.swap_remove(at);
-                self.flusher.flush(done);
-                continue;
-            }
             let delay = self.delay.get();
             if delay.is_zero() {
                 return Some(done);

@@ -3,7 +3,6 @@
 mod buffer;
 mod file;
 mod files;
-mod flusher;
 mod ring;
 mod workers;
 
