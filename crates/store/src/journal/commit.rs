@@ -17,8 +17,6 @@ const LINGER_BLOCKS_MAX: u64 = 32;
 /// How long even awaited changes are held back while the cleaner is falling behind. Writers then
 /// slow down, instead of being refused.
 const BRAKE: Duration = Duration::from_millis(20);
-/// The least time from the start of one commit to that of the next.
-const GATHER: Duration = Duration::from_micros(800);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A flush longer ago than this says nothing about the disk now.
 const HEALTH_MEMORY: Duration = Duration::from_secs(10);
@@ -35,8 +33,6 @@ pub struct Committer {
     /// A moving average, and when it last moved.
     flush_time: (Duration, Time),
     spare: Option<Buffer>,
-    next_at: Time,
-    gathering: bool,
 }
 
 /// A write for each segment that it touches, which is nearly always one.
@@ -60,8 +56,6 @@ impl Committer {
             commit: None,
             flush_time: Default::default(),
             spare: None,
-            next_at: Time(0),
-            gathering: false,
         }
     }
 
@@ -87,11 +81,6 @@ impl Committer {
         if (may_linger && self.awaited <= self.flushed) || (braking && now < since + BRAKE) {
             return Vec::new();
         }
-        self.gathering = now < self.next_at;
-        if self.gathering {
-            return Vec::new();
-        }
-        self.next_at = now + GATHER;
         let frames = journal.seal(self.blocks_max);
         let segments = frames.split_inclusive(|frame| frame.kind == Kind::Closing);
         let writes: Vec<_> = segments.map(|frames| self.write(frames)).collect();
@@ -131,7 +120,6 @@ impl Committer {
     pub fn timeout(&self) -> Option<Time> {
         match &self.commit {
             Some(commit) => (!commit.failed.is_empty()).then_some(commit.retry_at),
-            None if self.gathering => Some(self.next_at),
             None => self.lingering.map(|since| since + LINGER),
         }
     }
