@@ -59,8 +59,8 @@ pub enum Failure {
     SameHost(String),
     #[error("a volume can only grow, and this one has {0} bytes already")]
     Shrinks(u64),
-    #[error("{0} is the attachment's last volume: delete the attachment instead")]
-    LastDisk(String),
+    #[error("{0} is the attachment's first volume, which stays until it is detached")]
+    LeadDisk(String),
     #[error("volume {0} has a majority, and needs no salvage")]
     HasMajority(String),
     #[error("node {node} holds no replica of volume {volume}: name one that does")]
@@ -128,7 +128,7 @@ impl Failure {
             WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
             SameHost(_)
             | Shrinks(_)
-            | LastDisk(_)
+            | LeadDisk(_)
             | HasMajority(_)
             | NoReplica { .. }
             | Revoked(_)

@@ -50,6 +50,16 @@ fn a_disk_joins_and_leaves_a_running_vm() {
 }
 
 #[test]
+fn a_vms_first_disk_stays_and_the_refusal_leaves_the_vm_free_to_move() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["root", "data"], GIB);
+    let answer = api.send("DELETE", "attachments/vm/volumes/root", "");
+    assert_eq!(api.begin("move", "vm", "h2").exports.len(), 2);
+    answer.refused(409, "first");
+}
+
+#[test]
 fn limits_slow_a_volume_on_every_host_until_they_are_lifted() {
     let cluster = TestCluster::start();
     let source = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];

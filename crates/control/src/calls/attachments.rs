@@ -93,11 +93,12 @@ impl Controller {
         let mut transaction = self.catalog.transaction();
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
         self.check_not_migrating(&attachment).await?;
+        // A host keeps a generation's lead for life, so that disk would be leaving for ever.
+        if attachment.disks[0].name == volume {
+            return Err(Failure::LeadDisk(volume.to_owned()));
+        }
         if let Some(disk) = attachment.disks.iter_mut().find(|disk| disk.name == volume) {
             disk.stage = DiskStage::Leaving;
-            if attachment.disks.iter().all(|disk| disk.stage == DiskStage::Leaving) {
-                return Err(Failure::LastDisk(volume.to_owned()));
-            }
             record_unsettled(&mut transaction, &attachment).await?;
         }
         self.settle(transaction, attachment).await.map(shown)
