@@ -91,8 +91,9 @@ impl Connection {
         self.writable && self.backlog_bytes() > 0
     }
 
+    /// In memory, where a `Pong` takes over a hundred times what it does on the wire.
     pub fn backlog_bytes(&self) -> usize {
-        self.queued_bytes + self.unsent.len()
+        self.queued_bytes + self.queue.len() * size_of::<Message>() + self.unsent.len()
     }
 
     pub fn peer(&self) -> Result<Option<Identity>, Fault> {

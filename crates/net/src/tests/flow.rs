@@ -84,6 +84,15 @@ fn a_host_that_reads_nothing_is_cut_off_before_it_costs_too_much_memory() {
 }
 
 #[test]
+fn tiny_messages_count_for_the_memory_that_they_take_in_the_queue() {
+    let cluster = Cluster::new();
+    let (host, mut node) = host_and_node(&cluster);
+    (0..(120 << 20) / size_of::<Message>())
+        .for_each(|_| node.endpoint.send(host.party, Message::Pong));
+    assert_eq!(node.endpoint.stats().overflowed, 1);
+}
+
+#[test]
 fn an_idle_endpoint_has_no_timer() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);
