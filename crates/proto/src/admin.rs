@@ -61,6 +61,8 @@ pub struct Report {
     pub capacity_bytes: u64,
     pub replicas: u32,
     pub targets: u32,
+    /// The highest id that has data here. A catalog that has gone back in time must not reuse it.
+    pub last_volume: VolumeId,
     /// Reads and writes served as a target, in the last interval.
     pub requests: u64,
     /// The targets that served most of them.

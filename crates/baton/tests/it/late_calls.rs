@@ -4,7 +4,8 @@ use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use baton_api::{Attachment, Change, Exports, History, Migration, MigrationState, Page, Status};
+use baton_api::{Attachment, Change, Exports, History, Migration, MigrationState};
+use baton_api::{Page, Status, Volume};
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
@@ -232,4 +233,26 @@ fn a_controller_that_has_lost_its_catalog_erases_and_closes_nothing() {
     let new = json!({ "name": "new", "size_bytes": GIB }).to_string();
     assert_eq!(cluster.api.send("POST", "volumes", &new).status, 503);
     assert!(writes(&vm.exports["disk"]));
+}
+
+#[test]
+fn a_catalog_from_a_backup_never_gives_a_new_volume_the_data_of_one_that_it_lacks() {
+    let cluster = TestCluster::start();
+    let (api, controller) = (&cluster.api, cluster.process("c1"));
+    let (catalog, backup) = (controller.entry().data.join("catalog.redb"), cluster.dir().join("b"));
+    let restart_after_copying = |from, to| {
+        controller.kill().unwrap();
+        std::fs::copy(from, to).unwrap();
+        cluster.revive("c1");
+        wait_until("h2 was back", || api.get("hosts/h2").body["up"] == true);
+    };
+    restart_after_copying(&catalog, &backup);
+    assert!(writes(&api.vm("vm", "h1", &["secret"], GIB).exports["secret"]));
+    let secret = api.volume("secret");
+    restart_after_copying(&backup, &catalog);
+
+    let new = api.post("volumes", json!({ "name": "new", "size_bytes": GIB })).ok::<Volume>();
+    assert_ne!(new.id, secret.id);
+    let uri = &api.vm("other", "h2", &["new"], GIB).exports["new"];
+    assert_eq!(Client::connect(uri).unwrap().read(0, 4096).unwrap(), [0; 4096]);
 }

@@ -46,10 +46,11 @@ impl Controller {
         name: &str,
         size_blocks: u64,
     ) -> Result<Volume> {
-        let id = VolumeId(self.volume_ids.next_above(0).await?);
+        let shards = self.fleet.placer().place()?;
+        // A catalog from a backup lacks the latest volumes, and an id of theirs would bring its data.
+        let id = VolumeId(self.volume_ids.next_above(self.fleet.last_volume().0).await?);
         // Guards against a copy of this commit that arrives after the volume's deletion.
         transaction.get::<VolumeName>(&id.to_string()).await?;
-        let shards = self.fleet.placer().place()?;
         let roster = self.fleet.roster();
         let founders =
             shards.map(|shard| (shard, roster.shard(shard).expect("it has joined").disk));

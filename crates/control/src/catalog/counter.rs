@@ -41,6 +41,7 @@ impl Counter {
         if block.is_empty() || block.start <= floor {
             let mut transaction = self.catalog.transaction();
             let taken = transaction.get::<Taken>(self.name).await?.map_or(0, |taken| taken.up_to);
+            let taken = taken.max(floor);
             transaction.put(&Taken { counter: self.name.into(), up_to: taken + BLOCK });
             transaction.commit().await?;
             *block = taken + 1..taken + BLOCK + 1;

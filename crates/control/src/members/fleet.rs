@@ -8,7 +8,7 @@ use baton_api::NodeMode;
 use baton_proto::admin::{Cause, Report, Takeover};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
-use baton_proto::{Identity, ShardId};
+use baton_proto::{Identity, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::Roster;
@@ -160,6 +160,12 @@ impl Fleet {
     pub fn sightings(&self) -> Vec<(ShardId, Sighting)> {
         let inner = self.0.lock();
         inner.sightings.iter().filter(|(_, s)| s.up).map(|(&shard, s)| (shard, s.clone())).collect()
+    }
+
+    /// The highest id that any shard was last heard to hold.
+    pub fn last_volume(&self) -> VolumeId {
+        let inner = self.0.lock();
+        inner.sightings.values().map(|last| last.report.last_volume).max().unwrap_or_default()
     }
 
     pub fn is_up(&self, shard: ShardId) -> bool {

@@ -40,6 +40,7 @@ impl<S: Store + 'static> Shard<S> {
         // A shard whose turns are long must still get through them all in good time.
         let count = COUNTS_PER_TURN * (1 + (cx.now - *began).as_millis() as usize / 50);
         for volume in uncounted.drain(uncounted.len().saturating_sub(count)..) {
+            draft.last_volume = draft.last_volume.max(volume);
             if let Some(replica) = self.replicas.get_mut(&volume) {
                 replica.add_to_report(cx, draft);
             }
@@ -64,6 +65,7 @@ impl<S: Store + 'static> Shard<S> {
             health: cx.health,
             used_bytes: usage.used_bytes,
             capacity_bytes: usage.capacity_bytes,
+            last_volume: self.quarantined.iter().copied().fold(draft.last_volume, Ord::max),
             ..draft
         };
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
