@@ -19,6 +19,7 @@ const HOSTS_PER_NODE: usize = 6;
 /// Eight volumes to three VMs, as 40,000 are to 15,000.
 const VM_DISKS: [usize; 3] = [2, 3, 3];
 const GLITCH: Duration = ms(3000);
+/// For a fleet ten times the size. A smaller step is allowed its share of that.
 const GROWTH_MAX: f64 = 1.5;
 
 /// Each is the mean over the nodes, and the greatest.
@@ -40,6 +41,7 @@ fn a_node_sends_and_holds_no_more_in_a_fleet_three_times_the_size() -> Verdict {
 fn compare(nodes: [usize; 2], volumes_per_node: usize) -> Verdict {
     let (small, large) =
         (measure(nodes[0], volumes_per_node)?, measure(nodes[1], volumes_per_node)?);
+    let growth_max = GROWTH_MAX.powf((nodes[1] as f64 / nodes[0] as f64).log10());
     println!("per node (mean, most), with nodes:{:>22}{:>22}", nodes[0], nodes[1]);
     for (name, [mean, most], [large_mean, large_most]) in [
         ("messages a second, calm", small.calm_messages_per_s, large.calm_messages_per_s),
@@ -47,7 +49,7 @@ fn compare(nodes: [usize; 2], volumes_per_node: usize) -> Verdict {
         ("MiB after it", small.memory_mib, large.memory_mib),
     ] {
         println!("{name:34}{mean:11.1}{most:11.1}{large_mean:11.1}{large_most:11.1}");
-        assert!(large_mean <= GROWTH_MAX * mean && large_most <= GROWTH_MAX * most);
+        assert!(large_mean <= growth_max * mean && large_most <= growth_max * most);
     }
     Ok(())
 }

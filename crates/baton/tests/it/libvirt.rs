@@ -7,7 +7,7 @@ use std::{env, fs, thread};
 use baton_api::{Attachment, Migration, MigrationState, Page};
 
 use crate::guest::{Console, Guest, KERNEL_ARGUMENTS, VM};
-use crate::harness::{BATON, Background, Ran, TestCluster, run, wait_until};
+use crate::harness::{BATON, Background, Ran, TestCluster, fetch, run, wait_until};
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/baton-virsh-migrate");
 
@@ -169,5 +169,9 @@ fn a_guest_paused_by_a_restart_of_its_agent_resumes_unharmed() {
         }
         scene.console.synced() > synced + 2
     });
+    // So each of those pauses was QEMU's own doing.
+    let metrics = fetch(&scene.cluster.process("h1").url("/metrics")).unwrap();
+    let errors: Vec<_> = metrics.lines().filter(|it| it.starts_with("baton_host_errors")).collect();
+    assert!(!errors.is_empty() && errors.iter().all(|it| it.ends_with(" 0")), "{errors:?}");
     scene.assert_nothing_lost(&h1, &[]);
 }

@@ -152,7 +152,7 @@ impl World {
                 // Rot in a map page stays hidden for as long as the page is in the cache.
                 let is_news = node.is_damaged && node.damage_found() > damage_known;
                 require!(Agreement, is_news, "node {pid} can't read {blocks:?} of {volume}");
-                return Ok(());
+                continue;
             };
             let verdict = history.end_read(id, &payload.data);
             require!(
