@@ -1,6 +1,9 @@
 //! Three shards that share two volumes, with next to nothing between them, since a fuzzer makes
 //! them afresh for every input.
 
+#[cfg(test)]
+mod tests;
+
 use baton_core::shard::Shard;
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::limits::BLOCK_BYTES;

@@ -31,6 +31,11 @@ impl Budget {
         self.log_bytes < self.memory.target_log_bytes
     }
 
+    /// Whether requests have taken so much that those going nowhere must make room.
+    pub fn is_half_spent(&self) -> bool {
+        self.pending_bytes >= self.memory.pending_bytes / 2
+    }
+
     /// Notes that an entry went to the journal, as a target's or a follower's.
     pub fn note_write(&mut self, now: Time, volume: VolumeId) {
         let (last, at) = std::mem::replace(&mut self.last_write, (volume, now));

@@ -75,6 +75,8 @@ impl Memory {
 
 /// How long after another volume's write the shard counts as shared.
 pub const SHARED_FOR: Duration = ms(100);
+/// An entry or a read that has waited this long no longer has a claim on the shard's memory.
+pub const STUCK_AFTER: Duration = ms(3000);
 
 // Replication.
 

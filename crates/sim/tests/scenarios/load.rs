@@ -34,3 +34,43 @@ fn overload_is_pushed_back_and_changes_no_target() {
         Ok(())
     });
 }
+
+/// The lead's followers answer beats and nothing else. So its target holds the request, and each
+/// copy that the host sends after it, while another volume there still has its majority.
+fn hold_beside_a_neighbour(verb: Verb, disable_followers: impl Fn(&mut World) -> Verdict) {
+    let neighbour = VolumeId(2);
+    tell_with(Memory::TINY, |world| {
+        world.place(neighbour, [TARGET, 2, SPARE]);
+        world.set_load(Load::IDLE);
+        world.run_for(ms(5000))?;
+        disable_followers(world)?;
+        (0..32).for_each(|at| world.request(verb, LEAD, 32 * at..32 * (at + 1)));
+        for _ in 0..30 {
+            let answered = world.answered();
+            world.request(Verb::Write, neighbour, 0..8);
+            wait(world, ms(6000), "the neighbour writes", |world| world.answered() > answered)?;
+            world.run_for(ms(500))?;
+        }
+        assert_eq!(world.targets(neighbour), [TARGET]);
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_that_cannot_commit_do_not_stop_the_other_volumes_on_their_shard() {
+    hold_beside_a_neighbour(Verb::Write, |world| {
+        let ailments = Ailments { failing_percent: 100, ..Ailments::default() };
+        [1, 2].into_iter().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_that_cannot_be_confirmed_do_not_stop_the_other_volumes_on_their_shard() {
+    hold_beside_a_neighbour(Verb::Read, |world| {
+        // Node 2 is back with too few witnesses for the lead, and enough for the neighbour.
+        [CONTROLLER, 1].into_iter().for_each(|pid| world.inflict(Fault::Kill(pid), FOREVER));
+        world.inflict(Fault::Kill(2), ms(100));
+        world.run_for(ms(2000))
+    });
+}

@@ -31,8 +31,12 @@ const FOREVER: Duration = ms(1_000_000);
 /// Tells the story on a cluster under steady load, and then heals it and checks it all.
 /// `BATON_SIM_TRACE=SEED` traces one telling.
 fn tell(story: impl Fn(&mut World) -> Verdict) {
+    tell_with(Memory::DEFAULT, story);
+}
+
+fn tell_with(memory: Memory, story: impl Fn(&mut World) -> Verdict) {
     let vms = vec![vec![[0, 1, 2], [0, 2, 1]], vec![[1, 0, 2]]];
-    let shape = Shape { nodes: 4, hosts: 2, memory: Memory::DEFAULT, vms };
+    let shape = Shape { nodes: 4, hosts: 2, memory, vms };
     let traced = std::env::var("BATON_SIM_TRACE").ok().and_then(|seed| seed.parse().ok());
     for seed in traced.map_or(0..SEEDS, |seed| seed..seed + 1) {
         println!("seed {seed}");

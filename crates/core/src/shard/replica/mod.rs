@@ -102,7 +102,7 @@ impl Replica {
             return self.settle(cx);
         }
         match self.election.target(cx, &self.group) {
-            Some((_, to)) if request.relay && caller.via.is_none() && request.op != Op::Locate => {
+            Some((_, to)) if may_relay(caller, &request) => {
                 cx.stats.relayed += 1;
                 cx.send_peer(to, PeerMessage::Relay { origin: caller.party, request });
             }
@@ -233,7 +233,10 @@ impl Replica {
         let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
         let was_leaderless = std::mem::replace(&mut self.was_leaderless, is_leaderless);
         match &mut self.target {
-            Some(target) => target.add_to_report(cx, group, report),
+            Some(target) => {
+                target.watch_progress(cx, group);
+                target.add_to_report(cx, group, report);
+            }
             None if is_leaderless && was_leaderless => report.leaderless.add(group.volume),
             None if group.log().weight_after(0) == 0 => group.free_buffers(),
             None => {}
@@ -392,6 +395,15 @@ impl Replica {
         self.step_down(cx);
         self.group.route(cx, caller, None);
     }
+}
+
+/// A request that the target would refuse at sight may be too long for a frame once it is wrapped,
+/// and would then cost two shards their connection.
+fn may_relay(caller: Caller, request: &Request) -> bool {
+    request.relay
+        && caller.via.is_none()
+        && request.op != Op::Locate
+        && target::check(caller.party, &request.op).is_ok()
 }
 
 impl Group {

@@ -7,6 +7,7 @@
 mod followers;
 mod members;
 mod queries;
+mod stuck;
 
 use std::collections::VecDeque;
 
@@ -14,7 +15,7 @@ use baton_proto::admin::Report;
 use baton_proto::peer::{Body, Envelope, Space};
 use baton_proto::planted::Bug;
 use baton_proto::{Answer, Condition, Epoch, Index, Message, Op, Outcome, Party, Record};
-use baton_proto::{Refusal, Request, ShardId};
+use baton_proto::{Refusal, Request, ShardId, Time};
 
 use self::followers::Followers;
 use self::members::{HandOver, Reshaping};
@@ -30,6 +31,8 @@ pub struct Target {
     waiting: VecDeque<(Caller, Record)>,
     /// Records in the log, not yet applied.
     proposed: VecDeque<(Index, Caller)>,
+    /// The entry that is next to be committed, and since when it has been seen to wait.
+    awaited: Option<(Index, Time)>,
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
@@ -56,6 +59,7 @@ impl Target {
             first: group.log().last().index,
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
+            awaited: None,
             followers: Followers::new(cx.now, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
@@ -103,7 +107,9 @@ impl Target {
             Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
                 self.take_write(cx, group, caller, record);
             }
-            Op::Commit(record) if self.hand_over.is_some() => self.enqueue(cx, caller, record),
+            Op::Commit(record) if self.hand_over.is_some() || is_flooded(cx, group) => {
+                self.enqueue(cx, caller, record);
+            }
             // A change of owner waits behind nobody's writes.
             Op::Commit(record) => self.propose(cx, group, caller, record),
             Op::Read { grant, blocks } => {
@@ -180,6 +186,7 @@ impl Target {
         group.trim_log();
         self.charge(cx, group);
         self.admit(cx, group);
+        self.shed_if_stuck(cx, group);
     }
 
     pub fn end_turn(&mut self, cx: &mut Context, group: &mut Group) {
@@ -290,10 +297,11 @@ impl Target {
         }
     }
 
-    /// A target without a majority can't drain its log, and must not hold up those that can.
+    /// A target that can't drain its log must not hold up those that can.
     fn charge(&mut self, cx: &mut Context, group: &Group) {
         cx.budget.log_bytes -= self.charged_bytes;
-        self.charged_bytes = if self.working { group.log().weight_after(0) } else { 0 };
+        let drains = self.working && !self.is_stuck(cx, group);
+        self.charged_bytes = if drains { group.log().weight_after(0) } else { 0 };
         cx.budget.log_bytes += self.charged_bytes;
     }
 
@@ -306,6 +314,11 @@ impl Target {
             group.route(cx, caller, successor);
         }
     }
+}
+
+/// Whether far more waits to be committed than writes alone could have put in the log.
+fn is_flooded(cx: &Context, group: &Group) -> bool {
+    group.log().weight_after(group.committed()) > 2 * cx.budget.memory.volume_window_bytes
 }
 
 /// Tells the volume's hosts where it is served, so that none has to wait for its own next try.
@@ -332,7 +345,7 @@ fn has_seen(cx: &Context, group: &Group, request: &Request) -> bool {
 }
 
 /// What can be refused without a look at the volume.
-fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
+pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
     use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
 
     let (grant, is_well_formed) = match op {

@@ -49,6 +49,7 @@ struct Query {
     question: Question,
     /// The first round of confirmation that began after it came.
     round: u64,
+    asked_at: Time,
     work: Work,
 }
 
@@ -58,6 +59,8 @@ pub struct Queries {
     /// The last round begun, and when the last was begun that is still unanswered.
     round: u64,
     unanswered_since: Option<Time>,
+    /// Some have been dropped for waiting too long, and none has been answered since.
+    are_stuck: bool,
 }
 
 impl Question {
@@ -71,6 +74,18 @@ impl Question {
 }
 
 impl Queries {
+    /// Drops those that have waited long, for anything but this shard's own disk.
+    pub fn drop_stale(&mut self, cx: &mut Context) {
+        let now = cx.now;
+        let is_stale = |query: &mut Query| {
+            now - query.asked_at >= STUCK_AFTER && !matches!(query.work, Work::Reading { .. })
+        };
+        for query in self.pending.extract_if(.., is_stale) {
+            cx.budget.pending_bytes -= query.question.weight();
+            self.are_stuck = true;
+        }
+    }
+
     pub fn abandon(&mut self, cx: &mut Context) -> impl Iterator<Item = Caller> + use<> {
         let pending = std::mem::take(&mut self.pending);
         cx.budget.pending_bytes -= pending.iter().map(|q| q.question.weight()).sum::<usize>();
@@ -86,9 +101,14 @@ impl Target {
         caller: Caller,
         question: Question,
     ) {
+        // One is enough to find out when the wait is over.
+        if self.queries.are_stuck && !self.queries.pending.is_empty() && cx.budget.is_half_spent() {
+            return;
+        }
         cx.budget.pending_bytes += question.weight();
         let round = self.queries.round + 1;
-        self.queries.pending.push(Query { caller, question, round, work: Work::NotBegun });
+        let query = Query { caller, question, round, asked_at: cx.now, work: Work::NotBegun };
+        self.queries.pending.push(query);
         self.mark_dirty(cx, group);
     }
 
@@ -159,6 +179,7 @@ impl Target {
         let is_final = |q: &mut Query| q.round <= confirmed && matches!(q.work, Work::Done(_));
         for query in self.queries.pending.extract_if(.., is_final) {
             cx.budget.pending_bytes -= query.question.weight();
+            self.queries.are_stuck = false;
             if let Work::Done(answer) = query.work {
                 group.answer(cx, query.caller, answer);
             }
@@ -177,7 +198,7 @@ impl Target {
 
     pub(super) fn retry_queries(&mut self, cx: &mut Context, group: &mut Group) {
         if self.queries.pending.is_empty() {
-            self.queries = Queries { round: self.queries.round, ..Queries::default() };
+            (self.queries.pending, self.queries.unanswered_since) = (Vec::new(), None);
             return;
         }
         for query in &mut self.queries.pending {

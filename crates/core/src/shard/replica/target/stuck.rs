@@ -1,0 +1,37 @@
+//! A volume that makes no progress must not stop the others on its shard.
+//!
+//! Its followers may answer beats and nothing else, or a read may wait for a replica that is away.
+//! Its host sends the same requests again for as long as that lasts, and in the end the copies
+//! would take all the memory that the shard has for requests.
+
+use super::Target;
+use crate::shard::context::Context;
+use crate::shard::replica::group::Group;
+use crate::shard::tuning::STUCK_AFTER;
+
+impl Target {
+    /// Called each second. Whatever it drops, the sender repeats.
+    pub fn watch_progress(&mut self, cx: &mut Context, group: &Group) {
+        if self.awaited.is_none_or(|(index, _)| index <= group.applied) {
+            let has_unapplied = group.applied < group.log().last().index;
+            self.awaited = has_unapplied.then_some((group.applied + 1, cx.now));
+        }
+        self.charge(cx, group);
+        if cx.budget.is_half_spent() {
+            self.queries.drop_stale(cx);
+        }
+        self.shed_if_stuck(cx, group);
+    }
+
+    pub(super) fn is_stuck(&self, cx: &Context, group: &Group) -> bool {
+        self.awaited
+            .is_some_and(|(index, since)| index > group.applied && cx.now - since >= STUCK_AFTER)
+    }
+
+    pub(super) fn shed_if_stuck(&mut self, cx: &mut Context, group: &Group) {
+        if cx.budget.is_half_spent() && self.is_stuck(cx, group) {
+            let dropped = self.waiting.drain(..).map(|(_, record)| record.weight());
+            cx.budget.pending_bytes -= dropped.sum::<usize>();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What a host could do to volumes that are not its own, with messages too long or too many for a
+//! fuzzer to come upon.
+
+use baton_core::shard::Memory;
+use baton_proto::limits::FRAME_BYTES_MAX;
+
+use super::*;
+
+fn request(relay: bool, record: Record) -> Message {
+    let op = Op::Commit(record);
+    Message::Request(Request { tag: 1, volume: NEIGHBOUR, seen: Stamp::default(), relay, op })
+}
+
+/// A shard closes a connection on which it would have to send such a frame.
+#[test]
+fn a_relayed_request_never_outgrows_a_frame() {
+    let write = |bytes| {
+        let writer = Writer { grant: GRANT, session: SESSION, sequence: 0 };
+        let payload = Payload { data: vec![0; bytes].into(), sums: Vec::new() };
+        request(true, Record::Write { writer, blocks: Blocks { first: 0, count: 1 }, payload })
+    };
+    let overhead = write(FRAME_BYTES_MAX).encoded_len() - FRAME_BYTES_MAX;
+    let longest = write(FRAME_BYTES_MAX - overhead);
+    assert_eq!(longest.encoded_len(), FRAME_BYTES_MAX);
+
+    let mut trio = Trio::new();
+    for message in [longest, request(true, Record::Claim(GRANT))] {
+        trio.deliver(HOST, 1, message);
+    }
+    while let Some(output) = trio.shards[1].poll_output() {
+        assert!(!matches!(output, Output::Send(_, sent) if sent.encoded_len() > FRAME_BYTES_MAX));
+    }
+    assert_eq!(trio.shards[1].stats().relayed, 1);
+}
+
+#[test]
+fn a_flood_of_claims_is_pushed_back() {
+    let mut trio = Trio::new();
+    let Memory { pending_bytes, target_log_bytes, .. } = Memory::DEFAULT;
+    let claim = Record::Claim(GRANT);
+    for _ in 0..(pending_bytes + target_log_bytes) / claim.weight() {
+        if !trio.shards[0].accepts_host_input() {
+            return;
+        }
+        trio.deliver(HOST, 0, request(false, claim.clone()));
+    }
+    panic!("the shard holds {} bytes, and takes more", trio.shards[0].buffered_bytes());
+}
