@@ -31,9 +31,9 @@ impl Budget {
         self.log_bytes < self.memory.target_log_bytes
     }
 
-    /// Whether requests have taken so much that those going nowhere must make room.
-    pub fn is_half_spent(&self) -> bool {
-        self.pending_bytes >= self.memory.pending_bytes / 2
+    /// Whether there is room for this much more in requests that are going nowhere.
+    pub fn can_spare(&self, bytes: usize) -> bool {
+        self.pending_bytes + bytes < self.memory.pending_bytes / 2
     }
 
     /// Notes that an entry went to the journal, as a target's or a follower's.

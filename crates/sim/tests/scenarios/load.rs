@@ -44,7 +44,7 @@ fn hold_beside_a_neighbour(verb: Verb, disable_followers: impl Fn(&mut World) ->
         world.set_load(Load::IDLE);
         world.run_for(ms(5000))?;
         disable_followers(world)?;
-        (0..32).for_each(|at| world.request(verb, LEAD, 32 * at..32 * (at + 1)));
+        world.request(verb, LEAD, 0..1024);
         for _ in 0..30 {
             let answered = world.answered();
             world.request(Verb::Write, neighbour, 0..8);

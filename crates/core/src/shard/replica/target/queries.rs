@@ -50,6 +50,8 @@ struct Query {
     /// The first round of confirmation that began after it came.
     round: u64,
     asked_at: Time,
+    /// Its share of the shard's `pending_bytes`.
+    weight: usize,
     work: Work,
 }
 
@@ -81,14 +83,14 @@ impl Queries {
             now - query.asked_at >= STUCK_AFTER && !matches!(query.work, Work::Reading { .. })
         };
         for query in self.pending.extract_if(.., is_stale) {
-            cx.budget.pending_bytes -= query.question.weight();
+            cx.budget.pending_bytes -= query.weight;
             self.are_stuck = true;
         }
     }
 
     pub fn abandon(&mut self, cx: &mut Context) -> impl Iterator<Item = Caller> + use<> {
         let pending = std::mem::take(&mut self.pending);
-        cx.budget.pending_bytes -= pending.iter().map(|q| q.question.weight()).sum::<usize>();
+        cx.budget.pending_bytes -= pending.iter().map(|q| q.weight).sum::<usize>();
         pending.into_iter().map(|query| query.caller)
     }
 }
@@ -101,13 +103,16 @@ impl Target {
         caller: Caller,
         question: Question,
     ) {
-        // One is enough to find out when the wait is over.
-        if self.queries.are_stuck && !self.queries.pending.is_empty() && cx.budget.is_half_spent() {
-            return;
-        }
-        cx.budget.pending_bytes += question.weight();
+        let weight = match self.queries.are_stuck && !cx.budget.can_spare(question.weight()) {
+            false => question.weight(),
+            // One is kept at no charge, to find out when the wait is over.
+            true if self.queries.pending.is_empty() => 0,
+            true => return,
+        };
+        cx.budget.pending_bytes += weight;
         let round = self.queries.round + 1;
-        let query = Query { caller, question, round, asked_at: cx.now, work: Work::NotBegun };
+        let query =
+            Query { caller, question, round, asked_at: cx.now, weight, work: Work::NotBegun };
         self.queries.pending.push(query);
         self.mark_dirty(cx, group);
     }
@@ -178,7 +183,7 @@ impl Target {
         }
         let is_final = |q: &mut Query| q.round <= confirmed && matches!(q.work, Work::Done(_));
         for query in self.queries.pending.extract_if(.., is_final) {
-            cx.budget.pending_bytes -= query.question.weight();
+            cx.budget.pending_bytes -= query.weight;
             self.queries.are_stuck = false;
             if let Work::Done(answer) = query.work {
                 group.answer(cx, query.caller, answer);

@@ -17,7 +17,7 @@ impl Target {
             self.awaited = has_unapplied.then_some((group.applied + 1, cx.now));
         }
         self.charge(cx, group);
-        if cx.budget.is_half_spent() {
+        if !cx.budget.can_spare(0) {
             self.queries.drop_stale(cx);
         }
         self.shed_if_stuck(cx, group);
@@ -29,7 +29,7 @@ impl Target {
     }
 
     pub(super) fn shed_if_stuck(&mut self, cx: &mut Context, group: &Group) {
-        if cx.budget.is_half_spent() && self.is_stuck(cx, group) {
+        if !cx.budget.can_spare(0) && self.is_stuck(cx, group) {
             let dropped = self.waiting.drain(..).map(|(_, record)| record.weight());
             cx.budget.pending_bytes -= dropped.sum::<usize>();
         }
