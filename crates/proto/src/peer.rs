@@ -87,13 +87,7 @@ pub enum Body {
         floor: Index,
     },
     Appended(Appended),
-    /// In place of entries that the target no longer has: its state, and the extents that changed
-    /// after `since`. The receiver follows the log at once, and fetches those as it goes.
-    Snapshot {
-        state: Box<State>,
-        since: Index,
-        changed: RoaringBitmap,
-    },
+    Snapshot(Snapshot),
     /// This shard has no such replica, though it may have the volume's data up to `applied`.
     Absent {
         applied: Index,
@@ -103,11 +97,7 @@ pub enum Body {
     /// The receiver has been removed from the volume's members.
     Dismiss,
 
-    Canvass {
-        round: Round,
-        last: Stamp,
-        whole: bool,
-    },
+    Canvass(Canvass),
     Ballot {
         round: Round,
         granted: bool,
@@ -139,6 +129,23 @@ pub struct Appended {
     pub whole: bool,
     /// As in a beat, so that a witness's mark covers every answer that it has relied on.
     pub mark: Option<Mark>,
+}
+
+/// In place of entries that the target no longer has: its state, and the extents that changed
+/// after `since`. The receiver follows the log at once, and fetches those as it goes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub state: Box<State>,
+    pub since: Index,
+    pub changed: RoaringBitmap,
+}
+
+/// A request for a vote, and what the sender has to recommend it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Canvass {
+    pub round: Round,
+    pub last: Stamp,
+    pub whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,12 @@ use serde::{Deserialize, Serialize};
 )]
 pub struct Time(pub u64);
 
+impl Time {
+    pub fn saturating_sub(self, span: Duration) -> Time {
+        Time(self.0.saturating_sub(span.as_micros() as u64))
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Time;
 

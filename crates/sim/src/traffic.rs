@@ -51,9 +51,9 @@ impl Kind {
                 if changes { Self::Members } else { Self::Append }
             }
             Body::Appended(_) => Self::Appended,
-            Body::Snapshot { .. } => Self::Snapshot,
+            Body::Snapshot(_) => Self::Snapshot,
             Body::Dismiss => Self::Dismiss,
-            Body::Canvass { .. } => Self::Canvass,
+            Body::Canvass(_) => Self::Canvass,
             Body::Ballot { .. } => Self::Ballot,
             Body::TakeOver => Self::TakeOver,
             Body::Confirm { .. } => Self::Confirm,

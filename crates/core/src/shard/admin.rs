@@ -45,7 +45,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn create(&mut self, volume: VolumeId, state: State) -> Result<(), CommandError> {
         let cx = self.cx();
-        let me = state.members.iter().find(|m| (m.shard, m.disk) == (cx.id, cx.disk()));
+        let me = state.members.iter().find(|member| cx.is_home_of(member));
         let me = me.ok_or(CommandError::WrongDisk)?.id;
         if me <= cx.store.tombstone(volume) {
             return Err(CommandError::NoReplica);

@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::Shard;
 use super::identity::Witness;
 use super::replica::Replica;
-use super::tuning::*;
+use super::tuning::{HAND_OVERS_PER_BEAT, SLOW_FLUSH_US, SLOW_FOR};
 use crate::store::Store;
 
 /// The first beat at or after `time`. Alarms that need no precision are set to one, so that they

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
-use super::tuning::*;
+use super::tuning::{
+    EASY_FLUSH_US, Memory, PATCH_OVERHEAD_BYTES, REPAIR_BYTES_PER_S, REPAIRS_AT_ONCE, SHARED_FOR,
+    STRAIN_MAX,
+};
 
 #[derive(Default)]
 pub struct Budget {
@@ -18,7 +21,9 @@ pub struct Budget {
     pub blocked: VecDeque<VolumeId>,
     /// How many more targets may hand over of their own accord before the next beat.
     pub hand_overs: u32,
-    last_write: (VolumeId, Time),
+    last_written: VolumeId,
+    written_at: Time,
+    /// Until then, more than one volume counts as writing.
     shared_until: Time,
 }
 
@@ -38,14 +43,14 @@ impl Budget {
 
     /// Notes that an entry went to the journal, as a target's or a follower's.
     pub fn note_write(&mut self, now: Time, volume: VolumeId) {
-        let (last, at) = std::mem::replace(&mut self.last_write, (volume, now));
-        if last != volume {
-            self.shared_until = at + SHARED_FOR;
+        if self.last_written != volume {
+            self.shared_until = self.written_at + SHARED_FOR;
         }
+        (self.last_written, self.written_at) = (volume, now);
     }
 
     pub fn is_idle(&self, now: Time) -> bool {
-        now - self.last_write.1 > SHARED_FOR
+        now - self.written_at > SHARED_FOR
     }
 
     pub fn volume_window_bytes(&self, now: Time) -> usize {

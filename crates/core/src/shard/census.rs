@@ -52,7 +52,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn send_report(&mut self, Census { began, draft, .. }: Census) {
         let cx: &mut Context = &mut self.cx;
-        let lately = Time(began.0.saturating_sub(2 * REPORT_INTERVAL.as_micros() as u64));
+        let lately = began.saturating_sub(2 * REPORT_INTERVAL);
         let unneeded = cx.peers.prune(lately);
         cx.outputs.extend(unneeded.into_iter().map(Output::Forget));
         cx.identity.save(&mut cx.store);

@@ -2,20 +2,21 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
-use baton_proto::{ControlId, DiskId, Message, Output, Party, Position, Reply};
+use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
 use baton_proto::{ShardId, Stamp, Time, VolumeId};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use super::Stats;
 use super::budget::{Budget, RepairPace};
 use super::identity::{Identity, Witness};
 use super::peers::Peers;
-use super::tuning::FAREWELLS_MAX;
+use super::tuning::{FAREWELLS_MAX, Memory};
 use crate::store::{Store, Ticket};
 
 /// Where a reply goes.
@@ -53,7 +54,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     /// In order of position.
     pub held: VecDeque<(Position, Held)>,
     /// The latest last words, oldest first.
-    pub farewells: VecDeque<(ShardId, Envelope)>,
+    farewells: VecDeque<(ShardId, Envelope)>,
     pub alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
     /// Targets with something to send at the end of this turn.
     pub dirty: Vec<VolumeId>,
@@ -62,8 +63,36 @@ pub struct Context<S: ?Sized = dyn Store> {
     /// Replicas with no target, which wait for a majority to be steadily in touch.
     pub unable_to_stand: BTreeSet<VolumeId>,
     pub rng: Pcg64Mcg,
-    pub last_ticket: Ticket,
+    last_ticket: Ticket,
     pub store: S,
+}
+
+impl<S: Store> Context<S> {
+    pub fn new(id: ShardId, mut store: S, seed: u64, now: Time, memory: Memory) -> Self {
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let identity = Identity::start(&mut store, BootId(rng.random()), DiskId(rng.random()));
+        Self {
+            id,
+            now,
+            identity,
+            peers: Peers::default(),
+            budget: Budget::new(memory),
+            repairs: RepairPace::default(),
+            health: store.health(now),
+            disk_is_slow: false,
+            stats: Stats::default(),
+            outputs: VecDeque::new(),
+            held: VecDeque::new(),
+            farewells: VecDeque::new(),
+            alarms: BinaryHeap::new(),
+            dirty: Vec::new(),
+            unable_to_stand: BTreeSet::new(),
+            takeovers: Vec::new(),
+            rng,
+            last_ticket: 0,
+            store,
+        }
+    }
 }
 
 impl Context {
@@ -130,13 +159,19 @@ impl Context {
         self.identity.disk()
     }
 
+    /// Whether this member is the one on our shard and disk.
+    pub fn is_home_of(&self, member: &Member) -> bool {
+        (member.shard, member.disk) == (self.id, self.disk())
+    }
+
     pub fn ticket(&mut self) -> Ticket {
         self.last_ticket += 1;
         self.last_ticket
     }
 
-    /// A time between `least` and `most` from now.
-    pub fn jittered(&mut self, least: Duration, most: Duration) -> Time {
-        Time(self.rng.random_range((self.now + least).0..=(self.now + most).0))
+    /// The end of a wait whose length is drawn from this range.
+    pub fn jittered(&mut self, wait: RangeInclusive<Duration>) -> Time {
+        let (earliest, latest) = (self.now + *wait.start(), self.now + *wait.end());
+        Time(self.rng.random_range(earliest.0..=latest.0))
     }
 }

@@ -20,19 +20,15 @@ use std::collections::BTreeSet;
 use baton_proto::admin::Report;
 use baton_proto::limits::HICCUP;
 use baton_proto::peer::{Envelope, PeerMessage};
-use baton_proto::{Answer, BootId, ControlId, DiskId, Epoch, Link, Message, Output, Party};
-use baton_proto::{Reply, Request, ShardId, Time, VolumeId};
-use rand::{RngExt, SeedableRng};
-use rand_pcg::Pcg64Mcg;
+use baton_proto::{Answer, ControlId, Epoch, Link, Message, Output, Party, Reply, Request};
+use baton_proto::{ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
-use self::budget::Budget;
 use self::census::Census;
 use self::context::{Caller, Context, Held};
-use self::identity::Identity;
 use self::replica::{Fate, Replica};
 pub use self::tuning::Memory;
-use self::tuning::*;
+use self::tuning::{ADMISSIONS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
 use crate::store::{Store, StoreEvent};
 
 /// Counts since the shard started.
@@ -76,9 +72,7 @@ impl<S: Store + 'static> Shard<S> {
         Self::with_memory(id, store, seed, now, Memory::DEFAULT)
     }
 
-    pub fn with_memory(id: ShardId, mut store: S, seed: u64, now: Time, memory: Memory) -> Self {
-        let mut rng = Pcg64Mcg::seed_from_u64(seed);
-        let identity = Identity::start(&mut store, BootId(rng.random()), DiskId(rng.random()));
+    pub fn with_memory(id: ShardId, store: S, seed: u64, now: Time, memory: Memory) -> Self {
         let mut shard = Self {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
@@ -88,27 +82,7 @@ impl<S: Store + 'static> Shard<S> {
             next_beat: now,
             next_report: now,
             slow_since: None,
-            cx: Context {
-                id,
-                now,
-                identity,
-                peers: Default::default(),
-                budget: Budget::new(memory),
-                repairs: Default::default(),
-                health: store.health(now),
-                disk_is_slow: false,
-                stats: Stats::default(),
-                outputs: Default::default(),
-                held: Default::default(),
-                farewells: Default::default(),
-                alarms: Default::default(),
-                dirty: Vec::new(),
-                unable_to_stand: BTreeSet::new(),
-                takeovers: Vec::new(),
-                rng,
-                last_ticket: 0,
-                store,
-            },
+            cx: Context::new(id, store, seed, now, memory),
         };
         for volume in shard.cx.store.volumes() {
             shard.load(volume);
@@ -212,10 +186,12 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.store
     }
 
+    /// The context with its store's type erased, as replicas see it.
     fn cx(&mut self) -> &mut Context {
         &mut self.cx
     }
 
+    /// Moves the clock on, and notices if this shard has itself been stalled.
     fn observe(&mut self, now: Time) {
         if now - self.cx.now > HICCUP {
             self.cx.peers.restart_timers(now);
@@ -280,6 +256,7 @@ impl<S: Store + 'static> Shard<S> {
         let volume = envelope.volume;
         match self.replicas.get(&volume).map(|replica| replica.id()) {
             Some(id) if id == envelope.to => {}
+            // It is meant for a member that this one has replaced.
             Some(id) if id > envelope.to => return,
             _ if !replica::join(&mut self.cx, sender, &envelope) => return,
             _ => self.load(volume),
@@ -303,7 +280,7 @@ impl<S: Store + 'static> Shard<S> {
             match held {
                 Held::Send(to, envelope) => self.cx().send_envelope(to, envelope),
                 Held::Logged(volume, stamp) => {
-                    self.with(volume, |r, cx| r.handle_logged(cx, stamp))
+                    self.with(volume, |replica, cx| replica.handle_logged(cx, stamp));
                 }
                 Held::Done(to, done) => self.cx().send(Party::Control(to), Message::Admin(done)),
             }

@@ -31,6 +31,7 @@ pub enum Touch {
     Steady,
 }
 
+#[derive(Default)]
 pub struct Peer {
     /// As proved by a round trip.
     pub life: Option<Life>,
@@ -48,6 +49,16 @@ pub struct Peer {
 }
 
 impl Peer {
+    fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time) {
+        let was_broken = self.touch == Touch::Lost || now - self.heard_at > HICCUP;
+        if was_broken || self.life != Some(life) {
+            self.unbroken_since = now;
+        }
+        (self.life, self.echoed) = (Some(life), sent);
+        self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ECHO_AGE_MAX));
+        self.touch = self.judge(now);
+    }
+
     fn judge(&self, now: Time) -> Touch {
         let silence = now - self.heard_at;
         if silence >= SILENCE {
@@ -99,7 +110,7 @@ impl Peers {
 
     /// Returns whether the shard was not needed until now.
     pub fn need(&mut self, now: Time, shard: ShardId) -> bool {
-        self.entry(shard).needed_at.replace(now).is_none()
+        self.peers.entry(shard).or_default().needed_at.replace(now).is_none()
     }
 
     /// Forgets peers that neither side has needed since `since`, and returns those that we have
@@ -117,28 +128,22 @@ impl Peers {
     /// peer's run is new to us, in which case it waits for an echo of its own.
     pub fn hear(&mut self, now: Time, shard: ShardId, beat: &Beat, echoed: Option<Time>) -> bool {
         let life = Life { boot: beat.boot, disk: beat.disk };
-        let peer = self.entry(shard);
-        let before = (peer.life, peer.touch);
+        let peer = self.peers.entry(shard).or_default();
+        let (old_life, old_touch) = (peer.life, peer.touch);
         let is_new = peer.to_echo.replace((life, beat.sent)).is_none_or(|(old, _)| old != life);
         if beat.needed {
             peer.asked_at = Some(now);
         }
         if let Some(sent) = echoed.filter(|&sent| sent > peer.echoed && sent <= now) {
-            if peer.life != Some(life) || peer.touch == Touch::Lost || now - peer.heard_at > HICCUP
-            {
-                peer.unbroken_since = now;
-            }
-            (peer.life, peer.health, peer.echoed) = (Some(life), beat.health, sent);
-            let oldest = Time(now.0.saturating_sub(ECHO_AGE_MAX.as_micros() as u64));
-            peer.heard_at = peer.heard_at.max(sent).max(oldest);
-            peer.touch = peer.judge(now);
+            peer.health = beat.health;
+            peer.complete_round_trip(now, life, sent);
         }
-        let after = (peer.life, peer.touch);
-        let is_found = before.1 == Touch::Lost && after.1 != Touch::Lost;
-        if is_found || after.0 != before.0 {
+        let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
+        let has_new_life = peer.life != old_life;
+        self.steadied |= old_touch != Touch::Steady && peer.touch == Touch::Steady;
+        if is_found || has_new_life {
             self.changed.push(shard);
         }
-        self.steadied |= after.1 == Touch::Steady && before.1 != Touch::Steady;
         is_new || is_found
     }
 
@@ -168,20 +173,6 @@ impl Peers {
         for peer in self.peers.values_mut().filter(|peer| peer.touch != Touch::Lost) {
             (peer.heard_at, peer.unbroken_since, peer.touch) = (now, now, Touch::Recent);
         }
-    }
-
-    fn entry(&mut self, shard: ShardId) -> &mut Peer {
-        self.peers.entry(shard).or_insert_with(|| Peer {
-            life: None,
-            touch: Touch::Lost,
-            health: Health::default(),
-            to_echo: None,
-            needed_at: None,
-            asked_at: None,
-            echoed: Time(0),
-            heard_at: Time(0),
-            unbroken_since: Time(0),
-        })
     }
 }
 

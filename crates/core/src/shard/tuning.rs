@@ -1,5 +1,6 @@
 //! The shard's budgets and timers. None of them bears on what is true, only on when and how much.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
@@ -9,6 +10,18 @@ const MIB: usize = 1024 * KIB;
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
+}
+
+/// A wait that doubles with each try, up to a limit.
+pub struct Backoff {
+    pub first: Duration,
+    longest: Duration,
+}
+
+impl Backoff {
+    pub fn wait(&self, tries: u32) -> Duration {
+        (self.first * (1 << tries.min(16))).min(self.longest)
+    }
 }
 
 // Work per turn, so that thousands of elections or repairs never hold up I/O for long.
@@ -80,8 +93,8 @@ pub const STUCK_AFTER: Duration = ms(3000);
 
 // Replication.
 
-/// How long a target waits on a follower before it asks again. It doubles up to the second.
-pub const RESEND_AFTER: (Duration, Duration) = (ms(100), ms(1600));
+/// How long a target waits on a follower before it asks again.
+pub const RESEND_AFTER: Backoff = Backoff { first: ms(100), longest: ms(1600) };
 /// How long a read waits for one follower to confirm the epoch before all are asked.
 pub const HEDGE_AFTER: Duration = ms(5);
 /// How long after its last entry a target tells its followers the commit index, and falls silent.
@@ -92,13 +105,13 @@ pub const FAREWELLS_MAX: usize = 1024;
 
 // Elections.
 
-/// The wait before a pre-vote is tried again. It doubles up to the second.
-pub const CANVASS_AFTER: (Duration, Duration) = (ms(4), ms(1000));
+/// The wait before a pre-vote is tried again.
+pub const CANVASS_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
 /// The time allowed for an election, with its two flushes, before anyone tries another.
 pub const ELECTION_TIME: Duration = ms(300);
 /// A volume with an entry this recent is elected first. The rest are spread over `IDLE_ELECTIONS`.
 pub const BUSY_FOR: Duration = ms(10_000);
-pub const IDLE_ELECTIONS: (Duration, Duration) = (ms(30), ms(300));
+pub const IDLE_ELECTIONS: RangeInclusive<Duration> = ms(30)..=ms(300);
 /// How long a replica that has just started waits to hear from a target. Only the first of a new
 /// volume's replicas doesn't wait, and so becomes its target.
 pub const FIRST_WORD_TIME: Duration = ms(400);
@@ -124,15 +137,12 @@ pub const EASY_FLUSH_US: u64 = 500;
 pub const STRAIN_MAX: u64 = 6;
 /// What each patch is charged besides its data.
 pub const PATCH_OVERHEAD_BYTES: usize = 16 * KIB;
-/// When to go over a volume's flaws again: if some replica could not be asked, and if all were.
-pub const REPAIR_AGAIN_AFTER: (Duration, Duration) = (ms(500), ms(60_000));
+/// When to go over a volume's flaws again, if some replica could not be asked.
+pub const RETRY_POSTPONED_AFTER: Duration = ms(500);
+/// The same, if all were asked and none could help.
+pub const RETRY_HOPELESS_AFTER: Duration = ms(60_000);
 
 const _: () = {
     assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= Memory::DEFAULT.shared_window_bytes);
     assert!(Memory::DEFAULT.is_consistent() && Memory::TINY.is_consistent());
 };
-
-/// The wait before try number `tries` of something that backs off between these two bounds.
-pub fn backoff((first, longest): (Duration, Duration), tries: u32) -> Duration {
-    (first * (1 << tries.min(16))).min(longest)
-}

@@ -181,7 +181,7 @@ pub fn is_promise(body: &Body) -> bool {
     matches!(
         body,
         Body::Ballot { granted: true, .. }
-            | Body::Canvass { .. }
+            | Body::Canvass(_)
             | Body::Confirmed { .. }
             | Body::Appended(_)
             | Body::Append { .. }

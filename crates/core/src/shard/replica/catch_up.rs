@@ -4,9 +4,8 @@
 //! those as having a gap and follows the log at once, so it counts toward a majority for new writes
 //! within one round trip. `repair` then fills the gaps.
 
-use baton_proto::peer::{Body, Envelope};
+use baton_proto::peer::{Body, Envelope, Snapshot};
 use baton_proto::{Index, ReplicaId, ShardId, State};
-use roaring::RoaringBitmap;
 
 use super::Fate;
 use super::group::Group;
@@ -21,22 +20,23 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         false
     };
     let applied = cx.store.state(volume).map_or(0, |state| state.applied.index);
-    let (state, since, changed) = match &envelope.body {
-        Body::Append { .. } | Body::Snapshot { .. } if me <= cx.store.tombstone(volume) => {
+    let Snapshot { state, since, changed } = match &envelope.body {
+        Body::Append { .. } | Body::Snapshot(_) if me <= cx.store.tombstone(volume) => {
             return answer(cx, Body::Gone);
         }
         Body::Append { .. } => return answer(cx, Body::Absent { applied }),
-        Body::Snapshot { state, since, changed } => (state, *since, changed),
+        Body::Snapshot(snapshot) => snapshot,
         _ => return false,
     };
-    let is_ours = state.member(me).is_some_and(|m| (m.shard, m.disk) == (cx.id, cx.disk()));
+    let is_ours = state.member(me).is_some_and(|member| cx.is_home_of(member));
     if !is_ours || applied > state.applied.index {
         return false;
     }
     // Whatever a former member applied here was committed, so it is a sound base, even on an old
     // disk. Only a salvage breaks with the past.
     let is_base = applied >= state.salvaged_at;
-    if since > if is_base { applied } else { 0 } {
+    let base = if is_base { applied } else { 0 };
+    if *since > base {
         return answer(cx, Body::Absent { applied });
     }
     if !is_base {
@@ -49,12 +49,8 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
 }
 
 /// Takes a snapshot from the current target, and answers it.
-pub fn install(
-    cx: &mut Context,
-    group: &mut Group,
-    target: ReplicaId,
-    (state, since, changed): (State, Index, &RoaringBitmap),
-) {
+pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot: Snapshot) {
+    let Snapshot { state, since, changed } = snapshot;
     // We may have acknowledged some of our unapplied entries, which makes ours one of only two
     // copies. So all that the snapshot shows to be committed are applied, not dropped.
     let agrees = |&index: &Index| {
@@ -63,13 +59,13 @@ pub fn install(
     if let Some(committed) = (group.committed() + 1..).take_while(agrees).last() {
         group.raft.raft_log.commit_to(committed);
     }
-    while group.apply_next(cx, Index::MAX).is_some() {}
+    group.apply_up_to(cx, Index::MAX);
 
-    let snapshot = state.applied;
-    if group.applied < snapshot.index && since <= group.applied {
+    let up_to = state.applied.index;
+    if (since..up_to).contains(&group.applied) {
         let vote = cx.store.vote(group.volume);
-        group.logged_at = cx.store.install(group.volume, vote, state, changed);
-        group.applied = snapshot.index;
+        group.logged_at = cx.store.install(group.volume, vote, *state, &changed);
+        group.applied = up_to;
         group.whole = cx.store.flawed_extents(group.volume) == 0;
         group.fate = Fate::Reload;
         cx.stats.snapshots_installed += 1;

@@ -8,23 +8,42 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use baton_proto::admin::Cause;
-use baton_proto::peer::{Envelope, Round};
-use baton_proto::{Epoch, ReplicaId, ShardId, Stamp, Time};
+use baton_proto::peer::{Canvass, Envelope, Round};
+use baton_proto::{Epoch, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use raft::StateRole;
 use rustc_hash::FxBuildHasher;
 
 use super::group::Group;
 use crate::shard::context::Context;
 use crate::shard::peers::{Life, Touch};
-use crate::shard::tuning::*;
+use crate::shard::tuning::{
+    BUSY_FOR, CANVASS_AFTER, ELECTION_TIME, FIRST_WORD_TIME, IDLE_ELECTIONS,
+};
 
 /// The target that we last heard from.
 #[derive(Clone, Copy)]
-struct Followed {
-    id: ReplicaId,
-    shard: ShardId,
+pub struct Followed {
+    pub id: ReplicaId,
+    pub shard: ShardId,
     epoch: Epoch,
     life: Option<Life>,
+}
+
+/// How well placed a replica is to be the target. The fields count in this order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    last: Stamp,
+    whole: bool,
+    /// Spreads a lost shard's volumes over the survivors. A new volume goes to its first member.
+    lot: u64,
+}
+
+impl Rank {
+    fn new(volume: VolumeId, id: ReplicaId, last: Stamp, whole: bool) -> Self {
+        let is_new = last.index == 0;
+        let lot = if is_new { !id.0 } else { FxBuildHasher.hash_one((volume, last.epoch, id)) };
+        Self { last, whole, lot }
+    }
 }
 
 #[derive(Default)]
@@ -50,11 +69,11 @@ impl Election {
     }
 
     /// The target, unless we have lost it.
-    pub fn target(&self, cx: &Context, group: &Group) -> Option<(ReplicaId, ShardId)> {
+    pub fn target(&self, cx: &Context, group: &Group) -> Option<Followed> {
         let followed = self.followed.filter(|followed| followed.epoch == group.epoch())?;
         let peer = cx.peers.get(followed.shard)?;
         let lives = peer.touch > Touch::Lost && peer.life == followed.life;
-        lives.then_some((followed.id, followed.shard))
+        lives.then_some(followed)
     }
 
     /// The target of the current epoch has spoken.
@@ -92,10 +111,9 @@ impl Election {
             return;
         }
         let is_busy = self.active_at.is_some_and(|at| cx.now - at < BUSY_FOR);
-        let at = *self.stand_at.get_or_insert_with(|| match is_busy || group.epoch() == Epoch(0) {
-            true => cx.now,
-            false => cx.jittered(IDLE_ELECTIONS.0, IDLE_ELECTIONS.1),
-        });
+        let is_urgent = is_busy || group.epoch() == Epoch(0);
+        let choose = || if is_urgent { cx.now } else { cx.jittered(IDLE_ELECTIONS) };
+        let at = *self.stand_at.get_or_insert_with(choose);
         group.wake_by(cx, at.max(self.patient_until));
     }
 
@@ -112,7 +130,8 @@ impl Election {
         cx: &mut Context,
         group: &mut Group,
         sender: ShardId,
-        (envelope, last, whole): (&Envelope, Stamp, bool),
+        envelope: &Envelope,
+        canvass: Canvass,
     ) -> bool {
         if envelope.epoch <= group.epoch() {
             // It is behind, and will learn the epoch from the refusal.
@@ -125,17 +144,13 @@ impl Election {
         }
         // Both survivors notice at about the same time. If each backed the other they would split
         // the vote, so the better placed one answers by standing itself.
-        let rank = |last: Stamp, whole: bool, id: ReplicaId| {
-            let lot = FxBuildHasher.hash_one((group.volume, last.epoch, id));
-            (last, whole, if last.index == 0 { !id.0 } else { lot })
-        };
-        let outranks =
-            rank(group.log().last(), group.whole, group.me) > rank(last, whole, envelope.from);
-        if outranks && self.should_stand(cx, group) && cx.now >= self.patient_until {
+        let ours = Rank::new(group.volume, group.me, group.log().last(), group.whole);
+        let theirs = Rank::new(group.volume, envelope.from, canvass.last, canvass.whole);
+        if ours > theirs && self.should_stand(cx, group) && cx.now >= self.patient_until {
             self.stand(cx, group);
             return false;
         }
-        if group.log().last() <= last {
+        if group.log().last() <= canvass.last {
             if group.raft.state == StateRole::PreCandidate {
                 group.follow(cx, group.epoch(), ReplicaId(raft::INVALID_ID));
             }
@@ -152,7 +167,7 @@ impl Election {
 
     /// Gives a real election, which has just begun here, the time to finish.
     pub fn be_patient(&mut self, cx: &mut Context) {
-        self.patient_until = cx.jittered(ELECTION_TIME, ELECTION_TIME * 3 / 2);
+        self.patient_until = cx.jittered(ELECTION_TIME..=ELECTION_TIME * 3 / 2);
     }
 
     fn should_stand(&self, cx: &Context, group: &Group) -> bool {
@@ -163,8 +178,8 @@ impl Election {
     }
 
     fn stand(&mut self, cx: &mut Context, group: &mut Group) {
-        let wait = backoff(CANVASS_AFTER, self.tries);
-        self.stand_at = Some(cx.jittered(wait, wait * 2));
+        let wait = CANVASS_AFTER.wait(self.tries);
+        self.stand_at = Some(cx.jittered(wait..=wait * 2));
         self.tries += 1;
         self.cause = match self.followed {
             _ if group.log().last().index == 0 => Cause::Founded,

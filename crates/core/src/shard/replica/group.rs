@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::peer::{Appended, Body, Envelope, Round};
+use baton_proto::peer::{Appended, Body, Canvass, Envelope, Round};
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Index, Member, Outcome, Position, Record, ReplicaId, ShardId};
 use baton_proto::{Stamp, State, Time, VolumeId};
@@ -53,7 +53,7 @@ impl Group {
     /// `None` if the store's copy belongs to no member on this disk.
     pub fn load(cx: &mut Context, volume: VolumeId) -> Option<Self> {
         let (state, vote) = (cx.store.state(volume)?, cx.store.vote(volume));
-        state.member(vote.me).filter(|me| (me.shard, me.disk) == (cx.id, cx.disk()))?;
+        state.member(vote.me).filter(|me| cx.is_home_of(me))?;
         let ids = |voter| state.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
         let initial = RaftState {
             hard_state: eraftpb::HardState {
@@ -111,6 +111,11 @@ impl Group {
         self.raft.raft_log.committed
     }
 
+    /// The bytes of log that wait for a majority.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.log().weight_after(self.committed())
+    }
+
     pub fn state<'a>(&self, cx: &'a Context) -> &'a State {
         cx.store.state(self.volume).expect("a replica's volume is in the store")
     }
@@ -136,6 +141,10 @@ impl Group {
     /// The same, for fellows that are in touch and whose shards pass a test.
     pub fn reaches_majority(&self, cx: &Context, test: impl Fn(&Peer) -> bool) -> bool {
         self.has_majority(|fellow| cx.peers.reach(fellow).is_some_and(&test))
+    }
+
+    pub fn is_in_touch(&self, cx: &Context) -> bool {
+        self.reaches_majority(cx, |_| true)
     }
 
     /// Asks to be woken at `time`, unless that will happen earlier anyway.
@@ -174,10 +183,10 @@ impl Group {
         };
         let position = match envelope.body {
             Body::Appended(_) => self.logged_at.max(self.voted_at),
-            Body::Canvass { round: Round::Vote, .. }
+            Body::Canvass(Canvass { round: Round::Vote, .. })
             | Body::Ballot { round: Round::Vote, .. }
             | Body::Append { .. }
-            | Body::Snapshot { .. } => self.voted_at,
+            | Body::Snapshot(_) => self.voted_at,
             _ => Position(0),
         };
         cx.send_once_flushed(position, shard, envelope);
@@ -211,7 +220,7 @@ impl Group {
                 (message.index, message.reject) = (index, mismatch.is_some());
                 MessageType::MsgAppendResponse
             }
-            Body::Canvass { round, last, .. } => {
+            Body::Canvass(Canvass { round, last, .. }) => {
                 (message.log_term, message.index) = (last.epoch.0, last.index);
                 request_type(round)
             }
@@ -273,6 +282,11 @@ impl Group {
         Some(outcome)
     }
 
+    /// The same for all of them, when nobody waits for their outcomes.
+    pub fn apply_up_to(&mut self, cx: &mut Context, limit: Index) {
+        while self.apply_next(cx, limit).is_some() {}
+    }
+
     /// Frees the entries that nobody needs any more.
     pub fn trim_log(&mut self) {
         let done = self.applied.min(self.raft.raft_log.persisted);
@@ -312,7 +326,7 @@ impl Group {
     fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
         let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
         let canvass =
-            |round| Body::Canvass { round, last: stamp(message.index), whole: self.whole };
+            |round| Body::Canvass(Canvass { round, last: stamp(message.index), whole: self.whole });
         let ballot = |round| Body::Ballot { round, granted: !message.reject };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
@@ -369,7 +383,7 @@ impl Group {
                 // Members change as entries are applied. Unless the last change is durably applied
                 // by the time this one is logged, a restart could leave us two changes behind,
                 // with a majority that need not overlap the true one.
-                while self.apply_next(cx, entry.stamp.index - 1).is_some() {}
+                self.apply_up_to(cx, entry.stamp.index - 1);
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());
             self.raft.mut_store().push(entry);

@@ -39,6 +39,10 @@ impl Log {
         self.slot(index).map(|(entry, _)| entry)
     }
 
+    pub fn weight(&self) -> usize {
+        self.weight_after(0)
+    }
+
     pub fn weight_after(&self, index: Index) -> usize {
         self.slot(index.max(self.base.index) + 1)
             .map_or(0, |(_, before)| self.total_weight - before)

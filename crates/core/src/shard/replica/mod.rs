@@ -17,7 +17,7 @@ mod repair;
 mod target;
 
 use baton_proto::admin::{Report, Takeover};
-use baton_proto::peer::{Body, Envelope, PeerMessage, Round, Space};
+use baton_proto::peer::{Body, Canvass, Envelope, PeerMessage, Round, Space};
 use baton_proto::{Answer, Index, Op, Record, ReplicaId, Reply, Request, ShardId, Stamp};
 use baton_proto::{DiskId, Time, VolumeId};
 use raft::StateRole;
@@ -56,11 +56,10 @@ impl Replica {
     pub fn load(cx: &mut Context, volume: VolumeId) -> Option<Self> {
         let group = Group::load(cx, volume)?;
         group.need_peers(cx);
-        let (election, repair) = (Election::new(cx, &group), Repair::default());
         let mut replica = Self {
+            election: Election::new(cx, &group),
             group,
-            election,
-            repair,
+            repair: Repair::default(),
             target: None,
             vouched_for: false,
             halted: false,
@@ -90,7 +89,7 @@ impl Replica {
     }
 
     pub fn log_bytes(&self) -> usize {
-        self.group.log().weight_after(0)
+        self.group.log().weight()
     }
 
     pub fn handle_request(&mut self, cx: &mut Context, caller: Caller, request: Request) {
@@ -102,12 +101,12 @@ impl Replica {
             return self.settle(cx);
         }
         match self.election.target(cx, &self.group) {
-            Some((_, to)) if may_relay(caller, &request) => {
+            Some(target) if may_relay(caller, &request) => {
                 cx.stats.relayed += 1;
-                cx.send_peer(to, PeerMessage::Relay { origin: caller.party, request });
+                cx.send_peer(target.shard, PeerMessage::Relay { origin: caller.party, request });
             }
             target => {
-                self.group.route(cx, caller, target.map(|(_, shard)| shard));
+                self.group.route(cx, caller, target.map(|target| target.shard));
                 self.election.note_activity(cx.now);
                 self.settle(cx);
             }
@@ -142,7 +141,7 @@ impl Replica {
             StoreEvent::Read { ticket, result, .. } => {
                 let flawed = target.as_mut().and_then(|t| t.handle_read(cx, ticket, result));
                 if let Some(extent) = flawed {
-                    repair.start(cx, group, extent, false);
+                    repair.fetch_now(cx, group, extent);
                 }
             }
             StoreEvent::Gathered { ticket, patch, .. } => {
@@ -238,7 +237,7 @@ impl Replica {
                 target.add_to_report(cx, group, report);
             }
             None if is_leaderless && was_leaderless => report.leaderless.add(group.volume),
-            None if group.log().weight_after(0) == 0 => group.free_buffers(),
+            None if group.log().weight() == 0 => group.free_buffers(),
             None => {}
         }
     }
@@ -267,34 +266,32 @@ impl Replica {
             (Body::Gone, None) => election.lose(from),
 
             // A deposed target learns of the later epoch from any answer.
-            (Body::Confirm { .. } | Body::Append { .. } | Body::Snapshot { .. }, _)
+            (Body::Confirm { .. } | Body::Append { .. } | Body::Snapshot(_), _)
                 if epoch < group.epoch() =>
             {
                 group.tell(cx, from, group.appended(0, None));
             }
             (Body::Confirm { round }, _) => {
-                group.send(
-                    cx,
-                    Envelope { epoch, ..group.envelope(from, Body::Confirmed { round }) },
-                );
+                let confirmed = group.envelope(from, Body::Confirmed { round });
+                group.send(cx, Envelope { epoch, ..confirmed });
             }
-            (Body::Snapshot { state, since, changed }, _) => {
+            (Body::Snapshot(snapshot), _) => {
                 group.follow(cx, epoch, from);
                 election.hear_target(cx, group, from, sender);
-                catch_up::install(cx, group, from, (*state, since, &changed));
+                catch_up::install(cx, group, from, snapshot);
             }
             (body @ Body::Append { .. }, _) => {
                 self.handle_append(cx, sender, Envelope { body, ..envelope });
             }
 
-            (Body::Canvass { round: Round::PreVote, .. }, Some(target)) => {
+            (Body::Canvass(Canvass { round: Round::PreVote, .. }), Some(target)) => {
                 target.handle_stray(cx, group, from);
             }
-            (body @ Body::Canvass { round, last, whole }, _) => {
+            (body @ Body::Canvass(canvass), _) => {
                 let envelope = Envelope { body, ..envelope };
-                if round == Round::Vote {
+                if canvass.round == Round::Vote {
                     election.be_patient(cx);
-                } else if !election.hear_canvass(cx, group, sender, (&envelope, last, whole)) {
+                } else if !election.hear_canvass(cx, group, sender, &envelope, canvass) {
                     return;
                 }
                 group.receive(cx, envelope);
@@ -311,9 +308,11 @@ impl Replica {
 
     fn handle_append(&mut self, cx: &mut Context, sender: ShardId, mut envelope: Envelope) {
         let Body::Append { previous, entries, floor, .. } = &mut envelope.body else { return };
-        if !entries.iter().zip(previous.index + 1..).all(|(entry, at)| entry.stamp.index == at) {
+        let mut numbered = entries.iter().zip(previous.index + 1..);
+        if numbered.any(|(entry, index)| entry.stamp.index != index) {
             return;
         }
+        // Writes that there is no room for are dropped here, and the target sends them again.
         let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
         if cx.health.space == Space::Exhausted || is_backlogged {
             let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
@@ -338,9 +337,9 @@ impl Replica {
         let was_whole = group.whole;
         step(repair, cx, group);
         if group.whole != was_whole
-            && let Some((target, _)) = election.target(cx, group)
+            && let Some(target) = election.target(cx, group)
         {
-            group.tell(cx, target, group.appended(group.committed(), None));
+            group.tell(cx, target.id, group.appended(group.committed(), None));
         }
     }
 
@@ -353,13 +352,7 @@ impl Replica {
             self.election.be_patient(cx);
         }
         if self.target.is_none() && self.group.leads() {
-            let cause = std::mem::take(&mut self.election).cause;
-            cx.takeovers.push(Takeover {
-                volume: self.group.volume,
-                epoch: self.group.epoch(),
-                cause,
-            });
-            self.target = Some(Box::new(Target::new(cx, &mut self.group)));
+            self.step_up(cx);
         }
         let Self { group, election, repair, target, .. } = self;
         if let Some(target) = target {
@@ -369,16 +362,23 @@ impl Replica {
             target.settle(cx, group);
         } else {
             repair.verdicts.clear();
-            while group.apply_next(cx, Index::MAX).is_some() {}
+            group.apply_up_to(cx, Index::MAX);
             group.send_messages(cx);
             group.trim_log();
             election.plan(cx, group);
         }
     }
 
+    fn step_up(&mut self, cx: &mut Context) {
+        let (volume, epoch) = (self.group.volume, self.group.epoch());
+        let cause = std::mem::take(&mut self.election).cause;
+        cx.takeovers.push(Takeover { volume, epoch, cause });
+        self.target = Some(Box::new(Target::new(cx, &mut self.group)));
+    }
+
     fn step_down(&mut self, cx: &mut Context) {
         if let Some(target) = self.target.take() {
-            let successor = self.election.target(cx, &self.group).map(|(_, shard)| shard);
+            let successor = self.election.target(cx, &self.group).map(|target| target.shard);
             target.resign(cx, &self.group, successor);
             self.election.note_activity(cx.now);
         }

@@ -4,13 +4,14 @@
 //! a flaw has its extent fetched at once. Either way each voter is asked in turn, until the extent
 //! is sound or nobody has any more to give.
 
-use baton_proto::peer::Space;
-use baton_proto::peer::{Body, Content, Patch, Want};
+use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::{Extent, Index, ReplicaId, Time};
 
 use super::group::Group;
 use crate::shard::context::Context;
-use crate::shard::tuning::*;
+use crate::shard::tuning::{
+    FETCH_TIME, RETRY_HOPELESS_AFTER, RETRY_POSTPONED_AFTER, SLOW_FLUSH_US,
+};
 use crate::store::Ticket;
 
 /// How the repair of an extent ended.
@@ -30,6 +31,7 @@ struct Job {
     asked: Vec<ReplicaId>,
     answered: usize,
     step: Step,
+    /// It is part of the background pass.
     paced: bool,
 }
 
@@ -97,17 +99,9 @@ impl Repair {
         }
     }
 
-    pub fn start(&mut self, cx: &mut Context, group: &mut Group, extent: Extent, paced: bool) {
-        if self.jobs.iter().all(|job| job.want.extent != extent) {
-            let want = Want { extent, gaps: Vec::new(), damaged: Vec::new() };
-            let step = Step::Merging(0);
-            cx.repairs.running += usize::from(paced);
-            self.proceed(
-                cx,
-                group,
-                Job { want, applied: 0, asked: vec![], answered: 0, step, paced },
-            );
-        }
+    /// A read waits for this extent, so it is fetched at once.
+    pub fn fetch_now(&mut self, cx: &mut Context, group: &mut Group, extent: Extent) {
+        self.start(cx, group, extent, false);
     }
 
     pub fn handle_fetch(&mut self, cx: &mut Context, group: &Group, from: ReplicaId, want: Want) {
@@ -124,7 +118,8 @@ impl Repair {
         patch: Patch,
     ) {
         if let Some(at) = self.gathering.iter().position(|(waiting, _)| *waiting == ticket) {
-            group.tell(cx, self.gathering.swap_remove(at).1, Body::Patch(patch));
+            let (_, asker) = self.gathering.swap_remove(at);
+            group.tell(cx, asker, Body::Patch(patch));
         }
     }
 
@@ -156,11 +151,8 @@ impl Repair {
 
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
         let now = cx.now;
-        self.proceed_if(
-            cx,
-            group,
-            |step| matches!(step, Step::Fetching { until, .. } if until <= now),
-        );
+        let is_overdue = |step| matches!(step, Step::Fetching { until, .. } if until <= now);
+        self.proceed_if(cx, group, is_overdue);
         for job in &self.jobs {
             if let Step::Fetching { until, .. } = job.step {
                 group.wake_by(cx, until);
@@ -175,6 +167,16 @@ impl Repair {
 
     pub fn retire(&self, cx: &mut Context) {
         cx.repairs.running -= self.jobs.iter().filter(|job| job.paced).count();
+    }
+
+    fn start(&mut self, cx: &mut Context, group: &mut Group, extent: Extent, paced: bool) {
+        if self.jobs.iter().all(|job| job.want.extent != extent) {
+            let want = Want { extent, gaps: Vec::new(), damaged: Vec::new() };
+            let step = Step::Merging(0);
+            cx.repairs.running += usize::from(paced);
+            let job = Job { want, applied: 0, asked: Vec::new(), answered: 0, step, paced };
+            self.proceed(cx, group, job);
+        }
     }
 
     fn proceed_if(&mut self, cx: &mut Context, group: &mut Group, ready: impl Fn(Step) -> bool) {
@@ -237,7 +239,7 @@ impl Repair {
         group.whole = whole;
         self.pass = Pass::None;
         if !is_sound {
-            let at = cx.now + if whole { REPAIR_AGAIN_AFTER.1 } else { REPAIR_AGAIN_AFTER.0 };
+            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { RETRY_POSTPONED_AFTER };
             self.pass = Pass::Due(at);
             group.wake_by(cx, at);
         }

@@ -1,7 +1,7 @@
 //! Keeping the other replicas up with the target's log, and falling silent once they are.
 
 use baton_proto::limits::SILENCE;
-use baton_proto::peer::{Body, Envelope, Space};
+use baton_proto::peer::{Body, Envelope, Snapshot, Space};
 use baton_proto::{Condition, Index, Member, ReplicaId, Time};
 use raft::{Progress, ProgressState};
 
@@ -9,7 +9,7 @@ use crate::shard::beats::on_the_beat;
 use crate::shard::context::Context;
 use crate::shard::peers::{Life, Peer};
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::*;
+use crate::shard::tuning::{RESEND_AFTER, SETTLE_AFTER, SLOW_FLUSH_US, SLOW_RATIO};
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
@@ -23,8 +23,9 @@ pub struct Follower {
     /// Its shard's, when it last answered. After a restart it must be told who the target is.
     life: Option<Life>,
     floor_told: Index,
-    /// The last snapshot sent: its index, and the index that it listed changes after.
-    snapshot: (Index, Index),
+    /// The last snapshot sent listed the changes after the first of these, up to the second.
+    snapshot_since: Index,
+    snapshot_up_to: Index,
     /// Since when we have waited for it to take in more.
     waited_since: Time,
     prodded_at: Time,
@@ -34,12 +35,14 @@ pub struct Follower {
 pub struct Followers {
     all: Vec<Follower>,
     /// The last entry sent on, and when.
-    sent: (Index, Time),
+    sent_up_to: Index,
+    sent_at: Time,
 }
 
 impl Followers {
     pub fn new(now: Time, group: &Group) -> Self {
-        let mut followers = Self { all: Vec::new(), sent: (group.log().last().index, now) };
+        let mut followers =
+            Self { all: Vec::new(), sent_up_to: group.log().last().index, sent_at: now };
         followers.match_members(now, group);
         followers
     }
@@ -75,22 +78,32 @@ impl Followers {
         group.members.iter().map(move |member| (*member, condition(member.id)))
     }
 
+    /// The members that follow the log and lack no data.
+    pub fn current<'a>(
+        &'a self,
+        cx: &'a Context,
+        group: &'a Group,
+    ) -> impl Iterator<Item = Member> {
+        let is_current = |(_, condition): &(Member, Condition)| *condition == Condition::Current;
+        self.conditions(cx, group).filter(is_current).map(|(member, _)| member)
+    }
+
     /// Sends the new entries.
     pub fn replicate(&mut self, cx: &mut Context, group: &mut Group) {
         let last = group.log().last().index;
-        if last == self.sent.0 {
+        if last == self.sent_up_to {
             return;
         }
         for follower in &mut self.all {
-            if follower.progress(group).matched >= self.sent.0 {
+            if follower.progress(group).matched >= self.sent_up_to {
                 follower.waited_since = cx.now;
             }
             if cx.peers.reach(&follower.member).is_some() {
                 follower.send_entries(cx, group);
             }
         }
-        self.sent = (last, cx.now);
-        group.wake_after(cx, RESEND_AFTER.0);
+        (self.sent_up_to, self.sent_at) = (last, cx.now);
+        group.wake_after(cx, RESEND_AFTER.first);
     }
 
     /// Returns whether the follower's condition may have changed.
@@ -112,7 +125,7 @@ impl Followers {
                     (follower.waited_since, follower.prods) = (cx.now, 0);
                 }
                 follower.applied = answer.applied;
-                follower.whole = answer.whole && answer.applied >= follower.snapshot.0;
+                follower.whole = answer.whole && answer.applied >= follower.snapshot_up_to;
                 follower.life = cx.peers.life(follower.member.shard);
                 group.receive(cx, envelope);
                 follower.catch_up(cx, group);
@@ -120,7 +133,7 @@ impl Followers {
             }
             &Body::Absent { applied } => {
                 follower.applied = applied;
-                if before != ProgressState::Snapshot || applied < follower.snapshot.1 {
+                if before != ProgressState::Snapshot || applied < follower.snapshot_since {
                     follower.send_snapshot(cx, group);
                 }
                 false
@@ -147,7 +160,7 @@ impl Followers {
                 follower.prod(cx, group);
             }
         }
-        group.wake_after(cx, RESEND_AFTER.0);
+        group.wake_after(cx, RESEND_AFTER.first);
     }
 
     /// Asks again of each follower that has kept us waiting, and sets the alarm for the next time.
@@ -155,10 +168,10 @@ impl Followers {
     pub fn prod(&mut self, cx: &mut Context, group: &mut Group) {
         group.floor = self.floor(cx, group);
         for follower in &mut self.all {
-            if follower.next_prod(cx, group, self.sent.1).is_some_and(|at| at <= cx.now) {
+            if follower.next_prod(cx, group, self.sent_at).is_some_and(|at| at <= cx.now) {
                 follower.prod(cx, group);
             }
-            if let Some(at) = follower.next_prod(cx, group, self.sent.1) {
+            if let Some(at) = follower.next_prod(cx, group, self.sent_at) {
                 group.wake_by(cx, on_the_beat(at));
             }
         }
@@ -191,7 +204,8 @@ impl Follower {
             gone: false,
             life: None,
             floor_told: 0,
-            snapshot: (0, 0),
+            snapshot_since: 0,
+            snapshot_up_to: 0,
             waited_since: now,
             prodded_at: now,
             prods: 0,
@@ -231,10 +245,12 @@ impl Follower {
 
     fn next_prod(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
         let peer = cx.peers.reach(&self.member).filter(|_| !self.gone)?;
-        let again = self.prodded_at + backoff(RESEND_AFTER, self.prods.saturating_sub(1));
-        if self.progress(group).matched < group.log().last().index || self.life != peer.life {
-            Some(again.max(self.waited_since + RESEND_AFTER.0))
-        } else if self.applied < group.committed() || self.floor_told < group.floor || !self.whole {
+        let again = self.prodded_at + RESEND_AFTER.wait(self.prods.saturating_sub(1));
+        let lacks_entries = self.progress(group).matched < group.log().last().index;
+        let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
+        if lacks_entries || self.life != peer.life {
+            Some(again.max(self.waited_since + RESEND_AFTER.first))
+        } else if lacks_news || !self.whole {
             Some(again.max(sent_at + SETTLE_AFTER))
         } else {
             None
@@ -281,7 +297,7 @@ impl Follower {
         // A late rejection can take the library's `next_idx` below what is known to match.
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
         let needs_snapshot = match progress.state {
-            ProgressState::Snapshot => self.applied < self.snapshot.1,
+            ProgressState::Snapshot => self.applied < self.snapshot_since,
             _ => progress.next_idx <= base,
         };
         if needs_snapshot {
@@ -293,10 +309,10 @@ impl Follower {
         let state = Box::new(group.state(cx).clone());
         let since = if self.applied < state.salvaged_at { 0 } else { self.applied };
         let changed = cx.store.changed_since(group.volume, since);
-        self.snapshot = (state.applied.index, since);
+        (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
         (self.whole, self.prodded_at) = (false, cx.now);
         self.progress_mut(group).become_snapshot(state.applied.index);
-        group.tell(cx, self.member.id, Body::Snapshot { state, since, changed });
-        group.wake_after(cx, RESEND_AFTER.0);
+        group.tell(cx, self.member.id, Body::Snapshot(Snapshot { state, since, changed }));
+        group.wake_after(cx, RESEND_AFTER.first);
     }
 }

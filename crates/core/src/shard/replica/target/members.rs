@@ -10,7 +10,7 @@ use super::{Target, announce};
 use crate::shard::context::{Caller, Context};
 use crate::shard::peers::{Peer, Touch};
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::*;
+use crate::shard::tuning::{HAND_OVER_TIME, SLOW_RATIO};
 
 #[derive(Default)]
 pub struct Reshaping {
@@ -62,12 +62,11 @@ impl Target {
             }
         }
         let is_free = self.working && self.hand_over.is_none() && self.is_ready(group);
-        if !is_free
-            || group.applied < self.reshaping.last
-            || !std::mem::take(&mut self.reshaping.due)
-        {
+        let is_between_steps = group.applied >= self.reshaping.last;
+        if !(self.reshaping.due && is_free && is_between_steps) {
             return;
         }
+        self.reshaping.due = false;
         let mut members = group.members.clone();
         match self.next_step(cx, group) {
             None => return,
@@ -88,19 +87,22 @@ impl Target {
         let state = group.state(cx);
         let placed = group.placed;
         let is_placed = |member: &Member| placed.contains(&member.shard);
-        let conditions = || self.followers.conditions(cx, group);
-        let current = || conditions().filter(|(_, c)| *c == Condition::Current).map(|(m, _)| m);
+        let current = || self.followers.current(cx, group);
+        let is_useless = |(member, condition): &(Member, Condition)| {
+            *condition == Condition::Lost || !(member.voter || is_placed(member))
+        };
 
-        let useless =
-            conditions().find(|(m, c)| *c == Condition::Lost || !(m.voter || is_placed(m)));
-        if let Some((member, _)) = useless {
+        if let Some((member, _)) = self.followers.conditions(cx, group).find(is_useless) {
             return Some(Step::Remove(member.id));
         }
         if let Some(learner) = current().find(|member| !member.voter) {
             return Some(Step::Promote(learner.id));
         }
-        for shard in placed.into_iter().filter(|s| group.members.iter().all(|m| m.shard != *s)) {
-            if let Some(life) = cx.peers.life(shard).filter(|_| cx.peers.touch(shard) > Touch::Lost)
+        for shard in placed {
+            let is_vacant = group.members.iter().all(|member| member.shard != shard);
+            if is_vacant
+                && cx.peers.touch(shard) > Touch::Lost
+                && let Some(life) = cx.peers.life(shard)
             {
                 let id = ReplicaId(state.last_member.0 + 1);
                 return Some(Step::Add(Member { id, shard, disk: life.disk, voter: false }));
@@ -113,11 +115,8 @@ impl Target {
     /// Whether every follower in touch knows of the last step.
     fn is_reshaped(&self, cx: &Context, group: &Group) -> bool {
         let index = self.reshaping.last.max(self.first);
-        group.applied >= index
-            && self
-                .followers
-                .iter()
-                .all(|f| f.has_applied(index) || cx.peers.reach(&f.member).is_none())
+        let mut in_touch = self.followers.iter().filter(|f| cx.peers.reach(&f.member).is_some());
+        group.applied >= index && in_touch.all(|follower| follower.has_applied(index))
     }
 
     pub(super) fn hand_over_on_request(
@@ -136,18 +135,16 @@ impl Target {
     /// Our disk is slow or full. Hands over if that would help, at the shard's pace.
     pub(super) fn seek_better_disk(&mut self, cx: &mut Context, group: &mut Group) {
         let (own, is_slow) = (cx.health, cx.disk_is_slow);
+        let is_full = own.space != Space::Ample;
         let is_better = move |peer: &Peer| {
             let is_faster = peer.health.flush_us < own.flush_us / SLOW_RATIO;
-            peer.health.space == Space::Ample && (is_faster && is_slow || own.space != Space::Ample)
+            peer.health.space == Space::Ample && (is_full || (is_slow && is_faster))
         };
         // With only one better disk, the new target would wait for ours all the same.
         let better = group.fellows().filter_map(|m| cx.peers.reach(m)).filter(|p| is_better(p));
         let helps = 2 * better.count() > 1 + group.fellows().count();
-        let is_paced = own.space == Space::Ample;
-        if helps
-            && (cx.budget.hand_overs > 0 || !is_paced)
-            && self.begin_hand_over(cx, group, None, |_, peer| is_better(peer))
-        {
+        let may_go = cx.budget.hand_overs > 0 || is_full;
+        if helps && may_go && self.begin_hand_over(cx, group, None, |_, peer| is_better(peer)) {
             cx.budget.hand_overs = cx.budget.hand_overs.saturating_sub(1);
         }
     }
@@ -194,9 +191,8 @@ impl Target {
     }
 
     pub(super) fn watch_hand_over(&mut self, cx: &mut Context, group: &mut Group) {
-        if let Some(HandOver { caller: Some(caller), .. }) =
-            self.hand_over.take_if(|h| h.until <= cx.now)
-        {
+        let expired = self.hand_over.take_if(|hand_over| hand_over.until <= cx.now);
+        if let Some(caller) = expired.and_then(|hand_over| hand_over.caller) {
             group.route_here(cx, caller);
         }
         if let Some(hand_over) = &self.hand_over {

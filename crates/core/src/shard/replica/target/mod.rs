@@ -12,9 +12,10 @@ mod stuck;
 use std::collections::VecDeque;
 
 use baton_proto::admin::Report;
+use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX, REPLICAS};
 use baton_proto::peer::{Body, Envelope, Space};
 use baton_proto::planted::Bug;
-use baton_proto::{Answer, Condition, Epoch, Index, Message, Op, Outcome, Party, Record};
+use baton_proto::{Answer, Epoch, Index, Message, Op, Outcome, Party, Record};
 use baton_proto::{Refusal, Request, ShardId, Time};
 
 use self::followers::Followers;
@@ -97,7 +98,8 @@ impl Target {
     ) {
         let is_read = matches!(request.op, Op::Read { .. });
         let trusts_itself = is_read && Bug::DeposedRead.is_planted();
-        if !(self.working && has_seen(cx, group, &request) || trusts_itself) {
+        let may_serve = self.working && has_seen(cx, group, &request);
+        if !may_serve && !trusts_itself {
             return group.route(cx, caller, None);
         }
         if let Err(refusal) = check(caller.party, &request.op) {
@@ -130,9 +132,7 @@ impl Target {
     pub fn handle_answer(&mut self, cx: &mut Context, group: &mut Group, envelope: Envelope) {
         match envelope.body {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
-            _ => {
-                self.reshaping.due |= self.followers.handle_answer(cx, group, envelope);
-            }
+            _ => self.reshaping.due |= self.followers.handle_answer(cx, group, envelope),
         }
     }
 
@@ -149,11 +149,11 @@ impl Target {
     }
 
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
-        let working = group.reaches_majority(cx, |_| true);
+        let working = group.is_in_touch(cx);
         match (std::mem::replace(&mut self.working, working), working) {
             (true, false) => {
                 // What is in the log may yet commit, and is then answered after all. If only its
-                // resend were, a link that flaps faster than resends are served would let nothing end.
+                // resend were, nothing would end while a link flapped faster than those are served.
                 let proposed = self.proposed.clone();
                 self.turn_away_all(cx, group, None);
                 self.proposed = proposed;
@@ -206,12 +206,10 @@ impl Target {
             self.waiting.shrink_to_fit();
             self.proposed.shrink_to_fit();
         }
-        let current =
-            self.followers.conditions(cx, group).filter(|(_, c)| *c == Condition::Current);
+        let current_voters = self.followers.current(cx, group).filter(|member| member.voter);
         if !self.working {
             report.leaderless.add(group.volume);
-        } else if current.filter(|(member, _)| member.voter).count() < baton_proto::limits::REPLICAS
-        {
+        } else if current_voters.count() < REPLICAS {
             report.degraded.add(group.volume);
         }
     }
@@ -232,7 +230,7 @@ impl Target {
         cx.stats.writes += 1;
         // Peers that are out of touch are not thereby full: such a write waits, or is turned away.
         let is_crowded = !group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
-            && group.reaches_majority(cx, |_| true);
+            && group.is_in_touch(cx);
         let has_room = cx.health.space == Space::Ample && !is_crowded;
         if has_room || self.hand_over.is_some() || matches!(record, Record::Zero { .. }) {
             self.enqueue(cx, caller, record);
@@ -249,7 +247,7 @@ impl Target {
     fn may_admit(&self, cx: &Context, group: &Group) -> bool {
         !self.waiting.is_empty()
             && self.hand_over.is_none()
-            && group.log().weight_after(group.committed()) < cx.budget.volume_window_bytes(cx.now)
+            && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now)
     }
 
     fn admit(&mut self, cx: &mut Context, group: &mut Group) {
@@ -301,7 +299,7 @@ impl Target {
     fn charge(&mut self, cx: &mut Context, group: &Group) {
         cx.budget.log_bytes -= self.charged_bytes;
         let drains = self.working && !self.is_stuck(cx, group);
-        self.charged_bytes = if drains { group.log().weight_after(0) } else { 0 };
+        self.charged_bytes = if drains { group.log().weight() } else { 0 };
         cx.budget.log_bytes += self.charged_bytes;
     }
 
@@ -318,7 +316,7 @@ impl Target {
 
 /// Whether far more waits to be committed than writes alone could have put in the log.
 fn is_flooded(cx: &Context, group: &Group) -> bool {
-    group.log().weight_after(group.committed()) > 2 * cx.budget.memory.volume_window_bytes
+    group.uncommitted_bytes() > 2 * cx.budget.memory.volume_window_bytes
 }
 
 /// Tells the volume's hosts where it is served, so that none has to wait for its own next try.
@@ -346,8 +344,6 @@ fn has_seen(cx: &Context, group: &Group, request: &Request) -> bool {
 
 /// What can be refused without a look at the volume.
 pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
-    use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
-
     let (grant, is_well_formed) = match op {
         Op::Locate => return Ok(()),
         Op::Commit(Record::Noop | Record::Members(_)) => return Err(Refusal::Denied),

@@ -4,15 +4,18 @@
 //! the epoch still stands. It is sent when both are done. A confirmation counts only if it was
 //! asked for after the request came, so no clock is involved.
 
+use std::cmp::Reverse;
+
 use baton_proto::peer::Body;
 use baton_proto::planted::Bug;
 use baton_proto::{Answer, Blocks, Description, Extent, Grant, Payload, Refusal, Time};
 
 use super::Target;
+use super::followers::Follower;
 use crate::shard::context::{Caller, Context};
 use crate::shard::replica::group::Group;
 use crate::shard::replica::repair::Verdict;
-use crate::shard::tuning::*;
+use crate::shard::tuning::{HEDGE_AFTER, STUCK_AFTER};
 use crate::store::{Flawed, Ticket};
 
 #[derive(Clone, Copy)]
@@ -218,11 +221,10 @@ impl Target {
 
     /// Asks as few as make a majority, the last to answer first; or, to `hedge`, all.
     fn send_confirms(&mut self, cx: &mut Context, group: &mut Group, hedge: bool) {
-        let reachable = |f: &&super::followers::Follower| cx.peers.reach(&f.member).is_some();
-        let mut voters: Vec<_> =
-            self.followers.iter().filter(|f| f.member.voter).filter(reachable).collect();
+        let can_confirm = |f: &&Follower| f.member.voter && cx.peers.reach(&f.member).is_some();
+        let mut voters: Vec<_> = self.followers.iter().filter(can_confirm).collect();
         if !hedge {
-            voters.sort_by_key(|follower| std::cmp::Reverse(follower.confirmed));
+            voters.sort_by_key(|follower| Reverse(follower.confirmed));
             voters.truncate(group.fellows().count().div_ceil(2));
         }
         for follower in voters {
