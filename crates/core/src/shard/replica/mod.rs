@@ -12,15 +12,14 @@
 mod catch_up;
 mod election;
 mod group;
+mod inbox;
 mod log;
 mod repair;
 mod target;
 
 use baton_proto::admin::{Report, Takeover};
-use baton_proto::peer::{Body, Canvass, Envelope, PeerMessage, Round, Space};
-use baton_proto::{Answer, Index, Op, Record, ReplicaId, Reply, Request, ShardId, Stamp};
-use baton_proto::{DiskId, Time, VolumeId};
-use raft::StateRole;
+use baton_proto::peer::{Body, PeerMessage};
+use baton_proto::{DiskId, Index, Op, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::join;
 use self::election::Election;
@@ -110,23 +109,6 @@ impl Replica {
                 self.election.note_activity(cx.now);
                 self.settle(cx);
             }
-        }
-    }
-
-    pub fn handle_envelope(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
-        if !self.vouched_for {
-            let caller = cx.peers.life(sender).map(|life| life.disk);
-            self.check_vouchers(cx, caller);
-        }
-        if self.is_active() {
-            let was_candidate = self.group.raft.state == StateRole::Candidate;
-            self.group.sender = Some((envelope.from, sender));
-            self.dispatch(cx, sender, envelope);
-            if !was_candidate && self.group.raft.state == StateRole::Candidate {
-                self.election.be_patient(cx);
-            }
-            self.settle(cx);
-            self.group.sender = None;
         }
     }
 
@@ -256,77 +238,6 @@ impl Replica {
         }
     }
 
-    fn dispatch(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
-        let Self { group, election, repair, target, .. } = self;
-        let (from, epoch) = (envelope.from, envelope.epoch);
-        match (envelope.body, target) {
-            (Body::Fetch(want), _) => repair.handle_fetch(cx, group, from, want),
-            (Body::Patch(patch), _) => repair.handle_patch(cx, group, from, patch),
-            (Body::Dismiss, _) => group.fate = Fate::Dismissed,
-            (Body::Gone, None) => election.lose(from),
-
-            // A deposed target learns of the later epoch from any answer.
-            (Body::Confirm { .. } | Body::Append { .. } | Body::Snapshot(_), _)
-                if epoch < group.epoch() =>
-            {
-                group.tell(cx, from, group.appended(0, None));
-            }
-            (Body::Confirm { round }, _) => {
-                let confirmed = group.envelope(from, Body::Confirmed { round });
-                group.send(cx, Envelope { epoch, ..confirmed });
-            }
-            (Body::Snapshot(snapshot), _) => {
-                group.follow(cx, epoch, from);
-                election.hear_target(cx, group, from, sender);
-                catch_up::install(cx, group, from, snapshot);
-            }
-            (body @ Body::Append { .. }, _) => {
-                self.handle_append(cx, sender, Envelope { body, ..envelope });
-            }
-
-            (Body::Canvass(Canvass { round: Round::PreVote, .. }), Some(target)) => {
-                target.handle_stray(cx, group, from);
-            }
-            (body @ Body::Canvass(canvass), _) => {
-                let envelope = Envelope { body, ..envelope };
-                if canvass.round == Round::Vote {
-                    election.be_patient(cx);
-                } else if !election.hear_canvass(cx, group, sender, &envelope, canvass) {
-                    return;
-                }
-                group.receive(cx, envelope);
-            }
-            (Body::Ballot { round, granted }, _)
-                if !election.hear_ballot(cx, group, round, granted) => {}
-
-            (body, Some(target)) if epoch == group.epoch() => {
-                target.handle_answer(cx, group, Envelope { body, ..envelope });
-            }
-            (body, _) => group.receive(cx, Envelope { body, ..envelope }),
-        }
-    }
-
-    fn handle_append(&mut self, cx: &mut Context, sender: ShardId, mut envelope: Envelope) {
-        let Body::Append { previous, entries, floor, .. } = &mut envelope.body else { return };
-        let mut numbered = entries.iter().zip(previous.index + 1..);
-        if numbered.any(|(entry, index)| entry.stamp.index != index) {
-            return;
-        }
-        // Writes that there is no room for are dropped here, and the target sends them again.
-        let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
-        if cx.health.space == Space::Exhausted || is_backlogged {
-            let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
-            entries.truncate(fits.count());
-        }
-        if !entries.is_empty() {
-            self.election.note_activity(cx.now);
-        }
-        self.group.floor = *floor;
-        let from = envelope.from;
-        self.group.receive(cx, envelope);
-        self.election.hear_target(cx, &self.group, from, sender);
-    }
-
     /// Takes a step of repair, and tells the target if that has made us whole.
     fn repairing(
         &mut self,
@@ -404,25 +315,4 @@ fn may_relay(caller: Caller, request: &Request) -> bool {
         && caller.via.is_none()
         && request.op != Op::Locate
         && target::check(caller.party, &request.op).is_ok()
-}
-
-impl Group {
-    fn reply(&self, cx: &mut Context, caller: Caller, target: Option<ShardId>, answer: Answer) {
-        let (volume, epoch) = (self.volume, self.epoch());
-        cx.reply(caller, Reply { tag: caller.tag, volume, epoch, target, answer });
-    }
-
-    /// Answers as the target.
-    fn answer(&self, cx: &mut Context, caller: Caller, answer: Answer) {
-        let here = cx.id;
-        self.reply(cx, caller, Some(here), answer);
-    }
-
-    fn route_here(&self, cx: &mut Context, caller: Caller) {
-        self.answer(cx, caller, Answer::Route { shards: self.shards() });
-    }
-
-    fn route(&self, cx: &mut Context, caller: Caller, target: Option<ShardId>) {
-        self.reply(cx, caller, target, Answer::Route { shards: self.shards() });
-    }
 }

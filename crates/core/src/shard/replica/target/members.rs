@@ -1,16 +1,16 @@
-//! Moving a volume's members to where its placement says, and its target to another member.
+//! Moving a volume's members to where its placement says.
 //!
 //! The target takes one step at a time, and each is an entry in the log. A replica on a lost disk
 //! is replaced in this way with no word from a controller.
 
-use baton_proto::peer::{Body, Space};
-use baton_proto::{Condition, Index, Member, Record, ReplicaId, ShardId, Time};
+use baton_proto::peer::Body;
+use baton_proto::{Condition, Index, Member, Record, ReplicaId};
 
 use super::{Target, announce};
-use crate::shard::context::{Caller, Context};
-use crate::shard::peers::{Peer, Touch};
+use crate::shard::context::Context;
+use crate::shard::peers::Touch;
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::{HAND_OVER_TIME, SLOW_RATIO};
+use crate::shard::tuning::HAND_OVER_TIME;
 
 #[derive(Default)]
 pub struct Reshaping {
@@ -20,13 +20,6 @@ pub struct Reshaping {
     last: Index,
     /// Removed members. They are told once the rest know that their votes are no longer needed.
     removed: Vec<Member>,
-}
-
-pub struct HandOver {
-    to: ReplicaId,
-    until: Time,
-    told: bool,
-    pub caller: Option<Caller>,
 }
 
 enum Step {
@@ -117,86 +110,5 @@ impl Target {
         let index = self.reshaping.last.max(self.first);
         let mut in_touch = self.followers.iter().filter(|f| cx.peers.reach(&f.member).is_some());
         group.applied >= index && in_touch.all(|follower| follower.has_applied(index))
-    }
-
-    pub(super) fn hand_over_on_request(
-        &mut self,
-        cx: &mut Context,
-        group: &mut Group,
-        caller: Caller,
-        to: Option<ShardId>,
-    ) {
-        let suits = |member: &Member, _: &Peer| to.is_none_or(|to| to == member.shard);
-        if !self.begin_hand_over(cx, group, Some(caller), suits) {
-            group.route_here(cx, caller);
-        }
-    }
-
-    /// Our disk is slow or full. Hands over if that would help, at the shard's pace.
-    pub(super) fn seek_better_disk(&mut self, cx: &mut Context, group: &mut Group) {
-        let (own, is_slow) = (cx.health, cx.disk_is_slow);
-        let is_full = own.space != Space::Ample;
-        let is_better = move |peer: &Peer| {
-            let is_faster = peer.health.flush_us < own.flush_us / SLOW_RATIO;
-            peer.health.space == Space::Ample && (is_full || (is_slow && is_faster))
-        };
-        // With only one better disk, the new target would wait for ours all the same.
-        let better = group.fellows().filter_map(|m| cx.peers.reach(m)).filter(|p| is_better(p));
-        let helps = 2 * better.count() > 1 + group.fellows().count();
-        let may_go = cx.budget.hand_overs > 0 || is_full;
-        if helps && may_go && self.begin_hand_over(cx, group, None, |_, peer| is_better(peer)) {
-            cx.budget.hand_overs = cx.budget.hand_overs.saturating_sub(1);
-        }
-    }
-
-    fn begin_hand_over(
-        &mut self,
-        cx: &mut Context,
-        group: &mut Group,
-        caller: Option<Caller>,
-        suits: impl Fn(&Member, &Peer) -> bool,
-    ) -> bool {
-        if self.hand_over.is_some() {
-            return false;
-        }
-        let placed = group.placed;
-        let candidates = self.followers.iter().filter(|follower| {
-            let member = &follower.member;
-            member.voter
-                && placed.contains(&member.shard)
-                && follower.condition(cx, group) == Condition::Current
-                && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))
-        });
-        let candidates: Vec<_> = candidates.map(|follower| follower.member.id).collect();
-        let Some(&to) = candidates.get(group.volume.0 as usize % candidates.len().max(1)) else {
-            return false;
-        };
-        let until = cx.now + HAND_OVER_TIME;
-        self.hand_over = Some(HandOver { to, until, told: false, caller });
-        group.wake_by(cx, until);
-        true
-    }
-
-    /// Once the successor has the whole log, and every write in it has been answered, it may stand.
-    fn press_hand_over(&mut self, cx: &mut Context, group: &Group) {
-        let Some(hand_over) = self.hand_over.as_mut().filter(|h| !h.told) else { return };
-        let last = group.log().last().index;
-        let has_all =
-            self.followers.get(hand_over.to).is_some_and(|f| f.progress(group).matched == last);
-        if has_all && group.applied == last {
-            hand_over.told = true;
-            cx.stats.hand_overs += 1;
-            group.tell(cx, hand_over.to, Body::TakeOver);
-        }
-    }
-
-    pub(super) fn watch_hand_over(&mut self, cx: &mut Context, group: &mut Group) {
-        let expired = self.hand_over.take_if(|hand_over| hand_over.until <= cx.now);
-        if let Some(caller) = expired.and_then(|hand_over| hand_over.caller) {
-            group.route_here(cx, caller);
-        }
-        if let Some(hand_over) = &self.hand_over {
-            group.wake_by(cx, hand_over.until);
-        }
     }
 }

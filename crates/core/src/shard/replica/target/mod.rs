@@ -1,25 +1,30 @@
 //! The replica that serves a volume, for one epoch.
 //!
-//! A write's path: [`Target::handle_request`] queues it, `admit` proposes it, `followers` sends it
-//! on at the end of the turn while the store flushes it, and [`Target::settle`] applies it once
-//! two have it, which checks the fence and gives the answer.
+//! A write's path: [`Target::handle_request`] checks it, `writes` queues and proposes it,
+//! `followers` sends it on at the end of the turn while the store flushes it, and
+//! [`Target::settle`] applies it once two have it, which checks the fence and gives the answer.
 
+mod checks;
 mod followers;
+mod hand_over;
 mod members;
 mod queries;
 mod stuck;
+mod writes;
 
 use std::collections::VecDeque;
 
 use baton_proto::admin::Report;
-use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX, REPLICAS};
+use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope, Space};
 use baton_proto::planted::Bug;
-use baton_proto::{Answer, Epoch, Index, Message, Op, Outcome, Party, Record};
-use baton_proto::{Refusal, Request, ShardId, Time};
+use baton_proto::{Answer, Epoch, Index, Message, Op, Party, Record, Request, ShardId, Time};
 
+pub use self::checks::check;
+use self::checks::has_seen;
 use self::followers::Followers;
-use self::members::{HandOver, Reshaping};
+use self::hand_over::HandOver;
+use self::members::Reshaping;
 use self::queries::{Queries, Question};
 use super::group::Group;
 use crate::shard::context::{Caller, Context};
@@ -109,11 +114,7 @@ impl Target {
             Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
                 self.take_write(cx, group, caller, record);
             }
-            Op::Commit(record) if self.hand_over.is_some() || is_flooded(cx, group) => {
-                self.enqueue(cx, caller, record);
-            }
-            // A change of owner waits behind nobody's writes.
-            Op::Commit(record) => self.propose(cx, group, caller, record),
+            Op::Commit(record) => self.take_change(cx, group, caller, record),
             Op::Read { grant, blocks } => {
                 self.count_request(cx, group);
                 cx.stats.reads += 1;
@@ -167,13 +168,6 @@ impl Target {
         self.retry_queries(cx, group);
     }
 
-    pub fn unblock(&mut self, cx: &mut Context, group: &mut Group) {
-        self.blocked = false;
-        if self.may_admit(cx, group) {
-            self.admit_one(cx, group);
-        }
-    }
-
     pub fn settle(&mut self, cx: &mut Context, group: &mut Group) {
         while let Some(outcome) = group.apply_next(cx, Index::MAX) {
             self.acknowledge(cx, group, outcome);
@@ -225,82 +219,10 @@ impl Target {
         }
     }
 
-    fn take_write(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
-        self.count_request(cx, group);
-        cx.stats.writes += 1;
-        // Peers that are out of touch are not thereby full: such a write waits, or is turned away.
-        let is_crowded = !group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
-            && group.is_in_touch(cx);
-        let has_room = cx.health.space == Space::Ample && !is_crowded;
-        if has_room || self.hand_over.is_some() || matches!(record, Record::Zero { .. }) {
-            self.enqueue(cx, caller, record);
-        } else {
-            self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
-        }
-    }
-
-    fn enqueue(&mut self, cx: &mut Context, caller: Caller, record: Record) {
-        cx.budget.pending_bytes += record.weight();
-        self.waiting.push_back((caller, record));
-    }
-
-    fn may_admit(&self, cx: &Context, group: &Group) -> bool {
-        !self.waiting.is_empty()
-            && self.hand_over.is_none()
-            && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now)
-    }
-
-    fn admit(&mut self, cx: &mut Context, group: &mut Group) {
-        while !self.blocked && self.may_admit(cx, group) {
-            if cx.budget.has_log_room() && cx.budget.blocked.is_empty() {
-                self.admit_one(cx, group);
-            } else {
-                self.blocked = true;
-                cx.budget.blocked.push_back(group.volume);
-            }
-        }
-    }
-
-    fn admit_one(&mut self, cx: &mut Context, group: &mut Group) {
-        if let Some((caller, record)) = self.waiting.pop_front() {
-            cx.budget.pending_bytes -= record.weight();
-            self.propose(cx, group, caller, record);
-            self.charge(cx, group);
-        }
-    }
-
-    fn propose(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
-        self.proposed.push_back((group.propose(cx, record), caller));
-        self.mark_dirty(cx, group);
-    }
-
-    /// Answers whoever sent the entry that has just been applied.
-    fn acknowledge(&mut self, cx: &mut Context, group: &mut Group, outcome: Outcome) {
-        let index = group.applied;
-        match group.log().get(index).map(|entry| &entry.record) {
-            Some(Record::Write { .. } | Record::Zero { .. }) => {
-                cx.stats.fenced_writes += u64::from(outcome == Outcome::Fenced);
-            }
-            Some(Record::Members(_)) => self.handle_new_members(cx, group),
-            _ => self.reshaping.due = true,
-        }
-        if let Some((_, caller)) = self.proposed.pop_front_if(|(at, _)| *at == index) {
-            group.answer(cx, caller, Answer::Committed { index, outcome });
-        }
-    }
-
     fn mark_dirty(&mut self, cx: &mut Context, group: &Group) {
         if !std::mem::replace(&mut self.dirty, true) {
             cx.dirty.push(group.volume);
         }
-    }
-
-    /// A target that can't drain its log must not hold up those that can.
-    fn charge(&mut self, cx: &mut Context, group: &Group) {
-        cx.budget.log_bytes -= self.charged_bytes;
-        let drains = self.working && !self.is_stuck(cx, group);
-        self.charged_bytes = if drains { group.log().weight() } else { 0 };
-        cx.budget.log_bytes += self.charged_bytes;
     }
 
     fn turn_away_all(&mut self, cx: &mut Context, group: &Group, successor: Option<ShardId>) {
@@ -314,11 +236,6 @@ impl Target {
     }
 }
 
-/// Whether far more waits to be committed than writes alone could have put in the log.
-fn is_flooded(cx: &Context, group: &Group) -> bool {
-    group.uncommitted_bytes() > 2 * cx.budget.memory.volume_window_bytes
-}
-
 /// Tells the volume's hosts where it is served, so that none has to wait for its own next try.
 fn announce(cx: &mut Context, group: &Group) {
     let hosts: Vec<_> = group.state(cx).ownership.hosts().collect();
@@ -326,41 +243,4 @@ fn announce(cx: &mut Context, group: &Group) {
         let (volume, epoch, shards) = (group.volume, group.epoch(), group.shards());
         cx.send(Party::Host(host), Message::Serving { volume, epoch, shards });
     }
-}
-
-/// Whether the log has the latest entry that the sender was acknowledged, as far as we can tell.
-fn has_seen(cx: &Context, group: &Group, request: &Request) -> bool {
-    let (seen, last) = (request.seen, group.log().last());
-    if seen.epoch >= last.epoch || seen.index > last.index {
-        return seen.epoch == last.epoch && seen.index <= last.index;
-    }
-    let epoch = match group.log().get(seen.index) {
-        Some(entry) => Some(entry.stamp.epoch),
-        None => group.state(cx).epoch_at(seen.index),
-    };
-    // What was acknowledged before a salvage has been given up on purpose.
-    epoch.is_none_or(|epoch| epoch == seen.epoch)
-}
-
-/// What can be refused without a look at the volume.
-pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
-    let (grant, is_well_formed) = match op {
-        Op::Locate => return Ok(()),
-        Op::Commit(Record::Noop | Record::Members(_)) => return Err(Refusal::Denied),
-        Op::Commit(record) => (record.grant(), record.is_well_formed()),
-        Op::Read { grant, blocks } => {
-            let fits = (1..=IO_BLOCKS_MAX).contains(&blocks.count.into());
-            (Some(*grant), fits && blocks.in_one_extent())
-        }
-        Op::Allocation { grant, blocks } => {
-            (Some(*grant), (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()))
-        }
-        Op::Describe | Op::HandOver { .. } => (None, true),
-    };
-    match sender {
-        Party::Control(_) => {}
-        Party::Host(host) if grant.is_some_and(|grant| grant.host == host) => {}
-        _ => return Err(Refusal::Denied),
-    }
-    if is_well_formed { Ok(()) } else { Err(Refusal::Invalid) }
 }

@@ -4,18 +4,17 @@
 //! stand and when to resend follow from the shard's view of its peers, so an idle group costs
 //! nothing.
 
+mod library;
+mod outbox;
+
 use std::cmp::Reverse;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::peer::{Appended, Body, Canvass, Envelope, Round};
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Index, Member, Outcome, Position, Record, ReplicaId, ShardId};
 use baton_proto::{Stamp, State, Time, VolumeId};
-use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
-use raft::{Raft, RaftState, StateRole};
+use raft::{Raft, StateRole};
 
 use super::Fate;
 use super::log::{Log, outline};
@@ -23,9 +22,6 @@ use crate::shard::beats::on_the_beat;
 use crate::shard::context::{Context, Held};
 use crate::shard::peers::Peer;
 use crate::store::Vote;
-
-static NO_LOGGER: LazyLock<slog::Logger> =
-    LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
 
 pub struct Group {
     pub volume: VolumeId,
@@ -54,33 +50,14 @@ impl Group {
     pub fn load(cx: &mut Context, volume: VolumeId) -> Option<Self> {
         let (state, vote) = (cx.store.state(volume)?, cx.store.vote(volume));
         state.member(vote.me).filter(|me| cx.is_home_of(me))?;
-        let ids = |voter| state.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
-        let initial = RaftState {
-            hard_state: eraftpb::HardState {
-                term: vote.epoch.0,
-                vote: vote.voted_for.unwrap_or_default().0,
-                commit: state.applied.index,
-                ..Default::default()
-            },
-            conf_state: (ids(true), ids(false)).into(),
-        };
-        let config = raft::Config {
-            id: vote.me.0,
-            pre_vote: true,
-            skip_bcast_commit: true,
-            max_inflight_msgs: cx.budget.memory.appends_in_flight,
-            // The log limits an append by its payloads, which the library never sees.
-            max_size_per_msg: u32::MAX.into(),
-            ..Default::default()
-        };
-        let log = Log::new(state.applied, cx.store.unapplied(volume), initial);
+        let raft = library::start(cx, volume, state, vote)?;
         let (members, applied) = (state.members.clone(), state.applied.index);
         let placed = state.placement.shards;
         let flushed_at = cx.store.sync();
         Some(Self {
             volume,
             me: vote.me,
-            raft: Raft::new(&config, log, &NO_LOGGER).ok()?,
+            raft,
             members,
             placed,
             applied,
@@ -171,78 +148,6 @@ impl Group {
         self.alarm.take_if(|alarm| *alarm == time).is_some()
     }
 
-    pub fn envelope(&self, to: ReplicaId, body: Body) -> Envelope {
-        Envelope { volume: self.volume, from: self.me, to, epoch: self.epoch(), body }
-    }
-
-    /// Sends a message, once whatever it promises is durable.
-    pub fn send(&self, cx: &mut Context, envelope: Envelope) {
-        let sender = self.sender.filter(|(id, _)| *id == envelope.to).map(|(_, shard)| shard);
-        let Some(shard) = sender.or(self.member(envelope.to).map(|member| member.shard)) else {
-            return;
-        };
-        let position = match envelope.body {
-            Body::Appended(_) => self.logged_at.max(self.voted_at),
-            Body::Canvass(Canvass { round: Round::Vote, .. })
-            | Body::Ballot { round: Round::Vote, .. }
-            | Body::Append { .. }
-            | Body::Snapshot(_) => self.voted_at,
-            _ => Position(0),
-        };
-        cx.send_once_flushed(position, shard, envelope);
-    }
-
-    pub fn tell(&self, cx: &mut Context, to: ReplicaId, body: Body) {
-        self.send(cx, self.envelope(to, body));
-    }
-
-    pub fn appended(&self, index: Index, mismatch: Option<Stamp>) -> Body {
-        let (applied, whole) = (self.applied, self.whole);
-        Body::Appended(Appended { index, mismatch, applied, whole, mark: None })
-    }
-
-    /// Gives the library a peer's message, and the store whatever that changed.
-    pub fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
-        let Envelope { from, epoch, body, .. } = envelope;
-        let mut message = eraftpb::Message { from: from.0, term: epoch.0, ..Default::default() };
-        let mut carried = Vec::new();
-        message.msg_type = match body {
-            Body::Append { previous, entries, commit, .. } => {
-                (message.log_term, message.index) = (previous.epoch.0, previous.index);
-                message.commit = commit;
-                message.entries = entries.iter().map(|entry| outline(entry.stamp)).collect();
-                carried = entries;
-                MessageType::MsgAppend
-            }
-            Body::Appended(Appended { index, mismatch, .. }) => {
-                let hint = mismatch.unwrap_or_default();
-                (message.log_term, message.reject_hint) = (hint.epoch.0, hint.index);
-                (message.index, message.reject) = (index, mismatch.is_some());
-                MessageType::MsgAppendResponse
-            }
-            Body::Canvass(Canvass { round, last, .. }) => {
-                (message.log_term, message.index) = (last.epoch.0, last.index);
-                request_type(round)
-            }
-            Body::Ballot { round, granted } => {
-                message.reject = !granted;
-                raft::vote_resp_msg_type(request_type(round))
-            }
-            Body::TakeOver => MessageType::MsgTimeoutNow,
-            _ => return,
-        };
-        // To the library, a message without a term is one of our own.
-        if epoch > Epoch(0) {
-            self.step(cx, message, carried);
-        }
-    }
-
-    /// Starts a pre-vote.
-    pub fn stand(&mut self, cx: &mut Context) {
-        let message = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
-        self.step(cx, message, Vec::new());
-    }
-
     pub fn follow(&mut self, cx: &mut Context, epoch: Epoch, target: ReplicaId) {
         self.raft.become_follower(epoch.0, target.0);
         self.save_vote(cx);
@@ -311,60 +216,6 @@ impl Group {
         self.placed.into_iter().chain(unplaced)
     }
 
-    /// Sends all that the library has queued. It must run before the log is next trimmed.
-    pub fn send_messages(&mut self, cx: &mut Context) {
-        let mut messages = std::mem::take(&mut self.raft.msgs);
-        for message in messages.drain(..) {
-            if let Some(body) = self.translate(&message) {
-                let envelope = self.envelope(ReplicaId(message.to), body);
-                self.send(cx, Envelope { epoch: Epoch(message.term), ..envelope });
-            }
-        }
-        self.raft.msgs = messages;
-    }
-
-    fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
-        let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
-        let canvass =
-            |round| Body::Canvass(Canvass { round, last: stamp(message.index), whole: self.whole });
-        let ballot = |round| Body::Ballot { round, granted: !message.reject };
-        Some(match message.msg_type {
-            MessageType::MsgAppend => {
-                let entries = message.entries.iter().map(|e| self.log().get(e.index).cloned());
-                let entries = entries.collect::<Option<_>>()?;
-                let (commit, floor) = (message.commit, self.floor);
-                Body::Append { previous: stamp(message.index), entries, commit, floor }
-            }
-            MessageType::MsgAppendResponse => {
-                self.appended(message.index, message.reject.then(|| stamp(message.reject_hint)))
-            }
-            MessageType::MsgRequestPreVote => canvass(Round::PreVote),
-            MessageType::MsgRequestVote => canvass(Round::Vote),
-            MessageType::MsgRequestPreVoteResponse => ballot(Round::PreVote),
-            MessageType::MsgRequestVoteResponse => ballot(Round::Vote),
-            _ => return None,
-        })
-    }
-
-    fn step(&mut self, cx: &mut Context, message: eraftpb::Message, carried: Vec<Entry>) {
-        let led = self.leads();
-        // The library panics on what it thinks impossible. That costs one replica a restart from
-        // the store, which the library has not touched, and the shard's other volumes nothing.
-        if catch_unwind(AssertUnwindSafe(|| self.raft.step(message))).is_err() {
-            tracing::error!(volume = %self.volume, "the Raft library panicked; restarting the replica");
-            cx.stats.panics += 1;
-            self.fate = Fate::Reload;
-            return;
-        }
-        self.save_vote(cx);
-        if !led && self.leads() {
-            let stamp = Stamp { epoch: self.epoch(), index: self.raft.raft_log.last_index() };
-            self.save_entries(cx, [Entry { stamp, record: Record::Noop }]);
-        } else {
-            self.save_entries(cx, carried);
-        }
-    }
-
     fn save_vote(&mut self, cx: &mut Context) {
         let voted_for = Some(ReplicaId(self.raft.vote)).filter(|id| id.0 != raft::INVALID_ID);
         let vote = Vote { me: self.me, epoch: self.epoch(), voted_for };
@@ -399,30 +250,12 @@ impl Group {
         // took us back, we would wait for its vote for ever.
         self.logged_at = cx.store.sync();
         let old = std::mem::replace(&mut self.members, members);
-        let removed = old.iter().filter(|member| self.member(member.id).is_none());
-        let removed = removed.map(|member| (member.id, ConfChangeType::RemoveNode));
-        let added = self.members.iter().filter(|member| !old.contains(member)).map(|member| {
-            let kind = [ConfChangeType::AddLearnerNode, ConfChangeType::AddNode];
-            (member.id, kind[usize::from(member.voter)])
-        });
-        let changes = removed.chain(added).map(|(id, change_type)| ConfChangeSingle {
-            change_type,
-            node_id: id.0,
-            ..Default::default()
-        });
-        let change = ConfChangeV2 { changes: changes.collect(), ..Default::default() };
+        let change = library::conf_change(&old, &self.members);
         if self.member(self.me).is_none() {
             self.fate = Fate::Dismissed;
         } else if self.raft.apply_conf_change(&change).is_err() {
             self.fate = Fate::Reload;
         }
         self.need_peers(cx);
-    }
-}
-
-fn request_type(round: Round) -> MessageType {
-    match round {
-        Round::PreVote => MessageType::MsgRequestPreVote,
-        Round::Vote => MessageType::MsgRequestVote,
     }
 }

@@ -1,0 +1,165 @@
+//! The border with the `raft` crate: its settings, and its messages in Baton's terms.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::LazyLock;
+
+use baton_proto::peer::{Appended, Body, Canvass, Envelope, Round};
+use baton_proto::{Entry, Epoch, Member, Record, ReplicaId, Stamp, State, VolumeId};
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
+use raft::{Raft, RaftState};
+
+use super::Group;
+use crate::shard::context::Context;
+use crate::shard::replica::Fate;
+use crate::shard::replica::log::{Log, outline};
+use crate::store::Vote;
+
+static NO_LOGGER: LazyLock<slog::Logger> =
+    LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
+
+/// Starts the library from what the store has.
+pub fn start(cx: &Context, volume: VolumeId, state: &State, vote: Vote) -> Option<Raft<Log>> {
+    let ids = |voter| state.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
+    let initial = RaftState {
+        hard_state: eraftpb::HardState {
+            term: vote.epoch.0,
+            vote: vote.voted_for.unwrap_or_default().0,
+            commit: state.applied.index,
+            ..Default::default()
+        },
+        conf_state: (ids(true), ids(false)).into(),
+    };
+    let config = raft::Config {
+        id: vote.me.0,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_inflight_msgs: cx.budget.memory.appends_in_flight,
+        // The log limits an append by its payloads, which the library never sees.
+        max_size_per_msg: u32::MAX.into(),
+        ..Default::default()
+    };
+    let log = Log::new(state.applied, cx.store.unapplied(volume), initial);
+    Raft::new(&config, log, &NO_LOGGER).ok()
+}
+
+/// The difference between two lists of members.
+pub fn conf_change(old: &[Member], new: &[Member]) -> ConfChangeV2 {
+    let change = |member: &Member, change_type| ConfChangeSingle {
+        change_type,
+        node_id: member.id.0,
+        ..Default::default()
+    };
+    let removed = old.iter().filter(|member| new.iter().all(|kept| kept.id != member.id));
+    let removed = removed.map(|member| change(member, ConfChangeType::RemoveNode));
+    let added = new.iter().filter(|member| !old.contains(member)).map(|member| {
+        let kind =
+            if member.voter { ConfChangeType::AddNode } else { ConfChangeType::AddLearnerNode };
+        change(member, kind)
+    });
+    ConfChangeV2 { changes: removed.chain(added).collect(), ..Default::default() }
+}
+
+impl Group {
+    /// Gives the library a peer's message, and the store whatever that changed.
+    pub fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
+        let Envelope { from, epoch, body, .. } = envelope;
+        let mut message = eraftpb::Message { from: from.0, term: epoch.0, ..Default::default() };
+        let mut carried = Vec::new();
+        message.msg_type = match body {
+            Body::Append { previous, entries, commit, .. } => {
+                (message.log_term, message.index) = (previous.epoch.0, previous.index);
+                message.commit = commit;
+                message.entries = entries.iter().map(|entry| outline(entry.stamp)).collect();
+                carried = entries;
+                MessageType::MsgAppend
+            }
+            Body::Appended(Appended { index, mismatch, .. }) => {
+                let hint = mismatch.unwrap_or_default();
+                (message.log_term, message.reject_hint) = (hint.epoch.0, hint.index);
+                (message.index, message.reject) = (index, mismatch.is_some());
+                MessageType::MsgAppendResponse
+            }
+            Body::Canvass(Canvass { round, last, .. }) => {
+                (message.log_term, message.index) = (last.epoch.0, last.index);
+                request_type(round)
+            }
+            Body::Ballot { round, granted } => {
+                message.reject = !granted;
+                raft::vote_resp_msg_type(request_type(round))
+            }
+            Body::TakeOver => MessageType::MsgTimeoutNow,
+            _ => return,
+        };
+        // To the library, a message without a term is one of our own.
+        if epoch > Epoch(0) {
+            self.step(cx, message, carried);
+        }
+    }
+
+    /// Starts a pre-vote.
+    pub fn stand(&mut self, cx: &mut Context) {
+        let message = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
+        self.step(cx, message, Vec::new());
+    }
+
+    /// Sends all that the library has queued. It must run before the log is next trimmed.
+    pub fn send_messages(&mut self, cx: &mut Context) {
+        let mut messages = std::mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            if let Some(body) = self.translate(&message) {
+                let envelope = self.envelope(ReplicaId(message.to), body);
+                self.send(cx, Envelope { epoch: Epoch(message.term), ..envelope });
+            }
+        }
+        self.raft.msgs = messages;
+    }
+
+    fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
+        let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
+        let canvass =
+            |round| Body::Canvass(Canvass { round, last: stamp(message.index), whole: self.whole });
+        let ballot = |round| Body::Ballot { round, granted: !message.reject };
+        Some(match message.msg_type {
+            MessageType::MsgAppend => {
+                let entries = message.entries.iter().map(|e| self.log().get(e.index).cloned());
+                let entries = entries.collect::<Option<_>>()?;
+                let (commit, floor) = (message.commit, self.floor);
+                Body::Append { previous: stamp(message.index), entries, commit, floor }
+            }
+            MessageType::MsgAppendResponse => {
+                self.appended(message.index, message.reject.then(|| stamp(message.reject_hint)))
+            }
+            MessageType::MsgRequestPreVote => canvass(Round::PreVote),
+            MessageType::MsgRequestVote => canvass(Round::Vote),
+            MessageType::MsgRequestPreVoteResponse => ballot(Round::PreVote),
+            MessageType::MsgRequestVoteResponse => ballot(Round::Vote),
+            _ => return None,
+        })
+    }
+
+    fn step(&mut self, cx: &mut Context, message: eraftpb::Message, carried: Vec<Entry>) {
+        let led = self.leads();
+        // The library panics on what it thinks impossible. That costs one replica a restart from
+        // the store, which the library has not touched, and the shard's other volumes nothing.
+        if catch_unwind(AssertUnwindSafe(|| self.raft.step(message))).is_err() {
+            tracing::error!(volume = %self.volume, "the Raft library panicked; restarting the replica");
+            cx.stats.panics += 1;
+            self.fate = Fate::Reload;
+            return;
+        }
+        self.save_vote(cx);
+        if !led && self.leads() {
+            let stamp = Stamp { epoch: self.epoch(), index: self.raft.raft_log.last_index() };
+            self.save_entries(cx, [Entry { stamp, record: Record::Noop }]);
+        } else {
+            self.save_entries(cx, carried);
+        }
+    }
+}
+
+fn request_type(round: Round) -> MessageType {
+    match round {
+        Round::PreVote => MessageType::MsgRequestPreVote,
+        Round::Vote => MessageType::MsgRequestVote,
+    }
+}

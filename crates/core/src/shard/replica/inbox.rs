@@ -1,0 +1,98 @@
+//! Where each message from another replica goes.
+
+use baton_proto::peer::{Body, Canvass, Envelope, Round, Space};
+use baton_proto::{Record, ShardId};
+use raft::StateRole;
+
+use super::{Fate, Replica, catch_up};
+use crate::shard::context::Context;
+
+impl Replica {
+    pub fn handle_envelope(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
+        if !self.vouched_for {
+            let caller = cx.peers.life(sender).map(|life| life.disk);
+            self.check_vouchers(cx, caller);
+        }
+        if self.is_active() {
+            let was_candidate = self.group.raft.state == StateRole::Candidate;
+            self.group.sender = Some((envelope.from, sender));
+            self.dispatch(cx, sender, envelope);
+            if !was_candidate && self.group.raft.state == StateRole::Candidate {
+                self.election.be_patient(cx);
+            }
+            self.settle(cx);
+            self.group.sender = None;
+        }
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
+        let Self { group, election, repair, target, .. } = self;
+        let (from, epoch) = (envelope.from, envelope.epoch);
+        match (envelope.body, target) {
+            (Body::Fetch(want), _) => repair.handle_fetch(cx, group, from, want),
+            (Body::Patch(patch), _) => repair.handle_patch(cx, group, from, patch),
+            (Body::Dismiss, _) => group.fate = Fate::Dismissed,
+            (Body::Gone, None) => election.lose(from),
+
+            // A deposed target learns of the later epoch from any answer.
+            (Body::Confirm { .. } | Body::Append { .. } | Body::Snapshot(_), _)
+                if epoch < group.epoch() =>
+            {
+                group.tell(cx, from, group.appended(0, None));
+            }
+            (Body::Confirm { round }, _) => {
+                let confirmed = group.envelope(from, Body::Confirmed { round });
+                group.send(cx, Envelope { epoch, ..confirmed });
+            }
+            (Body::Snapshot(snapshot), _) => {
+                group.follow(cx, epoch, from);
+                election.hear_target(cx, group, from, sender);
+                catch_up::install(cx, group, from, snapshot);
+            }
+            (body @ Body::Append { .. }, _) => {
+                self.handle_append(cx, sender, Envelope { body, ..envelope });
+            }
+
+            (Body::Canvass(Canvass { round: Round::PreVote, .. }), Some(target)) => {
+                target.handle_stray(cx, group, from);
+            }
+            (body @ Body::Canvass(canvass), _) => {
+                let envelope = Envelope { body, ..envelope };
+                if canvass.round == Round::Vote {
+                    election.be_patient(cx);
+                } else if !election.hear_canvass(cx, group, sender, &envelope, canvass) {
+                    return;
+                }
+                group.receive(cx, envelope);
+            }
+            (Body::Ballot { round, granted }, _)
+                if !election.hear_ballot(cx, group, round, granted) => {}
+
+            (body, Some(target)) if epoch == group.epoch() => {
+                target.handle_answer(cx, group, Envelope { body, ..envelope });
+            }
+            (body, _) => group.receive(cx, Envelope { body, ..envelope }),
+        }
+    }
+
+    fn handle_append(&mut self, cx: &mut Context, sender: ShardId, mut envelope: Envelope) {
+        let Body::Append { previous, entries, floor, .. } = &mut envelope.body else { return };
+        let mut numbered = entries.iter().zip(previous.index + 1..);
+        if numbered.any(|(entry, index)| entry.stamp.index != index) {
+            return;
+        }
+        // Writes that there is no room for are dropped here, and the target sends them again.
+        let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
+        if cx.health.space == Space::Exhausted || is_backlogged {
+            let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
+            entries.truncate(fits.count());
+        }
+        if !entries.is_empty() {
+            self.election.note_activity(cx.now);
+        }
+        self.group.floor = *floor;
+        let from = envelope.from;
+        self.group.receive(cx, envelope);
+        self.election.hear_target(cx, &self.group, from, sender);
+    }
+}

@@ -1,0 +1,44 @@
+//! What a target makes sure of before it takes a request.
+
+use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
+use baton_proto::{Op, Party, Record, Refusal, Request};
+
+use crate::shard::context::Context;
+use crate::shard::replica::group::Group;
+
+/// What can be refused without a look at the volume.
+pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
+    let (grant, is_well_formed) = match op {
+        Op::Locate => return Ok(()),
+        Op::Commit(Record::Noop | Record::Members(_)) => return Err(Refusal::Denied),
+        Op::Commit(record) => (record.grant(), record.is_well_formed()),
+        Op::Read { grant, blocks } => {
+            let fits = (1..=IO_BLOCKS_MAX).contains(&blocks.count.into());
+            (Some(*grant), fits && blocks.in_one_extent())
+        }
+        Op::Allocation { grant, blocks } => {
+            (Some(*grant), (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()))
+        }
+        Op::Describe | Op::HandOver { .. } => (None, true),
+    };
+    match sender {
+        Party::Control(_) => {}
+        Party::Host(host) if grant.is_some_and(|grant| grant.host == host) => {}
+        _ => return Err(Refusal::Denied),
+    }
+    if is_well_formed { Ok(()) } else { Err(Refusal::Invalid) }
+}
+
+/// Whether the log has the latest entry that the sender was acknowledged, as far as we can tell.
+pub fn has_seen(cx: &Context, group: &Group, request: &Request) -> bool {
+    let (seen, last) = (request.seen, group.log().last());
+    if seen.epoch >= last.epoch || seen.index > last.index {
+        return seen.epoch == last.epoch && seen.index <= last.index;
+    }
+    let epoch = match group.log().get(seen.index) {
+        Some(entry) => Some(entry.stamp.epoch),
+        None => group.state(cx).epoch_at(seen.index),
+    };
+    // What was acknowledged before a salvage has been given up on purpose.
+    epoch.is_none_or(|epoch| epoch == seen.epoch)
+}

@@ -1,0 +1,116 @@
+//! Records on their way through the log: waiting for room, proposed, and acknowledged.
+
+use baton_proto::peer::Space;
+use baton_proto::{Answer, Outcome, Record, Refusal};
+
+use super::Target;
+use super::queries::Question;
+use crate::shard::context::{Caller, Context};
+use crate::shard::replica::group::Group;
+
+impl Target {
+    pub(super) fn take_write(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        caller: Caller,
+        record: Record,
+    ) {
+        self.count_request(cx, group);
+        cx.stats.writes += 1;
+        // Peers that are out of touch are not thereby full: such a write waits, or is turned away.
+        let is_crowded = !group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
+            && group.is_in_touch(cx);
+        let has_room = cx.health.space == Space::Ample && !is_crowded;
+        if has_room || self.hand_over.is_some() || matches!(record, Record::Zero { .. }) {
+            self.enqueue(cx, caller, record);
+        } else {
+            self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
+        }
+    }
+
+    /// A change of owner waits behind nobody's writes.
+    pub(super) fn take_change(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        caller: Caller,
+        record: Record,
+    ) {
+        if self.hand_over.is_some() || is_flooded(cx, group) {
+            self.enqueue(cx, caller, record);
+        } else {
+            self.propose(cx, group, caller, record);
+        }
+    }
+
+    pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
+        while !self.blocked && self.may_admit(cx, group) {
+            if cx.budget.has_log_room() && cx.budget.blocked.is_empty() {
+                self.admit_one(cx, group);
+            } else {
+                self.blocked = true;
+                cx.budget.blocked.push_back(group.volume);
+            }
+        }
+    }
+
+    pub fn unblock(&mut self, cx: &mut Context, group: &mut Group) {
+        self.blocked = false;
+        if self.may_admit(cx, group) {
+            self.admit_one(cx, group);
+        }
+    }
+
+    /// Answers whoever sent the entry that has just been applied.
+    pub(super) fn acknowledge(&mut self, cx: &mut Context, group: &mut Group, outcome: Outcome) {
+        let index = group.applied;
+        match group.log().get(index).map(|entry| &entry.record) {
+            Some(Record::Write { .. } | Record::Zero { .. }) => {
+                cx.stats.fenced_writes += u64::from(outcome == Outcome::Fenced);
+            }
+            Some(Record::Members(_)) => self.handle_new_members(cx, group),
+            _ => self.reshaping.due = true,
+        }
+        if let Some((_, caller)) = self.proposed.pop_front_if(|(at, _)| *at == index) {
+            group.answer(cx, caller, Answer::Committed { index, outcome });
+        }
+    }
+
+    /// A target that can't drain its log must not hold up those that can.
+    pub(super) fn charge(&mut self, cx: &mut Context, group: &Group) {
+        cx.budget.log_bytes -= self.charged_bytes;
+        let drains = self.working && !self.is_stuck(cx, group);
+        self.charged_bytes = if drains { group.log().weight() } else { 0 };
+        cx.budget.log_bytes += self.charged_bytes;
+    }
+
+    fn enqueue(&mut self, cx: &mut Context, caller: Caller, record: Record) {
+        cx.budget.pending_bytes += record.weight();
+        self.waiting.push_back((caller, record));
+    }
+
+    fn may_admit(&self, cx: &Context, group: &Group) -> bool {
+        !self.waiting.is_empty()
+            && self.hand_over.is_none()
+            && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now)
+    }
+
+    fn admit_one(&mut self, cx: &mut Context, group: &mut Group) {
+        if let Some((caller, record)) = self.waiting.pop_front() {
+            cx.budget.pending_bytes -= record.weight();
+            self.propose(cx, group, caller, record);
+            self.charge(cx, group);
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
+        self.proposed.push_back((group.propose(cx, record), caller));
+        self.mark_dirty(cx, group);
+    }
+}
+
+/// Whether far more waits to be committed than writes alone could have put in the log.
+fn is_flooded(cx: &Context, group: &Group) -> bool {
+    group.uncommitted_bytes() > 2 * cx.budget.memory.volume_window_bytes
+}
