@@ -160,7 +160,6 @@ impl<D: Disk> LogStore<D> {
     pub(crate) fn take_page(&mut self, pointer: Pointer, data: Option<Bytes>) {
         let jobs = self.jobs.waiting.remove(&pointer).expect("a page is read for a job");
         let owner = jobs[0].owner;
-        self.stats.pages_read += 1;
         if self.tables.page_of(owner) == Some(pointer) {
             // Copied, because a read's buffer is twice the size.
             match data.filter(|data| checksum(data) == pointer.sum) {

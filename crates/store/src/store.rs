@@ -46,7 +46,6 @@ pub struct Stats {
     pub appended_blocks: u64,
     pub repaired_blocks: u64,
     pub pages_written: u64,
-    pub pages_read: u64,
     /// By the cleaner.
     pub moved_blocks: u64,
     /// Written ahead of the journal.
@@ -56,7 +55,6 @@ pub struct Stats {
     pub damaged_pages: u64,
     pub checkpoints: u64,
     pub cleaned_segments: u64,
-    pub discarded_segments: u64,
 }
 
 impl<D: Disk> LogStore<D> {

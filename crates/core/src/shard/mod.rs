@@ -182,10 +182,6 @@ impl<S: Store + 'static> Shard<S> {
         &mut self.cx.store
     }
 
-    pub fn into_store(self) -> S {
-        self.cx.store
-    }
-
     /// The context with its store's type erased, as replicas see it.
     fn cx(&mut self) -> &mut Context {
         &mut self.cx

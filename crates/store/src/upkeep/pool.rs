@@ -125,7 +125,6 @@ impl<D: Disk> LogStore<D> {
     /// A device that cannot discard is not asked again for the same segment.
     pub(crate) fn finish_discard(&mut self, segment: Segment) {
         self.tables.segments.give_back(segment, false);
-        self.stats.discarded_segments += 1;
         self.upkeep.pool.paused = Pause::Until(self.upkeep.last_turn + DISCARD_INTERVAL);
     }
 
