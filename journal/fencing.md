@@ -3,7 +3,7 @@
 ## The problem
 
 For a few seconds two hosts hold one disk, and one of them may wake from a pause with writes in
-flight. The brief points to SCSI and NVMe persistent reservations.
+flight. SCSI and NVMe persistent reservations are the usual answer.
 
 ## What we took from them, and what not
 
@@ -47,7 +47,7 @@ reasoning; there was no speed to be had either way.
 
 ## Partial blocks
 
-The design had nodes journal a partial block whole. Only the owner writes, so its agent can widen a
+The starting design had nodes journal a partial block whole. Only the owner writes, so its agent can widen a
 512-byte write by reading the block first, and nodes then see only whole blocks. That takes a read
 and a wait out of apply, which can stay synchronous and in memory. A sub-block write costs two round
 trips; guests with 4 KiB file system blocks rarely make one.

@@ -5,7 +5,7 @@
 A node that returns with an old disk has forgotten votes and acknowledgements. Beside one lagging
 replica it makes a majority that has never heard of acknowledged writes.
 
-## The design's marks, and a hole in them
+## The starting design's marks, and a hole in them
 
 The starting design has peers remember each shard's highest flushed position, and compares it with
 the position found at start. But replicas are vouched for one by one, so the disk starts writing as

@@ -1,0 +1,51 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, and what went wrong.
+An entry tells how things stood when it was written. [The architecture](../docs/ARCHITECTURE.md)
+tells how they stand now.
+
+**Start with** [the job and the target](the-job-and-the-target.md), and what the disk said before any
+code was written.
+
+## The protocol
+
+- [Fencing](fencing.md): what reservations taught us, and where the check goes.
+- [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
+- [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
+- [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
+- [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
+- [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.
+
+## The data path
+
+- [The store's layout](store-layout.md): one journal, and data written once.
+- [Write once, or write back](write-once-or-write-back.md): the other side, built to check that choice.
+- [The cleaner](store-cleaner.md): what taking space back costs.
+- [Connections](connections.md): one non-blocking endpoint for each thread.
+- [Redialling](redialling.md): telling a broken path from a busy peer.
+- [The host's process](host-process.md): one thread for NBD, the protocol and the network.
+- [A node's memory](node-memory.md): why it takes huge pages, and gives nothing back.
+
+## The control plane
+
+- [Controllers](controllers.md): no locks, no leader, and the lead volume's log as the judge.
+- [The catalog](catalog.md): three calls, over etcd or an embedded store.
+- [Placement](placement.md): few neighbours for each shard, and counts before bytes.
+- [Operating](operating.md): what an operator sees, and what trying it found.
+- [libvirt](libvirt.md): a script around `virsh`, not a hook.
+- [A local cluster](local-cluster.md): hundreds of real processes on one machine.
+
+## Evidence
+
+- [The simulator](simulator.md), with the model check.
+- [Bugs that the simulator found](bugs-the-simulator-found.md).
+- [The benchmark](benchmark.md), and its checker.
+- [Overload changed targets](overload-changed-targets.md): a bug that only real processes showed.
+- [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
+- [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.
+- [Replaced tests](replaced-tests.md): each test that was changed after it failed, and the verdict on it.
+- [A review](review.md): what an outsider's reading found, and what was left.
+
+## The code
+
+- [Libraries](libraries.md): what each is for, and where its choice is explained.
