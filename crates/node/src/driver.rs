@@ -27,7 +27,9 @@ const EVENTS_PER_TURN: usize = 1024;
 pub struct Driver {
     id: ShardId,
     folder: PathBuf,
-    capacity_bytes: Option<u64>,
+    /// The whole node's, of which each of its `shards` gets an equal part.
+    capacity: Option<u64>,
+    shards: u16,
     /// The first message to each controller.
     joins: AdminMessage,
     poll: Poll,
@@ -54,7 +56,8 @@ impl Driver {
         Ok(Self {
             id: ShardId { node: NodeId::named(&config.name), index },
             folder: config.data.join(format!("shard-{index}")),
-            capacity_bytes: config.capacity.map(|bytes| bytes / u64::from(config.cores)),
+            capacity: config.capacity,
+            shards: config.cores,
             joins: AdminMessage::NodeJoins {
                 rack: config.rack.clone(),
                 shards: config.cores,
@@ -109,8 +112,9 @@ impl Driver {
         let path = || self.folder.clone();
         let disk = FileDisk::open(&self.folder, delay)
             .map_err(|error| Error::File { path: path(), error })?;
-        let config =
-            baton_store::Config { capacity_bytes: self.capacity_bytes, ..Default::default() };
+        let capacity = self.capacity.map_or_else(|| disk.total_bytes(), Ok)?;
+        let capacity_bytes = Some(capacity / u64::from(self.shards));
+        let config = baton_store::Config { capacity_bytes, ..Default::default() };
         LogStore::open(disk, config, entropy())
             .map_err(|error| Error::Store { path: path(), error })
     }

@@ -1,5 +1,6 @@
 //! A node in a thread of the test's, which plays the controller.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
@@ -101,6 +102,24 @@ fn each_shard_joins_before_it_reports_and_the_node_is_then_ready() {
     }
     assert!(fixture.ask("GET /metrics").contains("baton_node_requests_total{shard=\"1\"} 0\n"));
     assert!(fixture.answers("POST /faults/disk-delay?ms=1", 404), "faults must be asked for");
+}
+
+#[test]
+fn shards_together_claim_no_more_room_than_their_file_system_has() {
+    let mut fixture = Fixture::new();
+    // So many that each claiming all the free space would show even on a nearly full disk.
+    fixture.config.cores = 16;
+    fixture.start();
+    let capacities = |f: &Fixture| -> HashMap<Party, u64> {
+        let reports = f.heard.iter().filter_map(|(from, said)| match said {
+            AdminMessage::Report(report) => Some((*from, report.capacity_bytes)),
+            _ => None,
+        });
+        reports.collect()
+    };
+    fixture.control_until(|f| capacities(f).len() == 16);
+    let disk = rustix::fs::statvfs(&fixture.config.data).unwrap();
+    assert!(capacities(&fixture).values().sum::<u64>() <= disk.f_blocks * disk.f_frsize);
 }
 
 #[test]

@@ -60,6 +60,11 @@ impl FileDisk {
         let workers = Workers::new(files.clone(), signal.clone());
         Ok(Self { files, signal, ring: None, workers, delay, delayed: VecDeque::new() })
     }
+
+    /// The size of the file system that it lies on.
+    pub fn total_bytes(&self) -> io::Result<u64> {
+        self.files.total_bytes()
+    }
 }
 
 impl Disk for FileDisk {

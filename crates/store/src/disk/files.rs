@@ -43,6 +43,11 @@ impl Files {
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
+    pub fn total_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.0[0])?;
+        Ok(stats.f_blocks.saturating_mul(stats.f_frsize))
+    }
+
     pub fn run(&self, operation: &mut Operation) -> io::Result<()> {
         match operation {
             Operation::Read { offset, buffer } => {
