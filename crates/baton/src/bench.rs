@@ -26,7 +26,7 @@ BATON_BENCH_SECRET must be the same here as for `baton bench --listen`. VMs move
 hosts of their worker, so give it at least two if the workload has moves.
 
 Example:
-  baton bench-worker 10.0.0.1:7500 h1=10.0.1.1:7402 h2=10.0.1.1:7403";
+  baton bench-worker 10.0.0.1:7500 h1=10.0.2.1:7404 h2=10.0.2.1:7405";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -134,6 +134,6 @@ impl Worker {
 }
 
 fn agent(text: &str) -> Result<(String, String), &'static str> {
-    let (host, address) = text.split_once('=').ok_or("write it like h1=10.0.1.1:7402")?;
+    let (host, address) = text.split_once('=').ok_or("write it like h1=10.0.2.1:7404")?;
     Ok((host.into(), address.into()))
 }

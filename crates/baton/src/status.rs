@@ -1,6 +1,6 @@
 //! `baton status`
 
-use baton_api::{Client, Sample, Status};
+use baton_api::{Client, NodeMode, Sample, Status};
 
 use crate::error::Error;
 use crate::output::{Output, fields, table};
@@ -20,12 +20,13 @@ pub async fn show(api: &Client, out: Output) -> Result<(), Error> {
 
 fn describe(status: &Status) -> String {
     let nodes = &status.nodes;
-    let up = nodes.iter().filter(|node| node.up).count();
-    let used = size::show(nodes.iter().map(|node| node.used_bytes).sum());
-    let capacity = size::show(nodes.iter().map(|node| node.capacity_bytes).sum());
+    let in_use = || nodes.iter().filter(|node| node.mode != NodeMode::Removed);
+    let up = in_use().filter(|node| node.up).count();
+    let used = size::show(in_use().map(|node| node.used_bytes).sum());
+    let capacity = size::show(in_use().map(|node| node.capacity_bytes).sum());
     let summary = [
         ("health", status.health.to_string()),
-        ("nodes", format!("{up} of {} up", nodes.len())),
+        ("nodes", format!("{up} of {} up", in_use().count())),
         ("hosts", format!("{} of {} up", status.hosts_up, status.hosts)),
         ("space", format!("{used} of {capacity}")),
         ("volumes", format!("{} served", status.volumes)),
