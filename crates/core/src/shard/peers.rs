@@ -26,7 +26,7 @@ pub enum Touch {
     #[default]
     Lost,
     Recent,
-    /// Heard without a break for as long as it takes to lose a target. Only such peers elect one:
+    /// Heard without a break for as long as it takes to lose a target. Such peers elect one at once:
     /// after a glitch, the old target has that long to be heard again.
     Steady,
 }
@@ -36,6 +36,8 @@ pub struct Peer {
     /// As proved by a round trip.
     pub life: Option<Life>,
     pub touch: Touch,
+    /// When it last ceased to be lost.
+    pub found_at: Time,
     pub health: Health,
     /// Its last beat, to be echoed.
     pub to_echo: Option<(Life, Time)>,
@@ -139,6 +141,9 @@ impl Peers {
             peer.complete_round_trip(now, life, sent);
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
+        if is_found {
+            peer.found_at = now;
+        }
         let has_new_life = peer.life != old_life;
         self.steadied |= old_touch != Touch::Steady && peer.touch == Touch::Steady;
         if is_found || has_new_life {

@@ -107,6 +107,9 @@ pub const FAREWELLS_MAX: usize = 1024;
 
 /// The wait before a pre-vote is tried again.
 pub const CANVASS_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
+/// How long two replicas with no target wait for their link to be steady, before they elect one
+/// anyway. An overloaded link may never be.
+pub const UNSTEADY_PATIENCE: Duration = ms(1000);
 /// The time allowed for an election, with its two flushes, before anyone tries another.
 pub const ELECTION_TIME: Duration = ms(300);
 /// A volume with an entry this recent is elected first. The rest are spread over `IDLE_ELECTIONS`.

@@ -49,6 +49,22 @@ fn a_target_that_hosts_can_reach_and_replicas_cannot_is_replaced_once() {
 }
 
 #[test]
+fn a_target_is_replaced_although_the_link_between_the_survivors_is_never_steady() {
+    tell(|world| {
+        for stutter in 0..20 {
+            world.inflict(Fault::Lag { from: 1, to: 2, by: ms(200) }, ms(100));
+            if stutter == 2 {
+                world.inflict(Fault::PowerOff(TARGET), FOREVER);
+            }
+            world.run_for(ms(350))?;
+        }
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, ms(3000));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_flapping_target_is_replaced_at_most_once() {
     for (down, up) in [(100, 100), (300, 100), (350, 500), (600, 200), (1000, 1000)] {
         tell(|world| {

@@ -15,9 +15,9 @@ use rustc_hash::FxBuildHasher;
 
 use super::group::Group;
 use crate::shard::context::Context;
-use crate::shard::peers::{Life, Touch};
+use crate::shard::peers::{Life, Peer, Touch};
 use crate::shard::tuning::{
-    BUSY_FOR, CANVASS_AFTER, ELECTION_TIME, FIRST_WORD_TIME, IDLE_ELECTIONS,
+    BUSY_FOR, CANVASS_AFTER, ELECTION_TIME, FIRST_WORD_TIME, IDLE_ELECTIONS, UNSTEADY_PATIENCE,
 };
 
 /// The target that we last heard from.
@@ -49,6 +49,8 @@ impl Rank {
 #[derive(Default)]
 pub struct Election {
     followed: Option<Followed>,
+    /// Since when we have had no target.
+    orphaned_at: Option<Time>,
     /// When there was last an entry or a request.
     active_at: Option<Time>,
     stand_at: Option<Time>,
@@ -103,9 +105,14 @@ impl Election {
 
     /// Sets the alarm for standing, if the target is lost and we could win.
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
+        let is_orphan = self.target(cx, group).is_none();
+        self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
         if !self.should_stand(cx, group) {
-            if self.target(cx, group).is_none() {
+            if is_orphan {
                 cx.unable_to_stand.insert(group.volume);
+                if group.raft.promotable() && group.reaches_majority(cx, |_| true) {
+                    group.wake_after(cx, UNSTEADY_PATIENCE / 2);
+                }
             }
             self.stand_at = None;
             return;
@@ -139,7 +146,8 @@ impl Election {
         }
         // A target that canvasses has said that it no longer leads.
         self.lose(envelope.from);
-        if self.target(cx, group).is_some() || cx.peers.touch(sender) < needed_touch(group) {
+        let can_elect = |peer| self.can_elect_with(cx, group, peer);
+        if self.target(cx, group).is_some() || !cx.peers.get(sender).is_some_and(can_elect) {
             return false;
         }
         // Both survivors notice at about the same time. If each backed the other they would split
@@ -174,7 +182,19 @@ impl Election {
         !group.leads()
             && self.target(cx, group).is_none()
             && group.raft.promotable()
-            && group.reaches_majority(cx, |peer| peer.touch >= needed_touch(group))
+            && group.reaches_majority(cx, |peer| self.can_elect_with(cx, group, peer))
+    }
+
+    /// Whether we have heard the peer well enough to know that it is the target that is missing.
+    fn can_elect_with(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
+        let is_overdue = |since: Time| cx.now - since.max(peer.found_at) >= UNSTEADY_PATIENCE;
+        // A volume that has never had a target has none to wait for.
+        let is_new = group.log().last().index == 0;
+        match peer.touch {
+            Touch::Lost => false,
+            Touch::Recent => is_new || self.orphaned_at.is_some_and(is_overdue),
+            Touch::Steady => true,
+        }
     }
 
     fn stand(&mut self, cx: &mut Context, group: &mut Group) {
@@ -193,9 +213,4 @@ impl Election {
             group.stand(cx);
         }
     }
-}
-
-/// A volume that has never had a target has none to wait for.
-fn needed_touch(group: &Group) -> Touch {
-    if group.log().last().index == 0 { Touch::Recent } else { Touch::Steady }
 }

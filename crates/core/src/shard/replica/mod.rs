@@ -157,10 +157,10 @@ impl Replica {
         let Self { group, election, repair, target, .. } = self;
         if let Some(target) = target {
             target.handle_peers_changed(cx, group, changed);
+        } else if group.members.iter().any(|member| changed.contains(&member.shard)) {
+            election.reset_backoff();
+            election.plan(cx, group);
         } else if election.target(cx, group).is_none() {
-            if group.members.iter().any(|member| changed.contains(&member.shard)) {
-                election.reset_backoff();
-            }
             election.plan(cx, group);
         }
         if repair.is_waiting() {
