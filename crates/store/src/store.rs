@@ -211,7 +211,10 @@ impl<D: Disk> Store for LogStore<D> {
         let offset = self.tables.volume(volume).replica.offset(entry.stamp.index);
         assert!(offset.is_some(), "{:?} does not follow the log of {volume}", entry.stamp);
         let payload = match &mut entry.record {
-            Record::Write { payload, .. } => Some(std::mem::take(&mut payload.data)),
+            Record::Write { blocks, payload, .. } => {
+                self.upkeep.note_write(*blocks);
+                Some(std::mem::take(&mut payload.data))
+            }
             Record::Zero { blocks, .. } => {
                 self.upkeep.note_zeroing(*blocks);
                 None

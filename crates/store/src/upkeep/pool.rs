@@ -24,12 +24,13 @@ const SPARE_SEGMENTS: u64 = 8;
 const RETIRING_MAX: u64 = 3;
 /// The zeros in one write: beside small commits, and beside bulk ones.
 const ZEROING_PIECE_BLOCKS: u64 = 32;
-const BULK_PIECE_BLOCKS: u64 = 1024;
-/// Blocks zeroed for each one that is committed: for each segment that the stock lacks, and at most.
-const STOCKING_PACE: f64 = 0.05;
+const BULK_PIECE_BLOCKS: u64 = 4096;
+/// Blocks zeroed for each one committed: while there is no hurry, and to stay ahead of the journal.
+const STOCKING_PACE: f64 = 0.15;
 const ZEROING_PACE_MAX: f64 = 1.5;
-/// Commits that average more than this are bulk. They need the bandwidth more than the latency.
-const BULK_COMMIT_BLOCKS: f64 = 64.0;
+/// Writes that average more than this are bulk, and need the bandwidth more than the latency. The
+/// size of commits won't tell: those also grow when the disk is overloaded.
+const BULK_WRITE_BLOCKS: f64 = 32.0;
 /// A store that has written less than this may never need another segment.
 const ZEROING_AFTER_BLOCKS: u64 = 256;
 const DISCARD_INTERVAL: Duration = Duration::from_millis(50);
@@ -44,14 +45,17 @@ pub struct Pool {
     zeros: Option<Buffer>,
     credit: Credit,
     paused: Pause,
-    /// A moving average of the blocks in a commit, and the counts that it has taken in.
-    commit_blocks: f64,
-    counted: (u64, u64),
+    /// A moving average of the blocks in a write.
+    write_blocks: f64,
 }
 
 impl Pool {
     fn is_bulk(&self) -> bool {
-        self.commit_blocks >= BULK_COMMIT_BLOCKS
+        self.write_blocks >= BULK_WRITE_BLOCKS
+    }
+
+    pub fn note_write(&mut self, blocks: u64) {
+        self.write_blocks += (blocks as f64 - self.write_blocks) / 32.0;
     }
 
     pub fn retiring(&self) -> u64 {
@@ -82,12 +86,7 @@ impl<D: Disk> LogStore<D> {
         for (segment, _) in pool.retiring.extract_if(.., unneeded) {
             self.tables.segments.give_back(segment, true);
         }
-        if self.stats.commits > pool.counted.0 {
-            let blocks = (self.stats.journal_blocks - pool.counted.1) as f64;
-            pool.commit_blocks += (blocks - pool.commit_blocks) / 16.0;
-            pool.counted = (self.stats.commits, self.stats.journal_blocks);
-            pool.credit.earn(blocks * pace);
-        }
+        pool.credit.earn(turn.written * pace);
         match self.upkeep.pool.paused {
             Pause::UnderWay => {}
             Pause::Until(time) if turn.now < time => self.upkeep.wake_by(time),
@@ -103,7 +102,8 @@ impl<D: Disk> LogStore<D> {
             true if lack > 0 => ZEROING_PACE_MAX,
             true => 0.0,
             false if self.tables.segments.ready() < READY_SEGMENTS => ZEROING_PACE_MAX,
-            false => ZEROING_PACE_MAX.min(STOCKING_PACE * lack as f64),
+            false if lack > 0 => STOCKING_PACE,
+            false => 0.0,
         }
     }
 

@@ -94,13 +94,15 @@ impl<D: Disk> LogStore<D> {
 
     /// How many segments may be occupied before the cleaner sets to work.
     pub(super) fn goal(&self) -> u64 {
+        let affordable = self.affordable().max(self.spread(THRIFTY_SPREAD_PERCENT));
+        self.spread(self.config.spread_percent).min(affordable).min(self.ceiling())
+    }
+
+    /// This share of the live data, and the slack, in segments.
+    fn spread(&self, percent: u64) -> u64 {
         let slack_max = if self.upkeep.room.idle { IDLE_SLACK_SEGMENTS } else { u64::MAX };
         let slack = self.config.slack_segments.min(slack_max);
-        let spread = |percent: u64| {
-            (self.tables.size.total() * percent / 100).div_ceil(self.segment_blocks()) + slack
-        };
-        let affordable = self.affordable().max(spread(THRIFTY_SPREAD_PERCENT));
-        spread(self.config.spread_percent).min(affordable).min(self.ceiling())
+        (self.tables.size.total() * percent / 100).div_ceil(self.segment_blocks()) + slack
     }
 
     /// The segments that the store can have, and still leave its device well short of full.
@@ -117,9 +119,12 @@ impl<D: Disk> LogStore<D> {
         wanted.saturating_sub(self.tables.segments.allocated())
     }
 
-    /// The segments occupied beyond the goal.
+    /// The segments occupied beyond the goal, or beyond the stock if that falls short: cleaning a
+    /// segment costs less than zeroing one.
     pub(super) fn excess(&self) -> u64 {
-        self.occupied().saturating_sub(self.goal())
+        let stocked = self.tables.segments.allocated().saturating_sub(STOCK_SPARE_SEGMENTS);
+        let goal = self.goal().min(stocked.max(self.spread(THRIFTY_SPREAD_PERCENT)));
+        self.occupied().saturating_sub(goal)
     }
 
     pub(super) fn ceiling(&self) -> u64 {
