@@ -78,6 +78,9 @@ impl Driver {
     pub fn run(mut self, delay: Delay) -> Result<Infallible, Error> {
         let _span = info_span!("shard", index = self.id.index).entered();
         let mut shard = self.open(delay)?;
+        // A shard that is kept off its core for long enough loses its targets. Without the
+        // privilege to go first, it takes its chance.
+        let _ = rustix::process::nice(-10);
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             self.wait(&mut events, shard.poll_timeout())?;
