@@ -21,6 +21,8 @@ code was written.
 - [The store's layout](store-layout.md): one journal, and data written once.
 - [Write once, or write back](write-once-or-write-back.md): the other side, built to check that choice.
 - [The cleaner](store-cleaner.md): what taking space back costs.
+- [Stocking room](stocking-room.md): where the time goes in a drain, and what was done about it.
+- [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
@@ -40,6 +42,10 @@ code was written.
 - [The simulator](simulator.md), with the model check.
 - [Bugs that the simulator found](bugs-the-simulator-found.md).
 - [The benchmark](benchmark.md), and its checker.
+- [The baseline](baseline.md), against which speed is measured.
+- [The independent check](independent-check.md).
+- [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
+- [Scaling](scaling.md): from 3 nodes to 98.
 - [Overload changed targets](overload-changed-targets.md): a bug that only real processes showed.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.

@@ -55,3 +55,5 @@ sizes of zeroing pieces and cold writes are reasoned, not tuned. Those runs did 
 overload. With zeroing off, p99 while the pool grew was 10 to 15 ms, against 23 to 310 ms with it
 on (one run of each variant). And once the cleaner ran as well, `submit` at times held the loop for
 100 to 290 ms; we suspect that its reads use up the block layer's 256 requests.
+
+The spread and the pace of zeroing have changed since: see [stocking-room.md](stocking-room.md).
