@@ -61,3 +61,12 @@ smaller pileup went from p99 1.3 s and 193 target changes to 41 ms and none, tho
 machine. The full storm then kept every promise, but still changed 4,006 targets while a third of
 the cores were busy with other work. In a quieter run of its pileup the shards waited for a core 40%
 of the time, and no target changed. So their threads now ask for a higher priority.
+
+## Repair's pace, and a test that it broke
+
+Repair also slows, by up to six times, while flushes are long, so that a node's return can't tip a
+busy disk over. The first version did that to rebuilds too. On a loaded machine the test
+`a_node_that_returns_with_an_empty_disk_can_stand_in_for_another` then failed: five seconds were no
+longer enough, and the second node was lost before the first could vote. A replica that only catches
+up already counts toward a majority; one that is being rebuilt doesn't, so its delay is a risk.
+Rebuilds now keep their full pace, and get their first second of it at once.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use baton_proto::{Time, VolumeId};
 
 use super::tuning::{
-    EASY_FLUSH_US, Memory, PATCH_OVERHEAD_BYTES, REPAIR_BYTES_PER_S, REPAIRS_AT_ONCE, SHARED_FOR,
-    STRAIN_MAX,
+    EASY_FLUSH_US, Memory, PATCH_OVERHEAD_BYTES, REBUILD_HEAD_START, REPAIR_BYTES_PER_S,
+    REPAIRS_AT_ONCE, SHARED_FOR, STRAIN_MAX,
 };
 
 #[derive(Default)]
@@ -83,5 +83,12 @@ impl RepairPace {
         let micros = (bytes + PATCH_OVERHEAD_BYTES) as u64 * 1_000_000 / REPAIR_BYTES_PER_S;
         let micros = micros * strain / EASY_FLUSH_US;
         self.next_at = self.next_at.max(now) + Duration::from_micros(micros);
+    }
+
+    /// Until a rebuild ends, its volume can't lose another replica. So strain doesn't slow it, and
+    /// a small one goes through at once.
+    pub fn charge_rebuild(&mut self, now: Time, bytes: usize) {
+        let saved_since = Time(now.0.saturating_sub(REBUILD_HEAD_START.as_micros() as u64));
+        self.charge(saved_since, bytes, 0);
     }
 }

@@ -138,6 +138,8 @@ pub const REPAIR_BYTES_PER_S: u64 = 32 * MIB as u64;
 /// Flushes longer than this slow that pace in proportion, by up to this many times.
 pub const EASY_FLUSH_US: u64 = 500;
 pub const STRAIN_MAX: u64 = 6;
+/// How much of that pace a rebuild may use up at its start.
+pub const REBUILD_HEAD_START: Duration = ms(1000);
 /// What each patch is charged besides its data.
 pub const PATCH_OVERHEAD_BYTES: usize = 16 * KIB;
 /// When to go over a volume's flaws again, if some replica could not be asked.

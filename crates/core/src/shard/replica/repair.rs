@@ -134,7 +134,10 @@ impl Repair {
         });
         cx.stats.repaired_blocks += data.clone().count() as u64;
         if job.paced && !cx.budget.is_idle(cx.now) {
-            cx.repairs.charge(cx.now, data.sum(), cx.health.flush_us);
+            match group.member(group.me).is_some_and(|me| me.voter) {
+                true => cx.repairs.charge(cx.now, data.sum(), cx.health.flush_us),
+                false => cx.repairs.charge_rebuild(cx.now, data.sum()),
+            }
         }
         let ticket = cx.ticket();
         job.step = Step::Merging(ticket);
