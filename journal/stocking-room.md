@@ -70,3 +70,7 @@ busy disk over. The first version did that to rebuilds too. On a loaded machine 
 longer enough, and the second node was lost before the first could vote. A replica that only catches
 up already counts toward a majority; one that is being rebuilt doesn't, so its delay is a risk.
 Rebuilds now keep their full pace, and get their first second of it at once.
+
+That was half of it. With every disk 20 ms slow, two volumes of 32 were still late: the reads that
+gather a patch counted as background, four at a time, and a scattered extent needs dozens. They no
+longer do. The test is unchanged, and `workloads/faults/disk-empty-and-slow.toml` is a harder one.

@@ -35,7 +35,7 @@ pub struct Io<D> {
     pub background_reads_max: usize,
 }
 
-/// Whether a client is waiting for a read.
+/// Whether anyone is waiting for a read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
     Foreground,

@@ -190,8 +190,11 @@ impl<D: Disk> LogStore<D> {
                 runs.push((at, location, 1));
             }
         }
-        let urgency =
-            if let Task::Read(..) = task { Urgency::Foreground } else { Urgency::Background };
+        let urgency = match task {
+            // Another replica waits for a gather, and sets its pace.
+            Task::Read(..) | Task::Gathering(..) => Urgency::Foreground,
+            _ => Urgency::Background,
+        };
         let fetch = Fetch { owner, task, blocks, reads: runs.len() };
         if runs.is_empty() {
             return self.finish_fetch(fetch);

@@ -64,6 +64,11 @@ fn a_node_that_returns_with_an_empty_disk_can_stand_in_for_another() {
 }
 
 #[test]
+fn a_rebuild_keeps_its_pace_when_every_disk_is_slow() {
+    survives("disk-empty-and-slow", 1..=2);
+}
+
+#[test]
 fn a_node_that_returns_with_an_old_disk_can_stand_in_for_another() {
     survives("disk-old", 1..=2);
 }
