@@ -76,13 +76,6 @@ impl Record {
         }
     }
 
-    pub fn writer(&self) -> Option<Writer> {
-        match self {
-            Self::Write { writer, .. } | Self::Zero { writer, .. } => Some(*writer),
-            _ => None,
-        }
-    }
-
     /// Roughly what it takes in memory, on the wire and in the journal.
     pub fn weight(&self) -> usize {
         match self {

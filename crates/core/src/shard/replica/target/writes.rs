@@ -1,8 +1,7 @@
 //! Records on their way through the log: waiting for room, proposed, and acknowledged.
 
 use baton_proto::peer::Space;
-use baton_proto::planted::Bug;
-use baton_proto::{Answer, Outcome, Record, Refusal, Writer};
+use baton_proto::{Answer, Outcome, Record, Refusal};
 
 use super::Target;
 use super::queries::Question;
@@ -17,12 +16,6 @@ impl Target {
         caller: Caller,
         record: Record,
     ) {
-        if let Some(earlier) = record.writer().and_then(|writer| self.caller_of(group, writer)) {
-            // A host resends what a slow target keeps waiting. Logging that twice would slow the
-            // target further, so the copy in hand answers for both.
-            *earlier = caller;
-            return;
-        }
         self.count_request(cx, group);
         cx.stats.writes += 1;
         // Peers that are out of touch are not thereby full: such a write waits, or is turned away.
@@ -90,21 +83,6 @@ impl Target {
         let drains = self.working && !self.is_stuck(cx, group);
         self.charged_bytes = if drains { group.log().weight() } else { 0 };
         cx.budget.log_bytes += self.charged_bytes;
-    }
-
-    /// Who is to be answered for this write, if it is already on its way through the log.
-    fn caller_of(&mut self, group: &Group, writer: Writer) -> Option<&mut Caller> {
-        let waiting = self.waiting.iter_mut().map(|(caller, record)| (caller, record.writer()));
-        let proposed = self.proposed.iter_mut().map(|(index, caller)| {
-            (caller, group.log().get(*index).and_then(|entry| entry.record.writer()))
-        });
-        // A new write has the highest number so far, which ends the search at once.
-        let mut later = proposed
-            .chain(waiting)
-            .rev()
-            .take_while(|(_, other)| other.is_none_or(|other| other.sequence >= writer.sequence));
-        let (caller, _) = later.find(|(_, other)| *other == Some(writer))?;
-        (!Bug::ResendAppliedTwice.is_planted()).then_some(caller)
     }
 
     fn enqueue(&mut self, cx: &mut Context, caller: Caller, record: Record) {
