@@ -26,6 +26,13 @@ and the next three came in 6,000 more once the swarm had tiny memory limits and 
 6. **EPERM for a trim that had landed** (5543). The trim followed a write that was refused for want
    of space, so the agent sent it again in a new session, where it was fenced. But its first copy had
    been applied. It now fails with the first error, which doesn't promise that nothing changed.
+7. **A deposed target answered a resend** (70801, and three more in the first long run). To spare an
+   overloaded target, a resend had just been made to take the place of its copy already in the log.
+   That copy could commit in the old epoch and answer a request sent after the new epoch had served.
+   The data was right, but P4 is stated more strictly than that. The change was taken out.
+8. **Another false EIO** (61483). A target's disk spoiled each repaired block again. Having asked
+   every voter in vain, it concluded that none had the block, though each had sent a good copy. Such
+   an answer no longer counts toward giving up.
 
 ## Mistakes in the simulator
 

@@ -127,7 +127,8 @@ impl Repair {
         let Some(job) = self.jobs.iter_mut().find(|job| job.want == patch.want) else { return };
         let Step::Fetching { from: asked, .. } = job.step else { return };
         // A slow answer from an earlier source is as good, or none might ever be in time.
-        job.answered += usize::from(from == asked && patch.applied >= job.applied);
+        job.answered +=
+            usize::from(from == asked && patch.applied >= job.applied && !has_good_copy(&patch));
         let data = patch.blocks.iter().filter_map(|block| match &block.content {
             Content::Data(payload) => Some(payload.data.len()),
             _ => None,
@@ -247,4 +248,11 @@ impl Repair {
             group.wake_by(cx, at);
         }
     }
+}
+
+/// Whether the sender has a block that we found damaged. If we still lack it afterwards, it is our
+/// disk that is failing, and the block is not lost.
+fn has_good_copy(patch: &Patch) -> bool {
+    let mut wanted = patch.blocks.iter().filter(|block| patch.want.damaged.contains(&block.block));
+    patch.gaps.is_empty() && wanted.any(|block| block.content != Content::Damaged)
 }
