@@ -1,7 +1,9 @@
 # The independent check
 
 [`check/`](../check) was written from the brief, the documents and the binary alone. Its README lists
-the promises, how each is checked, and what is left out. This page lists every run, failures included.
+the promises, how each is checked, and what is left out. This page lists the runs with faults,
+failures included. The load is light, one or two thousand requests a second on 15 volumes, so they say
+nothing of overload.
 
 ## Runs
 
@@ -16,6 +18,7 @@ with no majority or no agent.
 | 0b2f9fd | 11 (6 nodes) | 7 | 431,392 | 945 | 0.9 s | Passed |
 | 0b2f9fd | 30 (349 faults) | 30 | 1,811,181 | 4,371 | 1.3 s | Passed |
 | 5a3c623 | 12 (3 nodes of 2 shards) | 5 | 399,520 | 728 | 0.8 s | Passed |
+| **678dfde**, after the last fixes | 1; 101; 102 (6 nodes); 103 (3 nodes, more load): 350 faults | 28 | 3,073,061 | 4,208 | 1.1 s | Passed |
 
 On five virtual machines of two cores: three nodes, a controller with the embedded catalog, and one
 with three agents and the check. They had the example configs and TLS, but no systemd.
@@ -23,11 +26,13 @@ with three agents and the check. They had the example configs and TLS, but no sy
 | Commit | Faults | Minutes | Requests | Moves | Longest stall | Result |
 | --- | --- | --- | --- | --- | --- | --- |
 | 5a3c623 | Power lost on one node (4 times), on all nodes at once (5), on the controller (2); 7 partitions | 5 | 471,846 | 822 | 4.2 s | Passed |
+| **678dfde** | The same | 5 | 516,851 | 830 | 4.3 s | Passed |
 
 Once all nodes lost power while one had been cut off for 6 s, and only it and one other came back.
-Once the controller lost power with them, and the agents were killed. The 4.2 s is a partition of
-4 s that left the agents with one node, which wasn't entered as an outage. The record is judged with
-the list of outages: without it, the killed agents' closed connections count as errors. A power loss
+Once the controller lost power with them, and the agents were killed. A partition of 4 s that left
+the agents with one node wasn't entered as an outage, which accounts for stalls of that length. Each
+record is judged with the list of outages. Without it both fail, on the killed agents' closed
+connections and on calls that timed out while the controller had no power. A power loss
 there drops unflushed writes but keeps direct ones, so it says nothing of a drive's own cache.
 
 ## What it found
