@@ -107,7 +107,6 @@ const COUNTERS: &[Metric] = &[
     ("journal_blocks", "Blocks written to the journal, for any reason", |r| r.store.journal_blocks as f64),
     ("appended_blocks", "Blocks of volumes' writes", |r| r.store.appended_blocks as f64),
     ("moved_blocks", "Blocks rewritten by the cleaner", |r| r.store.moved_blocks as f64),
-    ("zeroed_blocks", "Blocks written ahead of the journal", |r| r.store.zeroed_blocks as f64),
     ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),
     ("damaged_blocks", "Blocks that failed their checksum", |r| r.store.damaged_blocks as f64),
     ("damaged_pages", "Map pages that failed their checksum", |r| r.store.damaged_pages as f64),

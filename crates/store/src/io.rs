@@ -21,7 +21,6 @@ pub enum Purpose {
     /// The blocks of a fetch, from this one on.
     Blocks(FetchId, usize),
     Summary,
-    Zeroing,
     Discard(Segment),
 }
 

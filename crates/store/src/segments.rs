@@ -22,8 +22,6 @@ pub struct Segments {
     ready: BTreeSet<Segment>,
     /// Free, and taking no space.
     hollow: BTreeSet<Segment>,
-    /// Bulk writes are under way, which don't mind hollow segments.
-    pub spares_ready: bool,
     pub cold: Option<ColdHead>,
     /// Blocks that are dead, but still counted.
     pub drift: u64,
@@ -105,7 +103,7 @@ impl Segments {
     pub fn new(geometry: Geometry) -> Self {
         let (ready, hollow, cold, drift, recounted) = Default::default();
         let rows = vec![SegmentRow::HOLLOW];
-        Self { geometry, rows, ready, hollow, spares_ready: false, cold, drift, recounted }
+        Self { geometry, rows, ready, hollow, cold, drift, recounted }
     }
 
     pub fn rows(&self) -> &[SegmentRow] {
@@ -129,11 +127,10 @@ impl Segments {
     /// The best segment to write to. There always is one: capacity is kept by refusing writes
     /// well before it runs out, and the journal must never be stuck.
     pub fn take(&mut self) -> Segment {
-        let ready = if self.spares_ready { None } else { self.ready.pop_first() };
-        ready.unwrap_or_else(|| self.take_hollow())
+        self.ready.pop_first().unwrap_or_else(|| self.take_hollow())
     }
 
-    pub fn take_hollow(&mut self) -> Segment {
+    fn take_hollow(&mut self) -> Segment {
         self.hollow.pop_first().unwrap_or_else(|| {
             self.rows.push(SegmentRow::HOLLOW);
             self.rows.len() as Segment - 1

@@ -48,8 +48,6 @@ pub struct Stats {
     pub pages_written: u64,
     /// By the cleaner.
     pub moved_blocks: u64,
-    /// Written ahead of the journal.
-    pub zeroed_blocks: u64,
     pub scrubbed_blocks: u64,
     pub damaged_blocks: u64,
     pub damaged_pages: u64,
@@ -137,7 +135,6 @@ impl<D: Disk> LogStore<D> {
             Purpose::Blocks(fetch, first) => self.take_blocks(fetch, first, data(operation)),
             Purpose::Summary => self.take_summary(data(operation)),
             Purpose::Superblock => self.finish_superblock(ok, now),
-            Purpose::Zeroing => self.finish_zeroing(operation, ok, now),
             Purpose::Discard(segment) => self.finish_discard(segment),
         }
     }
@@ -211,10 +208,7 @@ impl<D: Disk> Store for LogStore<D> {
         let offset = self.tables.volume(volume).replica.offset(entry.stamp.index);
         assert!(offset.is_some(), "{:?} does not follow the log of {volume}", entry.stamp);
         let payload = match &mut entry.record {
-            Record::Write { blocks, payload, .. } => {
-                self.upkeep.note_write(*blocks);
-                Some(std::mem::take(&mut payload.data))
-            }
+            Record::Write { payload, .. } => Some(std::mem::take(&mut payload.data)),
             Record::Zero { blocks, .. } => {
                 self.upkeep.note_zeroing(*blocks);
                 None

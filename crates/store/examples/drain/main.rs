@@ -77,7 +77,7 @@ fn main() {
     });
     let loaded = Duration::from_secs(options.period_s * options.periods as u64);
     println!("filled in {:.1?}", started.elapsed() - loaded);
-    println!("write µs p50/p99/p999 | read | submit | per block: journal moved zeroed | per shard");
+    println!("write µs p50/p99/p999 | read | submit | per block: journal moved | per shard");
     for period in 0..options.periods {
         print(&shards.iter().map(|periods| &periods[period]).collect::<Vec<_>>(), &options);
     }
@@ -146,13 +146,12 @@ fn print(shards: &[&Period], options: &Options) {
     let count = |of: fn(&Stats) -> u64| mean(&|shard| of(&shard.stats[1]) - of(&shard.stats[0]));
     let (appended, seconds) = (count(|stats| stats.appended_blocks), options.period_s as f64);
     println!(
-        "{} | {} | {} | {:.2} {:.2} {:.2} | {:.0} MB/s, {:.0} commits/s, {:.1}% CPU, {:.0} of {:.0} MiB live",
+        "{} | {} | {} | {:.2} {:.2} | {:.0} MB/s, {:.0} commits/s, {:.1}% CPU, {:.0} of {:.0} MiB live",
         quantiles(|timings| &timings.writes),
         quantiles(|timings| &timings.reads),
         quantiles(|timings| &timings.submits),
         count(|stats| stats.journal_blocks) / appended,
         count(|stats| stats.moved_blocks) / appended,
-        count(|stats| stats.zeroed_blocks) / appended,
         appended * 4096e-6 / seconds,
         count(|stats| stats.commits) / seconds,
         mean(&|shard| shard.cpu.as_micros() as u64) / 1e4 / seconds,

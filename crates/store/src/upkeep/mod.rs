@@ -117,10 +117,6 @@ impl Upkeep {
         self.timeout
     }
 
-    pub fn note_write(&mut self, blocks: Blocks) {
-        self.pool.note_write(blocks.count.into());
-    }
-
     /// Zeroing takes next to nothing in the journal, but leaves deltas at both its ends.
     pub fn note_zeroing(&mut self, blocks: Blocks) {
         self.checkpointer.owe(u64::from(blocks.count).min(2 * EXTENT_BLOCKS) / 8);

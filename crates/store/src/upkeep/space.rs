@@ -25,12 +25,10 @@ const LOW_SEGMENTS: u64 = 6;
 const EXHAUSTED_SEGMENTS: u64 = 3;
 /// Of the space below the ceiling. Beyond it the cleaner would move six blocks for each one freed.
 const LIVE_PERCENT_MAX: u64 = 85;
-/// What a store tries to leave free on its device, which others may share. To that end it stocks
-/// no room, and lets its spread fall as low as this.
+/// What a store tries to leave free on its device, which others may share. To that end it lets
+/// its spread fall as low as this.
 const LEFT_FREE_SEGMENTS: u64 = 512;
 const THRIFTY_SPREAD_PERCENT: u64 = 130;
-/// The cleaner settles a little above its goal, and needs segments of its own.
-const STOCK_SPARE_SEGMENTS: u64 = 7;
 /// After this long without a write, a store gives up its slack.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 const IDLE_SLACK_SEGMENTS: u64 = 4;
@@ -110,21 +108,9 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.room.device_segments.saturating_sub(LEFT_FREE_SEGMENTS)
     }
 
-    /// How many more segments to take from the device now, so as to have them when the goal is
-    /// reached. A small store, or one on a device that is filling up, takes only what it uses.
-    pub(super) fn stock_lacking(&self) -> u64 {
-        let live = self.tables.size.total() / self.segment_blocks();
-        let stock = (self.goal() + STOCK_SPARE_SEGMENTS).min(3 * live).min(self.affordable());
-        let wanted = if self.upkeep.room.idle { 0 } else { stock.min(self.ceiling()) };
-        wanted.saturating_sub(self.tables.segments.allocated())
-    }
-
-    /// The segments occupied beyond the goal, or beyond the stock if that falls short: cleaning a
-    /// segment costs less than zeroing one.
+    /// The segments occupied beyond the goal.
     pub(super) fn excess(&self) -> u64 {
-        let stocked = self.tables.segments.allocated().saturating_sub(STOCK_SPARE_SEGMENTS);
-        let goal = self.goal().min(stocked.max(self.spread(THRIFTY_SPREAD_PERCENT)));
-        self.occupied().saturating_sub(goal)
+        self.occupied().saturating_sub(self.goal())
     }
 
     pub(super) fn ceiling(&self) -> u64 {
