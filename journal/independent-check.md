@@ -50,3 +50,10 @@ No run saw a lost write, a stale read, a zombie's write, damaged data or a flapp
 Besides the doctored records in `check/tests`, one run put every disk of the cluster back by two
 seconds, the catalog's and the agents' too, which no promise covers. The judge reported lost writes,
 owners out of order, and two targets in one epoch.
+
+## After that
+
+Three more changes followed 678dfde: a rebuild's pace, a false EIO that the simulator found, and the
+withdrawal of a change to resends. The same check, unchanged, then passed on c92396c, on one machine
+(seeds 41 and 42, five minutes each). The runs on separate machines and the 30-minute run were not
+repeated.

@@ -74,3 +74,22 @@ Rebuilds now keep their full pace, and get their first second of it at once.
 That was half of it. With every disk 20 ms slow, two volumes of 32 were still late: the reads that
 gather a patch counted as background, four at a time, and a scattered extent needs dozens. They no
 longer do. The test is unchanged, and `workloads/faults/disk-empty-and-slow.toml` is a harder one.
+
+## The end of it: write nothing ahead
+
+Stocking was the wrong answer, and so was our first conclusion from fio, that a commit must go to
+space written before. In the benchmark sandbox the disk slows to about 450 MiB/s after a burst, so
+22 GB of zeros just before the load made things worse than [the baseline](baseline.md). We guessed
+that the machine elides zeros, and tried random filler too. Write p50 / p99:
+
+| Written ahead | The sandbox, 30 s drain | The development machine, whole drain, nothing stolen |
+| --- | --- | --- |
+| Zeros | 617 ms / 22.9 s; 656 ms / 23.8 s | 2.5 / 11.3 ms |
+| Random bytes | 638 ms / 25.0 s; 427 ms / 21.7 s | |
+| **Nothing** | 3.5 ms / 4.8 s | 3.7 / 8.2 ms |
+
+Each figure is one run. Zeros do help while the store grows: the first half minute's p99 was 4 ms with
+them and 7 without. But the tail is made in the second half, when the cleaner runs and every byte
+counts, and there it was 11 ms against 9. With nothing written ahead a first fill writes half as much,
+too, and the store is simpler. So the zeros and the stock are gone (items 2 to 4 above stay); c92396c
+is the last commit that was measured with them.

@@ -56,4 +56,4 @@ overload. With zeroing off, p99 while the pool grew was 10 to 15 ms, against 23 
 on (one run of each variant). And once the cleaner ran as well, `submit` at times held the loop for
 100 to 290 ms; we suspect that its reads use up the block layer's 256 requests.
 
-The spread and the pace of zeroing have changed since: see [stocking-room.md](stocking-room.md).
+The spread has changed since, and nothing is zeroed any more: see [stocking-room.md](stocking-room.md).
