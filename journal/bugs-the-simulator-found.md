@@ -33,6 +33,18 @@ and the next three came in 6,000 more once the swarm had tiny memory limits and 
 8. **Another false EIO** (61483). A target's disk spoiled each repaired block again. Having asked
    every voter in vain, it concluded that none had the block, though each had sent a good copy. Such
    an answer no longer counts toward giving up.
+9. **A target served nothing, for good** (119499). It had to hand over, its successor didn't stand,
+   and it tried again at once each time, holding its I/O throughout. It now rests between tries, and
+   takes the candidates in turn. Why that successor ignored it, we have not found.
+
+## Still failing
+
+Seed 163760 ends with a gap in one extent on all three replicas, so reads of it would get EIO. One
+replica's map page was unreadable, after bits had been flipped on its disk. Before it had fetched the
+last two entries' worth, the only other disk that had them was spoiled too; the third replica had been
+paused. That is two copies lost, which no promise covers, so the fault may be that the simulator
+allowed it. We have not shown that, and have not changed the simulator. The seed is not yet among
+the tests.
 
 ## Mistakes in the simulator
 

@@ -55,5 +55,6 @@ owners out of order, and two targets in one epoch.
 
 Three more changes followed 678dfde: a rebuild's pace, a false EIO that the simulator found, and the
 withdrawal of a change to resends. The same check, unchanged, then passed on c92396c, on one machine
-(seeds 41 and 42, five minutes each). The runs on separate machines and the 30-minute run were not
-repeated.
+(seeds 41 and 42, five minutes each). It passed again once the store wrote nothing ahead (seeds 43
+and 44, four minutes each). After the last fix, to hand-overs, it ran only for the minute that
+`make test` gives it. The runs on separate machines and the 30-minute run were not repeated.

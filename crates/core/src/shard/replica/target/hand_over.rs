@@ -57,7 +57,7 @@ impl Target {
         caller: Option<Caller>,
         suits: impl Fn(&Member, &Peer) -> bool,
     ) -> bool {
-        if self.hand_over.is_some() {
+        if self.hand_over.is_some() || cx.now < self.next_hand_over {
             return false;
         }
         let placed = group.placed;
@@ -69,7 +69,9 @@ impl Target {
                 && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))
         });
         let candidates: Vec<_> = candidates.map(|follower| follower.member.id).collect();
-        let Some(&to) = candidates.get(group.volume.0 as usize % candidates.len().max(1)) else {
+        let Some(&to) = candidates
+            .get((group.volume.0 as usize + self.failed_hand_overs) % candidates.len().max(1))
+        else {
             return false;
         };
         let until = cx.now + HAND_OVER_TIME;
@@ -93,6 +95,10 @@ impl Target {
 
     pub(super) fn watch_hand_over(&mut self, cx: &mut Context, group: &mut Group) {
         let expired = self.hand_over.take_if(|hand_over| hand_over.until <= cx.now);
+        if expired.is_some() {
+            self.failed_hand_overs += 1;
+            self.next_hand_over = cx.now + 3 * HAND_OVER_TIME;
+        }
         if let Some(caller) = expired.and_then(|hand_over| hand_over.caller) {
             group.route_here(cx, caller);
         }

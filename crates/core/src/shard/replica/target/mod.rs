@@ -43,6 +43,9 @@ pub struct Target {
     queries: Queries,
     reshaping: Reshaping,
     hand_over: Option<HandOver>,
+    /// How many hand-overs have come to nothing, and when another may begin. Each holds up I/O.
+    failed_hand_overs: usize,
+    next_hand_over: Time,
     /// It is in touch with a majority.
     working: bool,
     /// It is in the shard's lists of those names.
@@ -70,6 +73,8 @@ impl Target {
             queries: Queries::default(),
             reshaping: Reshaping::default(),
             hand_over: None,
+            failed_hand_overs: 0,
+            next_hand_over: cx.now,
             working: true,
             blocked: false,
             dirty: false,
