@@ -138,7 +138,6 @@ pub struct Endpoint {
 
     /// The time that the caller gave last.
     now: Time,
-    complain_at: Time,
     scratch: Scratch,
     events: VecDeque<Event>,
     stats: Stats,
@@ -174,7 +173,6 @@ impl Endpoint {
             sweep_at: NEVER,
             hosts_paused: false,
             now: Time(0),
-            complain_at: Time(0),
             scratch: Scratch::new(),
             events: VecDeque::new(),
             stats: Stats::default(),

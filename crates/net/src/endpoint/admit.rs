@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use baton_proto::{Identity, Link, NodeId, Party, Role, ShardId, Time};
 use mio::net::TcpStream;
@@ -24,8 +23,6 @@ const HANDSHAKE_STEPS_PER_TURN: usize = 4;
 const ACCEPTS_PER_TURN: usize = 32;
 /// More than this many handshakes wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 1024;
-/// Strangers must not be able to fill the log.
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Endpoint {
     /// A turn's worth of opening lines.
@@ -63,9 +60,7 @@ impl Endpoint {
         match socket::connect(self.place.address, address).and_then(|new| self.register(new)) {
             Ok((token, stream)) => self.dials.started(self.now, goal, token, stream),
             Err(error) => {
-                if self.may_complain() {
-                    warn!(from = %self.place.address, to = %address, %error, "can't dial");
-                }
+                warn!(from = %self.place.address, to = %address, %error, "can't dial");
                 self.dials.failed(self.now, goal, &error);
             }
         }
@@ -265,21 +260,13 @@ impl Endpoint {
         self.stats.lossy += u64::from(matches!(fault, Fault::Lossy));
         self.stats.overflowed += u64::from(matches!(fault, Fault::Overflow));
         let (peer, address) = (line.identity().map(tracing::field::display), line.address);
-        if (fault.is_misconduct() || matches!(fault, Fault::Overflow)) && self.may_complain() {
+        if fault.is_misconduct() || matches!(fault, Fault::Overflow) {
             warn!(peer, %address, "closed a connection: {fault}");
         } else if let Some(Party::Shard(_) | Party::Control(_)) = line.party() {
             info!(peer, %address, "lost a connection: {fault}");
         } else {
             debug!(peer, %address, "lost a connection: {fault}");
         }
-    }
-
-    fn may_complain(&mut self) -> bool {
-        let may = self.now >= self.complain_at;
-        if may {
-            self.complain_at = self.now + COMPLAINT_INTERVAL;
-        }
-        may
     }
 
     fn line(&mut self, token: Token) -> &mut Line {
