@@ -72,7 +72,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("usage: control_load VMS TOKEN API...".into());
     };
     let vms: usize = vms.parse()?;
-    let connect = |api: &String| Client::new(api, token).retrying_for(Duration::from_secs(60));
+    let connect = |api: &String| {
+        Client::new(std::slice::from_ref(api), token).retrying_for(Duration::from_secs(60))
+    };
     let clients: Vec<_> = apis.iter().map(connect).collect();
     let hosts = clients.first().ok_or("name at least one API")?.all().await?;
     let fleet = Fleet { clients, calls: Cell::new(0), hosts };

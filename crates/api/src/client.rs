@@ -1,6 +1,7 @@
 //! An async client, with one method for each call.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use baton_proto::{NAME_RULE, is_valid_name};
@@ -14,6 +15,8 @@ use crate::*;
 
 /// Well above the time after which a controller gives up on a call and says so.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A controller whose machine acknowledges nothing for this long is dead or cut off.
+const SILENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(320);
 
@@ -55,30 +58,35 @@ fn checked(name: &str) -> Result<&str, ApiError> {
     is_valid_name(name).then_some(name).ok_or_else(|| ApiError::new(Code::Malformed, complaint()))
 }
 
-/// Clones share one pool of connections.
+/// Calls one of the controllers, and turns to the next whenever a call fails as retryable.
+///
+/// Clones share one pool of connections, and turn together.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
-    api: String,
+    apis: Arc<[String]>,
+    /// How often it has turned to the next controller.
+    turns: Arc<AtomicUsize>,
     token: String,
     patience: Duration,
 }
 
 impl Client {
-    /// For a controller on loopback, such as `http://127.0.0.1:7400`.
-    pub fn new(api: &str, token: &str) -> Self {
-        Self::trusting(api, token, rustls::RootCertStore::empty())
+    /// For controllers on loopback, such as `http://127.0.0.1:7400`.
+    pub fn new(apis: &[String], token: &str) -> Self {
+        Self::trusting(apis, token, rustls::RootCertStore::empty())
     }
 
-    /// For a controller that serves HTTPS with a certificate from this authority.
-    pub fn with_authority(api: &str, token: &str, ca_pem: &[u8]) -> Result<Self, Error> {
+    /// For controllers that serve HTTPS with certificates from this authority.
+    pub fn with_authority(apis: &[String], token: &str, ca_pem: &[u8]) -> Result<Self, Error> {
         let authority = CertificateDer::from_pem_slice(ca_pem).map_err(|_| Error::Authority)?;
         let mut roots = rustls::RootCertStore::empty();
         roots.add(authority).map_err(|_| Error::Authority)?;
-        Ok(Self::trusting(api, token, roots))
+        Ok(Self::trusting(apis, token, roots))
     }
 
-    fn trusting(api: &str, token: &str, roots: rustls::RootCertStore) -> Self {
+    fn trusting(apis: &[String], token: &str, roots: rustls::RootCertStore) -> Self {
+        assert!(!apis.is_empty(), "a client needs a controller");
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only gcc")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let tls = rustls::ClientConfig::builder_with_provider(provider)
@@ -90,17 +98,39 @@ impl Client {
             .tls_backend_preconfigured(tls)
             .no_proxy()
             .timeout(CALL_TIMEOUT)
+            .connect_timeout(SILENCE)
+            .tcp_user_timeout(SILENCE)
+            // Or a call that was received, and then cut off, would have nothing to acknowledge.
+            .tcp_keepalive(SILENCE / 2)
+            .tcp_keepalive_interval(SILENCE / 2)
+            .pool_idle_timeout(5 * SILENCE)
             .build()
             .expect("these settings are valid");
-        let api = api.trim_end_matches('/').to_owned();
-        Self { http, api, token: token.to_owned(), patience: Duration::ZERO }
+        let apis = apis.iter().map(|api| api.trim_end_matches('/').to_owned()).collect();
+        Self { http, apis, turns: Arc::default(), token: token.into(), patience: Duration::ZERO }
     }
 
     /// Repeats each call that fails as retryable, or gets no answer, for up to this long. Without
-    /// this, a call is made once.
+    /// this, a call is made once at most to each controller.
     #[must_use]
     pub fn retrying_for(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Turns to a controller that answers promptly, which a frozen one would not for a long time.
+    /// It fails only if none can be reached at all, as with a wrong address or authority.
+    pub async fn probe(&self) -> Result<(), Error> {
+        let mut failures = Vec::new();
+        for _ in self.apis.iter() {
+            match self.send_once(&Method::GET, "hosts?limit=1", &|it| it.timeout(SILENCE)).await {
+                Err(Error::Transport(error)) if error.is_connect() || !error.is_timeout() => {
+                    failures.push(error)
+                }
+                Err(error) if error.is_retryable() => {}
+                _ => break,
+            }
+        }
+        if failures.len() == self.apis.len() { Err(failures.remove(0).into()) } else { Ok(()) }
     }
 
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<Volume, Error> {
@@ -112,11 +142,11 @@ impl Client {
     }
 
     pub async fn change_volume(&self, name: &str, change: &VolumeChange) -> Result<Volume, Error> {
-        self.answer(self.request(Method::PATCH, &path!("volumes/{}", name)).json(change)).await
+        self.answer(Method::PATCH, &path!("volumes/{}", name), &|it| it.json(change)).await
     }
 
     pub async fn delete_volume(&self, name: &str) -> Result<(), Error> {
-        self.send(self.request(Method::DELETE, &path!("volumes/{}", name))).await.map(drop)
+        self.delete(&path!("volumes/{}", name)).await
     }
 
     pub async fn republish(&self, volume: &str, host: &str, epoch: u64) -> Result<Route, Error> {
@@ -148,7 +178,7 @@ impl Client {
     }
 
     pub async fn detach(&self, name: &str) -> Result<(), Error> {
-        self.send(self.request(Method::DELETE, &path!("attachments/{}", name))).await.map(drop)
+        self.delete(&path!("attachments/{}", name)).await
     }
 
     pub async fn add_disk(&self, attachment: &str, volume: &str) -> Result<Attachment, Error> {
@@ -218,7 +248,7 @@ impl Client {
 
     /// One page of a collection: `client.page::<Volume>(&Paging::default())`.
     pub async fn page<T: Listed>(&self, paging: &Paging) -> Result<Page<T>, Error> {
-        self.answer(self.request(Method::GET, T::COLLECTION).query(paging)).await
+        self.answer(Method::GET, T::COLLECTION, &|it| it.query(paging)).await
     }
 
     /// A whole collection: `client.all::<Node>()`.
@@ -234,33 +264,38 @@ impl Client {
         }
     }
 
-    fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}/v1/{path}", self.api)).bearer_auth(&self.token)
-    }
-
     async fn call<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, Error> {
-        self.answer(self.request(method, path)).await
+        self.answer(method, path, &|it| it).await
     }
 
     async fn post<T: DeserializeOwned>(
         &self,
         path: &str,
-        body: &impl Serialize,
+        body: &(impl Serialize + Sync),
     ) -> Result<T, Error> {
-        self.answer(self.request(Method::POST, path).json(body)).await
+        self.answer(Method::POST, path, &|it| it.json(body)).await
     }
 
-    async fn answer<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        Ok(self.send(request).await?.json().await?)
+    async fn delete(&self, path: &str) -> Result<(), Error> {
+        self.send(Method::DELETE, path, &|it| it).await.map(drop)
     }
 
-    async fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
-        let request = request.build()?;
-        let (start, mut pause) = (Instant::now(), RETRY_PAUSE_MIN);
+    async fn answer<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        fill: Fill<'_>,
+    ) -> Result<T, Error> {
+        Ok(self.send(method, path, fill).await?.json().await?)
+    }
+
+    async fn send(&self, method: Method, path: &str, fill: Fill<'_>) -> Result<Response, Error> {
+        let (start, mut pause, mut tries) = (Instant::now(), RETRY_PAUSE_MIN, 0);
         loop {
-            let copy = request.try_clone().expect("no body is a stream");
-            match self.send_once(copy).await {
-                Err(error) if error.is_retryable() && start.elapsed() < self.patience => {
+            tries += 1;
+            let may_repeat = || tries < self.apis.len() || start.elapsed() < self.patience;
+            match self.send_once(&method, path, fill).await {
+                Err(error) if error.is_retryable() && may_repeat() => {
                     tokio::time::sleep(pause).await;
                     pause = RETRY_PAUSE_MAX.min(2 * pause);
                 }
@@ -269,15 +304,31 @@ impl Client {
         }
     }
 
-    async fn send_once(&self, request: reqwest::Request) -> Result<Response, Error> {
-        let response = self.http.execute(request).await?;
-        if response.status().is_success() {
-            Ok(response)
-        } else {
-            Err(Error::Api(response.json().await?))
+    async fn send_once(
+        &self,
+        method: &Method,
+        path: &str,
+        fill: Fill<'_>,
+    ) -> Result<Response, Error> {
+        let turns = self.turns.load(Relaxed);
+        let url = format!("{}/v1/{path}", self.apis[turns % self.apis.len()]);
+        let request = fill(self.http.request(method.clone(), url).bearer_auth(&self.token));
+        let result = match request.send().await {
+            Ok(response) if response.status().is_success() => return Ok(response),
+            Ok(response) => response.json().await,
+            Err(error) => Err(error),
+        };
+        let error = result.map_or_else(Error::Transport, Error::Api);
+        if error.is_retryable() {
+            // However many calls fail on one controller, they make one turn.
+            self.turns.fetch_max(turns + 1, Relaxed);
         }
+        Err(error)
     }
 }
+
+/// Adds a call's body or query to its request.
+type Fill<'a> = &'a (dyn Fn(RequestBuilder) -> RequestBuilder + Sync);
 
 /// An item of a collection that has a paged `GET`.
 pub trait Listed: DeserializeOwned {

@@ -64,7 +64,7 @@ struct Running {
     /// Start no cluster, and wait here for each machine's `baton bench-worker`
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
-    /// A controller's URL
+    /// The controllers' URLs, with commas between
     #[arg(long, env = "BATON_API", value_name = "URL", value_delimiter = ',')]
     api: Vec<String>,
     /// An admin token
@@ -107,9 +107,9 @@ impl Bench {
 
     fn site(&self) -> Result<Site, Error> {
         let Running { listen, api, token, ca } = &self.running;
-        match (*listen, api.first().zip(token.as_ref())) {
+        match (*listen, token) {
             (None, _) => Ok(Site::Local { dir: self.dir.clone(), keep: self.keep }),
-            (Some(listen), Some((api, token))) => {
+            (Some(listen), Some(token)) if !api.is_empty() => {
                 Ok(Site::Running { api: remote::client(api, token, ca.as_deref())?, listen })
             }
             _ => Err(Error::Usage("which cluster? Set BATON_API and BATON_TOKEN".into())),

@@ -5,14 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, iter};
 
-use baton_api::{Client, Host, Paging};
+use baton_api::Client;
 use baton_local::Manifest;
 
 use crate::error::Error;
 use crate::output::Output;
-
-/// How long one of several controllers has to show that it works.
-const PROBE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster", about = None, long_about = None)]
@@ -20,7 +17,7 @@ pub struct Remote {
     /// The folder of a cluster that `baton up` runs, in place of --api and --token
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
-    /// The controllers' URLs, with commas between; the first that works is used
+    /// The controllers' URLs, with commas between; any one that works will do
     #[arg(long, global = true, env = "BATON_API", value_name = "URL", value_delimiter = ',')]
     api: Vec<String>,
     /// The API token; other users can read it here, but not in the environment
@@ -44,33 +41,16 @@ impl Remote {
         command: impl AsyncFnOnce(&Client, Output) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = runtime.block_on(async {
-            let (api, client) = self.connect().await?;
+        let result = self.find().and_then(|(apis, token)| {
+            let client = client(&apis, &token, self.ca.as_deref())?;
             let client = client.retrying_for(Duration::from_secs(self.retry_for));
-            let result = command(&client, Output { json: self.json }).await;
-            result.map_err(|error| explain(&api, error))
+            let result = runtime.block_on(async {
+                client.probe().await?;
+                command(&client, Output { json: self.json }).await
+            });
+            result.map_err(|error| explain(&apis, error))
         });
         result.map_err(|error| if self.json { Error::Json(error.into()) } else { error })
-    }
-
-    /// Picks a controller. A wrong address or authority is told at once, not after retries.
-    async fn connect(&self) -> Result<(String, Client), Error> {
-        let (apis, token) = self.find()?;
-        let mut failure = None;
-        for (index, api) in apis.iter().enumerate() {
-            let client = client(api, &token, self.ca.as_deref())?;
-            let paging = Paging { after: None, limit: Some(1) };
-            let is_last = index + 1 == apis.len();
-            match tokio::time::timeout(PROBE, client.page::<Host>(&paging)).await {
-                Ok(Err(error @ baton_api::Error::Transport(_))) => {
-                    failure = Some(explain(api, error.into()));
-                }
-                Ok(Err(error)) if error.is_retryable() && !is_last => {}
-                Err(_) if !is_last => {}
-                _ => return Ok((api.clone(), client)),
-            }
-        }
-        Err(failure.expect("the last controller is taken unless it fails"))
     }
 
     fn find(&self) -> Result<(Vec<String>, String), Error> {
@@ -88,23 +68,26 @@ impl Remote {
     }
 }
 
-pub fn client(api: &str, token: &str, ca: Option<&Path>) -> Result<Client, Error> {
-    match (api.split_once("://"), ca) {
-        (Some(("http", _)), _) => Ok(Client::new(api, token)),
-        (Some(("https", _)), Some(ca)) => {
-            Ok(Client::with_authority(api, token, &fs::read(ca).map_err(Error::file(ca))?)?)
+pub fn client(apis: &[String], token: &str, ca: Option<&Path>) -> Result<Client, Error> {
+    let is_https = |api: &&String| api.starts_with("https://");
+    if let Some(api) = apis.iter().find(|api| !is_https(api) && !api.starts_with("http://")) {
+        return Err(Error::Usage(format!("{api:?} is not a URL such as https://10.0.0.1:7400")));
+    }
+    match (apis.iter().find(is_https), ca) {
+        (None, _) => Ok(Client::new(apis, token)),
+        (Some(_), Some(ca)) => {
+            Ok(Client::with_authority(apis, token, &fs::read(ca).map_err(Error::file(ca))?)?)
         }
-        (Some(("https", _)), None) => {
+        (Some(api), None) => {
             Err(Error::Usage(format!("set BATON_CA to the cluster's ca.pem, to trust {api}")))
         }
-        _ => Err(Error::Usage(format!("{api:?} is not a URL such as https://10.0.0.1:7400"))),
     }
 }
 
 /// Of a failed connection's layers of errors, only the innermost says anything.
-fn explain(api: &str, error: Error) -> Error {
+fn explain(apis: &[String], error: Error) -> Error {
     let Error::Api(baton_api::Error::Transport(error)) = &error else { return error };
     let innermost = iter::successors(error.source(), |&error| error.source()).last();
     let cause = innermost.unwrap_or(error).to_string();
-    Error::Unreachable { api: api.to_owned(), cause }
+    Error::Unreachable { api: apis.join(" or "), cause }
 }

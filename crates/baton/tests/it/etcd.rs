@@ -1,6 +1,6 @@
 //! Three controllers on a three-member etcd.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::harness::{
-    Api, Background, GIB, Load, Ran, TestCluster, baton, fetch, temporary_folder, wait_until,
+    Api, Background, GIB, Load, PATIENCE, Ran, TestCluster, baton, fetch, temporary_folder,
+    wait_until,
 };
 
 struct Etcd {
@@ -139,6 +140,23 @@ fn losing_a_controller_and_an_etcd_member_interrupts_no_migration() {
     cluster.process("c1").kill().unwrap();
     let by_the_last = Ran::from(baton("attachment list --json --dir").arg(cluster.dir())).ok();
     assert_eq!(serde_json::from_str::<Value>(&by_the_last).unwrap(), first["items"]);
+}
+
+#[test]
+fn a_client_turns_from_a_controller_that_is_frozen_or_dies_to_one_that_works() {
+    let etcd = Etcd::start();
+    let (cluster, _) = cluster_on(&etcd);
+    let urls: Vec<_> = cluster.with_role(Role::Control).filter_map(|it| it.entry().api).collect();
+    let client = baton_api::Client::new(&urls, cluster.token()).retrying_for(PATIENCE);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        cluster.process("c1").pause().unwrap();
+        client.probe().await.unwrap();
+        client.create_volume("first", GIB).await.unwrap();
+        cluster.process("c2").kill().unwrap();
+        client.create_volume("second", GIB).await.unwrap();
+    });
+    let audit = |name| fs::read_to_string(cluster.process(name).log()).unwrap();
+    assert!(audit("c2").contains("first") && audit("c3").contains("second"));
 }
 
 #[test]

@@ -71,7 +71,7 @@ impl Stage {
             cluster.with_role(Role::Host).map(|it| format!("{}={}", it.name(), it.metrics()));
         let loopback = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
         let workers = Workers::gather(loopback, workers, Some(agents.collect())).await?;
-        let api = persistent(Client::new(&cluster.api(), cluster.token()));
+        let api = persistent(Client::new(&[cluster.api()], cluster.token()));
         let (hosts, nodes) = (names(Role::Host), names(Role::Node));
         Ok((Self { api, hosts, nodes, racks, cluster: Some(local) }, workers))
     }
