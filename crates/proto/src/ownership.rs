@@ -78,6 +78,11 @@ impl Ownership {
         self.holders().any(|holder| holder.grant == grant && !holder.released)
     }
 
+    /// Any record in the name of another grant would be fenced.
+    pub fn knows(&self, grant: Grant) -> bool {
+        self.holders().any(|holder| holder.grant == grant)
+    }
+
     /// Whether `generation` is the owner, or was one lately.
     pub fn has_owned(&self, generation: Generation) -> bool {
         self.owner.iter().chain(&self.former).any(|h| h.grant.generation == generation)

@@ -18,7 +18,9 @@ use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope, Space};
 use baton_proto::planted::Bug;
-use baton_proto::{Answer, Epoch, Index, Message, Op, Party, Record, Request, ShardId, Time};
+use baton_proto::{
+    Answer, Epoch, Index, Message, Op, Party, Record, Refusal, Request, ShardId, Time,
+};
 
 pub use self::checks::check;
 use self::checks::has_seen;
@@ -116,6 +118,9 @@ impl Target {
             return group.answer(cx, caller, Answer::Refused(refusal));
         }
         match request.op {
+            Op::Commit(record) if self.is_from_stranger(cx, group, caller, &record) => {
+                self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
+            }
             Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
                 self.take_write(cx, group, caller, record);
             }
@@ -215,6 +220,20 @@ impl Target {
 
     fn is_ready(&self, group: &Group) -> bool {
         group.applied >= self.first
+    }
+
+    /// Such a record takes no turn in the log, so that a host can't load another's disks. A host
+    /// learns of its grant only once the offer has been applied.
+    fn is_from_stranger(
+        &self,
+        cx: &Context,
+        group: &Group,
+        caller: Caller,
+        record: &Record,
+    ) -> bool {
+        matches!(caller.party, Party::Host(_))
+            && self.is_ready(group)
+            && record.grant().is_some_and(|grant| !group.state(cx).ownership.knows(grant))
     }
 
     fn count_request(&mut self, cx: &mut Context, group: &mut Group) {
