@@ -61,6 +61,17 @@ words! {
     Role {
         Node = "node",
         Host = "host",
+        Control = "control",
+    }
+}
+
+impl From<baton_proto::Role> for Role {
+    fn from(role: baton_proto::Role) -> Self {
+        match role {
+            baton_proto::Role::Node => Self::Node,
+            baton_proto::Role::Host => Self::Host,
+            baton_proto::Role::Control => Self::Control,
+        }
     }
 }
 

@@ -48,7 +48,7 @@ enum Verb {
     },
     /// Refuse a member from now on; its name can't be used again
     Revoke {
-        /// node or host
+        /// node, host or control
         role: Role,
         name: String,
     },
@@ -74,14 +74,7 @@ impl Certs {
                 output::print(&format!("{} holds the credentials of {identity}", out.display()))
             }
             Verb::Revoke { role, name } => {
-                let role = match role {
-                    Role::Node => baton_api::Role::Node,
-                    Role::Host => baton_api::Role::Host,
-                    Role::Control => {
-                        return Err(Error::Usage("only nodes and hosts can be revoked".into()));
-                    }
-                };
-                self.remote.call(async |api, out| out.one(api.revoke(role, &name).await?))
+                self.remote.call(async |api, out| out.one(api.revoke(role.into(), &name).await?))
             }
             Verb::Revoked => {
                 self.remote.call(async |api, out| out.list(api.all::<Revocation>().await?))

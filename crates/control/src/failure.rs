@@ -77,6 +77,8 @@ pub enum Failure {
     Irreplaceable(String),
     #[error("{0} has been revoked: give it a certificate with a new name")]
     Revoked(Identity),
+    #[error("{0} can't revoke itself, since it may be the last controller: call another one")]
+    OwnRevocation(String),
     #[error("the id of {0} is that of {1} too: give it a certificate with another name")]
     Collision(Identity, String),
     #[error(
@@ -132,6 +134,7 @@ impl Failure {
             | HasMajority(_)
             | NoReplica { .. }
             | Revoked(_)
+            | OwnRevocation(_)
             | Collision(..)
             | Stranger(_) => Code::Conflict,
             Busy => Code::Busy,

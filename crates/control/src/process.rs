@@ -42,6 +42,8 @@ pub enum Error {
     Listen(SocketAddr, io::Error),
     #[error("can't start threads: {0}")]
     Threads(io::Error),
+    #[error("{0} has been revoked: it can come back only under a new name")]
+    Revoked(Identity),
     #[error("a part of the controller has stopped: see its log")]
     Stopped,
 }
@@ -95,7 +97,6 @@ async fn serve(config: Config) -> Result<(), Error> {
     let mut parts = JoinSet::new();
     parts.spawn(controller.clone().hear_members(notices));
     parts.spawn(controller.clone().digest_reports());
-    parts.spawn(controller.clone().follow_roster());
     parts.spawn(controller.clone().sweep());
     match config.etcd.is_empty() {
         true => parts.spawn(controller.clone().act_as_steward()),
@@ -104,7 +105,9 @@ async fn serve(config: Config) -> Result<(), Error> {
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
     tokio::select! {
-        served = http::serve(api, api_tls, http::router(controller, &config)) => {
+        biased;
+        () = controller.follow_roster() => Err(Error::Revoked(identity)),
+        served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
             served.map_err(listening(config.api_port))
         }
         _ = parts.join_next() => Err(Error::Stopped),

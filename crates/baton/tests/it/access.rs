@@ -15,25 +15,31 @@ use baton_proto::admin::{self, AdminMessage};
 use baton_proto::*;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, GIB, MIB, Ran, TestCluster, baton, fetch, wait_until};
+use crate::etcd::{Etcd, cluster_on};
+use crate::harness::{Api, GIB, MIB, Ran, TestCluster, baton, fetch, run, wait_until};
 
 /// Speaks the members' protocol with real credentials, and says whatever it likes.
 struct Intruder {
     poll: mio::Poll,
     endpoint: Endpoint,
+    directory: Directory,
 }
 
 impl Intruder {
     fn join(cluster: &TestCluster, credentials: &Path) -> Self {
         let config = fs::read_to_string(cluster.dir().join("config/n1.toml")).unwrap();
         let controllers = toml::from_str::<baton_node::Config>(&config).unwrap().controllers;
-        let (poll, directory) = (mio::Poll::new().unwrap(), credentials.join("directory"));
+        Self::with(credentials, Directory::open(credentials.join("directory")), &controllers)
+    }
+
+    fn with(credentials: &Path, directory: Directory, controllers: &[SocketAddr]) -> Self {
+        let poll = mio::Poll::new().unwrap();
         let place = Place { address: Ipv4Addr::LOCALHOST.into(), listen: None, shard: 0 };
         let endpoint =
             Endpoint::new(poll.registry(), &Credentials::load(credentials).unwrap(), place);
         let mut endpoint = endpoint.unwrap();
-        endpoint.join(Directory::open(directory), &controllers);
-        Self { poll, endpoint }
+        endpoint.join(directory.clone(), controllers);
+        Self { poll, endpoint, directory }
     }
 
     /// Turns until `goal` makes something of an event, or of a turn without one.
@@ -127,8 +133,8 @@ fn a_host_touches_no_volume_that_is_not_its_own() {
     }
     for op in ops {
         match intruder.ask(&volume, op.clone()) {
-            Answer::Refused(Refusal::Denied | Refusal::Fenced)
-            | Answer::Committed { outcome: Outcome::Fenced, .. } => {}
+            // Not `Committed`, even as fenced: that would have taken a turn in the volume's log.
+            Answer::Refused(Refusal::Denied | Refusal::Fenced) => {}
             answer => panic!("{op:?} got {answer:?}"),
         }
     }
@@ -181,6 +187,35 @@ fn a_host_cannot_pose_as_a_node_a_controller_or_another_host() {
 }
 
 #[test]
+fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
+    const FLOOD: u64 = 2000;
+    let cluster = TestCluster::start();
+    let mut intruder = Intruder::join(&cluster, &issue(&cluster, "authority", "host h9"));
+    let joins = |generations| Message::Admin(AdminMessage::HostJoins { generations });
+    intruder.reach(controller());
+    intruder.endpoint.send(controller(), joins(vec![]));
+    intruder.until("it had joined", |_| (cluster.api.get("hosts/h9").status == 200).then_some(()));
+
+    for generation in 1..=FLOOD {
+        let out_of_place = AdminMessage::Report(Box::default());
+        intruder.endpoint.send(controller(), Message::Admin(out_of_place));
+        intruder.endpoint.send(controller(), joins(vec![Generation(generation)]));
+    }
+    // Each join that is heeded has the catalog read, and its unknown export closed.
+    let mut heeded = 0;
+    intruder.until("the last join was heeded", |event| match event? {
+        Event::Message(_, Message::Admin(AdminMessage::Command { command, .. })) => {
+            heeded += 1;
+            (command == admin::Command::Unexport { generation: Generation(FLOOD) }).then_some(())
+        }
+        _ => None,
+    });
+    let log = fs::read_to_string(cluster.process("c1").log()).unwrap();
+    let complaints = log.matches("out of place").count();
+    assert!(heeded < 20 && (1..20).contains(&complaints), "{heeded} joins, {complaints} lines");
+}
+
+#[test]
 fn a_revoked_host_is_shut_out_for_good_even_with_the_controller_down() {
     let cluster = TestCluster::start();
     let (volume, mut disk) = victim(&cluster);
@@ -212,6 +247,44 @@ fn a_revoked_host_is_shut_out_for_good_even_with_the_controller_down() {
         Client::connect(&rescued.exports["disk"]).unwrap().read(0, 4096).unwrap(),
         [7; 4096]
     );
+}
+
+#[test]
+fn a_revoked_controller_stops_and_its_key_opens_no_member() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    let (_, mut disk) = victim(&cluster);
+    let (stolen, node) = (cluster.dir().join("credentials/c3"), Party::Shard(shard_of("n1")));
+    // Whoever has the key must learn where the nodes are as a member does.
+    let mut scout = Intruder::join(&cluster, &issue(&cluster, "authority", "host h9"));
+    scout.reach(node);
+    let mut thief = Intruder::with(&stolen, scout.directory, &[]);
+    cluster.process("c3").kill().unwrap();
+    thief.reach(node);
+
+    cluster.baton("cert revoke control c1").failed(4, "itself");
+    cluster.baton("cert revoke control c3").ok();
+    thief.until("it was cut off", |event| (event? == Event::Link(node, Link::Down)).then_some(()));
+    run(&cluster.process("c3").entry().argv.join(" ")).failed(1, "c3 has been revoked");
+
+    // One that is running stops too, and the others take its calls.
+    cluster.baton("cert revoke control c2").ok();
+    wait_until("c2 had stopped", || !cluster.process("c2").is_running());
+    apis[0].vm("other", "h2", &["other"], GIB);
+
+    cluster.process("c1").kill().unwrap();
+    cluster.process("n1").kill().unwrap();
+    let refusals = || {
+        let log = fs::read_to_string(cluster.process("n1").log()).unwrap();
+        log.lines().filter(|line| line.contains("control c3") && line.contains("revoked")).count()
+    };
+    let before = refusals();
+    cluster.process("n1").start().unwrap();
+    thief.until("the restarted node refused it too", |event| {
+        assert_ne!(event, Some(Event::Link(node, Link::Up)));
+        (refusals() > before).then_some(())
+    });
+    assert_eq!(disk.read(0, 4096).unwrap(), [7; 4096]);
 }
 
 #[test]

@@ -16,14 +16,14 @@ use crate::harness::{
     wait_until,
 };
 
-struct Etcd {
+pub struct Etcd {
     urls: Vec<String>,
     members: Vec<Option<Background>>,
     _dir: TempDir,
 }
 
 impl Etcd {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let dir = temporary_folder();
         // Nothing connects from this address, so its ports stay free once they are let go.
         let [.., high, low] = std::process::id().to_be_bytes();
@@ -58,7 +58,7 @@ impl Etcd {
     }
 }
 
-fn cluster_on(etcd: &Etcd) -> (TestCluster, Vec<Api>) {
+pub fn cluster_on(etcd: &Etcd) -> (TestCluster, Vec<Api>) {
     let shape = Shape { controllers: 3, etcd: etcd.urls.clone(), ..Shape::default() };
     let cluster = TestCluster::with(shape);
     let urls = cluster.with_role(Role::Control).map(|it| it.entry().api.unwrap());

@@ -16,6 +16,8 @@ use crate::failure::{CONTENDED, Failure, Result};
 /// A host answers once its sessions are open, which may have to wait for a failover.
 const EXPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A host may claim to export any number. The rest are left for the next round.
+const UNEXPORTS_MAX: usize = 1024;
 
 pub fn grant(host: &str, generation: Generation) -> Grant {
     Grant { generation, host: HostId::named(host) }
@@ -100,8 +102,11 @@ impl Controller {
         let rows = self.catalog.all::<Exported>(&format!("{host}/")).await?;
         let mut wanted: BTreeMap<_, _> =
             rows.iter().map(|row| (row.grant.generation, row)).collect();
-        let over = exported.iter().filter(|generation| wanted.remove(generation).is_none());
-        join_all(over.map(|&generation| self.unexport(Grant { generation, host }))).await;
+        let mut over = exported.to_vec();
+        over.retain(|generation| wanted.remove(generation).is_none());
+        over.truncate(UNEXPORTS_MAX);
+        join_all(over.into_iter().map(|generation| self.unexport(Grant { generation, host })))
+            .await;
         let restore = async |lost: &Exported| {
             let mut transaction = self.catalog.transaction();
             let mut exports = self.wanted_exports(&mut transaction, &lost.attachment).await?;

@@ -160,7 +160,11 @@ impl Controller {
         let role = match revocation.role {
             api::Role::Node => Role::Node,
             api::Role::Host => Role::Host,
+            api::Role::Control => Role::Control,
         };
+        if role == Role::Control && revocation.name == self.name {
+            return Err(Failure::OwnRevocation(self.name.clone()));
+        }
         let mut transaction = self.catalog.transaction();
         transaction.put(&Identity::new(role, &revocation.name));
         self.commit_roster(transaction).await?;
@@ -169,8 +173,7 @@ impl Controller {
 
     pub async fn revocations(&self, paging: &Paging) -> Result<Page<api::Revocation>> {
         self.page(paging, |Identity { role, name }| async move {
-            let role = if role == Role::Node { api::Role::Node } else { api::Role::Host };
-            api::Revocation { role, name }
+            api::Revocation { role: role.into(), name }
         })
         .await
     }

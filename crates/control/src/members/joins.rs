@@ -8,7 +8,7 @@ use baton_api::NodeMode;
 use baton_proto::admin::{AdminMessage, Cause, Report};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Generation, HostId, Identity, Party, ShardId};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::{Notice, Roster};
 use crate::catalog::rows::{Host, Node, Shard, now_ms};
@@ -26,11 +26,12 @@ struct Joined {
 impl Controller {
     /// Returns when the connections' thread has ended.
     pub async fn hear_members(self: Arc<Self>, mut notices: mpsc::Receiver<Notice>) {
-        let mut joined = HashMap::new();
+        let (mut joined, mut host_joins) = (HashMap::new(), HashMap::new());
         while let Some(notice) = notices.recv().await {
             match notice {
+                Notice::Came(party) => self.welcome(party),
                 Notice::Said(
-                    party @ Party::Shard(shard),
+                    Party::Shard(shard),
                     identity,
                     AdminMessage::NodeJoins { rack, shards, address },
                 ) => {
@@ -38,7 +39,6 @@ impl Controller {
                         shard,
                         Arc::new(Joined { identity, rack, shard_count: shards, address }),
                     );
-                    self.welcome(party);
                 }
                 Notice::Said(Party::Shard(shard), _, AdminMessage::Report(report)) => {
                     if let Some(joined) = joined.get(&shard) {
@@ -46,12 +46,16 @@ impl Controller {
                     }
                 }
                 Notice::Said(
-                    party @ Party::Host(host),
+                    Party::Host(host),
                     identity,
                     AdminMessage::HostJoins { generations },
                 ) => {
-                    self.welcome(party);
-                    tokio::spawn(self.clone().admit_host(host, identity, generations));
+                    let joins = host_joins.entry(host).or_insert_with(|| {
+                        let (sender, joins) = watch::channel(Vec::new());
+                        tokio::spawn(self.clone().follow_joins(host, identity, joins));
+                        sender
+                    });
+                    joins.send_replace(generations);
                 }
                 Notice::Said(_, member, _) => tracing::warn!(%member, "a message out of place"),
                 Notice::Left(Party::Shard(shard)) => self.fleet.note_gone(shard),
@@ -135,23 +139,32 @@ impl Controller {
         Ok(())
     }
 
-    async fn admit_host(
+    /// Takes only a host's latest join, and at a pace, so that it can't keep the catalog busy.
+    async fn follow_joins(
         self: Arc<Self>,
         host: HostId,
         identity: Identity,
-        exports: Vec<Generation>,
+        mut joins: watch::Receiver<Vec<Generation>>,
     ) {
+        while joins.changed().await.is_ok() {
+            let exports = joins.borrow_and_update().clone();
+            self.admit_host(host, &identity, &exports).await;
+            tokio::time::sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    async fn admit_host(&self, host: HostId, identity: &Identity, exports: &[Generation]) {
         while self.links.is_up(Party::Host(host)) {
-            match repeat(|| self.register_host(host, &identity, &exports)).await {
+            match repeat(|| self.register_host(host, identity, exports)).await {
                 Ok(()) => {
-                    self.fleet.note_join(&identity, None);
+                    self.fleet.note_join(identity, None);
                     // If this fails, the steward's rounds come to it.
-                    return drop(self.reconcile_exports(host, &exports).await);
+                    return drop(self.reconcile_exports(host, exports).await);
                 }
                 Err(Failure::Catalog(_) | Failure::TimedOut) => {
                     tokio::time::sleep(REPORT_INTERVAL).await
                 }
-                Err(failure) => return self.fleet.note_join(&identity, Some(failure)),
+                Err(failure) => return self.fleet.note_join(identity, Some(failure)),
             }
         }
     }

@@ -22,6 +22,7 @@ const NOTICES_MAX: usize = 16 * 1024;
 
 /// What a member has done unasked.
 pub enum Notice {
+    Came(Party),
     Said(Party, Identity, AdminMessage),
     Left(Party),
 }
@@ -227,7 +228,7 @@ impl Links {
         match event {
             Event::Link(party, Link::Up) => {
                 up.insert(party, Calls::new());
-                None
+                Some(Notice::Came(party))
             }
             Event::Link(party, _) => up.remove(&party).map(|_| Notice::Left(party)),
             Event::Message(party, message) => {

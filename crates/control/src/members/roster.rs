@@ -67,8 +67,10 @@ impl Roster {
 }
 
 impl Controller {
-    pub async fn follow_roster(self: Arc<Self>) {
-        loop {
+    /// Returns once this controller has been revoked.
+    pub async fn follow_roster(&self) {
+        let me = Identity::new(Role::Control, &self.name);
+        while !self.fleet.roster().revoked.contains(&me) {
             tokio::time::sleep(POLL_INTERVAL).await;
             self.fleet.note_catalog(self.refresh_roster().await.err());
         }
