@@ -94,6 +94,22 @@ pub struct Status {
     pub rebuilding: Sample,
     /// The first of the migrations under way.
     pub migrations: Vec<Migration>,
+    pub latency: Latency,
+}
+
+/// From a VM's request to its answer, as the host agents timed those of the last second or two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Latency {
+    /// Null if there were none.
+    pub reads: Option<Percentiles>,
+    pub writes: Option<Percentiles>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Percentiles {
+    pub p50_us: u64,
+    pub p99_us: u64,
+    pub max_us: u64,
 }
 
 /// How many volumes there are of some kind, and the names of the first few.

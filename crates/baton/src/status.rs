@@ -1,6 +1,6 @@
 //! `baton status`
 
-use baton_api::{Client, NodeMode, Sample, Status};
+use baton_api::{Client, NodeMode, Percentiles, Sample, Status};
 
 use crate::error::Error;
 use crate::output::{Output, fields, table};
@@ -31,14 +31,16 @@ fn describe(status: &Status) -> String {
         ("space", format!("{used} of {capacity}")),
         ("volumes", format!("{} served", status.volumes)),
     ];
+    let latency = [("reads", status.latency.reads), ("writes", status.latency.writes)];
+    let latency = latency.into_iter().filter_map(|(kind, it)| Some((kind, spell_waits(it?))));
     let troubled = [
         ("unavailable", &status.unavailable),
         ("degraded", &status.degraded),
         ("rebuilding", &status.rebuilding),
     ];
     let troubled = troubled.into_iter().filter(|(_, sample)| sample.count > 0);
-    let mut parts =
-        vec![fields(summary.into_iter().chain(troubled.map(|(kind, it)| (kind, name_some(it)))))];
+    let troubled = troubled.map(|(kind, sample)| (kind, name_some(sample)));
+    let mut parts = vec![fields(summary.into_iter().chain(latency).chain(troubled))];
     for problem in &status.problems {
         parts.push(format!("{}: {}\n  {}", problem.severity, problem.message, problem.advice));
     }
@@ -47,6 +49,11 @@ fn describe(status: &Status) -> String {
         parts.push(table(&status.migrations));
     }
     parts.join("\n\n")
+}
+
+fn spell_waits(Percentiles { p50_us, p99_us, max_us }: Percentiles) -> String {
+    let [p50, p99, max] = [p50_us, p99_us, max_us].map(|us| us as f64 / 1000.0);
+    format!("p50 {p50:.2} ms, p99 {p99:.2} ms, longest {max:.2} ms")
 }
 
 fn name_some(Sample { count, first }: &Sample) -> String {

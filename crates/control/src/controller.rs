@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::Upkeep;
 use crate::catalog::{Catalog, Counter};
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::members::{Fleet, Links, Marks, Targets};
+use crate::members::{Fleet, Links, Marks, Targets, Waits};
 use crate::metrics::Metrics;
 use crate::upkeep::Stuck;
 
@@ -30,6 +30,7 @@ pub struct Controller {
     pub targets: Targets,
     pub fleet: Fleet,
     pub marks: Marks,
+    pub waits: Waits,
     pub stuck: Stuck,
     /// Shards that the audit has found to share a rack with another replica of some volume.
     pub crowded: Mutex<HashSet<ShardId>>,
@@ -53,6 +54,7 @@ impl Controller {
             targets: Targets::new(links.clone()),
             fleet: Fleet::new(),
             marks: Marks::new(catalog.clone()),
+            waits: Waits::default(),
             stuck: Stuck::default(),
             crowded: Mutex::default(),
             reading_roster: tokio::sync::Mutex::default(),

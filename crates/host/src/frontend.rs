@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
 use crate::client::{Client, ClientError, Intake};
+use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
 use crate::sockets::Sockets;
@@ -50,6 +51,7 @@ pub struct Frontend {
     registry: Registry,
     sockets: Sockets,
     metrics: Metrics,
+    pub latencies: Recorder,
     doors: BTreeMap<Generation, Door>,
     clients: FxHashMap<Token, Client>,
     last_token: Token,
@@ -67,6 +69,7 @@ impl Frontend {
             registry,
             sockets,
             metrics,
+            latencies: Recorder::new(),
             doors: BTreeMap::new(),
             clients: FxHashMap::default(),
             last_token,
@@ -186,8 +189,9 @@ impl Frontend {
 
     fn reply(&mut self, now: Time, id: u64, result: Result<Completion, Errno>) {
         let Some(pending) = self.requests.pending.remove(&id) else { return };
-        let error = result.as_ref().err().copied();
-        self.metrics.observe(&pending.request, error, now - pending.received_at);
+        let latency = now - pending.received_at;
+        self.metrics.observe(&pending.request, result.as_ref().err().copied(), latency);
+        self.latencies.record(now, pending.request.command, latency);
         if let Some(client) = self.clients.get_mut(&pending.client) {
             client.reply(&pending.request, result);
             self.with_output.push(pending.client);

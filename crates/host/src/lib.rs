@@ -9,6 +9,7 @@ mod client;
 mod config;
 mod exports;
 mod frontend;
+mod latency;
 mod metrics;
 mod monitor;
 pub mod nbd;

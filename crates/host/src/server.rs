@@ -102,6 +102,7 @@ impl Server {
             true => Time(0),
             false => self.endpoint.poll_timeout().min(self.agent.poll_timeout().unwrap_or(NEVER)),
         };
+        let deadline = deadline.min(self.frontend.latencies.poll_timeout());
         // After a pause, news of clients that have gone must come before their input is read.
         while let Err(error) = self.poll.poll(&mut self.events, baton_net::until(deadline)) {
             if error.kind() != io::ErrorKind::Interrupted {
@@ -150,6 +151,13 @@ impl Server {
             self.endpoint.handle_output(output);
         }
         self.frontend.send();
+        if let Some(latencies) = self.frontend.latencies.poll_report(now) {
+            let controllers = self.endpoint.parties().filter(|it| matches!(it, Party::Control(_)));
+            for controller in controllers.collect::<Vec<_>>() {
+                let report = AdminMessage::Latencies(latencies.clone());
+                self.endpoint.send(controller, Message::Admin(report));
+            }
+        }
         self.endpoint.flush(now);
     }
 }

@@ -41,6 +41,8 @@ pub enum AdminMessage {
         tag: u64,
         result: Result<Done, CommandError>,
     },
+    /// From a host agent, every second in which it has answered its VMs.
+    Latencies(Latencies),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +79,13 @@ pub struct Report {
     pub flawed_extents: u64,
     /// The replicas here that have become targets since a controller was last told.
     pub takeovers: Vec<Takeover>,
+}
+
+/// How long VMs have waited: times in microseconds, each with how many requests took about that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latencies {
+    pub reads: Vec<(u32, u32)>,
+    pub writes: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

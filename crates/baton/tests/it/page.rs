@@ -5,7 +5,7 @@ use std::process::Command;
 use baton_api::{Status, Volume};
 use serde_json::json;
 
-use crate::harness::{GIB, Ran, TestCluster, temporary_folder, wait_until};
+use crate::harness::{GIB, Load, Ran, TestCluster, run, temporary_folder, wait_until};
 
 /// What the page holds after a few seconds at that address, without its script and style.
 fn render(cluster: &TestCluster, fragment: &str) -> String {
@@ -61,6 +61,26 @@ fn the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are() {
         assert!(page.contains(expected), "{expected} is not in {page}");
     }
     assert!(page.matches('<').count() < 1000, "the page grows with the volumes");
+}
+
+#[test]
+fn the_latency_shown_is_what_vms_wait_and_none_while_they_are_idle() {
+    const DELAY_MS: u64 = 30;
+    let cluster = TestCluster::start();
+    let load = Load::start(&cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"]);
+    let writes = || cluster.api.get("status").ok::<Status>().latency.writes;
+    for node in ["n1", "n2", "n3"] {
+        let url = cluster.process(node).url(&format!("/faults/disk-delay?ms={DELAY_MS}"));
+        run(&format!("curl -fsS --noproxy * -X POST {url}")).ok();
+    }
+    wait_until("the delay showed", || writes().is_some_and(|it| it.p50_us >= DELAY_MS * 1000));
+    assert!(cluster.baton("status").ok().contains("p99"));
+    let page = render(&cluster, &format!("token={}", cluster.manifest().read_token));
+    let (_, median) = page.split_once("id=\"writes\"").unwrap().1.split_once(">median ").unwrap();
+    assert!(median.split_once(" ms").unwrap().0.parse::<u64>().unwrap() >= DELAY_MS, "{page}");
+
+    load.stop();
+    wait_until("no latency showed", || writes().is_none());
 }
 
 #[test]

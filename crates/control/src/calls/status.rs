@@ -57,6 +57,7 @@ impl Controller {
             unavailable,
             rebuilding,
             migrations,
+            latency: self.waits.summary(),
         };
         let mut problems = self.volume_problems(&status);
         problems.extend(self.node_problems(&status.nodes));

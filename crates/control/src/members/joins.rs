@@ -57,6 +57,9 @@ impl Controller {
                     });
                     joins.send_replace(generations);
                 }
+                Notice::Said(Party::Host(host), _, AdminMessage::Latencies(report)) => {
+                    self.waits.note(host, report);
+                }
                 Notice::Said(_, member, _) => tracing::warn!(%member, "a message out of place"),
                 Notice::Left(Party::Shard(shard)) => self.fleet.note_gone(shard),
                 Notice::Left(_) => {}
@@ -69,6 +72,7 @@ impl Controller {
         loop {
             tokio::time::sleep(REPORT_INTERVAL).await;
             self.fleet.note_silences();
+            self.waits.digest();
             self.update_gauges();
             self.marks.save().await;
         }

@@ -3,12 +3,14 @@
 mod fleet;
 mod history;
 mod joins;
+mod latency;
 mod links;
 mod marks;
 mod roster;
 mod targets;
 
 pub use fleet::Fleet;
+pub use latency::Waits;
 pub use links::{Links, Notice};
 pub use marks::Marks;
 pub use roster::Roster;
