@@ -71,6 +71,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     let is_ready = ready.clone();
     let monitor = Monitor::new(registry, move || is_ready.load(Ordering::Relaxed));
     monitor.serve(at(config.metrics_port)).map_err(listening(config.metrics_port))?;
+    baton_daemon::announce_start();
 
     let catalog = if config.etcd.is_empty() {
         Catalog::embedded(&folder.path().join("catalog.redb"))?

@@ -5,3 +5,10 @@ mod monitor;
 
 pub use folder::{DataFolder, FolderError, Problem, write_atomically};
 pub use monitor::{Monitor, Response};
+
+/// Tells systemd, if it started this process, that the config is good, and that an agent's
+/// exports are open. It must not wait for any other member: they may start in any order.
+pub fn announce_start() {
+    // If this fails, systemd says that the start has timed out.
+    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
+}

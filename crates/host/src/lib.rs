@@ -61,6 +61,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let cluster = credentials.cluster().to_string();
     let _claimed = DataFolder::claim(&config.data, &cluster, &config.name, FORMAT_VERSION)?;
     let mut server = Server::new(&config, &credentials)?;
+    baton_daemon::announce_start();
     loop {
         server.turn()?;
     }

@@ -78,6 +78,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let drivers = (0..config.cores).map(bind).collect::<Result<Vec<_>, _>>()?;
     let delay = Delay::default();
     monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), delay.clone())?;
+    baton_daemon::announce_start();
 
     let (failures, first_failure) = mpsc::channel();
     for (index, driver) in (0..).zip(drivers) {
