@@ -133,6 +133,10 @@ pub enum Action {
         pick: Option<Pick>,
         delay_ms: u64,
     },
+    Restart {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+    },
     KillAgent {
         hosts: usize,
     },
@@ -298,6 +302,7 @@ impl Event {
             }
             Action::Zombie { .. } => touches(hosts > 0).and(may_move()),
             Action::Cut { .. } => touches(nodes > usize::from(hosts == 0)),
+            Action::Restart { .. } => has_no_length.and(touches(nodes > 0)),
             Action::KillControl {} => Ok(()),
             Action::Pileup { republish, ownership: 0 } => has_no_length.and(touches(republish > 0)),
             Action::Pileup { .. } => has_no_length.and(may_move()),
@@ -317,6 +322,7 @@ impl Action {
             Self::Kill { .. } => "kill",
             Self::Pause { .. } => "pause",
             Self::SlowDisk { .. } => "slow_disk",
+            Self::Restart { .. } => "restart",
             Self::KillAgent { .. } => "kill_agent",
             Self::KillControl {} => "kill_control",
             Self::Pileup { .. } => "pileup",
@@ -342,6 +348,7 @@ impl Action {
             | Self::Cut { nodes, pick, .. }
             | Self::Kill { nodes, pick, .. }
             | Self::Pause { nodes, pick }
+            | Self::Restart { nodes, pick }
             | Self::SlowDisk { nodes, pick, .. } => (nodes, pick),
             _ => (None, None),
         }

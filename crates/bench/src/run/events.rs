@@ -1,4 +1,4 @@
-//! The workload's events: whom each one befalls, and the three that are no faults.
+//! The workload's events: whom each one befalls, and the three that only move VMs or make calls.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -86,6 +86,7 @@ impl Run {
             Action::Pileup { republish, ownership } => {
                 self.pileup(scene, republish, ownership).await?;
             }
+            Action::Restart { .. } => self.restart_in_turn(&scene.nodes).await?,
             _ => fault_end = Some(self.inflict(scene).await?),
         }
         happening.to_s = match fault_end {

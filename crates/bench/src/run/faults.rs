@@ -213,6 +213,12 @@ impl Run {
         self.hold(role, indexes, hold, -1).await
     }
 
+    pub async fn restart_node(&self, node: usize) -> Result<(), Error> {
+        let kill = Holds { kills: 1, ..Holds::default() };
+        self.hold(Role::Node, &[node], kill, 1).await?;
+        self.hold(Role::Node, &[node], kill, -1).await
+    }
+
     /// When a fault that begins now ends.
     fn end_of(&self, event: &Event) -> Micros {
         event.for_s.map_or(self.timed().end, |for_s| self.clock.now() + micros(for_s))

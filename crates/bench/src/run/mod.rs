@@ -9,6 +9,7 @@
 mod events;
 mod faults;
 mod fleet;
+mod maintenance;
 mod moves;
 mod network;
 mod scratch;

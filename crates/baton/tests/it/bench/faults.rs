@@ -44,6 +44,11 @@ fn nothing_is_lost_with_a_node_that_never_returns() {
 }
 
 #[test]
+fn a_rolling_restart_moves_a_target_once_for_each_node_at_most() {
+    survives("rolling-restart", 1..=3);
+}
+
+#[test]
 fn a_target_that_restarts_during_a_total_glitch_is_replaced_once() {
     survives("killed-in-a-glitch", 1..=1);
 }
