@@ -17,6 +17,16 @@ acknowledged write or to read a stale one was found. Each bug below has a test t
    from no host. Now what has waited 3 s is dropped when memory is short, and its log isn't charged.
    `Route` in place of silence would have had the host resend everything at once, again and again.
    Dropping only old reads was not enough: each batch of resends took their place for 3 s more.
+6. **Any host could load another's disks,** since its writes were fenced only after their turn in the
+   log. A target now refuses a grant that it has never heard of, as it does for a read: from applied
+   state, once its epoch is confirmed. A former owner's writes still take their turn, because only
+   the log can tell a late write from the resend of one that landed.
+7. **Any host could keep a controller busy** by joining over and over: each join had the directory
+   sent and the catalog read. The directory now goes once for each connection, and only a host's
+   latest join is heeded, once a second at most. Closing the connection would only have turned a
+   flood of joins into one of handshakes.
+
+The tests of the last two were written with their fixes, and were not run without them.
 
 ## Seen, and left
 
@@ -25,6 +35,4 @@ acknowledged write or to read a stale one was found. Each bug below has a test t
   that return together can serve the old history until the new target reaches them.
 - A host can stop a volume that it holds, is offered, or has just lost, by claiming to have seen an
   entry that doesn't exist. It takes a restart of the target's node to undo.
-- A host can send writes to a volume that isn't its own. They are fenced, but only after they have
-  taken their turn in its log. It can also keep a controller busy by joining over and over.
 - A controller that has lost its catalog still vouches for disks, of which it knows nothing.

@@ -80,9 +80,9 @@ its etcd member were cut off for 10 s. Through another controller, the slowest m
 - **A node with no byte left can't help itself.** Its volumes were deleted, but it stayed full, since
   it could not commit that. It tried 50 times a second on each shard and logged each failure: 4,500
   lines in 80 s. It was healthy within 3 s of our deleting the other program's files. The guide now
-  says so. The log is still noisy.
+  says so. The log has since been quietened ([operating.md](operating.md)).
 - **The benchmark calls only the first controller.** With that one cut off for 7 s, a move took 11 s.
-  The command line tries each in turn, but the API's client library knows one URL. Left, and
-  documented.
+  The command line tries each in turn, but the API's client library knew one URL. It has since
+  learnt to turn to the next.
 - **The guide** took the group `kvm` for granted, and the benchmark's example gave a worker the wrong
   metrics ports. Everything else worked as written.

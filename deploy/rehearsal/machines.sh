@@ -30,6 +30,7 @@ make_disk() {
     local root=$1 name
     ssh-keygen -q -N '' -t ed25519 -f "$work/key"
     install -D -m 600 "$work/key.pub" "$root/root/.ssh/authorized_keys"
+    echo 'UsePAM no' >"$root/etc/ssh/sshd_config.d/quick.conf"
     echo '127.0.0.1 localhost' >"$root/etc/hosts"
     for name in "${machines[@]}"; do
         echo "$(address "$name") $name" >>"$root/etc/hosts"
@@ -52,17 +53,19 @@ lay_cables() {
         truncate -s 4G "$work/$name.data"
         printf 'Host %s\n  HostName %s\n' "$name" "$(address "$name")"
     done >"$work/ssh.conf"
-    printf 'Host *\n  %s\n' "User root" "IdentityFile $work/key" "ConnectTimeout 10" "LogLevel error" \
+    printf 'Host *\n  %s\n' "User root" "IdentityFile $work/key" "ConnectTimeout 60" "LogLevel error" \
         "StrictHostKeyChecking no" "UserKnownHostsFile /dev/null" >>"$work/ssh.conf"
     # virsh runs ssh too.
     install -D /dev/stdin "$work/bin/ssh" <<<$'#!/bin/sh\n'"exec /usr/bin/ssh -F $work/ssh.conf \"\$@\""
 }
 
 power_on() {
-    local name=$1
-    qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 1G -nodefaults -display none \
+    # Under emulation, any other clock takes longer to read than all else that a node does.
+    local name=$1 options='root=/dev/vda rw console=ttyS0 quiet mitigations=off tsc=reliable'
+    [[ $name == h* ]] || options+=' systemd.mask=libvirtd.service systemd.mask=libvirt-guests.service'
+    qemu-system-x86_64 -accel tcg,tb-size=256 -cpu Westmere -m 640M -nodefaults -display none \
         -kernel "$work/vmlinuz" -initrd "$work/initrd.img" \
-        -append "root=/dev/vda rw console=ttyS0 mitigations=off systemd.hostname=$name" \
+        -append "$options clocksource=tsc systemd.hostname=$name" \
         -chardev "file,id=console,path=$work/$name.console,append=on" -serial chardev:console \
         -drive "if=virtio,file=$work/$name.qcow2" -drive "if=virtio,format=raw,file=$work/$name.data" \
         -nic "tap,model=virtio-net-pci,ifname=$name,script=no,downscript=no,mac=$(mac "$name")" &

@@ -288,6 +288,22 @@ fn a_revoked_controller_stops_and_its_key_opens_no_member() {
 }
 
 #[test]
+fn the_only_controller_takes_a_new_name_and_revokes_its_old_one() {
+    let cluster = TestCluster::start();
+    let (volume, _) = victim(&cluster);
+    let old = cluster.process("c1");
+    old.stop().unwrap();
+    issue(&cluster, "authority", "control c2 --also-named localhost");
+    let path = cluster.dir().join("config/c1.toml");
+    let config = fs::read_to_string(&path).unwrap().replace("credentials/c1", "intruder");
+    fs::write(path, config.replace("\"c1\"", "\"c2\"")).unwrap();
+    fs::remove_file(old.entry().data.join("baton.toml")).unwrap();
+    cluster.revive("c1");
+    cluster.baton("cert revoke control c1").ok();
+    wait_until("the members were back", || cluster.api.volume("disk") == volume);
+}
+
+#[test]
 fn the_api_wants_a_token_and_lets_a_reader_only_read() {
     let cluster = TestCluster::start();
     let (volume, _) = victim(&cluster);
