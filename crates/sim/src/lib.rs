@@ -33,4 +33,4 @@ pub use guest::{Load, Verb};
 pub use network::Pid;
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};
-pub use world::{Backup, Fault, Shape, World};
+pub use world::{Backup, Fault, Shape, World, shard_of};

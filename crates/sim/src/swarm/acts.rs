@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use baton_proto::{NodeId, Op, ShardId, VolumeId};
+use baton_proto::{Op, VolumeId};
 use strum::VariantArray;
 
 use super::{Swarm, some_nodes};
 use crate::check::Verdict;
 use crate::dice::{ms, us};
 use crate::guest::{BLOCK_SECTORS, VOLUME_BLOCKS};
-use crate::{Ailments, Fault, Load, Pid, Plan, Verb};
+use crate::{Ailments, Fault, Load, Pid, Plan, Verb, shard_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, VariantArray)]
 pub enum Act {
@@ -201,8 +201,7 @@ impl Swarm {
             Act::Reattach => world.begin(vm, host, Plan::Attach),
             Act::Place => world.place(volume, some_nodes(dice, world.node_pids().end)),
             Act::HandOver => {
-                let shard = ShardId { node: NodeId(node as u64), index: 0 };
-                world.ask(volume, Op::HandOver { to: dice.percent(50).then_some(shard) });
+                world.ask(volume, Op::HandOver { to: dice.percent(50).then_some(shard_of(node)) });
             }
             _ => (0..dice.within(1..=5)).for_each(|_| world.repeat_an_old_call()),
         }

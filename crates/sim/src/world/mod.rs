@@ -72,9 +72,9 @@ pub struct World {
 
 impl World {
     fn empty(mut dice: Dice, &Shape { nodes, hosts, memory, .. }: &Shape, trace: Trace) -> Self {
-        let shard = |n| ShardId { node: NodeId(n as u64), index: 0 };
-        let nodes: Vec<_> =
-            (0..nodes).map(|n| Node::new(shard(n), dice.fork(), memory, Config::tiny())).collect();
+        let nodes: Vec<_> = (0..nodes)
+            .map(|n| Node::new(shard_of(n), dice.fork(), memory, Config::tiny()))
+            .collect();
         let host_ids = (nodes.len()..).take(hosts).map(|pid| HostId(pid as u64));
         let hosts: Vec<_> = host_ids.map(|id| Host::new(id, dice.fork())).collect();
         let parties = (nodes.iter().map(|node| Party::Shard(node.id)))
@@ -264,4 +264,8 @@ impl World {
 
 fn pid_of(shard: ShardId) -> Pid {
     shard.node.0 as Pid
+}
+
+pub fn shard_of(node: Pid) -> ShardId {
+    ShardId { node: NodeId(node as u64), index: 0 }
 }

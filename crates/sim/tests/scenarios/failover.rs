@@ -1,6 +1,7 @@
 //! Losing the target: one change, and a short stall.
 
-use baton_sim::{Fault, Kind};
+use baton_proto::Op;
+use baton_sim::{Fault, Kind, Verb, shard_of};
 
 use super::*;
 
@@ -121,6 +122,23 @@ fn a_power_cut_on_every_machine_loses_no_acknowledged_write() {
             world.run_for(ms(2500))?;
             assert_stall(world, ms(200) + STALL_MAX);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_once_stood_in_vain_takes_over_when_it_is_told_to() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        world.run_for(ms(3000))?;
+        world.partition(&[TARGET], &[1], ms(1500));
+        world.run_for(ms(4000))?;
+        assert!(world.take_traffic().messages(Kind::Canvass) > 0);
+        world.ask(LEAD, Op::HandOver { to: Some(shard_of(1)) });
+        world.run_for(ms(100))?;
+        world.request(Verb::Write, LEAD, 0..8);
+        drain(world, ms(100))?;
+        assert_eq!(world.targets(LEAD), [TARGET, 1]);
         Ok(())
     });
 }

@@ -49,6 +49,12 @@ impl Replica {
                 election.hear_target(cx, group, from, sender);
                 catch_up::install(cx, group, from, snapshot);
             }
+            (Body::TakeOver, None) if epoch == group.epoch() => {
+                // A pre-vote that nobody answers never ends, and the library takes this only from
+                // a follower.
+                group.follow(cx, epoch, from);
+                group.receive(cx, Envelope { body: Body::TakeOver, ..envelope });
+            }
             (body @ Body::Append { .. }, _) => {
                 self.handle_append(cx, sender, Envelope { body, ..envelope });
             }
