@@ -240,9 +240,7 @@ impl<D: Disk> Store for LogStore<D> {
 
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap {
         let volume = self.tables.volume(volume);
-        let changed = volume.map.rows(..).filter(|(_, row)| row.version > index);
-        let changed = RoaringBitmap::from_sorted_iter(changed.map(|(extent, _)| extent));
-        changed.expect("rows are in order") | volume.replica.flaws.extents()
+        RoaringBitmap::from_iter(volume.map.changed_since(index)) | volume.replica.flaws.extents()
     }
 
     fn flawed_extents(&self, volume: VolumeId) -> u64 {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::flaws::Flaws;
+use crate::flaws::{Flaws, union};
 use crate::layout::Location;
 use crate::map::{Base, Cache, Map, Place, Row, Slot};
 use crate::segments::{Account, Ledger};
@@ -107,7 +107,7 @@ impl Volume {
 
     /// Gives the extent a map that already takes in all its deltas.
     pub fn rebase(&mut self, extent: Extent, base: Base, mapped: u16, account: &mut Account) {
-        let version = self.map.row(extent).version;
+        let version = self.map.version(extent);
         if let Base::Page(old) = self.map.rebase(extent, Row { base, version, mapped }).base {
             account.lose(old.location);
         }
@@ -116,15 +116,17 @@ impl Volume {
         }
     }
 
-    /// Without its page, an extent may lack any write that was ever made to it.
+    /// Without its page, an extent may lack any write up to the latest that the page had. The gap
+    /// goes no further, so that a replica which has missed the writes since can still fill it.
     pub fn lose_page(&mut self, extent: Extent, cache: &Cache, ledger: &mut Ledger) {
+        let mut gaps = self.replica.flaws.gaps(extent);
+        gaps.push(1..self.map.row(extent).version.min(self.replica.applied()) + 1);
         let mut known = self.map.changes(extent);
         let damaged = self.replica.flaws.damaged(extent);
         known.extend(damaged.map(|(block, version)| (block, Slot::damaged(version))));
         self.blank(extent, 0, ledger);
         self.map.put(extent, known.into_iter(), cache, &mut ledger.account(extent));
-        let history = 1..self.replica.applied() + 1;
-        self.replica.flaws.set_gaps(extent, vec![history]);
+        self.replica.flaws.set_gaps(extent, union(gaps));
     }
 
     /// Runs that cover all of `blocks` that may be other than zeros.
@@ -157,7 +159,7 @@ impl Volume {
         let zeros = Slot::zeros(version);
         for extent in &self.known_extents(blocks) {
             let whole = within(blocks, extent).len() == EXTENT_BLOCKS as usize;
-            if whole && self.map.row(extent).version <= version {
+            if whole && self.map.version(extent) <= version {
                 for (block, _) in self.replica.flaws.damaged(extent).collect::<Vec<_>>() {
                     self.replica.flaws.observe(extent, block, zeros);
                 }
@@ -169,7 +171,7 @@ impl Volume {
     }
 
     fn blank(&mut self, extent: Extent, blank: Index, ledger: &mut Ledger) {
-        let version = self.map.row(extent).version.max(blank);
+        let version = self.map.version(extent).max(blank);
         let old = self.map.rebase(extent, Row { base: Base::Blank(blank), version, mapped: 0 });
         ledger.write_off(u64::from(old.mapped) + u64::from(matches!(old.base, Base::Page(_))));
     }

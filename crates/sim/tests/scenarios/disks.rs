@@ -191,3 +191,33 @@ fn a_read_that_meets_flipped_bits_on_the_target_is_answered_from_another_replica
         Ok(())
     });
 }
+
+/// No entry is lost: node 1 has all that the page had, and node 2 still has the trims since.
+#[test]
+fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        // A checkpoint puts all of that in pages, and the next is then a long way off.
+        let stats = |world: &World| *world.shard(2).expect("it runs").store().stats();
+        let checkpoints = stats(world).checkpoints;
+        while stats(world).checkpoints == checkpoints {
+            world.request(Verb::Write, VolumeId(2), 0..64);
+            world.run_for(ms(100))?;
+        }
+        let pages_written = stats(world).pages_written;
+        world.inflict(Fault::PowerOff(1), ms(4000));
+        for extent in 0..2 {
+            world.request(Verb::Trim, LEAD, extent * EXTENT_SECTORS..extent * EXTENT_SECTORS + 8);
+        }
+        world.run_for(ms(3000))?;
+        assert_eq!(stats(world).pages_written, pages_written, "the trims are in pages too");
+        world.wipe(TARGET, ms(2000));
+        world.inflict(Fault::Kill(2), ms(1));
+        world.fail_reads(2, 100, ms(500));
+        let is_lost = |w: &World| w.shard(2).is_some_and(|s| s.store().flawed_extents(LEAD) > 0);
+        assert!(world.run_until(ms(500), is_lost)? && stats(world).damaged_pages > 0);
+        world.inflict(Fault::Disk(2, Ailments::default()), ms(0));
+        wait(world, ms(10_000), "the replicas are whole", is_whole)
+    });
+}

@@ -44,7 +44,7 @@ pub struct Size {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Row {
     pub base: Base,
-    /// The highest of its blocks'.
+    /// The highest in its base. Its deltas may have higher ones.
     pub version: Index,
     /// Blocks with data. One that is under a blind delta may count twice.
     pub mapped: u16,
@@ -133,6 +133,19 @@ impl Map {
         self.rows.get(&extent).unwrap_or(&Row::NEW)
     }
 
+    /// The highest of the extent's blocks'.
+    pub fn version(&self, extent: Extent) -> Index {
+        let deltas = self.deltas.get(&extent).into_iter().flatten();
+        deltas.map(|delta| delta.slot.version).fold(self.row(extent).version, Index::max)
+    }
+
+    /// The extents that have a block of a later version than `index`.
+    pub fn changed_since(&self, index: Index) -> impl Iterator<Item = Extent> {
+        let bases = self.rows(..).filter(move |(_, row)| row.version > index);
+        let deltas = self.dirty(0).filter(move |&extent| self.version(extent) > index);
+        bases.map(|(extent, _)| extent).chain(deltas)
+    }
+
     /// The extents that have deltas.
     pub fn dirty(&self, from: Extent) -> impl Iterator<Item = Extent> {
         self.deltas.range(from..).map(|(extent, _)| *extent)
@@ -172,7 +185,6 @@ impl Map {
                 row.lose(old, account);
             }
             row.gain(slot, account);
-            row.version = row.version.max(slot.version);
             match found {
                 Ok(at) => deltas[at].slot = slot,
                 Err(at) => deltas.insert(at, Delta { block, slot, blind: old.is_none() }),

@@ -76,10 +76,12 @@ fn the_scrub_finds_damage_that_no_one_reads() {
 }
 
 #[test]
-fn a_damaged_page_becomes_a_gap_over_the_whole_history() {
+fn a_damaged_page_becomes_a_gap_that_a_replica_without_the_later_writes_can_fill() {
     let [mut rig, mut peer] = [(); 2].map(|()| with_two_writes());
+    let history = 1..rig.next_index(VOLUME);
     pass_a_checkpoint(&mut rig);
-    pass_a_checkpoint(&mut peer);
+    rig.write(VOLUME, FIRST, 30);
+    rig.flush();
     let mut rig = rig
         .restart(|disk| {
             // The page is the one block that starts with the first block's checksum.
@@ -89,9 +91,9 @@ fn a_damaged_page_becomes_a_gap_over_the_whole_history() {
         })
         .unwrap();
     assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
-    let history = 1..rig.next_index(VOLUME);
     assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().gaps, [history]);
     repair(&mut rig, &mut peer);
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(30, 4)));
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
 }
 
