@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use baton_net::Credentials;
-use baton_proto::{Identity, Role};
+use baton_proto::Role;
 use serde::de::DeserializeOwned;
 
 use crate::error::Error;
@@ -23,7 +23,7 @@ pub enum Verb {
         #[command(flatten)]
         logging: Box<Logging>,
     },
-    /// Check a config file and the certificate that it names, and start nothing
+    /// Check a config file and the certificates that it names, and start nothing
     Check {
         /// Its settings, in TOML; deploy/config has an example for each role
         #[arg(long, value_name = "FILE")]
@@ -65,24 +65,11 @@ fn serve(role: Role, config: &Path) -> Outcome<()> {
 }
 
 fn check(role: Role, config: &Path) -> Outcome<Credentials> {
-    let (name, credentials) = match role {
-        Role::Node => {
-            let config: baton_node::Config = load_config(config)?;
-            config.check()?;
-            (config.name, config.credentials)
-        }
-        Role::Host => {
-            let config: baton_host::Config = load_config(config)?;
-            config.check()?;
-            (config.name, config.credentials)
-        }
-        Role::Control => {
-            let config: baton_control::Config = load_config(config)?;
-            config.check()?;
-            (config.name, config.credentials)
-        }
-    };
-    Ok(Credentials::load_as(&credentials, &Identity::new(role, name))?)
+    match role {
+        Role::Node => Ok(baton_node::check(&load_config(config)?)?),
+        Role::Host => Ok(baton_host::check(&load_config(config)?)?),
+        Role::Control => Ok(baton_control::check(&load_config(config)?)?),
+    }
 }
 
 fn load_config<T: DeserializeOwned>(path: &Path) -> Outcome<T> {

@@ -22,4 +22,4 @@ mod tls;
 mod upkeep;
 
 pub use config::*;
-pub use process::{Error, run};
+pub use process::{Error, check, run};

@@ -48,18 +48,23 @@ pub enum Error {
     Stopped,
 }
 
+/// Finds what can be found wrong without starting anything.
+pub fn check(config: &Config) -> Result<Credentials, Error> {
+    config.check()?;
+    config.etcd_credentials.as_deref().map(tls::for_etcd).transpose()?;
+    Ok(Credentials::load_as(&config.credentials, &Identity::new(Role::Control, &config.name))?)
+}
+
 /// Serves until the process is ended. It needs no orderly shutdown.
 pub fn run(config: Config) -> Result<(), Error> {
-    config.check()?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(THREADS).enable_all().build().map_err(Error::Threads)?;
     runtime.block_on(serve(config))
 }
 
 async fn serve(config: Config) -> Result<(), Error> {
-    let identity = Identity::new(Role::Control, &config.name);
-    let credentials = Credentials::load_as(&config.credentials, &identity)?;
-    let cluster = credentials.cluster().to_string();
+    let credentials = check(&config)?;
+    let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder =
         DataFolder::claim(&config.data, &cluster, &identity.to_string(), Format::CURRENT.0)?;
     let at = |port| SocketAddr::new(config.address, port);
@@ -107,7 +112,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
     tokio::select! {
         biased;
-        () = controller.follow_roster() => Err(Error::Revoked(identity)),
+        () = controller.follow_roster() => Err(Error::Revoked(identity.clone())),
         served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
             served.map_err(listening(config.api_port))
         }

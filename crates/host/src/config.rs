@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
+use nix::unistd::Group;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ pub enum ConfigError {
     MetricsPort,
     #[error("`socket_group` needs `sockets` too: a folder that the group can reach")]
     GroupWithoutFolder,
+    #[error("`socket_group` is {0:?}, but this machine has no such group")]
+    UnknownGroup(String),
 }
 
 impl Config {
@@ -46,7 +49,14 @@ impl Config {
         } else if self.socket_group.is_some() && self.sockets.is_none() {
             Err(ConfigError::GroupWithoutFolder)
         } else {
-            Ok(())
+            self.socket_group_id().map(drop)
         }
+    }
+
+    pub(crate) fn socket_group_id(&self) -> Result<Option<u32>, ConfigError> {
+        let Some(group) = &self.socket_group else { return Ok(None) };
+        let by_name = || Some(Group::from_name(group).ok()??.gid.as_raw());
+        let id = group.parse().ok().or_else(by_name);
+        id.map(Some).ok_or_else(|| ConfigError::UnknownGroup(group.clone()))
     }
 }

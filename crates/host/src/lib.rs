@@ -42,7 +42,7 @@ pub enum Error {
     #[error("can't keep sockets in {}: {source}", folder.display())]
     Sockets { folder: PathBuf, source: io::Error },
     #[error(
-        "can't restore the exports in {}: {source}; without that file, a controller sends them anew",
+        "can't restore the exports in {}.*: {source}; without those, a controller sends them anew",
         path.display()
     )]
     Exports { path: PathBuf, source: io::Error },
@@ -52,12 +52,16 @@ pub enum Error {
     Poll(#[from] io::Error),
 }
 
+/// Finds what can be found wrong without starting anything.
+pub fn check(config: &Config) -> Result<Credentials, Error> {
+    config.check()?;
+    Ok(Credentials::load_as(&config.credentials, &Identity::new(Role::Host, &config.name))?)
+}
+
 /// Serves until the process is ended. There is nothing to do first: what was acknowledged is on
 /// the replicas, and clients send the rest again.
 pub fn run(config: Config) -> Result<(), Error> {
-    config.check()?;
-    let identity = Identity::new(Role::Host, &config.name);
-    let credentials = Credentials::load_as(&config.credentials, &identity)?;
+    let credentials = check(&config)?;
     let cluster = credentials.cluster().to_string();
     let _claimed = DataFolder::claim(&config.data, &cluster, &config.name, FORMAT_VERSION)?;
     let mut server = Server::new(&config, &credentials)?;

@@ -48,7 +48,7 @@ impl Server {
         let mut registry = prometheus_client::registry::Registry::default();
         let metrics = Metrics::new(&mut registry);
         let folder = config.sockets.clone().unwrap_or_else(|| config.data.join("sockets"));
-        let sockets = Sockets::prepare(&folder, config.socket_group.as_deref())
+        let sockets = Sockets::prepare(&folder, config.socket_group_id()?)
             .map_err(|source| Error::Sockets { folder, source })?;
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets, metrics.clone());

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use baton_proto::Generation;
 use mio::net::UnixListener;
-use nix::unistd::{Group, geteuid};
+use nix::unistd::geteuid;
 
 /// What `sockaddr_un` has room for, less the longest name that we give a socket.
 const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.sock".len();
@@ -20,8 +20,7 @@ pub struct Sockets {
 
 impl Sockets {
     /// Readies the folder, and clears it of an earlier run's sockets.
-    pub fn prepare(folder: &Path, group: Option<&str>) -> io::Result<Self> {
-        let group = group.map(group_id).transpose()?;
+    pub fn prepare(folder: &Path, group: Option<u32>) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         restrict(folder, group, 0o750)?;
         for entry in fs::read_dir(folder)? {
@@ -51,14 +50,6 @@ impl Sockets {
     pub fn unlink(&self, generation: Generation) {
         fs::remove_file(self.path(generation)).ok();
     }
-}
-
-fn group_id(group: &str) -> io::Result<u32> {
-    if let Ok(id) = group.parse() {
-        return Ok(id);
-    }
-    let unknown = || io::Error::other(format!("there is no group named {group:?}"));
-    Ok(Group::from_name(group)?.ok_or_else(unknown)?.gid.as_raw())
 }
 
 /// With no group, the owner's part of `mode` alone.
@@ -105,8 +96,8 @@ mod tests {
 
     #[test]
     fn sockets_are_closed_to_other_users_unless_a_group_is_named() {
-        let group = nix::unistd::getegid().to_string();
-        for (group, modes) in [(None, (0o700, 0o600)), (Some(&*group), (0o750, 0o660))] {
+        let group = nix::unistd::getegid().as_raw();
+        for (group, modes) in [(None, (0o700, 0o600)), (Some(group), (0o750, 0o660))] {
             let dir = tempfile::tempdir().unwrap();
             let sockets = Sockets::prepare(dir.path(), group).unwrap();
             sockets.bind(Generation(7)).unwrap();

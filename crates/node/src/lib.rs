@@ -43,8 +43,7 @@ pub enum Error {
     Listen { address: SocketAddr, error: io::Error },
     #[error("can't use {}: {error}", path.display())]
     File { path: PathBuf, error: io::Error },
-    #[error(
-"can't open {}: {error}; {}", path.display(), remedy(error))]
+    #[error("can't open {}: {error}; {}", path.display(), remedy(error))]
     Store { path: PathBuf, error: OpenError },
     #[error("shard {0} has panicked")]
     Panic(u16),
@@ -61,14 +60,18 @@ fn remedy(error: &OpenError) -> &'static str {
     }
 }
 
+/// Finds what can be found wrong without starting anything.
+pub fn check(config: &Config) -> Result<Credentials, Error> {
+    config.check()?;
+    Ok(Credentials::load_as(&config.credentials, &Identity::new(Role::Node, &config.name))?)
+}
+
 /// Runs the node. It returns only if it can't start or a shard fails, and the process must then
 /// end: the other replicas take over at once from a dead node, but must time out a crippled one.
 /// There is no orderly stop, since a node is always ready to be killed.
 pub fn run(config: Config) -> Result<(), Error> {
-    config.check()?;
-    let identity = Identity::new(Role::Node, &config.name);
-    let credentials = Credentials::load_as(&config.credentials, &identity)?;
-    let cluster = credentials.cluster().to_string();
+    let credentials = check(&config)?;
+    let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string(), FOLDER_FORMAT)?;
     check_cores(folder.path(), config.cores)?;
 

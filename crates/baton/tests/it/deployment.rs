@@ -94,7 +94,6 @@ impl Site {
             .replace("ADMIN-TOKEN", TOKEN)
             .replace("READ-TOKEN", "a-read-token-of-good-length");
         fs::write(format!("{dir}/{name}.toml"), config).unwrap();
-        assert!(self.baton(&format!("{role} check --config {name}.toml")).ok().contains("is good"));
 
         let mut commands =
             vec![machine.command(&format!("{BATON} {role} run --config {name}.toml"))];
@@ -104,6 +103,7 @@ impl Site {
             self.baton(&format!("{issue} --also-named {subnet}.{n}")).ok();
             commands.push(etcd(&machine, n));
         }
+        assert!(self.baton(&format!("{role} check --config {name}.toml")).ok().contains("is good"));
         for command in &mut commands {
             self.running.push(Background::spawn(command.current_dir(&self.dir)));
         }
@@ -168,7 +168,9 @@ fn a_config_with_a_mistake_is_refused_and_the_mistake_named() {
         ("node", "cores = 4", "cores = 0", "cores"),
         ("node", "/etc/baton", "/nowhere", "/nowhere/node/ca.pem"),
         ("host", "10.0.0.2:7401", "10.0.0.2", "controllers"),
+        ("host", "kvm", "no-such-group", "no-such-group"),
         ("control", "", "", "token of alice"),
+        ("control", "-TOKEN", "-TOKEN-OF-GOOD-LENGTH", "/etc/baton/etcd/cert.pem"),
     ];
     for (role, good, bad, complaint) in mistakes {
         let config = fs::read_to_string(format!("{DEPLOY}/config/{role}.toml")).unwrap();
