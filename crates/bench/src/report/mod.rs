@@ -34,6 +34,7 @@ pub struct Findings {
     pub target_changes: Vec<Option<Micros>>,
     pub max_target_changes: usize,
     pub epoch_rises: u64,
+    pub targets: BTreeMap<String, Targets>,
     /// At the start of the timed part, and at its end.
     pub usage: Option<(Usages, Usages)>,
     pub peak_disk_bytes: Option<u64>,
@@ -65,6 +66,7 @@ pub struct Report {
     target_changes: usize,
     max_target_changes: usize,
     epoch_rises: u64,
+    targets: BTreeMap<String, Targets>,
     fenced_writes: u64,
     errors: u64,
     errors_by_kind: BTreeMap<String, u64>,
@@ -99,6 +101,15 @@ pub struct Moves {
     pub finished: u64,
     pub aborted: u64,
     pub failed: u64,
+}
+
+/// The targets that one node held before the load.
+#[derive(Default, Serialize)]
+pub struct Targets {
+    pub held: usize,
+    pub changed: usize,
+    /// As the volumes' histories give them, each with its count.
+    pub reasons: BTreeMap<String, usize>,
 }
 
 /// Unknown for a cluster that the run did not start.
@@ -196,6 +207,7 @@ impl Report {
                 .map(|index| Second::of(index, &findings))
                 .collect(),
             handoffs: handoffs.collect(),
+            targets: findings.targets,
             events: findings.happenings,
             violations: findings.violations,
             failures: findings.failures,

@@ -63,6 +63,11 @@ impl Report {
         writeln!(f, "moves    {finished} finished, {aborted} aborted, {failed} failed")?;
         let (changes, most) = (self.target_changes, self.max_target_changes);
         writeln!(f, "targets  {changes} changes, at most {most} on one volume")?;
+        for (node, targets) in self.targets.iter().filter(|(_, targets)| targets.changed > 0) {
+            write!(f, "{:>14} of the {} on {node}", targets.changed, targets.held)?;
+            let commonest = targets.reasons.iter().max_by_key(|(_, count)| **count);
+            writeln!(f, "{}", commonest.map_or(String::new(), |(why, _)| format!(": {why}")))?;
+        }
         writeln!(f, "refused  {fenced_writes} writes of earlier owners; {errors} other errors")?;
         for (kind, count) in &self.errors_by_kind {
             writeln!(f, "{count:>14} × {kind}")?;

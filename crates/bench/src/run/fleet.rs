@@ -46,6 +46,8 @@ pub struct Volume {
     size: u64,
     /// As its replicas last told it.
     pub epoch: Cell<u64>,
+    /// The target's node.
+    pub target: RefCell<String>,
     pub replicas: RefCell<Vec<usize>>,
 }
 
@@ -87,8 +89,8 @@ impl Fleet {
 
                 let name = format!("{prefix}vm{id}");
                 let volume = |(disk, size)| {
-                    let (epoch, replicas) = Default::default();
-                    Volume { name: format!("{name}-d{disk}"), size, epoch, replicas }
+                    let (epoch, target, replicas) = Default::default();
+                    Volume { name: format!("{name}-d{disk}"), size, epoch, target, replicas }
                 };
                 let (volumes, host) =
                     (spec.volumes().enumerate().map(volume).collect(), host.into());
@@ -151,11 +153,12 @@ impl Run {
         self.for_each_vm(async |vm| self.owners(vm).await.map(drop)).await
     }
 
-    /// Each volume's owner, as its replicas tell it. Notes its epoch and replicas too.
+    /// Each volume's owner, as its replicas tell it. Notes its epoch, target and replicas too.
     pub async fn owners(&self, vm: &Vm) -> Result<Vec<Option<String>>, Error> {
         let describe = async |volume: &Volume| loop {
             let described = self.stage.api.volume(&volume.name).await?;
-            if described.target.is_some() {
+            if let Some(target) = described.target {
+                volume.target.replace(target);
                 let node = |name| self.stage.nodes.iter().position(|node| node == name);
                 volume
                     .replicas

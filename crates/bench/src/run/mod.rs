@@ -14,6 +14,7 @@ mod moves;
 mod network;
 mod scratch;
 mod stage;
+mod targets;
 mod watch;
 mod workers;
 
@@ -30,7 +31,7 @@ use futures_util::future::try_join_all;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
-use crate::check::epochs::{self, Service};
+use crate::check::epochs::Service;
 use crate::check::{Context, Violation};
 use crate::clock::{Clock, Micros, SECOND, micros};
 use crate::error::Doing;
@@ -151,7 +152,7 @@ impl Run {
         if is_filled {
             self.describe_fleet().await?;
         }
-        let before: Vec<_> = self.fleet.volumes().map(|volume| volume.epoch.get()).collect();
+        let before = self.targets();
 
         let is_answered = is_filled && self.load().await? && self.read_back().await?;
         let ended = self.clock.now();
@@ -162,7 +163,7 @@ impl Run {
             self.note_failure("describing the volumes", self.describe_fleet().await);
         }
         self.gather_services(0..self.stage.hosts.len()).await;
-        self.judge_targets(&before);
+        self.judge_targets(&before).await;
         self.judge_histories(ended).await
     }
 
@@ -205,19 +206,6 @@ impl Run {
         self.watch.phase("reading everything back");
         self.workers.order_all(Order::ReadBack).await?;
         self.settle().await
-    }
-
-    fn judge_targets(&self, epochs_before: &[u64]) {
-        let (services, mut findings) = (self.services.borrow(), self.findings.borrow_mut());
-        for (volume, &before) in self.fleet.volumes().zip(epochs_before) {
-            let services = services.get(&volume.name).map_or(&[][..], Vec::as_slice);
-            findings.violations.extend(epochs::check(services));
-            let changes =
-                epochs::changes(before, volume.epoch.get(), services, findings.timed.start);
-            findings.max_target_changes = findings.max_target_changes.max(changes.len());
-            findings.target_changes.extend(changes);
-            findings.epoch_rises += volume.epoch.get().saturating_sub(before);
-        }
     }
 
     async fn judge_histories(&self, ended: Micros) -> Result<(), Error> {
