@@ -23,6 +23,10 @@ use crate::{NEVER, entropy};
 
 /// TCP would repeat a lost SYN only after a second, and then ever more rarely.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
+/// When many dials go unanswered, the fault is probably one and the same. They take turns at this
+/// pace, and the first that gets through sets all the others going.
+const SILENT_PACE: Duration = Duration::from_millis(70);
+const CONNECT_PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// The wait doubles from nothing, since a dying process may still accept the first dial.
 const BACKOFF_MIN: Duration = Duration::from_millis(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(128);
@@ -50,6 +54,8 @@ struct Dial {
     failures: u32,
     /// Connections in a row that were up only briefly.
     flaps: u32,
+    /// Its last connect had no answer.
+    silent: bool,
 }
 
 pub(crate) struct Dials {
@@ -57,6 +63,10 @@ pub(crate) struct Dials {
     connecting: FxHashMap<Token, Goal>,
     /// Nothing is due before this.
     next: Time,
+    /// The last turn given to a silent dial.
+    last_turn: Time,
+    /// A silent dial has been answered, so the others are due.
+    hasten: bool,
     rng: Pcg32,
 }
 
@@ -70,7 +80,8 @@ pub(crate) enum Connect {
 impl Dials {
     pub fn new() -> Self {
         let rng = Pcg32::seed_from_u64(entropy());
-        Self { dials: FxHashMap::default(), connecting: FxHashMap::default(), next: NEVER, rng }
+        let (dials, connecting) = Default::default();
+        Self { dials, connecting, next: NEVER, last_turn: Time(0), hasten: false, rng }
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -82,7 +93,7 @@ impl Dials {
         let is_new = !self.dials.contains_key(&goal);
         if is_new {
             let state = State::Waiting { until: Time(0) };
-            self.dials.insert(goal, Dial { state, failures: 0, flaps: 0 });
+            self.dials.insert(goal, Dial { state, failures: 0, flaps: 0, silent: false });
             self.next = Time(0);
         }
         is_new
@@ -107,9 +118,13 @@ impl Dials {
         let mut due = Vec::new();
         if now >= self.next {
             self.next = NEVER;
-            for (goal, dial) in &self.dials {
+            let hasten = mem::take(&mut self.hasten);
+            for (goal, dial) in &mut self.dials {
                 match dial.state.deadline() {
-                    deadline if deadline <= now => due.push(*goal),
+                    deadline if deadline <= now || (hasten && dial.silent) => {
+                        dial.silent = !hasten && matches!(dial.state, State::Connecting { .. });
+                        due.push(*goal);
+                    }
                     deadline => self.next = self.next.min(deadline),
                 }
             }
@@ -128,7 +143,11 @@ impl Dials {
     }
 
     pub fn started(&mut self, now: Time, goal: Goal, token: Token, stream: TcpStream) {
-        let until = now + self.jitter(CONNECT_PATIENCE);
+        let mut until = now + self.jitter(CONNECT_PATIENCE);
+        if self.dials[&goal].silent {
+            until = (self.last_turn + SILENT_PACE).clamp(until, now + CONNECT_PATIENCE_MAX);
+            self.last_turn = until;
+        }
         self.set(goal, State::Connecting { token, stream, until });
         self.connecting.insert(token, goal);
     }
@@ -136,6 +155,7 @@ impl Dials {
     /// Looks at a connecting socket that has had an event.
     pub fn finish(&mut self, now: Time, token: Token) -> Option<(Goal, Connect)> {
         let goal = self.connecting.remove(&token)?;
+        self.note_answer(goal);
         let dial = self.dials.get_mut(&goal)?;
         let State::Connecting { stream, .. } = mem::replace(&mut dial.state, State::Open(token))
         else {
@@ -162,6 +182,7 @@ impl Dials {
 
     /// This connection is up, whoever dialled it, so any attempt of ours can end.
     pub fn reached(&mut self, goal: Goal, token: Token) {
+        self.note_answer(goal);
         self.set(goal, State::Open(token));
     }
 
@@ -178,6 +199,13 @@ impl Dials {
             dial.failures = dial.flaps;
         }
         self.back_off(now, goal, if misconduct { MISCONDUCT_BACKOFF } else { Duration::ZERO });
+    }
+
+    /// If it was silent, the way may be open to the others too.
+    fn note_answer(&mut self, goal: Goal) {
+        if self.dials.get_mut(&goal).is_some_and(|dial| mem::take(&mut dial.silent)) {
+            (self.hasten, self.next, self.last_turn) = (true, Time(0), Time(0));
+        }
     }
 
     fn back_off(&mut self, now: Time, goal: Goal, at_least: Duration) {

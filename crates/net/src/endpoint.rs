@@ -223,6 +223,7 @@ impl Endpoint {
     /// Reads a turn's worth: first from shards and controllers, then from hosts in rotation.
     pub fn receive(&mut self, now: Time) {
         self.now = now;
+        let received_before = self.stats.bytes_received;
         for _ in 0..MEMBER_READS_PER_TURN {
             for _ in 0..self.readable.members.len() {
                 let token = self.readable.members.pop_front().expect("it was counted");
@@ -235,7 +236,7 @@ impl Endpoint {
         {
             budget = budget.saturating_sub(self.read(token) + READ_COST_BYTES);
         }
-        self.admit();
+        self.admit((self.stats.bytes_received - received_before) as usize);
         self.sweep();
     }
 

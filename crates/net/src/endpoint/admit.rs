@@ -20,13 +20,17 @@ use crate::{Directory, NEVER, socket};
 
 /// A step of a handshake takes as long as dozens of requests, so a storm of them is spread out.
 const HANDSHAKE_STEPS_PER_TURN: usize = 4;
+/// A turn that has read this much gets one step more, which takes about as long to serve. Otherwise
+/// the first hosts to return from a glitch would make turns so long that the last could not get in.
+const BYTES_PER_STEP: usize = 8 * 1024;
 const ACCEPTS_PER_TURN: usize = 32;
 /// More than this many handshakes wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 1024;
 
 impl Endpoint {
     /// A turn's worth of opening lines.
-    pub(super) fn admit(&mut self) {
+    pub(super) fn admit(&mut self, bytes_read: usize) {
+        let extra = bytes_read / BYTES_PER_STEP;
         for token in mem::take(&mut self.connected) {
             if let Some((goal, connect)) = self.dials.finish(self.now, token) {
                 self.handle_connect(token, goal, connect);
@@ -35,13 +39,13 @@ impl Endpoint {
         for goal in self.dials.take_due(self.now) {
             self.dial(goal);
         }
-        for _ in 0..ACCEPTS_PER_TURN {
+        for _ in 0..ACCEPTS_PER_TURN + extra {
             if self.now < self.accept_at {
                 break;
             }
             self.accept_at = self.accept();
         }
-        for _ in 0..HANDSHAKE_STEPS_PER_TURN {
+        for _ in 0..HANDSHAKE_STEPS_PER_TURN + extra {
             let Some(token) = self.readable.strangers.pop_front() else { break };
             self.read(token);
         }
