@@ -190,11 +190,12 @@ impl Agent {
             self.cx.paths.restart_timers(now);
             self.disks_mut().for_each(|disk| disk.courier.restart_timer(now));
         }
-        let paths_changed = self.cx.paths.take_changed();
-        if paths_changed {
-            self.disks_mut().for_each(|disk| disk.courier.route.hurry());
+        let changed = self.cx.paths.take_changed();
+        for &shard in &changed {
+            let is_up = self.cx.paths.connection(shard).is_some();
+            self.disks_mut().for_each(|disk| disk.courier.route.handle_path(shard, is_up));
         }
-        if paths_changed || self.wake_at.is_some_and(|at| at <= now) {
+        if !changed.is_empty() || self.wake_at.is_some_and(|at| at <= now) {
             self.advance_waiting();
         } else {
             self.advance_stirred();

@@ -36,8 +36,8 @@ pub struct Paths {
     /// Never pruned, since a connection outlives our wish for it.
     paths: FxHashMap<ShardId, Path>,
     wanted: BTreeSet<ShardId>,
-    /// Some shard has been lost or regained.
-    changed: bool,
+    /// The shards that have been lost or regained.
+    changed: Vec<ShardId>,
     outputs: VecDeque<Output>,
 }
 
@@ -80,10 +80,10 @@ impl Paths {
             }
             if now - since >= SILENCE && path.state == State::Up {
                 path.state = State::Silent;
-                self.changed = true;
+                self.changed.push(shard);
             }
         }
-        self.changed
+        !self.changed.is_empty()
     }
 
     pub fn restart_timers(&mut self, now: Time) {
@@ -97,7 +97,7 @@ impl Paths {
         path.waiting_since = path.waiting_since.map(|_| now);
         if path.state == State::Silent {
             path.state = State::Up;
-            self.changed = true;
+            self.changed.push(shard);
         }
     }
 
@@ -116,10 +116,12 @@ impl Paths {
             (Link::Down, _) => before,
             (Link::Refused, _) => State::Refused,
         };
-        self.changed |= link == Link::Up || path.state != before;
+        if link == Link::Up || path.state != before {
+            self.changed.push(shard);
+        }
     }
 
-    pub fn take_changed(&mut self) -> bool {
+    pub fn take_changed(&mut self) -> Vec<ShardId> {
         std::mem::take(&mut self.changed)
     }
 

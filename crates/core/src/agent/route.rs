@@ -4,7 +4,7 @@
 //!            a doubt, or the path is lost            a replica is in touch with
 //!  Direct ─────────────────────────────▶ Unknown ──────────────────────────────▶ Through
 //!    ▲  ◀───────────────────────────────    ▲       a target that we can't reach   │ │
-//!    │    the target speaks for itself,     └──────────────────────────────────────┘ │
+//!    │    the target speaks, reconnects,    └──────────────────────────────────────┘ │
 //!    │    or there is a newer epoch                a doubt, or that path is lost     │
 //!    └───────────────────────────────────────────────────────────────────────────────┘
 //!                               the target is within reach again
@@ -131,7 +131,18 @@ impl Route {
         self.hurry();
     }
 
-    pub fn hurry(&mut self) {
+    /// The path to a shard has been lost or regained. After a glitch the target is most likely
+    /// still the target, and thousands of disks must not ask before they try.
+    pub fn handle_path(&mut self, shard: ShardId, is_up: bool) {
+        if shard == self.target && is_up {
+            self.way = Way::Direct;
+        }
+        if self.shards.contains(&shard) {
+            self.hurry();
+        }
+    }
+
+    fn hurry(&mut self) {
         self.locate_at = Time(0);
     }
 
@@ -139,11 +150,15 @@ impl Route {
     pub fn steer(&mut self, cx: &mut Context) -> (Option<Leg>, Option<Time>) {
         let target_is_quiet = cx.paths.watch(cx.now, self.target);
         let leg = self.leg(cx);
-        if leg.is_some() && !target_is_quiet {
-            return (leg, None);
+        if leg.is_some() {
+            if !target_is_quiet {
+                return (leg, None);
+            }
+            // It is far more often busy, or beyond a glitch, than replaced.
+            self.locate_pause = LOCATE_PAUSE_MAX;
         }
-        self.locate(cx);
-        (leg, Some(self.locate_at))
+        // With nobody to ask there is no timer to set: a path that comes back will hurry us.
+        (leg, self.locate(cx).then_some(self.locate_at))
     }
 
     fn leg(&mut self, cx: &Context) -> Option<Leg> {
@@ -164,7 +179,8 @@ impl Route {
         Some(Leg { shard, connection: connection?, relay })
     }
 
-    fn locate(&mut self, cx: &mut Context) {
+    /// Returns whether any replica is within reach.
+    fn locate(&mut self, cx: &mut Context) -> bool {
         let is_due = self.locate_at <= cx.now;
         for &shard in &self.shards {
             cx.paths.watch(cx.now, shard);
@@ -179,5 +195,6 @@ impl Route {
             self.locate_at = cx.now + self.locate_pause.mul_f64(cx.rng.random_range(0.5..1.0));
             self.locate_pause = self.locate_pause.mul_f64(1.5).min(LOCATE_PAUSE_MAX);
         }
+        self.shards.iter().any(|&shard| cx.paths.connection(shard).is_some())
     }
 }

@@ -95,7 +95,6 @@ fn a_connection_that_comes_right_back_is_not_gone_around() {
     story.link(1, Link::Down);
     story.serve_all();
     story.link(1, Link::Up);
-    story.serve();
     assert_eq!(story.payloads(), ["n1: v1 write#0 0+1"]);
     assert_eq!(story.agent.stats().relayed, 0);
 }
