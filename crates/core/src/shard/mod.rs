@@ -199,6 +199,7 @@ impl<S: Store + 'static> Shard<S> {
     /// Gives an event to a replica, if there is one here, and then sees to its fate.
     fn with(&mut self, volume: VolumeId, event: impl FnOnce(&mut Replica, &mut Context)) {
         let Some(replica) = self.replicas.get_mut(&volume) else { return };
+        replica.is_at_rest = false;
         event(replica, &mut self.cx);
         match replica.fate() {
             Fate::Lives => {}

@@ -49,6 +49,8 @@ pub struct Replica {
     halted: bool,
     /// It knew of no target at the last report.
     was_leaderless: bool,
+    /// All was well and idle at the last report, and nothing has happened since.
+    pub is_at_rest: bool,
 }
 
 impl Replica {
@@ -63,6 +65,7 @@ impl Replica {
             vouched_for: false,
             halted: false,
             was_leaderless: false,
+            is_at_rest: false,
         };
         replica.handle_voucher(cx);
         Some(replica)
@@ -151,6 +154,7 @@ impl Replica {
     /// These shards have been lost, found or restarted. It only sets alarms, since the shard calls
     /// it for thousands of replicas at once.
     pub fn handle_peers_changed(&mut self, cx: &mut Context, changed: &[ShardId]) {
+        self.is_at_rest = false;
         if !self.is_active() {
             return;
         }
@@ -207,21 +211,30 @@ impl Replica {
         let group = &mut self.group;
         group.need_peers(cx);
         report.replicas += 1;
+        report.targets += u32::from(self.target.is_some());
+        if self.is_at_rest {
+            return;
+        }
         if !group.whole {
             report.flawed_extents += cx.store.flawed_extents(group.volume);
         }
         // Every creation and handover leaves a moment with no target, which is no cause for alarm.
         let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
         let was_leaderless = std::mem::replace(&mut self.was_leaderless, is_leaderless);
-        match &mut self.target {
+        let is_calm = match &mut self.target {
             Some(target) => {
                 target.watch_progress(cx, group);
-                target.add_to_report(cx, group, report);
+                target.add_to_report(cx, group, report)
             }
-            None if is_leaderless && was_leaderless => report.leaderless.add(group.volume),
-            None if group.log().weight() == 0 => group.free_buffers(),
-            None => {}
+            None => !is_leaderless && group.log().weight() == 0,
+        };
+        if is_leaderless && was_leaderless {
+            report.leaderless.add(group.volume);
         }
+        if is_calm && self.target.is_none() {
+            group.free_buffers();
+        }
+        self.is_at_rest = is_calm && group.whole;
     }
 
     fn is_active(&self) -> bool {

@@ -200,22 +200,31 @@ impl Target {
         group.send_messages(cx);
     }
 
-    pub fn add_to_report(&mut self, cx: &Context, group: &mut Group, report: &mut Report) {
-        report.targets += 1;
+    /// Returns whether it is idle and has nothing to tell.
+    pub fn add_to_report(&mut self, cx: &Context, group: &mut Group, report: &mut Report) -> bool {
+        let is_idle = self.requests == 0 && self.charged_bytes == 0;
         if self.requests > 0 {
             report.requests += u64::from(self.requests);
             report.busiest.push((group.volume, std::mem::take(&mut self.requests)));
-        } else if self.charged_bytes == 0 {
+        } else if is_idle {
             group.free_buffers();
             self.waiting.shrink_to_fit();
             self.proposed.shrink_to_fit();
         }
         let current_voters = self.followers.current(cx, group).filter(|member| member.voter);
+        let is_whole = current_voters.count() >= REPLICAS;
         if !self.working {
             report.leaderless.add(group.volume);
-        } else if current_voters.count() < REPLICAS {
+        } else if !is_whole {
             report.degraded.add(group.volume);
         }
+        is_idle && self.working && is_whole && !self.has_work(group)
+    }
+
+    fn has_work(&self, group: &Group) -> bool {
+        group.applied < group.log().last().index
+            || !self.waiting.is_empty()
+            || !self.queries.is_empty()
     }
 
     fn is_ready(&self, group: &Group) -> bool {

@@ -79,6 +79,10 @@ impl Question {
 }
 
 impl Queries {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     /// Drops those that have waited long, for anything but this shard's own disk.
     pub fn drop_stale(&mut self, cx: &mut Context) {
         let now = cx.now;
