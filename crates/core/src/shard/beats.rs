@@ -1,5 +1,7 @@
 //! The shard's heartbeat: beats to its peers, what it makes of theirs, and its disk's standing.
 
+use std::time::Duration;
+
 use baton_proto::limits::BEAT_INTERVAL;
 use baton_proto::peer::{Beat, Echo, PeerMessage};
 use baton_proto::{DiskId, Mark, ShardId, Time};
@@ -35,10 +37,11 @@ impl<S: Store + 'static> Shard<S> {
     pub(super) fn keep_in_touch(&mut self) {
         let now = self.cx.now;
         if now >= self.next_beat {
+            let lateness = now - self.next_beat;
             self.next_beat = on_the_beat(Time(now.0 + 1));
             self.cx.budget.hand_overs = HAND_OVERS_PER_BEAT;
-            self.check_disk();
-            self.cx.peers.tick(now);
+            self.check_disk(lateness);
+            self.cx.peers.tick(now, lateness);
             for shard in self.cx.peers.shards() {
                 self.beat(shard);
             }
@@ -104,10 +107,12 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    fn check_disk(&mut self) {
+    fn check_disk(&mut self, lateness: Duration) {
         let cx = &mut self.cx;
         cx.health = cx.store.health(cx.now);
-        if cx.health.flush_us < SLOW_FLUSH_US {
+        // A flush is timed from one turn to another, so a shard that runs late makes its disk seem slow.
+        let may_be_us = 3 * lateness.as_micros() >= cx.health.flush_us.into();
+        if cx.health.flush_us < SLOW_FLUSH_US || may_be_us {
             self.slow_since = None;
         } else {
             self.slow_since.get_or_insert(cx.now);

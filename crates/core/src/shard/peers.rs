@@ -2,6 +2,9 @@
 //!
 //! Only a round trip counts as hearing from a peer, so a link that works one way is lost at both
 //! ends.
+//!
+//! A shard that is short of CPU is a poor judge of silence, and whatever starves it is likely to
+//! starve its peers too. So the later its own beats have been, the longer it waits for theirs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +12,8 @@ use std::time::Duration;
 use baton_proto::limits::{BEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::{Beat, Health};
 use baton_proto::{BootId, DiskId, Member, ShardId, Time};
+
+use super::tuning::{LATENESS_IGNORED, SLACK_MAX, SLACK_PER_LATENESS};
 
 /// An echo dates from when its beat was sent, but counts as no older than this. Under overload
 /// beats queue behind data both ways, and a link that is slow but flowing is not lost.
@@ -39,6 +44,8 @@ pub struct Peer {
     /// When it last ceased to be lost.
     pub found_at: Time,
     pub health: Health,
+    /// The longest of its flushes, fading by half in under a second.
+    pub worst_flush_us: u32,
     /// Its last beat, to be echoed.
     pub to_echo: Option<(Life, Time)>,
     /// When a replica here last had it as a member, and when it last asked for beats.
@@ -51,21 +58,21 @@ pub struct Peer {
 }
 
 impl Peer {
-    fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time) {
+    fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time, slack: Duration) {
         let was_broken = self.touch == Touch::Lost || now - self.heard_at > HICCUP;
         if was_broken || self.life != Some(life) {
             self.unbroken_since = now;
         }
         (self.life, self.echoed) = (Some(life), sent);
         self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ECHO_AGE_MAX));
-        self.touch = self.judge(now);
+        self.touch = self.judge(now, slack);
     }
 
-    fn judge(&self, now: Time) -> Touch {
+    fn judge(&self, now: Time, slack: Duration) -> Touch {
         let silence = now - self.heard_at;
-        if silence >= SILENCE {
+        if silence >= SILENCE + slack {
             Touch::Lost
-        } else if silence < HICCUP && now - self.unbroken_since >= SILENCE {
+        } else if silence < HICCUP && now - self.unbroken_since >= SILENCE + slack {
             Touch::Steady
         } else {
             Touch::Recent
@@ -80,6 +87,8 @@ pub struct Peers {
     pub changed: Vec<ShardId>,
     /// Some peer has become steady. That matters to few replicas, and happens often under strain.
     pub steadied: bool,
+    /// What our own lateness adds to every wait for a peer. It fades by half in under two seconds.
+    pub slack: Duration,
 }
 
 impl Peers {
@@ -138,7 +147,9 @@ impl Peers {
         }
         if let Some(sent) = echoed.filter(|&sent| sent > peer.echoed && sent <= now) {
             peer.health = beat.health;
-            peer.complete_round_trip(now, life, sent);
+            let faded = peer.worst_flush_us - peer.worst_flush_us / 20;
+            peer.worst_flush_us = faded.max(beat.health.flush_us);
+            peer.complete_round_trip(now, life, sent, self.slack);
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
         if is_found {
@@ -162,9 +173,12 @@ impl Peers {
         }
     }
 
-    pub fn tick(&mut self, now: Time) {
+    /// Called for each beat, with how late it is.
+    pub fn tick(&mut self, now: Time, lateness: Duration) {
+        let earned = lateness.saturating_sub(LATENESS_IGNORED) * SLACK_PER_LATENESS;
+        self.slack = (self.slack * 49 / 50).max(earned.min(SLACK_MAX));
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.touch != Touch::Lost) {
-            let touch = peer.judge(now);
+            let touch = peer.judge(now, self.slack);
             match (std::mem::replace(&mut peer.touch, touch), touch) {
                 (_, Touch::Lost) => self.changed.push(*shard),
                 (Touch::Recent, Touch::Steady) => self.steadied = true,
@@ -198,7 +212,7 @@ mod tests {
             peers.hear(now, shard, &beat, Some(sent));
             assert_ne!(peers.touch(shard), Touch::Lost);
         }
-        peers.tick(now + SILENCE);
+        peers.tick(now + SILENCE, Duration::ZERO);
         assert_eq!(peers.touch(shard), Touch::Lost);
     }
 }

@@ -105,6 +105,11 @@ pub const FAREWELLS_MAX: usize = 1024;
 
 // Elections.
 
+/// A shard whose beat is later than this waits longer before it counts a peer as lost: by this
+/// many times the excess, up to a limit.
+pub const LATENESS_IGNORED: Duration = ms(20);
+pub const SLACK_PER_LATENESS: u32 = 8;
+pub const SLACK_MAX: Duration = ms(2000);
 /// The wait before a pre-vote is tried again.
 pub const CANVASS_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
 /// How long two replicas with no target wait for their link to be steady, before they elect one

@@ -74,3 +74,39 @@ fn reads_that_cannot_be_confirmed_do_not_stop_the_other_volumes_on_their_shard()
         world.run_for(ms(2000))
     });
 }
+
+/// Keeps these nodes off their cores for all but a millisecond at a time.
+fn starve(world: &mut World, nodes: &[Pid], each_time: Duration, times: usize) -> Verdict {
+    for _ in 0..times {
+        nodes.iter().for_each(|&node| world.inflict(Fault::Pause(node), each_time));
+        world.run_for(each_time + ms(1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_shard_that_is_short_of_cpu_does_not_take_its_disk_for_slow() {
+    tell(|world| {
+        world.inflict(
+            Fault::Disk(TARGET, Ailments { delay: ms(2), ..Ailments::default() }),
+            ms(6000),
+        );
+        starve(world, &[TARGET], ms(90), 60)?;
+        assert_eq!(changes(world), [0, 0, 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn when_every_node_is_short_of_cpu_the_worst_off_keeps_its_targets_and_a_dead_one_loses_them() {
+    tell(|world| {
+        starve(world, &[TARGET, 1, 2], ms(150), 5)?;
+        world.inflict(Fault::Pause(TARGET), ms(750));
+        starve(world, &[1, 2], ms(150), 10)?;
+        assert_eq!(changes(world), [0, 0, 0]);
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        starve(world, &[1, 2], ms(150), 25)?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        Ok(())
+    });
+}

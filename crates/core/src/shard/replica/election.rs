@@ -175,7 +175,8 @@ impl Election {
 
     /// Gives a real election, which has just begun here, the time to finish.
     pub fn be_patient(&mut self, cx: &mut Context) {
-        self.patient_until = cx.jittered(ELECTION_TIME..=ELECTION_TIME * 3 / 2);
+        let time = ELECTION_TIME + cx.peers.slack;
+        self.patient_until = cx.jittered(time..=time * 3 / 2);
     }
 
     fn should_stand(&self, cx: &Context, group: &Group) -> bool {
@@ -187,7 +188,8 @@ impl Election {
 
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
     fn can_elect_with(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
-        let is_overdue = |since: Time| cx.now - since.max(peer.found_at) >= UNSTEADY_PATIENCE;
+        let found_at = peer.found_at + cx.peers.slack;
+        let is_overdue = |since: Time| cx.now >= since.max(found_at) + UNSTEADY_PATIENCE;
         // A volume that has never had a target has none to wait for.
         let is_new = group.log().last().index == 0;
         match peer.touch {

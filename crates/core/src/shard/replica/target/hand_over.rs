@@ -38,7 +38,7 @@ impl Target {
         let (own, is_slow) = (cx.health, cx.disk_is_slow);
         let is_full = own.space != Space::Ample;
         let is_better = move |peer: &Peer| {
-            let is_faster = peer.health.flush_us < own.flush_us / SLOW_RATIO;
+            let is_faster = peer.worst_flush_us < own.flush_us / SLOW_RATIO;
             peer.health.space == Space::Ample && (is_full || (is_slow && is_faster))
         };
         // With only one better disk, the new target would wait for ours all the same.
