@@ -144,6 +144,11 @@ impl Ownership {
         Outcome::Applied
     }
 
+    /// Whether the host is the owner, or may make itself the owner.
+    pub fn is_open_to(&self, host: HostId) -> bool {
+        self.owner.iter().chain(&self.offered).any(|holder| holder.grant.host == host)
+    }
+
     /// The hosts that may be waiting to hear of a new target.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
         self.holders().filter(|holder| !holder.released).map(|holder| holder.grant.host)

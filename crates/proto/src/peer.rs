@@ -115,6 +115,8 @@ pub enum Body {
 
     Fetch(Want),
     Patch(Patch),
+    /// From a follower that dropped entries for want of memory, and now has room for them.
+    Resend,
 }
 
 /// A follower's answer to an append or a snapshot.

@@ -89,10 +89,12 @@ impl Replica {
         }
         // Writes that there is no room for are dropped here, and the target sends them again.
         let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
+        let sent = entries.len();
         if cx.health.space == Space::Exhausted || is_backlogged {
             let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
             entries.truncate(fits.count());
         }
+        let wants_resend = is_backlogged && entries.len() < sent;
         if !entries.is_empty() {
             self.election.note_activity(cx.now);
         }
@@ -100,5 +102,9 @@ impl Replica {
         let from = envelope.from;
         self.group.receive(cx, envelope);
         self.election.hear_target(cx, &self.group, from, sender);
+        if wants_resend {
+            let (has_room_at, resend) = (cx.store.sync(), self.group.envelope(from, Body::Resend));
+            cx.send_once_flushed(has_room_at, sender, resend);
+        }
     }
 }

@@ -94,11 +94,12 @@ impl Target {
         cx.budget.log_bytes -= self.charged_bytes;
     }
 
-    /// Whether one of the volume's hosts has been acknowledged an entry that this log lacks.
+    /// Whether a host has been acknowledged an entry that this log lacks. It can't prove that, so
+    /// only one that could overwrite the whole volume anyway is believed.
     pub fn lacks(&self, cx: &Context, group: &Group, caller: Caller, request: &Request) -> bool {
         request.seen.epoch <= self.epoch
             && !has_seen(cx, group, request)
-            && group.state(cx).ownership.hosts().any(|host| caller.party == Party::Host(host))
+            && matches!(caller.party, Party::Host(host) if group.state(cx).ownership.is_open_to(host))
     }
 
     pub fn handle_request(
@@ -143,6 +144,7 @@ impl Target {
     pub fn handle_answer(&mut self, cx: &mut Context, group: &mut Group, envelope: Envelope) {
         match envelope.body {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
+            Body::Resend => self.followers.remind(cx, group, Some(envelope.from)),
             _ => self.reshaping.due |= self.followers.handle_answer(cx, group, envelope),
         }
     }
