@@ -7,7 +7,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Health;
-use crate::{BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ShardId, State, VolumeId};
+use crate::{
+    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ShardId, State, Time, VolumeId,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
@@ -54,6 +56,8 @@ pub struct Listing {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// By the shard's own clock.
+    pub sent: Time,
     pub boot: BootId,
     pub disk: DiskId,
     /// The flushed position, once the shard has checked its disk against the catalog's mark.
@@ -136,7 +140,9 @@ pub enum Command {
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },
     /// To a shard: go on from this replica alone, with no owner. Acknowledged writes may be lost.
-    Salvage { volume: VolumeId },
+    /// It names the shard's latest report, and is refused long after that: the other replicas may
+    /// be back by then.
+    Salvage { volume: VolumeId, report_sent: Time },
     /// To a host: serve this attachment, or take in new sizes, disks and limits. It is answered
     /// once the exports would survive a restart and their sessions are open.
     Export(Box<Export>),
@@ -169,6 +175,8 @@ pub enum CommandError {
     Unsupported,
     #[error("{0}")]
     Failed(String),
+    #[error("the command came too late, and was not carried out")]
+    Late,
 }
 
 /// One VM's volumes on one host, under one generation.

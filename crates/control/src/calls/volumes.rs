@@ -264,8 +264,10 @@ impl Controller {
                 false => Err(Failure::HasMajority(volume.name)),
             };
         }
-        let command = Command::Salvage { volume: volume.id };
         let node = format!("node {}", salvage.node);
+        let sighting = self.fleet.sighting(survivor).filter(|sighting| sighting.up);
+        let report_sent = sighting.ok_or(Failure::Silent(node.clone()))?.report.sent;
+        let command = Command::Salvage { volume: volume.id, report_sent };
         let answer = self.links.command_if_alive(Party::Shard(survivor), command).await;
         answer
             .ok_or(Failure::Silent(node.clone()))?

@@ -8,6 +8,7 @@ use roaring::RoaringBitmap;
 use super::Shard;
 use super::context::Held;
 use super::identity::Witness;
+use super::tuning::SALVAGE_WITHIN;
 use crate::store::{Store, Vote};
 
 const LIST_PAGE: usize = 4096;
@@ -33,7 +34,10 @@ impl<S: Store + 'static> Shard<S> {
         match command {
             Command::Create { volume, state } => self.create(volume, *state)?,
             Command::Remove { volume } => self.erase(volume),
-            Command::Salvage { volume } => self.salvage(volume)?,
+            Command::Salvage { report_sent, .. } if self.cx.now - report_sent > SALVAGE_WITHIN => {
+                return Err(CommandError::Late);
+            }
+            Command::Salvage { volume, .. } => self.salvage(volume)?,
             Command::List { after } => {
                 let volumes = self.cx.store.volumes().into_iter().filter(|&volume| volume > after);
                 return Ok(Done::Volumes(volumes.take(LIST_PAGE).collect()));

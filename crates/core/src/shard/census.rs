@@ -59,6 +59,7 @@ impl<S: Store + 'static> Shard<S> {
 
         let usage = cx.store.usage();
         let mut report = Report {
+            sent: cx.now,
             boot: cx.identity.boot,
             disk: cx.disk(),
             mark: cx.identity.mark_for(Witness::Catalog, cx.store.flushed()),

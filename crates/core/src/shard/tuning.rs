@@ -151,6 +151,8 @@ pub const PATCH_OVERHEAD_BYTES: usize = 16 * KIB;
 pub const RETRY_POSTPONED_AFTER: Duration = ms(500);
 /// The same, if all were asked and none could help.
 pub const RETRY_HOPELESS_AFTER: Duration = ms(60_000);
+/// How long after one of the shard's reports a salvage that names it is still carried out.
+pub const SALVAGE_WITHIN: Duration = ms(3000);
 
 const _: () = {
     assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= Memory::DEFAULT.shared_window_bytes);
