@@ -124,3 +124,29 @@ fn a_source_reads_until_it_is_released() {
     assert!(!volume.may_read(a));
     assert_eq!(volume.write(write(b, 0)), Applied);
 }
+
+#[test]
+fn a_resend_from_five_owners_ago_is_fenced_whether_or_not_it_landed() {
+    let first = grant("a", 1);
+    let mut volume = attached_to(first);
+    assert_eq!(volume.write(write(first, 0)), Applied);
+    for (later, outcome) in (2..).zip([Repeated, Repeated, Repeated, Repeated, Fenced]) {
+        begin(&mut volume, grant("b", later));
+        volume.claim(grant("b", later));
+        assert_eq!(volume.write(write(first, 0)), outcome);
+        assert_eq!(volume.write(write(first, 1)), Fenced);
+    }
+}
+
+#[test]
+fn no_number_of_aborted_moves_makes_a_volume_forget_its_owners_writes() {
+    let owner = grant("a", 1);
+    let mut volume = attached_to(owner);
+    assert_eq!(volume.write(write(owner, 0)), Applied);
+    for aborted in 2..20 {
+        begin(&mut volume, grant("b", aborted));
+        volume.withdraw(Generation(aborted));
+        volume.release(Generation(aborted));
+    }
+    assert_eq!(volume.write(write(owner, 0)), Repeated);
+}

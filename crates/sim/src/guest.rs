@@ -13,6 +13,7 @@ use crate::check::{Author, Fate, History, Operation, SECTOR_BYTES, Verdict, requ
 use crate::dice::{Dice, ms, us};
 use crate::trace::Trace;
 
+/// The most that a volume grows to.
 pub const VOLUME_BLOCKS: u64 = 3 * EXTENT_BLOCKS;
 pub const BLOCK_SECTORS: u64 = BLOCK_BYTES as u64 / SECTOR_BYTES;
 pub const VOLUME_SECTORS: u64 = VOLUME_BLOCKS * BLOCK_SECTORS;
@@ -84,6 +85,8 @@ struct Pending {
 pub struct Guest {
     pub vm: usize,
     pub volumes: Vec<VolumeId>,
+    /// In sectors, as far as its host has been told.
+    pub sizes: BTreeMap<VolumeId, u64>,
     pub author: Author,
     /// A migration's destination only reads until the VM resumes there.
     pub resumes_at: Time,
@@ -96,12 +99,18 @@ pub struct Guest {
 
 impl Guest {
     pub fn new(vm: usize, volumes: Vec<VolumeId>, author: Author, resumes_at: Time) -> Self {
-        let (burst_at, pending, errands) = Default::default();
-        Self { vm, volumes, author, resumes_at, burst_at, pending, refusals: 0, errands }
+        let (sizes, burst_at, pending, errands) = Default::default();
+        Self { vm, volumes, sizes, author, resumes_at, burst_at, pending, refusals: 0, errands }
     }
 
+    /// What would go past the end of the volume is moved back, to end there.
     pub fn request(&mut self, verb: Verb, volume: VolumeId, sectors: Range<u64>) {
-        self.errands.push((verb, volume, sectors));
+        let excess = sectors.end.saturating_sub(self.sizes[&volume]);
+        self.errands.push((
+            verb,
+            volume,
+            sectors.start.saturating_sub(excess)..sectors.end - excess,
+        ));
     }
 
     /// When the oldest of its unanswered requests was made.

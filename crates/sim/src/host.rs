@@ -10,7 +10,7 @@ use crate::check::{Author, Verdict, Wiretap, require};
 use crate::clock::{Clock, NEVER};
 use crate::controller::CONTROL;
 use crate::dice::{Dice, ms, us};
-use crate::guest::{Guest, Load, Logbook};
+use crate::guest::{BLOCK_SECTORS, Guest, Load, Logbook};
 use crate::network::Input;
 
 pub struct Host {
@@ -147,6 +147,7 @@ impl Host {
             let resumes_at = now + self.dice.span(us(100), ms(800));
             Guest::new(vm, volumes, Author { generation, run: self.run }, resumes_at)
         });
+        guest.sizes.extend(export.volumes.iter().map(|v| (v.id, v.size_blocks * BLOCK_SECTORS)));
         if export.claimed {
             guest.resumes_at = now;
         }

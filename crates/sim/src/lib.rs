@@ -29,7 +29,7 @@ pub use controller::Plan;
 pub use dice::{Dice, ms, us};
 pub use disk::{Ailments, Image, SimDisk};
 pub use fleet::Fleet;
-pub use guest::{Load, Verb};
+pub use guest::{Load, VOLUME_BLOCKS, Verb};
 pub use network::Pid;
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};

@@ -2,7 +2,7 @@
 
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
-use baton_proto::{Blocks, Output, Party, Payload, ShardId, Time, VolumeId};
+use baton_proto::{Blocks, Output, Party, Payload, Record, ShardId, Time, VolumeId};
 use baton_store::{Config, LogStore};
 
 use crate::check::{Verdict, require};
@@ -24,12 +24,15 @@ pub struct Node {
     pub is_damaged: bool,
     /// The disk has lost writes at some time, so it is right if the shard says so.
     pub has_forgotten: bool,
+    /// Some disk has gone back in time unnoticed, so it is right if a target here stops.
+    pub may_halt: bool,
 }
 
 impl Node {
     pub fn new(id: ShardId, dice: Dice, memory: Memory, config: Config) -> Self {
         let disk = SimDisk::new(dice, Image::default());
-        Self { id, disk, memory, config, shard: None, is_damaged: false, has_forgotten: false }
+        let (shard, is_damaged, has_forgotten, may_halt) = Default::default();
+        Self { id, disk, memory, config, shard, is_damaged, has_forgotten, may_halt }
     }
 
     pub fn start(&mut self, local: Time, dice: &mut Dice) -> Verdict {
@@ -42,6 +45,13 @@ impl Node {
                 return self.start(local, dice);
             }
         };
+        // A replica that starts two changes behind counts a majority that need not meet the true one.
+        for volume in store.volumes() {
+            let entries = store.unapplied(volume).into_iter();
+            let changes =
+                entries.filter(|entry| matches!(entry.record, Record::Members(_))).count();
+            require!(OneTarget, changes < 2, "{} is {changes} changes of members behind", self.id);
+        }
         let has_lost_writes = store.recovery().has_lost_writes();
         let shard = Shard::with_memory(self.id, store, dice.entropy(), local, self.memory);
         let shard = self.shard.insert(shard);
@@ -78,9 +88,13 @@ impl Node {
         let Some(stats) = self.shard.as_ref().map(Shard::stats) else { return Ok(()) };
         let id = self.id;
         require!(NoPanic, stats.panics == 0, "the Raft library panicked on {id}");
-        require!(FreshReads, stats.halts == 0, "a target on {id} lacks an acknowledged entry");
+        let is_fair = stats.halts == 0 || self.may_halt;
+        require!(FreshReads, is_fair, "a target on {id} lacks an acknowledged entry");
         let is_fair = stats.quarantines == 0 || self.has_forgotten;
         require!(TrueRefusals, is_fair, "{id} has quarantined a sound disk");
+        // Repair would hide a store that spoils its own data, until that was the last copy.
+        let is_fair = self.damage_found() == 0 || self.has_forgotten;
+        require!(Agreement, is_fair, "{id} has found damage on a sound disk");
         Ok(())
     }
 

@@ -10,6 +10,8 @@ pub enum Kind {
     Request,
     Claim,
     Committed,
+    /// The answer to a request that a replica won't serve.
+    TurnedAway,
     Relay,
     Append,
     /// An append that changes the members.
@@ -33,9 +35,12 @@ impl Kind {
                 Op::Commit(Record::Claim(_)) => Self::Claim,
                 _ => Self::Request,
             },
-            Message::Reply(reply) if matches!(reply.answer, Answer::Committed { .. }) => {
-                Self::Committed
-            }
+            Message::Reply(reply) => match reply.answer {
+                Answer::Committed { .. } => Self::Committed,
+                // An agent asks for the way under tag 0.
+                Answer::Route { .. } if reply.tag > 0 => Self::TurnedAway,
+                _ => Self::Other,
+            },
             Message::Peer(PeerMessage::Beat(_)) => Self::Beat,
             Message::Peer(PeerMessage::Relay { .. }) => Self::Relay,
             Message::Peer(PeerMessage::Replica(envelope)) => Self::of_body(&envelope.body),

@@ -62,6 +62,17 @@ impl Calls {
         self.responses.remove(&tag)
     }
 
+    /// Of the calls about a deleted volume, only its creation may still be repeated.
+    pub fn give_up_on(&mut self, volume: VolumeId) {
+        let is_futile = |call: &Call| match call {
+            Call::Ask(id, _) => *id == volume,
+            Call::Tell(_, Command::Export(export)) => export.volumes.iter().any(|v| v.id == volume),
+            Call::Tell(..) => false,
+        };
+        self.pending.retain(|_, (call, _)| !is_futile(call));
+        self.past.retain(|call| !is_futile(call));
+    }
+
     pub fn drop_all(&mut self) {
         self.pending.clear();
         self.responses.clear();

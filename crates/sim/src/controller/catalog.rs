@@ -16,10 +16,14 @@ pub struct Catalog {
     pub vms: Vec<Vm>,
     /// Grants whose hosts have yet to confirm that they have closed the exports.
     pub ended: Vec<Grant>,
+    pub deleted: Vec<VolumeId>,
 }
 
 pub struct Volume {
     pub size_blocks: u64,
+    /// It is larger while the replicas have yet to hear of it.
+    pub wanted_blocks: u64,
+    pub limits: Limits,
     pub placement: Placement,
     pub founding: Option<State>,
     pub is_created: bool,
@@ -28,10 +32,14 @@ pub struct Volume {
 }
 
 pub struct Vm {
-    /// The first is the lead volume.
+    /// The first is the lead volume. It has none once they are deleted.
     pub volumes: Vec<VolumeId>,
     pub home: Option<Grant>,
     pub moving: Option<Move>,
+    /// All that it has been given. A late call may have had a host export any of them again.
+    pub grants: Vec<Grant>,
+    /// Its volumes are to be deleted.
+    pub is_doomed: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +69,7 @@ impl Catalog {
             name: id.to_string(),
             size_blocks: self.volumes[id].size_blocks,
             shards: self.volumes[id].placement.shards.to_vec(),
-            limits: Limits::default(),
+            limits: self.volumes[id].limits,
         };
         let volumes = self.vms[vm].volumes.iter().map(exported).collect();
         Export { attachment: vm.to_string(), grant, claimed, volumes }

@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use baton_proto::admin::{AdminMessage, Command, Report};
+use baton_proto::admin::{AdminMessage, Command, Limits, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
     ControlId, Generation, Grant, HostId, Link, Message, Op, Party, Placement, ShardId, Time,
@@ -18,8 +18,8 @@ use baton_proto::{
 };
 
 use self::calls::{Call, Calls, Response};
-pub use self::catalog::{Catalog, Plan};
-use self::catalog::{Move, Vm, Volume};
+pub use self::catalog::{Catalog, Plan, Volume};
+use self::catalog::{Move, Vm};
 use self::scripts::Script;
 use crate::check::Verdict;
 use crate::dice::Dice;
@@ -62,6 +62,8 @@ impl Controller {
             let placement = Placement { version: 0, shards };
             let volume = Volume {
                 size_blocks,
+                wanted_blocks: size_blocks,
+                limits: Limits::default(),
                 placement,
                 founding: None,
                 is_created: false,
@@ -71,17 +73,19 @@ impl Controller {
             self.run(|script| script.create(id));
             volumes.push(id);
         }
-        self.desk.borrow_mut().catalog.vms.push(Vm { volumes, home: None, moving: None });
+        let vm = Vm { volumes, home: None, moving: None, grants: Vec::new(), is_doomed: false };
+        self.desk.borrow_mut().catalog.vms.push(vm);
     }
 
     /// Begins a move, unless the VM has one under way.
     pub fn begin(&mut self, vm: usize, host: HostId, plan: Plan) {
         let mut desk = self.desk.borrow_mut();
         let catalog = &mut desk.catalog;
-        if catalog.vms[vm].moving.is_none() {
+        if catalog.vms[vm].moving.is_none() && !catalog.vms[vm].is_doomed {
             catalog.last_generation.0 += 1;
             let to = Grant { generation: catalog.last_generation, host };
             catalog.vms[vm].moving = Some(Move { to, plan, is_exported: false, is_switched: None });
+            catalog.vms[vm].grants.push(to);
             drop(desk);
             self.resume_move(vm);
         }
@@ -93,6 +97,18 @@ impl Controller {
             volume.is_moving = true;
         });
         self.run(|script| script.place(id));
+    }
+
+    pub fn change(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume)) {
+        self.desk.borrow_mut().catalog.volumes.entry(id).and_modify(change);
+        self.run(|script| script.change(id));
+    }
+
+    pub fn delete(&mut self, vm: usize) {
+        if self.catalog().vms[vm].moving.is_none() {
+            self.desk.borrow_mut().catalog.vms[vm].is_doomed = true;
+            self.run(|script| script.delete(vm));
+        }
     }
 
     pub fn ask(&mut self, volume: VolumeId, op: Op) {
@@ -116,14 +132,17 @@ impl Controller {
             .catalog()
             .volumes
             .iter()
-            .map(|(&id, v)| (id, v.is_created, v.is_moving))
+            .map(|(&id, v)| (id, v.is_created, v.is_moving, v.size_blocks < v.wanted_blocks))
             .collect::<Vec<_>>();
-        for (id, is_created, is_moving) in volumes {
+        for (id, is_created, is_moving, is_growing) in volumes {
             if !is_created {
                 self.run(|script| script.create(id));
             }
             if is_moving {
                 self.run(|script| script.place(id));
+            }
+            if is_growing {
+                self.run(|script| script.change(id));
             }
         }
         let vms = self.catalog().vms.len();
@@ -199,6 +218,9 @@ impl Controller {
     }
 
     fn resume_move(&mut self, vm: usize) {
+        if self.catalog().vms[vm].is_doomed {
+            self.run(|script| script.delete(vm));
+        }
         let Some(moving) = self.catalog().vms[vm].moving else { return };
         self.run(|script| script.begin(vm, moving));
         if let Plan::Migrate { abort_after: Some(after), .. } = moving.plan {

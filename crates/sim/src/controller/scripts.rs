@@ -13,7 +13,7 @@ use baton_proto::{Answer, Grant, Op, Outcome, Party, Record, State, VolumeId};
 
 use super::Desk;
 use super::calls::{Call, Response};
-use super::catalog::{Catalog, Move, Plan};
+use super::catalog::{Catalog, Move, Plan, Volume};
 use crate::check::{Verdict, require};
 use crate::dice::ms;
 
@@ -68,6 +68,9 @@ impl Script {
     /// Tries to end the move by `record`. The lead volume picks the winner, and the rest follow.
     async fn settle(self, vm: usize, to: Grant, record: Record) -> Verdict {
         let (volumes, home) = self.vm(vm);
+        if volumes.is_empty() {
+            return Ok(());
+        }
         let is_switched = matches!(
             (&record, self.commit(&volumes[..1], record.clone()).await[0]),
             (Record::Claim(_), Outcome::Applied | Outcome::Repeated) | (_, Outcome::TooLate)
@@ -125,24 +128,57 @@ impl Script {
     }
 
     pub async fn place(self, id: VolumeId) -> Verdict {
-        let placement = self.catalog().volumes[&id].placement.clone();
+        let placed = || self.catalog().volumes.get(&id).map(|volume| volume.placement.clone());
+        let Some(placement) = placed() else { return Ok(()) };
+        let vm = self.catalog().vm_of(id);
         self.commit(&[id], Record::Place(placement.clone())).await;
-        while self.catalog().volumes[&id].placement == placement {
+        while placed().as_ref() == Some(&placement) {
             if let Response::Answer(Answer::Description(described)) =
                 self.call(Call::Ask(id, Op::Describe)).await
                 && let members = described.state.members
                 && members.len() == placement.shards.len()
                 && members.iter().all(|m| m.voter && placement.shards.contains(&m.shard))
             {
-                let mut catalog = self.catalog();
-                let volume = catalog.volumes.get_mut(&id).expect("volumes are never deleted");
-                volume.is_moving &= volume.placement != placement;
+                let settle =
+                    |volume: &mut Volume| volume.is_moving &= volume.placement != placement;
+                self.catalog().volumes.entry(id).and_modify(settle);
                 break;
             }
             self.sleep(POLL).await;
         }
-        let vm = self.catalog().vm_of(id);
         self.refresh(vm).await
+    }
+
+    /// Tells the replicas of a new size, and then the hosts of that and of new limits.
+    pub async fn change(self, id: VolumeId) -> Verdict {
+        let sizes = self.catalog().volumes.get(&id).map(|v| (v.size_blocks, v.wanted_blocks));
+        let Some((size_blocks, blocks)) = sizes else { return Ok(()) };
+        let vm = self.catalog().vm_of(id);
+        if size_blocks < blocks {
+            self.commit(&[id], Record::Grow { blocks }).await;
+            let grow = |volume: &mut Volume| volume.size_blocks = volume.size_blocks.max(blocks);
+            self.catalog().volumes.entry(id).and_modify(grow);
+        }
+        self.refresh(vm).await
+    }
+
+    /// The guest is still there when its volumes go, as that of a host that doesn't answer is.
+    pub async fn delete(self, vm: usize) -> Verdict {
+        let (volumes, Some(home)) = self.vm(vm) else { return Ok(()) };
+        self.commit(&volumes, Record::Withdraw(home.generation)).await;
+        self.commit(&volumes, Record::Release(home.generation)).await;
+        for id in volumes {
+            let Desk { catalog, calls, .. } = &mut *self.0.borrow_mut();
+            let Some(volume) = catalog.volumes.remove(&id) else { continue };
+            (catalog.vms[vm].volumes, catalog.vms[vm].home) = (Vec::new(), None);
+            catalog.ended.append(&mut catalog.vms[vm].grants);
+            catalog.deleted.push(id);
+            calls.give_up_on(id);
+            for shard in volume.placement.shards {
+                calls.make(Call::Tell(Party::Shard(shard), Command::Remove { volume: id }));
+            }
+        }
+        self.unexport_ended().await
     }
 
     pub async fn just(self, call: Call) -> Verdict {

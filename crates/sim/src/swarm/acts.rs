@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_proto::admin::Limits;
 use baton_proto::{Op, VolumeId};
 use strum::VariantArray;
 
@@ -44,6 +45,10 @@ pub enum Act {
     Place,
     HandOver,
     OldCall,
+    Grow,
+    Limit,
+    /// Any VM but the first is detached, and its volumes are deleted.
+    Delete,
 }
 
 impl Swarm {
@@ -203,6 +208,14 @@ impl Swarm {
             Act::HandOver => {
                 world.ask(volume, Op::HandOver { to: dice.percent(50).then_some(shard_of(node)) });
             }
+            Act::Grow => world.grow(volume, dice.pick(&[1, 3, 100])),
+            Act::Limit => {
+                let iops = dice.pick(&[None, Some(200), Some(2000)]);
+                world
+                    .limit(volume, Limits { iops, bytes_per_s: dice.pick(&[None, Some(8 << 20)]) });
+            }
+            Act::Delete if vm > 0 => world.delete(vm),
+            Act::Delete => {}
             _ => (0..dice.within(1..=5)).for_each(|_| world.repeat_an_old_call()),
         }
     }

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use baton_core::shard::Memory;
 use baton_proto::VolumeId;
-use baton_proto::limits::REPLICAS;
+use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
 use strum::VariantArray;
 
 use self::acts::Act;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
-use crate::{Backup, Kind, Load, Pid, Shape, Trace, World};
+use crate::{Backup, Kind, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World};
 
 /// The moments at which a fault may lie in wait.
 const AMBUSHES: [Kind; 11] = {
@@ -78,8 +78,7 @@ impl Swarm {
         let disks: &[usize] = dice.pick(&[&[1][..], &[1], &[2], &[3], &[1, 1], &[2, 1], &[2, 2]]);
         let vm = |&disks: &usize| (0..disks).map(|_| some_nodes(&mut dice, nodes)).collect();
         let vms = disks.iter().map(vm).collect();
-        let shape =
-            Shape { nodes, hosts, memory: dice.pick(&[Memory::DEFAULT, Memory::TINY]), vms };
+        let memory = dice.pick(&[Memory::DEFAULT, Memory::TINY]);
 
         let share = dice.pick(&[15, 30, 50, 100]);
         let mut acts = vec![dice.pick(Act::VARIANTS)];
@@ -89,6 +88,8 @@ impl Swarm {
         }
         let longest = dice.pick(&[ms(300), ms(1200), ms(1200), ms(4000)]);
         let load = choose_load(&mut dice);
+        let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
+        let shape = Shape { nodes, hosts, memory, size_blocks, vms };
         let world = World::new(dice.fork(), &shape, trace)?;
         Ok(Self { dice, world, vms: disks.len(), load, acts, backups: Vec::new(), longest })
     }

@@ -18,6 +18,7 @@ const PROGRESS: Duration = ms(10_000);
 const REPAIR: Duration = ms(20_000);
 /// How often the costlier conditions are tried.
 const GLANCE: Duration = ms(50);
+const SWEEPS: usize = 3;
 
 impl World {
     pub fn finish(mut self) -> Verdict<Self> {
@@ -38,6 +39,7 @@ impl World {
         self.demand(PROGRESS, "the data was not read back", |w| w.waiting_since().is_none())?;
         self.run_for(GLANCE)?;
         self.demand_repair()?;
+        self.sweep_deleted()?;
         self.sweep()?;
         self.wiretap.conclude()?;
         self.compare_replicas()?;
@@ -59,10 +61,7 @@ impl World {
     /// Every move ends, every request is answered, and each volume takes a new write.
     fn demand_progress(&mut self) -> Verdict {
         let healed_at = self.now;
-        let vms = 0..self.controller.catalog().vms.len();
-        self.demand(PROGRESS, "a move has not ended", |w| {
-            vms.clone().all(|vm| w.owner(vm).is_some())
-        })?;
+        self.demand(PROGRESS, "a move has not ended", Self::are_vms_settled)?;
         for volume in self.volumes() {
             self.request(Verb::Write, volume, 0..BLOCK_SECTORS);
         }
@@ -81,17 +80,36 @@ impl World {
         })
     }
 
+    /// Removes the replicas that missed their volume's deletion, and those that a target has made
+    /// anew meanwhile.
+    fn sweep_deleted(&mut self) -> Verdict {
+        let deleted = self.controller.catalog().deleted.clone();
+        for volume in deleted {
+            for _ in 0..SWEEPS {
+                for node in self.holders(volume) {
+                    self.controller.tell(self.nodes[node].id, Command::Remove { volume });
+                }
+                self.wake_all();
+                self.run_for(ms(1000))?;
+            }
+            let holders = self.holders(volume);
+            require!(Agreement, holders.is_empty(), "{holders:?} still hold the deleted {volume}");
+        }
+        Ok(())
+    }
+
+    fn holders(&self, volume: VolumeId) -> Vec<Pid> {
+        let holds =
+            |&node: &Pid| self.nodes[node].store().is_some_and(|s| s.state(volume).is_some());
+        self.node_pids().filter(holds).collect()
+    }
+
     /// Removes the replicas that never heard of their dismissal, as a controller's sweep does.
     /// Then no shard has any reason to keep a request or an entry in memory.
     fn sweep(&mut self) -> Verdict {
-        for (volume, node) in self
-            .volumes()
-            .into_iter()
-            .flat_map(|v| self.node_pids().map(move |n| (v, n)))
-            .collect::<Vec<_>>()
-        {
-            let is_held = self.nodes[node].store().is_some_and(|s| s.state(volume).is_some());
-            if is_held && !self.placement(volume).contains(&node) {
+        for volume in self.volumes() {
+            let placement = self.placement(volume);
+            for node in self.holders(volume).into_iter().filter(|node| !placement.contains(node)) {
                 self.controller.tell(self.nodes[node].id, Command::Remove { volume });
             }
         }
@@ -119,7 +137,11 @@ impl World {
         let placement = self.placement(volume);
         let agrees =
             |&node: &usize| self.nodes[node].store().and_then(|s| s.state(volume)) == Some(state);
+        let guest = self.owner(self.vm_of(volume));
+        let size_blocks = self.controller.catalog().volumes[&volume].wanted_blocks;
         self.is_whole(volume)
+            && state.size_blocks == size_blocks
+            && guest.is_some_and(|guest| guest.sizes[&volume] == size_blocks * BLOCK_SECTORS)
             && state.members.iter().all(|member| placement.contains(&pid_of(member.shard)))
             && placement.iter().all(agrees)
     }

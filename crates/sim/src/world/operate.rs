@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::Store;
-use baton_proto::admin::Command;
+use baton_proto::admin::{Command, Limits};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{HostId, Op, State, Time, VolumeId};
+use baton_proto::{HostId, Message, Op, Party, Request, State, Time, VolumeId};
 use baton_store::LogStore;
 
 use super::{World, pid_of};
@@ -24,6 +24,8 @@ pub struct Shape {
     pub nodes: usize,
     pub hosts: usize,
     pub memory: Memory,
+    /// How large each volume is at first.
+    pub size_blocks: u64,
     /// For each VM, the nodes of each of its volumes, the first target first.
     pub vms: Vec<Vec<[Pid; REPLICAS]>>,
 }
@@ -38,7 +40,7 @@ impl World {
         }
         for (vm, volumes) in shape.vms.iter().enumerate() {
             let placements = volumes.iter().map(|nodes| nodes.map(|node| world.nodes[node].id));
-            world.controller.add_vm(VOLUME_BLOCKS, &placements.collect::<Vec<_>>());
+            world.controller.add_vm(shape.size_blocks, &placements.collect::<Vec<_>>());
             world.begin(vm, shape.nodes + vm % shape.hosts, Plan::Attach);
         }
         for volume in world.volumes() {
@@ -48,8 +50,7 @@ impl World {
     }
 
     pub fn wait_until_attached(&mut self) -> Verdict {
-        let vms = 0..self.controller.catalog().vms.len();
-        let all = self.run_until(ms(10_000), |w| vms.clone().all(|vm| w.owner(vm).is_some()))?;
+        let all = self.run_until(ms(10_000), Self::are_vms_settled)?;
         require!(Progress, all, "a VM was not attached within 10 s");
         Ok(())
     }
@@ -91,8 +92,36 @@ impl World {
     }
 
     pub fn salvage(&mut self, volume: VolumeId, node: Pid) {
-        self.controller.tell(self.nodes[node].id, Command::Salvage { volume });
+        let report_sent =
+            self.shard(node).expect("only a node that reports is asked").report().sent;
+        self.controller.tell(self.nodes[node].id, Command::Salvage { volume, report_sent });
         self.wake_all();
+    }
+
+    pub fn grow(&mut self, volume: VolumeId, by_blocks: u64) {
+        self.trace.note(self.now, format_args!("ACT grow {volume} by {by_blocks}"));
+        self.controller.change(volume, |volume| {
+            volume.wanted_blocks = VOLUME_BLOCKS.min(volume.wanted_blocks + by_blocks);
+        });
+        self.wake_all();
+    }
+
+    pub fn limit(&mut self, volume: VolumeId, limits: Limits) {
+        self.trace.note(self.now, format_args!("ACT {volume} {limits:?}"));
+        self.controller.change(volume, |volume| volume.limits = limits);
+        self.wake_all();
+    }
+
+    /// Detaches the VM and deletes its volumes, unless it is on the move.
+    pub fn delete(&mut self, vm: usize) {
+        self.trace.note(self.now, format_args!("ACT delete VM {vm}"));
+        self.controller.delete(vm);
+        self.wake_all();
+    }
+
+    /// Sends a request from the host, behind its agent's back.
+    pub fn forge(&mut self, host: Pid, node: Pid, request: Request) -> Verdict {
+        self.send(host, Party::Shard(self.nodes[node].id), Message::Request(request))
     }
 
     pub fn repeat_an_old_call(&mut self) {
@@ -175,9 +204,15 @@ impl World {
         std::mem::take(&mut self.traffic)
     }
 
+    /// Whether each VM runs at its home, or has been deleted.
+    pub(super) fn are_vms_settled(&self) -> bool {
+        let vms = &self.controller.catalog().vms;
+        (0..vms.len()).all(|vm| vms[vm].volumes.is_empty() || self.owner(vm).is_some())
+    }
+
     pub(super) fn owner(&self, vm: usize) -> Option<&Guest> {
         let vm = &self.controller.catalog().vms[vm];
-        let home = vm.home.filter(|_| vm.moving.is_none())?;
+        let home = vm.home.filter(|_| vm.moving.is_none() && !vm.is_doomed)?;
         self.hosts.iter().find(|host| host.id == home.host)?.guests.get(&home.generation)
     }
 

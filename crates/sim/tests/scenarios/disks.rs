@@ -1,7 +1,7 @@
 //! Disks that are old, empty, slow, full or rotten.
 
 use baton_core::store::Store;
-use baton_sim::{Ailments, Fault, Kind, Plan, Verb};
+use baton_sim::{Ailments, Fault, Kind, Verb};
 
 use super::*;
 
@@ -96,27 +96,6 @@ fn a_lost_nodes_replicas_are_rebuilt_elsewhere_under_steady_writes() {
         assert_eq!(changes(world), [0, 0, 0]);
         assert_stall(world, ms(250));
         Ok(())
-    });
-}
-
-#[test]
-fn with_two_replicas_gone_io_is_held_until_an_operator_salvages_the_third() {
-    tell(|world| {
-        world.set_load(Load::IDLE);
-        world.run_for(ms(100))?;
-        [0, 1].into_iter().for_each(|node| world.wipe(node, ms(500)));
-        world.request(Verb::Write, LEAD, 0..8);
-        let answered = world.answered();
-        world.run_for(ms(12_000))?;
-        assert_eq!(world.answered(), answered);
-        assert_eq!(world.shard(2).map(|shard| shard.report().leaderless.count), Some(3));
-
-        // A salvaged volume has no owner.
-        world.begin(0, SOURCE, Plan::Attach);
-        world.begin(1, DESTINATION, Plan::Attach);
-        world.run_for(ms(10))?;
-        world.volumes().into_iter().for_each(|volume| world.salvage(volume, 2));
-        wait(world, ms(5000), "the volumes are whole again", is_whole)
     });
 }
 

@@ -1,6 +1,5 @@
 //! Losing the target: one change, and a short stall.
 
-use baton_proto::Op;
 use baton_sim::{Fault, Kind, Verb, shard_of};
 
 use super::*;

@@ -39,7 +39,7 @@ fn overload_is_pushed_back_and_changes_no_target() {
 /// copy that the host sends after it, while another volume there still has its majority.
 fn hold_beside_a_neighbour(verb: Verb, disable_followers: impl Fn(&mut World) -> Verdict) {
     let neighbour = VolumeId(2);
-    tell_with(Memory::TINY, |world| {
+    tell_in(&Shape { memory: Memory::TINY, ..shape() }, |world| {
         world.place(neighbour, [TARGET, 2, SPARE]);
         world.set_load(Load::IDLE);
         world.run_for(ms(5000))?;
@@ -107,6 +107,23 @@ fn when_every_node_is_short_of_cpu_the_worst_off_keeps_its_targets_and_a_dead_on
         world.inflict(Fault::PowerOff(TARGET), FOREVER);
         starve(world, &[1, 2], ms(150), 25)?;
         assert_eq!(changes(world), [1, 1, 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_that_had_no_room_for_a_write_is_sent_it_again_as_soon_as_it_has() {
+    tell_in(&Shape { memory: Memory::TINY, ..shape() }, |world| {
+        world.inflict(Fault::Kill(2), FOREVER);
+        rest(world)?;
+        // Nodes 0 and 1 follow each other, and each write is more than either may hold unwritten.
+        for first in (0..100).map(|write| write * 5 % 12 * 512) {
+            world.request(Verb::Write, LEAD, first..first + 512);
+            world.request(Verb::Write, VolumeId(3), first..first + 512);
+        }
+        world.run_for(ms(1))?;
+        drain(world, ms(10_000))?;
+        assert_stall(world, ms(1000));
         Ok(())
     });
 }

@@ -3,16 +3,18 @@
 
 mod disks;
 mod failover;
+mod last_resorts;
 mod load;
 mod migrations;
 mod quiet;
+mod races;
 
 use std::time::Duration;
 
 use baton_core::shard::Memory;
-use baton_proto::VolumeId;
+use baton_proto::{Blocks, Grant, Op, Request, Stamp, VolumeId};
 use baton_sim::check::Verdict;
-use baton_sim::{Dice, Load, Pid, Shape, Trace, World, ms};
+use baton_sim::{Dice, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World, ms};
 
 const SEEDS: u64 = 8;
 
@@ -31,21 +33,24 @@ const FOREVER: Duration = ms(1_000_000);
 /// Tells the story on a cluster under steady load, and then heals it and checks it all.
 /// `BATON_SIM_TRACE=SEED` traces one telling.
 fn tell(story: impl Fn(&mut World) -> Verdict) {
-    tell_with(Memory::DEFAULT, story);
+    tell_in(&shape(), story);
 }
 
-fn tell_with(memory: Memory, story: impl Fn(&mut World) -> Verdict) {
+fn shape() -> Shape {
     let vms = vec![vec![[0, 1, 2], [0, 2, 1]], vec![[1, 0, 2]]];
-    let shape = Shape { nodes: 4, hosts: 2, memory, vms };
+    Shape { nodes: 4, hosts: 2, memory: Memory::DEFAULT, size_blocks: VOLUME_BLOCKS, vms }
+}
+
+fn tell_in(shape: &Shape, story: impl Fn(&mut World) -> Verdict) {
     let traced = std::env::var("BATON_SIM_TRACE").ok().and_then(|seed| seed.parse().ok());
     for seed in traced.map_or(0..SEEDS, |seed| seed..seed + 1) {
         println!("seed {seed}");
         let trace = traced.map_or(Trace::default(), |_| Trace::to(|line| println!("{line}")));
-        let told = World::new(Dice::new(seed), &shape, trace).and_then(|mut world| {
+        let told = World::new(Dice::new(seed), shape, trace).and_then(|mut world| {
             world.wait_until_attached()?;
             world.set_load(Load::STEADY);
             world.run_for(ms(1500 + 13 * seed))?;
-            assert_eq!(changes(&world), [0, 0, 0]);
+            assert!(changes(&world).iter().all(|&changes| changes == 0));
             assert_eq!(world.targets(LEAD), [TARGET]);
             world.take_longest_stall();
             world.take_traffic();
@@ -90,4 +95,24 @@ fn wait(world: &mut World, limit: Duration, what: &str, done: impl Fn(&World) ->
         world.run_for(ms(10))?;
     }
     Ok(())
+}
+
+/// Stops the load, and waits until every replica has applied all of it.
+fn rest(world: &mut World) -> Verdict {
+    world.set_load(Load::IDLE);
+    world.run_for(ms(2500))
+}
+
+fn owner(world: &World) -> Grant {
+    world
+        .state(LEAD)
+        .and_then(|state| state.ownership.owner.as_ref())
+        .expect("it is attached")
+        .grant
+}
+
+/// A question that a target answers without its disk, for a host to forge.
+fn question(tag: u64, grant: Grant, seen: Stamp) -> Request {
+    let op = Op::Allocation { grant, blocks: Blocks { first: 0, count: 1 } };
+    Request { tag, volume: LEAD, seen, relay: false, op }
 }

@@ -1,6 +1,5 @@
 //! What must change no target.
 
-use baton_proto::Op;
 use baton_sim::{Fault, Kind};
 
 use super::*;

@@ -51,6 +51,16 @@ fn pass_a_checkpoint(rig: &mut Rig) {
     rig.wait_until("a checkpoint", |store| store.stats().checkpoints > before);
 }
 
+fn lose_first_page(rig: Rig) -> Rig {
+    let damage = |disk: &mut MemoryDisk| {
+        // The page is the one block that starts with the first block's checksum.
+        let sum = payload(10, 1).sums[0].to_le_bytes();
+        let page = disk.platter.blocks.iter().find(|(_, block)| block.starts_with(&sum));
+        disk.flip_bit(*page.unwrap().0);
+    };
+    rig.restart(damage).unwrap()
+}
+
 #[test]
 fn a_damaged_block_is_refused_remembered_and_repaired() {
     let mut rig = with_two_writes();
@@ -82,19 +92,23 @@ fn a_damaged_page_becomes_a_gap_that_a_replica_without_the_later_writes_can_fill
     pass_a_checkpoint(&mut rig);
     rig.write(VOLUME, FIRST, 30);
     rig.flush();
-    let mut rig = rig
-        .restart(|disk| {
-            // The page is the one block that starts with the first block's checksum.
-            let sum = payload(10, 1).sums[0].to_le_bytes();
-            let page = disk.platter.blocks.iter().find(|(_, block)| block.starts_with(&sum));
-            disk.flip_bit(*page.unwrap().0);
-        })
-        .unwrap();
+    let mut rig = lose_first_page(rig);
     assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
     assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().gaps, [history]);
     repair(&mut rig, &mut peer);
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(30, 4)));
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn a_gap_is_filled_with_a_later_version_where_the_sender_has_no_other_left() {
+    let [mut rig, mut peer] = [(); 2].map(|()| with_two_writes());
+    pass_a_checkpoint(&mut rig);
+    peer.write(VOLUME, SECOND, 40);
+    let mut rig = lose_first_page(rig);
+    assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
+    repair(&mut rig, &mut peer);
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(40, 4)));
 }
 
 #[test]

@@ -1,0 +1,130 @@
+//! Beyond the promises: an old disk that no witness can tell, and volumes with no majority left.
+
+use baton_core::store::Store;
+use baton_sim::{Fault, Kind, Plan, Verb};
+
+use super::*;
+
+fn halts(world: &World) -> u64 {
+    world.node_pids().filter_map(|node| world.shard(node)).map(|shard| shard.stats().halts).sum()
+}
+
+/// A salvaged volume has no owner, so its VM is attached again.
+fn salvage_all(world: &mut World, survivor: Pid) -> Verdict {
+    world.begin(0, SOURCE, Plan::Attach);
+    world.begin(1, DESTINATION, Plan::Attach);
+    world.run_for(ms(10))?;
+    world.volumes().into_iter().for_each(|volume| world.salvage(volume, survivor));
+    Ok(())
+}
+
+/// Node 1 forgets writes while every witness that could tell is away, and makes a majority with
+/// the laggard. The owner's next read comes after `idle_for`, and must not be answered.
+fn forget_unnoticed(idle_for: Duration, once_the_target_is_back: impl Fn(&mut World) -> Verdict) {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        [2, CONTROLLER].into_iter().for_each(|pid| world.inflict(Fault::Kill(pid), ms(2000)));
+        world.run_for(ms(500))?;
+        let backup = world.back_up(1).expect("it has reported");
+        world.run_for(ms(1000))?;
+        world.set_load(Load::IDLE);
+        world.run_for(ms(400))?;
+        world.inflict(Fault::PowerOff(TARGET), ms(6000));
+        world.restore_unnoticed(&backup, ms(100));
+        world.run_for(idle_for)?;
+
+        let answered = world.answered();
+        world.request(Verb::Read, LEAD, 0..48);
+        world.run_for(ms(5900) - idle_for)?;
+        assert_eq!((halts(world), world.answered()), (1, answered));
+        let is_reported = |node| world.shard(node).is_some_and(|s| s.report().leaderless.count > 0);
+        assert!(is_reported(1) || is_reported(2));
+        world.run_for(ms(100))?;
+        once_the_target_is_back(world)?;
+        wait(world, ms(5000), "the volume is whole again", is_whole)
+    });
+}
+
+#[test]
+fn a_new_target_that_lacks_what_the_owner_has_seen_stops_until_the_old_one_is_back() {
+    forget_unnoticed(ms(0), |world| drain(world, STALL_MAX));
+}
+
+#[test]
+fn one_that_has_begun_a_history_of_its_own_stops_until_the_old_one_is_salvaged() {
+    forget_unnoticed(ms(2000), |world| {
+        let answered = world.answered();
+        world.run_for(ms(5000))?;
+        assert_eq!(world.answered(), answered);
+        world.begin(0, SOURCE, Plan::Attach);
+        world.salvage(LEAD, TARGET);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_that_has_lost_a_volume_or_never_had_it_cannot_stop_it_by_lying() {
+    tell(|world| {
+        let (former, applied) = (owner(world), world.state(LEAD).expect("it runs").applied);
+        let lie = Stamp { index: u64::MAX, ..applied };
+        world.forge(DESTINATION, TARGET, question(1, former, lie))?;
+        world.run_for(ms(10))?;
+        world.begin(0, DESTINATION, Plan::Migrate { finish_after: ms(3000), abort_after: None });
+        // The source may read until its release, which comes only with the controller's finish.
+        wait(world, ms(2000), "the destination writes", |world| owner(world) != former)?;
+        world.forge(SOURCE, TARGET, question(2, former, lie))?;
+        world.run_for(ms(1000))?;
+        assert_eq!(halts(world), 0);
+        assert_stall(world, ms(100));
+        Ok(())
+    });
+}
+
+#[test]
+fn with_two_replicas_gone_io_is_held_until_an_operator_salvages_the_third() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        world.run_for(ms(100))?;
+        [0, 1].into_iter().for_each(|node| world.wipe(node, ms(500)));
+        world.request(Verb::Write, LEAD, 0..8);
+        let answered = world.answered();
+        world.run_for(ms(12_000))?;
+        assert_eq!(world.answered(), answered);
+        assert_eq!(world.shard(2).map(|shard| shard.report().leaderless.count), Some(3));
+
+        salvage_all(world, 2)?;
+        wait(world, ms(5000), "the volumes are whole again", is_whole)
+    });
+}
+
+#[test]
+fn replicas_that_return_after_a_salvage_give_up_their_history() {
+    tell(|world| {
+        rest(world)?;
+        [0, 1].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(6000)));
+        world.run_for(ms(1000))?;
+        salvage_all(world, 2)?;
+        world.run_for(ms(2000))?;
+        world.set_load(Load::STEADY);
+        world.run_for(ms(2900))?;
+        world.take_longest_stall();
+        wait(world, ms(5000), "the volumes are whole again", is_whole)?;
+        assert_stall(world, ms(250));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_salvage_that_reaches_its_node_after_the_others_are_back_is_refused() {
+    tell(|world| {
+        [0, 1].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(2000)));
+        world.run_for(ms(1000))?;
+        world.inflict(Fault::Pause(2), ms(6000));
+        world.salvage(LEAD, 2);
+        world.run_for(ms(5900))?;
+        assert!(world.run_until_sent(ms(100), Kind::Committed)?.is_some(), "the two serve");
+        world.run_for(ms(2000))?;
+        let store = world.shard(2).expect("it runs").store();
+        assert_eq!(store.state(LEAD).map(|state| state.salvaged_at), Some(0));
+        Ok(())
+    });
+}
