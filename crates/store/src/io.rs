@@ -21,6 +21,8 @@ pub enum Purpose {
     /// The blocks of a fetch, from this one on.
     Blocks(FetchId, usize),
     Summary,
+    /// This piece of the cleaner's victim.
+    Piece(usize),
     Discard(Segment),
 }
 

@@ -179,7 +179,12 @@ impl<D: Disk> LogStore<D> {
         let mut runs = Vec::<(usize, Location, usize)>::new();
         for (at, block) in blocks.iter_mut().enumerate() {
             let Some(Pointer { location, .. }) = block.slot.pointer() else { continue };
-            if let Some(data) = self.journal.unwritten(location) {
+            let copied = self
+                .upkeep
+                .cleaner
+                .copy_of(location)
+                .filter(|_| matches!(task, Task::Evacuate(..)));
+            if let Some(data) = copied.or_else(|| self.journal.unwritten(location)) {
                 block.fill(data);
             } else if let Some((first, start, count)) = runs.last_mut()
                 && (*first + *count, *start + *count as u64) == (at, location)

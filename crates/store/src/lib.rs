@@ -1,7 +1,7 @@
 //! A shard's log-structured store, over a disk trait. It has no thread, clock or randomness of
 //! its own, so the simulator runs it as it is.
 //!
-//! Everything is written once, at the head of one journal, which is a chain of segments:
+//! Everything is written at the head of one journal, which is a chain of segments:
 //!
 //! ```text
 //!  superblock ─▶ segment ───────────────────────────────────▶ segment ─▶ …

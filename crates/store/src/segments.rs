@@ -4,7 +4,7 @@
 //! anything. So they may drift, when a whole extent or volume goes or after a restart, and the
 //! scrub counts them afresh.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Extent, Position, VolumeId, checksum};
@@ -18,10 +18,13 @@ const OWNER_BYTES_MAX: usize = 15;
 pub struct Segments {
     pub geometry: Geometry,
     rows: Vec<SegmentRow>,
-    /// Free, and backed by space that was written before: the fast kind to write to.
-    ready: BTreeSet<Segment>,
+    /// Free, and backed by space that was written before: the fast kind to write to. Those that the
+    /// journal had lately are at the back.
+    ready: VecDeque<Segment>,
     /// Free, and taking no space.
     hollow: BTreeSet<Segment>,
+    /// The journal's closed segments that the cleaner has yet to pass, oldest first.
+    pub young: VecDeque<Segment>,
     pub cold: Option<ColdHead>,
     /// Blocks that are dead, but still counted.
     pub drift: u64,
@@ -35,6 +38,9 @@ pub struct SegmentRow {
     pub live: u32,
     #[serde(skip)]
     recount: u32,
+    /// Blocks known to be of no more use. Those of unapplied entries are neither live nor dead.
+    #[serde(skip)]
+    pub dead: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -75,7 +81,8 @@ pub struct Account<'a> {
 }
 
 impl SegmentRow {
-    const HOLLOW: Self = Self { status: Status::Free { written: false }, live: 0, recount: 0 };
+    const HOLLOW: Self =
+        Self { status: Status::Free { written: false }, live: 0, recount: 0, dead: 0 };
 }
 
 impl Summary {
@@ -101,9 +108,9 @@ impl Summary {
 
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
-        let (ready, hollow, cold, drift, recounted) = Default::default();
+        let (ready, hollow, young, cold, drift, recounted) = Default::default();
         let rows = vec![SegmentRow::HOLLOW];
-        Self { geometry, rows, ready, hollow, cold, drift, recounted }
+        Self { geometry, rows, ready, hollow, young, cold, drift, recounted }
     }
 
     pub fn rows(&self) -> &[SegmentRow] {
@@ -124,10 +131,16 @@ impl Segments {
         self.allocated() - self.ready()
     }
 
-    /// The best segment to write to. There always is one: capacity is kept by refusing writes
+    /// The best segment for the journal. There always is one: capacity is kept by refusing writes
     /// well before it runs out, and the journal must never be stuck.
     pub fn take(&mut self) -> Segment {
-        self.ready.pop_first().unwrap_or_else(|| self.take_hollow())
+        self.ready.pop_back().unwrap_or_else(|| self.take_hollow())
+    }
+
+    /// A segment for writes that no one waits for. The journal is `left` that many ready ones.
+    pub fn take_leaving(&mut self, left: u64) -> Segment {
+        let spare = if self.ready() > left { self.ready.pop_front() } else { None };
+        spare.unwrap_or_else(|| self.take_hollow())
     }
 
     fn take_hollow(&mut self) -> Segment {
@@ -138,21 +151,37 @@ impl Segments {
     }
 
     pub fn take_surplus(&mut self) -> Option<Segment> {
-        self.ready.pop_last()
+        self.ready.pop_front()
     }
 
     /// Puts a free segment in its pool.
     pub fn give_back(&mut self, segment: Segment, written: bool) {
         self.set(segment, Status::Free { written });
-        if written { &mut self.ready } else { &mut self.hollow }.insert(segment);
+        if written {
+            self.ready.push_front(segment);
+        } else {
+            self.hollow.insert(segment);
+        }
+    }
+
+    /// Puts a free segment where the journal will take it next.
+    pub fn recycle(&mut self, segment: Segment) {
+        self.ready.push_back(segment);
     }
 
     pub fn set(&mut self, segment: Segment, status: Status) {
         let row = self.row_mut(segment);
         row.status = status;
         if let Status::Free { .. } = status {
-            (row.live, row.recount) = (0, 0);
+            (row.live, row.recount, row.dead) = (0, 0, 0);
         }
+    }
+
+    /// The journal has filled a segment, with this many frames.
+    pub fn close_head(&mut self, segment: Segment, status: Status, frames: u64) {
+        self.set(segment, status);
+        self.row_mut(segment).dead += frames as u32;
+        self.young.push_back(segment);
     }
 
     pub fn extend_cold(&mut self, end: Location, position: Position, owners: Vec<Owner>) {
@@ -240,6 +269,7 @@ impl Account<'_> {
     pub fn lose(&mut self, location: Location) {
         let row = self.segments.row_at(location);
         row.live = row.live.saturating_sub(1);
+        row.dead += 1;
         row.recount = row.recount.saturating_sub(self.recounted.into());
     }
 }

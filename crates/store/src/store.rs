@@ -134,6 +134,7 @@ impl<D: Disk> LogStore<D> {
             Purpose::Page(pointer) => self.take_page(pointer, data(operation)),
             Purpose::Blocks(fetch, first) => self.take_blocks(fetch, first, data(operation)),
             Purpose::Summary => self.take_summary(data(operation)),
+            Purpose::Piece(number) => self.upkeep.cleaner.take_piece(number, data(operation)),
             Purpose::Superblock => self.finish_superblock(ok, now),
             Purpose::Discard(segment) => self.finish_discard(segment),
         }

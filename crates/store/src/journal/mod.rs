@@ -151,7 +151,7 @@ impl Journal {
         self.start_frame(Kind::Closing).attach(list.into());
         self.advance(summary.blocks.into());
         let status = Status::Used { first: self.head.first, summary: Some(summary) };
-        segments.set(self.head.segment, status);
+        segments.close_head(self.head.segment, status, self.last.0 + 1 - self.head.first.0);
 
         let segment = std::mem::replace(&mut self.next, segments.take());
         let first = Position(self.last.0 + 1);

@@ -126,11 +126,16 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.wake_by(turn.now + STEP);
     }
 
+    /// The journal between two checkpoints, in blocks.
+    pub(super) fn checkpoint_interval(&self) -> u64 {
+        let image_blocks = self.upkeep.checkpointer.image_blocks as u64;
+        (self.config.checkpoint_segments * self.segment_blocks()).max(SPACING * image_blocks)
+    }
+
     fn begin_if_due(&mut self) -> bool {
-        let (segment_blocks, this) = (self.segment_blocks(), &mut self.upkeep.checkpointer);
+        let (segment_blocks, interval) = (self.segment_blocks(), self.checkpoint_interval());
+        let this = &mut self.upkeep.checkpointer;
         let image_blocks = this.image_blocks as u64;
-        let interval =
-            (self.config.checkpoint_segments * segment_blocks).max(SPACING * image_blocks);
         let early = segment_blocks + 2 * image_blocks;
         let since = self.journal.blocks() - this.began_at + this.owed;
         if since < if self.upkeep.cleaner.is_starved() { early } else { interval } {

@@ -1,8 +1,8 @@
 //! The cleaner, which frees a segment by moving what is still live in it to the cold head.
 //!
-//! It visits each extent that the victim's summary names, and reads only the blocks that the map
-//! still points to. Nothing can come to point into a closed segment later, except an unapplied
-//! entry, and the visit moves those too.
+//! It reads the victim, and then visits each extent that its summary names, to move the blocks that
+//! the map still points to. Nothing can come to point into a closed segment later, except an
+//! unapplied entry, and the visit moves those too.
 
 use std::time::Duration;
 
@@ -10,14 +10,15 @@ use baton_core::store::Store;
 use baton_proto::Time;
 use bytes::Bytes;
 
+use super::victim::{PIECE_COST, Victim};
 use super::{Credit, STEP, Turn};
 use crate::change::{Change, written};
 use crate::disk::Disk;
 use crate::io::{Purpose, Urgency};
 use crate::jobs::{Block, Permit, Task};
-use crate::layout::{Owner, Pointer, Segment};
+use crate::layout::{Location, Owner, Pointer, Segment};
 use crate::map::Slot;
-use crate::segments::{SegmentRow, Status, Summary};
+use crate::segments::Summary;
 use crate::store::LogStore;
 
 /// The blocks that one visit moves.
@@ -28,12 +29,6 @@ const VISIT_COST: f64 = 0.125;
 const STEADY_EXCESS: f64 = 3.0;
 const EXCESS_MAX: u64 = 32;
 const IDLE_BLOCKS_PER_MS: f64 = 0.5;
-/// A segment this empty is worth cleaning even with no excess: it is cheaper than a new one.
-const BARGAIN_PERCENT: u64 = 10;
-/// A segment fuller than this would take as much space again when moved.
-const WORTHWHILE_PERCENT: u64 = 94;
-/// How many segments are compared for one victim.
-const CANDIDATES_MAX: usize = 8192;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -42,17 +37,8 @@ pub struct Cleaner {
     credit: Credit,
     permit: Permit,
     look_at: Time,
-    look_from: usize,
+    pub(super) look_from: usize,
     starved: bool,
-}
-
-struct Victim {
-    segment: Segment,
-    summary: Summary,
-    /// The extents left to visit, each from a block on. `None` until the summary has been read.
-    visits: Option<Vec<(Owner, u8)>>,
-    /// The credit that it takes to free one block.
-    price: f64,
 }
 
 impl Cleaner {
@@ -68,6 +54,15 @@ impl Cleaner {
     /// The victim is not freed while a job holds one.
     pub fn permit(&self) -> Permit {
         self.permit.clone()
+    }
+
+    /// The victim's block at `location`, if that has been read already.
+    pub fn copy_of(&self, location: Location) -> Option<Bytes> {
+        self.victim.as_ref()?.copy.block(location)
+    }
+
+    pub fn take_piece(&mut self, number: usize, data: Option<Bytes>) {
+        self.victim.as_mut().expect("it outlasts its reads").copy.take(number, data);
     }
 
     pub fn look_again(&mut self) {
@@ -90,45 +85,24 @@ impl<D: Disk> LogStore<D> {
     }
 
     fn choose_victim(&mut self, now: Time) {
-        let (kept_from, needed) = (self.kept_from(), self.excess() > 0);
-        let (segment_blocks, last) = (self.segment_blocks(), self.journal.last());
-        let percent_max = if needed { WORTHWHILE_PERCENT } else { BARGAIN_PERCENT };
-        let (rows, this) = (self.tables.segments.rows(), &mut self.upkeep.cleaner);
-        let count = rows.len().min(CANDIDATES_MAX);
-        let candidates = (this.look_from..).take(count).map(|at| at % rows.len());
-        let candidates = candidates.filter_map(|at| {
-            let SegmentRow { status: Status::Used { first, summary }, live, .. } = rows[at] else {
-                return None;
-            };
-            let (live, dead) = (f64::from(live), segment_blocks.saturating_sub(live.into()) as f64);
-            let allowed = first < kept_from && live <= (segment_blocks * percent_max / 100) as f64;
-            let victim = Victim {
-                segment: at as Segment,
-                summary: summary?,
-                visits: None,
-                price: (live + 1.0) / dead,
-            };
-            // A young segment will be emptier if it is left a while. An old one will not.
-            allowed.then(|| (((last.0 - first.0) as f64).sqrt() / victim.price, victim))
-        });
-        let best = candidates.max_by(|(a, _), (b, _)| a.total_cmp(b));
-        this.look_from = (this.look_from + count) % rows.len();
-        this.starved = needed && best.is_none();
-        let Some((_, victim)) = best else {
+        let needed = self.excess() > 0;
+        let victim = if self.excess() > self.young_excess() {
+            self.old_victim().or_else(|| self.young_victim())
+        } else {
+            self.young_victim().or_else(|| self.old_victim())
+        };
+        let this = &mut self.upkeep.cleaner;
+        this.starved = needed && victim.is_none();
+        let Some(victim) = victim else {
             this.look_at = now + if needed { STEP } else { LOOK_INTERVAL };
             return;
         };
-        let summary = this.victim.insert(victim).summary;
-        self.io.read(
-            Purpose::Summary,
-            Urgency::Background,
-            summary.pointer.location,
-            summary.blocks.into(),
-        );
+        self.tables.segments.young.retain(|young| *young != victim.segment);
+        let Summary { pointer, blocks } = this.victim.insert(victim).summary;
+        self.io.read(Purpose::Summary, Urgency::Background, pointer.location, blocks.into());
     }
 
     pub(crate) fn take_summary(&mut self, data: Option<Bytes>) {
-        let segment_blocks = self.segment_blocks() as f64;
         let victim = self.upkeep.cleaner.victim.as_mut().expect("a summary is read for a victim");
         let listed = data.and_then(|data| victim.summary.owners(&data));
         let owners = listed.unwrap_or_else(|| {
@@ -140,16 +114,32 @@ impl<D: Disk> LogStore<D> {
             });
             everyone.collect()
         });
-        victim.price += (1.0 + victim.price) * VISIT_COST * owners.len() as f64 / segment_blocks;
+        victim.cost += VISIT_COST * owners.len() as f64;
         victim.visits = Some(owners.into_iter().rev().map(|owner| (owner, 0)).collect());
     }
 
+    /// How many segments the cleaner is behind.
+    pub(super) fn arrears(&self) -> u64 {
+        self.excess().max(self.young_excess())
+    }
+
     fn work_on_victim(&mut self, turn: Turn) {
-        let (urge, pressed) = (self.excess().clamp(1, EXCESS_MAX) as f64, self.is_pressed());
+        let (urge, pressed) = (self.arrears().clamp(1, EXCESS_MAX) as f64, self.is_pressed());
         let this = &mut self.upkeep.cleaner;
-        let price = this.victim.as_ref().map_or(0.0, |victim| victim.price);
+        let victim = this.victim.as_mut().expect("the cleaner is working");
+        let price = victim.price();
         let earned = turn.written * price / STEADY_EXCESS + turn.elapsed_ms * IDLE_BLOCKS_PER_MS;
         this.credit.earn(if pressed { Credit::MAX } else { urge * earned });
+        while this.credit.is_left()
+            && let Some((number, piece)) = victim.copy.next_read()
+        {
+            this.credit.spend(PIECE_COST);
+            let blocks = piece.end - piece.start;
+            self.io.read(Purpose::Piece(number), Urgency::Background, piece.start, blocks);
+        }
+        if !victim.copy.is_complete() {
+            return;
+        }
         for _ in 0..turn.width {
             let this = &mut self.upkeep.cleaner;
             let under_way = this.permit.lent() + self.upkeep.cold.waiting_blocks() / PIECE_BLOCKS;
@@ -165,7 +155,7 @@ impl<D: Disk> LogStore<D> {
             victim.visits.as_ref().is_some_and(Vec::is_empty) && this.permit.lent() == 0
         };
         match this.victim.as_ref().filter(all_read) {
-            Some(victim) if self.upkeep.cold.waiting_blocks() == 0 => self.free(victim.segment),
+            Some(_) if self.upkeep.cold.waiting_blocks() == 0 => self.free_victim(),
             all_read => self.write_cold(all_read.is_some(), turn.now),
         }
     }
@@ -214,11 +204,11 @@ impl<D: Disk> LogStore<D> {
         }
     }
 
-    fn free(&mut self, segment: Segment) {
+    fn free_victim(&mut self) {
+        let Victim { segment, age, .. } = self.upkeep.cleaner.victim.take().expect("there is one");
         self.record(Change::Free(segment), None);
         let position = self.sync();
-        self.upkeep.pool.retire(segment, position);
-        self.upkeep.cleaner.victim = None;
+        self.upkeep.pool.retire(segment, age, position);
         self.stats.cleaned_segments += 1;
     }
 }

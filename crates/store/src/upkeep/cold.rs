@@ -20,7 +20,7 @@ use crate::segments::Summary;
 use crate::store::LogStore;
 
 /// Each write costs a flush, so it waits for this many blocks.
-const WRITE_BLOCKS_MIN: usize = 32;
+const WRITE_BLOCKS_MIN: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -79,11 +79,12 @@ impl<D: Disk> LogStore<D> {
 
     /// Where the next write goes, and how many blocks it may have.
     fn cold_room(&mut self) -> (Location, u64) {
-        let (geometry, segments) = (self.superblock.geometry, &mut self.tables.segments);
-        let (start, owners) = match &segments.cold {
+        let geometry = self.superblock.geometry;
+        let (start, owners) = match &self.tables.segments.cold {
             Some(head) => (head.end, head.owners.len()),
             None => {
-                (geometry.start(*self.upkeep.cold.taken.get_or_insert_with(|| segments.take())), 0)
+                let taken = self.upkeep.cold.taken.unwrap_or_else(|| self.take_cold_segment());
+                (geometry.start(*self.upkeep.cold.taken.insert(taken)), 0)
             }
         };
         let left = geometry.end(geometry.segment(start)) - start;

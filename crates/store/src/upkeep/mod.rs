@@ -9,6 +9,7 @@ mod cold;
 mod pool;
 mod scrub;
 mod space;
+mod victim;
 
 use std::time::Duration;
 
@@ -37,7 +38,7 @@ const READS_MAX: u64 = 32;
 
 pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
-    cleaner: cleaner::Cleaner,
+    pub cleaner: cleaner::Cleaner,
     pub cold: cold::Cold,
     pool: pool::Pool,
     scrub: scrub::Scrub,
@@ -143,7 +144,7 @@ impl<D: Disk> LogStore<D> {
 
         self.measure_room(turn);
         // The further the cleaner falls behind, the more of the device's queue it may take.
-        let behind = if self.is_pressed() { u64::MAX } else { self.excess() };
+        let behind = if self.is_pressed() { u64::MAX } else { self.arrears() };
         self.io.background_reads_max = behind.clamp(READS_MIN, READS_MAX) as usize;
         self.tend_pool(turn);
         // A disk that is stuck or failing must not have memory fill up behind it.

@@ -8,14 +8,15 @@ use std::time::Duration;
 use baton_core::store::Store;
 use baton_proto::Position;
 
+use super::victim::Age;
 use super::{Pause, Turn};
 use crate::disk::{Disk, Operation};
 use crate::io::Purpose;
 use crate::layout::{Segment, bytes};
 use crate::store::LogStore;
 
-/// How many written segments to have ready.
-const READY_SEGMENTS: u64 = 2;
+/// How many ready segments a busy store keeps for its journal.
+const READY_SEGMENTS: u64 = 4;
 /// Beyond the cleaner's goal, a busy store keeps this many before it gives any back.
 const SPARE_SEGMENTS: u64 = 8;
 const RETIRING_MAX: u64 = 3;
@@ -24,7 +25,7 @@ const DISCARD_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Pool {
     /// Freed segments. Each waits for that to be durable, and for any read of it to end.
-    retiring: Vec<(Segment, Position)>,
+    retiring: Vec<(Segment, Age, Position)>,
     paused: Pause,
 }
 
@@ -39,8 +40,8 @@ impl Pool {
         self.retiring() >= RETIRING_MAX
     }
 
-    pub fn retire(&mut self, segment: Segment, freed: Position) {
-        self.retiring.push((segment, freed));
+    pub fn retire(&mut self, segment: Segment, age: Age, freed: Position) {
+        self.retiring.push((segment, age, freed));
     }
 }
 
@@ -48,12 +49,15 @@ impl<D: Disk> LogStore<D> {
     pub(super) fn tend_pool(&mut self, turn: Turn) {
         let (flushed, pool) = (self.flushed(), &mut self.upkeep.pool);
         let geometry = self.superblock.geometry;
-        let unneeded = |(segment, freed): &mut (Segment, Position)| {
+        let unneeded = |(segment, _, freed): &mut (Segment, Age, Position)| {
             *freed <= flushed
                 && !self.io.is_reading(geometry.start(*segment)..geometry.end(*segment))
         };
-        for (segment, _) in pool.retiring.extract_if(.., unneeded) {
-            self.tables.segments.give_back(segment, true);
+        for (segment, age, _) in pool.retiring.extract_if(.., unneeded) {
+            match age {
+                Age::Young => self.tables.segments.recycle(segment),
+                Age::Old => self.tables.segments.give_back(segment, true),
+            }
         }
         match self.upkeep.pool.paused {
             Pause::UnderWay => {}
@@ -61,6 +65,11 @@ impl<D: Disk> LogStore<D> {
             _ if self.has_surplus() => self.discard(),
             _ => {}
         }
+    }
+
+    pub(super) fn take_cold_segment(&mut self) -> Segment {
+        let roomy = self.tables.segments.allocated() < self.ceiling();
+        self.tables.segments.take_leaving(if roomy { READY_SEGMENTS } else { 0 })
     }
 
     fn has_surplus(&self) -> bool {

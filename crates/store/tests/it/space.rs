@@ -1,5 +1,6 @@
 //! Space and replay stay bounded, and a full store can still be emptied.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_core::store::Store;
@@ -29,7 +30,10 @@ struct Filled {
 
 impl Filled {
     fn new(disk: MemoryDisk, capacity_bytes: Option<u64>) -> Self {
-        let config = Config { capacity_bytes, cached_pages: 16, ..Config::tiny() };
+        Self::open(disk, Config { capacity_bytes, cached_pages: 16, ..Config::tiny() })
+    }
+
+    fn open(disk: MemoryDisk, config: Config) -> Self {
         let mut rig = Rig::open(disk, config).unwrap();
         rig.create(VOLUME);
         Self { rig, fills: Vec::new(), last_fill: 0 }
@@ -82,6 +86,31 @@ fn overwriting_for_ever_takes_bounded_space_and_bounded_replay() {
     let mut filled = Filled::with(32 * MIB);
     filled.overwrite(8, 1, |rig| assert!(rig.store.disk().used_bytes() < 48 * MIB));
     filled.restart_and_verify();
+}
+
+#[test]
+fn under_hot_overwrites_the_journal_goes_round_a_few_segments_though_there_is_room_for_more() {
+    let config = Config { spread_percent: 1000, slack_segments: 1000, ..Config::tiny() };
+    let mut filled = Filled::open(MemoryDisk::new(1), config);
+    let mut homes = BTreeSet::new();
+    for number in 0..600 {
+        // Half the writes live on, so no segment empties by itself.
+        filled.write(1 + number);
+        filled.write(0);
+        let copies = filled.rig.store.disk().find(&block(filled.last_fill));
+        homes.extend(copies.iter().map(|location| location * 4096 / Config::tiny().segment_bytes));
+    }
+    assert!(homes.len() < 12, "80 segments' worth of commits went to {homes:?}");
+    filled.restart_and_verify();
+}
+
+#[test]
+fn a_first_fill_is_not_copied() {
+    let config = Config { spread_percent: 200, ..Config::tiny() };
+    let mut filled = Filled::open(MemoryDisk::new(1), config);
+    (0..600).for_each(|number| filled.write(number));
+    assert!(filled.rig.store.stats().checkpoints > 2);
+    assert_eq!(filled.rig.store.stats().moved_blocks, 0);
 }
 
 #[test]
