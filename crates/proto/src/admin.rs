@@ -135,8 +135,9 @@ pub enum Command {
     /// same state, so the catalog keeps the founders. A majority is enough: the target sets up
     /// the third replica when it can.
     Create { volume: VolumeId, state: Box<State> },
-    /// To a shard: erase the volume, which has been deleted or is whole elsewhere.
-    Remove { volume: VolumeId },
+    /// To a shard: erase the volume, which has been deleted or is whole elsewhere as of this
+    /// version of its placement. A replica that a later one has put here stays.
+    Remove { volume: VolumeId, as_of: u64 },
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },
     /// To a shard: go on from this replica alone, with no owner. Acknowledged writes may be lost.

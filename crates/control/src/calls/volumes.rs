@@ -10,7 +10,8 @@ use futures_util::future::join_all;
 
 use super::known;
 use crate::catalog::Transaction;
-use crate::catalog::rows::{Attachment, DiskStage, Happening, Volume, VolumeName, Work, event};
+use crate::catalog::rows::{Attachment, DELETED, DiskStage, Happening, Volume, VolumeName};
+use crate::catalog::rows::{Work, event};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::members::Described;
@@ -306,13 +307,14 @@ impl Controller {
         transaction.put(&VolumeName { id: volume.id, name: volume.name.clone(), deleted: true });
         transaction.commit().await?;
         self.targets.forget(volume.id);
-        self.remove_replicas(volume.id, &volume.placement.shards).await;
+        self.remove_replicas(volume.id, DELETED, &volume.placement.shards).await;
         Ok(())
     }
 
-    pub async fn remove_replicas(&self, volume: VolumeId, shards: &[ShardId]) {
-        let remove =
-            |&shard| self.links.command_if_alive(Party::Shard(shard), Command::Remove { volume });
+    /// `as_of` is the version of the placement under which they were found to be needless.
+    pub async fn remove_replicas(&self, volume: VolumeId, as_of: u64, shards: &[ShardId]) {
+        let command = || Command::Remove { volume, as_of };
+        let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
         join_all(shards.iter().map(remove)).await;
     }
 }

@@ -16,6 +16,8 @@ use super::Row;
 pub const DISKS_MAX: usize = 32;
 /// The most rows that one transaction reads, or writes.
 pub const WRITES_MAX: usize = 3 * DISKS_MAX + 8;
+/// In place of a placement's version: later than any.
+pub const DELETED: u64 = u64::MAX;
 /// How many changes of each kind a volume's history keeps.
 const HISTORY_SLOTS: u64 = 16;
 

@@ -10,7 +10,8 @@ use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::Row;
-use crate::catalog::rows::{Ended, Migration, Placed, Volume, VolumeName, WRITES_MAX, now_ms};
+use crate::catalog::rows::{DELETED, Ended, Migration, Placed, Volume, VolumeName};
+use crate::catalog::rows::{WRITES_MAX, now_ms};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 
@@ -80,9 +81,9 @@ impl Controller {
         let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
         let mut is_clean = true;
         for id in held.into_iter().filter(|id| !placed.contains(id)) {
-            if self.is_leftover(id, shard).await == Ok(true) {
+            if let Ok(Some(as_of)) = self.leftover_as_of(id, shard).await {
                 tracing::info!(%shard, volume = %id, "removing a leftover replica");
-                self.remove_replicas(id, &[shard]).await;
+                self.remove_replicas(id, as_of, &[shard]).await;
             } else {
                 is_clean = false;
             }
@@ -90,19 +91,20 @@ impl Controller {
         Ok(is_clean)
     }
 
-    /// Whether the volume has been deleted, or is whole without this shard.
-    async fn is_leftover(&self, id: VolumeId, shard: ShardId) -> Result<bool> {
+    /// If the volume has been deleted, or is whole without this shard: under which placement.
+    async fn leftover_as_of(&self, id: VolumeId, shard: ShardId) -> Result<Option<u64>> {
         let name = match self.catalog.get::<VolumeName>(&id.to_string()).await? {
             Some(VolumeName { deleted: false, name, .. }) => name,
-            row => return Ok(row.is_some()),
+            row => return Ok(row.map(|_| DELETED)),
         };
         let volume = self.catalog.get::<Volume>(&name).await?;
         let Some(volume) = volume.filter(|v| v.id == id && !v.placement.shards.contains(&shard))
         else {
-            return Ok(false);
+            return Ok(None);
         };
         let described = self.targets.describe(&volume).await?;
-        Ok(described.is_whole() && described.description.state.placement == volume.placement)
+        let is_applied = described.description.state.placement == volume.placement;
+        Ok((described.is_whole() && is_applied).then_some(volume.placement.version))
     }
 
     async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {

@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 
 use super::balance::{is_worth_moving, overfull};
 use crate::catalog::Row;
-use crate::catalog::rows::{Happening, Move, Node, Placed, Volume, Work, event};
+use crate::catalog::rows::{DELETED, Happening, Move, Node, Placed, Volume, Work, event};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -216,6 +216,7 @@ impl Controller {
         let volume =
             transaction.get::<Volume>(&one.name).await?.filter(|volume| volume.id == one.id);
         let mut leftovers = one.from.clone();
+        let as_of = volume.as_ref().map_or(DELETED, |volume| volume.placement.version);
         if let Some(volume) = volume {
             let described = self.targets.describe(&volume).await?;
             if described.description.state.placement != volume.placement {
@@ -231,7 +232,7 @@ impl Controller {
         }
         transaction.delete(one);
         transaction.commit().await?;
-        self.remove_replicas(one.id, &leftovers).await;
+        self.remove_replicas(one.id, as_of, &leftovers).await;
         Ok(true)
     }
 

@@ -33,7 +33,11 @@ impl<S: Store + 'static> Shard<S> {
     fn obey(&mut self, command: Command) -> Result<Done, CommandError> {
         match command {
             Command::Create { volume, state } => self.create(volume, *state)?,
-            Command::Remove { volume } => self.erase(volume),
+            Command::Remove { volume, as_of } => {
+                if self.cx.store.state(volume).is_none_or(|it| it.placement.version <= as_of) {
+                    self.erase(volume);
+                }
+            }
             Command::Salvage { report_sent, .. } if self.cx.now - report_sent > SALVAGE_WITHIN => {
                 return Err(CommandError::Late);
             }

@@ -175,7 +175,10 @@ impl Script {
             catalog.deleted.push(id);
             calls.give_up_on(id);
             for shard in volume.placement.shards {
-                calls.make(Call::Tell(Party::Shard(shard), Command::Remove { volume: id }));
+                calls.make(Call::Tell(
+                    Party::Shard(shard),
+                    Command::Remove { volume: id, as_of: u64::MAX },
+                ));
             }
         }
         self.unexport_ended().await

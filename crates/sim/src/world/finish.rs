@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use baton_core::store::Store;
-use baton_proto::admin::Command;
 use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Blocks, VolumeId};
 
@@ -87,7 +86,7 @@ impl World {
         for volume in deleted {
             for _ in 0..SWEEPS {
                 for node in self.holders(volume) {
-                    self.controller.tell(self.nodes[node].id, Command::Remove { volume });
+                    self.remove(volume, node, u64::MAX);
                 }
                 self.wake_all();
                 self.run_for(ms(1000))?;
@@ -110,7 +109,7 @@ impl World {
         for volume in self.volumes() {
             let placement = self.placement(volume);
             for node in self.holders(volume).into_iter().filter(|node| !placement.contains(node)) {
-                self.controller.tell(self.nodes[node].id, Command::Remove { volume });
+                self.remove(volume, node, self.placement_version(volume));
             }
         }
         self.wake_all();

@@ -124,6 +124,15 @@ impl World {
         self.send(host, Party::Shard(self.nodes[node].id), Message::Request(request))
     }
 
+    pub fn remove(&mut self, volume: VolumeId, node: Pid, as_of: u64) {
+        self.controller.tell(self.nodes[node].id, Command::Remove { volume, as_of });
+        self.wake_all();
+    }
+
+    pub fn placement_version(&self, volume: VolumeId) -> u64 {
+        self.controller.catalog().volumes[&volume].placement.version
+    }
+
     pub fn repeat_an_old_call(&mut self) {
         self.controller.repeat_an_old_call();
         self.wake_all();

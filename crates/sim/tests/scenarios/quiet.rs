@@ -104,3 +104,21 @@ fn clocks_that_jump_or_drift_change_no_target_and_no_answer() {
         Ok(())
     });
 }
+
+#[test]
+fn a_late_order_to_remove_a_replica_spares_the_one_that_has_since_moved_back() {
+    tell(|world| {
+        let mut versions = Vec::new();
+        for nodes in [[TARGET, 1, SPARE], [TARGET, 1, 2]] {
+            world.place(LEAD, nodes);
+            world.run_for(ms(1000))?;
+            wait(world, ms(20_000), "it has moved", is_whole)?;
+            versions.push(world.placement_version(LEAD));
+        }
+        let members = world.state(LEAD).map(|state| state.members.clone());
+        world.remove(LEAD, 2, versions[0]);
+        world.run_for(ms(3000))?;
+        assert_eq!(world.state(LEAD).map(|state| state.members.clone()), members);
+        Ok(())
+    });
+}
