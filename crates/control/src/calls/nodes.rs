@@ -9,6 +9,7 @@ use baton_proto::{Condition, Identity, Party, Role, ShardId};
 use futures_util::future::try_join_all;
 
 use super::known;
+use crate::catalog::Row;
 use crate::catalog::rows::{Host, Node, Placed, RosterVersion, Volume};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result, check_name};
@@ -166,7 +167,10 @@ impl Controller {
             return Err(Failure::OwnRevocation(self.name.clone()));
         }
         let mut transaction = self.catalog.transaction();
-        transaction.put(&Identity::new(role, &revocation.name));
+        let member = Identity::new(role, &revocation.name);
+        // Or a late copy of this commit would put back an old version of the roster.
+        transaction.get::<Identity>(&member.key()).await?;
+        transaction.put(&member);
         self.commit_roster(transaction).await?;
         Ok(revocation.clone())
     }

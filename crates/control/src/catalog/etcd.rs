@@ -1,8 +1,8 @@
 //! The catalog on etcd, for a cluster with several controllers.
 //!
 //! Concurrent gets share one etcd transaction, and so do concurrent swaps, each nested in it. A
-//! swap may reach etcd twice, but if the first copy took effect it has changed what the second
-//! expects.
+//! swap may reach etcd twice, the first copy at any later time. But whichever takes effect changes
+//! for good what the other expects.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -25,7 +25,7 @@ pub use counter::Counter;
 
 const PAGE_ROWS: usize = 1000;
 
-/// A value that is kept, as JSON, under `TABLE/key`.
+/// A value that is kept, as JSON and a stamp, under `TABLE/key`.
 pub trait Row: Serialize + DeserializeOwned {
     const TABLE: &str;
     fn key(&self) -> String;
@@ -113,13 +113,20 @@ impl Transaction {
         paths.iter().map(|path| self.seen[path].as_ref().map(decode).transpose()).collect()
     }
 
+    /// Swaps compare values, so each gets a random stamp. Without it a row that was changed and
+    /// changed back would let a late copy of the first change through.
     pub fn put<R: Row>(&mut self, row: &R) {
-        let value = serde_json::to_vec(row).expect("rows have plain keys");
+        let mut value = serde_json::to_vec(row).expect("rows have plain keys");
+        value.extend(format!(" #{:x}", rand::random::<u64>()).bytes());
         self.writes.insert(path::<R>(&row.key()), Some(value));
     }
 
     pub fn delete<R: Row>(&mut self, row: &R) {
         self.writes.insert(path::<R>(&row.key()), None);
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
     }
 
     /// After [`CatalogError::Contended`] the writes may or may not be in effect, since an earlier
@@ -142,6 +149,7 @@ fn path<R: Row>(key: &str) -> String {
 }
 
 fn decode<R: Row>(value: &Value) -> Result<R, CatalogError> {
-    serde_json::from_slice(value)
+    // It stops short of the stamp.
+    R::deserialize(&mut serde_json::Deserializer::from_slice(value))
         .map_err(|error| CatalogError::Unreadable { table: R::TABLE, why: error.to_string() })
 }

@@ -120,6 +120,7 @@ macro_rules! on_both {
 on_both! {
     a_commit_writes_nothing_if_a_row_that_it_read_has_changed,
     a_transaction_goes_on_guarding_what_it_has_written,
+    a_late_commit_fails_although_its_row_has_been_changed_back,
     racing_increments_are_each_counted_once,
     pages_keep_to_their_prefix_and_order,
     many_of_the_largest_transactions_fit_at_once,
@@ -154,6 +155,16 @@ async fn a_transaction_goes_on_guarding_what_it_has_written(a: &Catalog, b: &Cat
     put(b, &count("x", 7)).await;
     transaction.put(&count("x", 3));
     assert_eq!(transaction.commit().await, Err(CatalogError::Contended));
+}
+
+async fn a_late_commit_fails_although_its_row_has_been_changed_back(a: &Catalog, b: &Catalog) {
+    put(a, &count("x", 1)).await;
+    let mut late = a.transaction();
+    late.get::<Count>("x").await.unwrap();
+    late.put(&count("x", 2));
+    put(b, &count("x", 2)).await;
+    put(b, &count("x", 1)).await;
+    assert_eq!(late.commit().await, Err(CatalogError::Contended));
 }
 
 async fn racing_increments_are_each_counted_once(a: &Catalog, b: &Catalog) {

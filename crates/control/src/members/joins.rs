@@ -186,6 +186,8 @@ impl Controller {
             None if !exports.is_empty() => Err(Failure::Stranger(identity.clone())),
             None => {
                 let mut transaction = self.catalog.transaction();
+                // Or a late copy of this commit would put back an old version of the roster.
+                transaction.get::<Host>(&identity.name).await?;
                 transaction.put(&Host { name: identity.name.clone() });
                 self.commit_roster(transaction).await.map(drop)
             }

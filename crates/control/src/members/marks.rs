@@ -58,7 +58,10 @@ impl Marks {
                 transaction.put(&Witnessed { disk, mark });
             }
         }
-        transaction.commit().await?;
+        // Every controller hears of each mark, and saved ones only rise.
+        if transaction.has_writes() {
+            transaction.commit().await?;
+        }
         let mut seen = self.seen.lock();
         for (disk, mark) in marks {
             seen.entry(*disk).and_modify(|seen| seen.is_saved = seen.mark == *mark);
