@@ -4,7 +4,8 @@
 //! cargo run --release -p baton-api --example control_load -- VMS TOKEN API...
 //! ```
 //!
-//! Two of every three VMs have three disks, and the rest two. Calls go to the APIs in turn.
+//! Two of every three VMs have three disks, and the rest two. Calls go to the APIs in turn. For
+//! HTTPS, set `BATON_CA`.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -72,10 +73,16 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("usage: control_load VMS TOKEN API...".into());
     };
     let vms: usize = vms.parse()?;
-    let connect = |api: &String| {
-        Client::new(std::slice::from_ref(api), token).retrying_for(Duration::from_secs(60))
+    let authority = std::env::var_os("BATON_CA").map(std::fs::read).transpose()?;
+    let connect = |first: usize| {
+        let apis = [&apis[first..], &apis[..first]].concat();
+        let client = match &authority {
+            Some(pem) => Client::with_authority(&apis, token, pem)?,
+            None => Client::new(&apis, token),
+        };
+        Ok(client.retrying_for(Duration::from_secs(60)))
     };
-    let clients: Vec<_> = apis.iter().map(connect).collect();
+    let clients = (0..apis.len()).map(connect).collect::<Result<Vec<_>, Error>>()?;
     let hosts = clients.first().ok_or("name at least one API")?.all().await?;
     let fleet = Fleet { clients, calls: Cell::new(0), hosts };
 
