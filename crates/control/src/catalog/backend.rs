@@ -44,6 +44,12 @@ pub struct Queued<Q, A> {
     answer: oneshot::Sender<Result<A, CatalogError>>,
 }
 
+impl<Q, A> Queued<Q, A> {
+    pub fn is_awaited(&self) -> bool {
+        !self.answer.is_closed()
+    }
+}
+
 pub async fn enqueue<Q, A>(
     queue: &mpsc::Sender<Queued<Q, A>>,
     question: Q,

@@ -83,6 +83,8 @@ impl Namespace {
     async fn swap_in_batches(self: Arc<Self>, mut queue: mpsc::Receiver<Queued<Swap, bool>>) {
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, 8 * SWAPS_MAX).await > 0 {
+            // After an outage, etcd must not be kept busy with calls that were given up long ago.
+            batch.retain(Queued::is_awaited);
             let groups = independent_groups(std::mem::take(&mut batch));
             join_all(groups.into_iter().map(|group| self.swap_all(group))).await;
         }

@@ -11,7 +11,11 @@ use crate::catalog::rows::{Unfinished, Work};
 use crate::controller::{Controller, repeat};
 use crate::failure::{Failure, Result};
 
-const INTERVAL: Duration = Duration::from_secs(1);
+const INTERVAL_MIN: Duration = Duration::from_secs(1);
+const INTERVAL_MAX: Duration = Duration::from_secs(6);
+/// To list the unfinished work, etcd walks all that has finished since its last compaction, and
+/// holds up its writes meanwhile. So the sweep rests for this many times as long as that took.
+const REST_RATIO: u32 = 100;
 /// Work is left to its own call for this long, and looked at again as often.
 const PAUSE_MIN: Duration = Duration::from_secs(3);
 /// Work that keeps failing is tried less often, so that it does not crowd out the rest.
@@ -43,9 +47,12 @@ impl Watched {
 impl Controller {
     pub async fn sweep(self: Arc<Self>) {
         let mut watched = HashMap::<Unfinished, Watched>::new();
+        let mut interval = INTERVAL_MIN;
         loop {
-            tokio::time::sleep(INTERVAL).await;
+            tokio::time::sleep(interval).await;
+            let began = Instant::now();
             let Ok(unfinished) = self.catalog.all::<Unfinished>("").await else { continue };
+            interval = (began.elapsed() * REST_RATIO).clamp(INTERVAL_MIN, INTERVAL_MAX);
             let mut known = std::mem::take(&mut watched);
             for work in unfinished {
                 let state = known.remove(&work).unwrap_or_else(Watched::new);
