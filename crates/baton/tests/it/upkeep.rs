@@ -8,7 +8,7 @@ use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::json;
 
-use crate::harness::{GIB, Load, MIB, TestCluster, noise, wait_until};
+use crate::harness::{Background, GIB, Load, MIB, TestCluster, noise, wait_until};
 
 fn nodes_of(volume: &Volume) -> BTreeSet<String> {
     volume.replicas.iter().map(|replica| replica.node.clone()).collect()
@@ -172,6 +172,59 @@ fn a_full_node_gives_replicas_to_an_empty_one_and_a_full_cluster_takes_no_volume
     wait_until("there was no room", || {
         cluster.api.post("volumes", names.next().unwrap()).status == 507
     });
+}
+
+/// Starts a node that the cluster has never heard of, in n1's rack, as an operator would.
+fn add_node(cluster: &TestCluster, name: &str) -> Background {
+    let (dir, first) = (cluster.dir().display(), cluster.process("n1").entry());
+    let issue = format!("--authority {dir}/authority --out {dir}/credentials/{name}");
+    cluster.baton(&format!("cert issue node {name} {issue}")).ok();
+    let [a, b, c, d] = first.address.octets();
+    let config = fs::read_to_string(first.argv.last().unwrap()).unwrap();
+    let config = config
+        .replace("n1\"", &format!("{name}\""))
+        .replace(&format!("\"{}\"", first.address), &format!("\"{a}.{b}.{c}.{}\"", d + 9));
+    let path = format!("{dir}/config/{name}.toml");
+    fs::write(&path, config).unwrap();
+    Background::start(&first.argv[..4].join(" "), &[&path])
+}
+
+#[test]
+fn a_node_that_joins_under_load_takes_its_share_once_and_then_all_of_one_that_leaves() {
+    let cluster = TestCluster::with(Shape { capacity_bytes: Some(GIB), ..Shape::default() });
+    let before = create(&cluster, 8);
+    let disks: Vec<_> = before.iter().map(|volume| attach(&cluster, &volume.name)).collect();
+    let share = node(&cluster, "n1").capacity_bytes / 16 / MIB * MIB;
+    for uri in &disks {
+        let mut disk = Client::connect(uri).unwrap();
+        for offset in (GIB - share..GIB).step_by(MIB as usize) {
+            disk.write(offset, &noise(offset, MIB as usize)).unwrap();
+        }
+    }
+    let loads: Vec<_> = disks.iter().step_by(4).map(|uri| Load::start(uri)).collect();
+    end_hold_down(&cluster);
+
+    let _newcomer = add_node(&cluster, "n4");
+    let on_n4 = || volumes(&cluster).iter().filter(|it| nodes_of(it).contains("n4")).count();
+    wait_until("n4 had its share", || on_n4() >= 3);
+    cluster.baton("node remove n1 --timeout 120").ok();
+    assert_eq!(on_n4(), before.len());
+    for volume in &before {
+        assert_eq!(reasons(&cluster, &volume.name, Change::Replica).len(), 1);
+        // Once with its replica, and perhaps once for the sake of the load.
+        assert!(cluster.api.volume(&volume.name).epoch <= volume.epoch + 2);
+    }
+
+    // Now every volume depends on the newcomer.
+    ["n1", "n2"].iter().for_each(|name| cluster.process(name).kill().unwrap());
+    for (load, uri) in loads.into_iter().zip(disks.iter().step_by(4)) {
+        load.wait_for_writes(20);
+        load.stop().assert_on(uri);
+    }
+    for uri in &disks {
+        let last = Client::connect(uri).unwrap().read(GIB - MIB, MIB as _).unwrap();
+        assert!(last == noise(GIB - MIB, MIB as usize));
+    }
 }
 
 #[test]
