@@ -3,10 +3,10 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 BATON := $(TARGET)/release/baton
 
-.PHONY: help build demo test check lint setup compare
+.PHONY: help build demo test check lint setup rehearse compare
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-9s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 build: ## Build target/release/baton
 	@scripts/setup.sh build
@@ -32,6 +32,10 @@ lint: setup ## Check formatting, and run clippy with warnings denied
 
 setup: ## Install what the tests need
 	@scripts/setup.sh test
+
+rehearse: build ## Follow the operator's guides on eight emulated machines; slow, and needs root
+	@scripts/setup.sh rehearse
+	deploy/rehearsal/run $(BATON)
 
 compare: build ## Run Baton, Ceph RBD and the bare disk in turns (ARGS=--help for options)
 	@scripts/setup.sh compare

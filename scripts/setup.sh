@@ -1,7 +1,7 @@
 #!/bin/bash
 # Installs what a make target needs on Debian 12, and returns at once if it is all there.
 #
-#   setup.sh build|demo|check|test|compare
+#   setup.sh build|demo|check|test|rehearse|compare
 #
 # Packages are installed as root, or through sudo. None of their services is started or enabled.
 set -euo pipefail
@@ -15,6 +15,9 @@ test_packages=(
     libvirt-clients libvirt-daemon                    # the libvirt recipe
     chromium curl etcd-server jq prometheus systemd   # what an operator uses
     python3                                           # the independent check
+)
+rehearse_packages=(
+    curl debootstrap e2fsprogs iproute2 jq libvirt-clients openssh-client openssl qemu-system-x86 qemu-utils
 )
 compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-extra qemu-utils)
 
@@ -120,11 +123,12 @@ case ${1:-} in
 build) install_packages "${build_packages[@]}" ;;
 check) install_packages "${build_packages[@]}" "${check_packages[@]}" ;;
 demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
+rehearse) install_packages "${build_packages[@]}" "${rehearse_packages[@]}" ;;
 compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
 test)
     install_packages "${build_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
     fetch_guest_kernel
     install_rust_tools
     ;;
-*) fail "usage: $0 build|demo|check|test|compare" ;;
+*) fail "usage: $0 build|demo|check|test|rehearse|compare" ;;
 esac

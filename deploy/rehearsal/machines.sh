@@ -20,7 +20,7 @@ make_debian() {
         apt-get clean
         apt-get install -y --download-only etcd-server etcd-client
         systemctl enable systemd-networkd
-        rm /usr/sbin/policy-rc.d /etc/hostname
+        rm /usr/sbin/policy-rc.d /etc/hostname /var/lib/dbus/machine-id
         : >/etc/machine-id"
     mv "$root" "$1"
 }

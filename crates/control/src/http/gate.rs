@@ -110,7 +110,7 @@ impl Gate {
             let _turn = self.changes.enter().await?;
             let response = next.run(request).await;
             let (body, status) = (String::from_utf8_lossy(&body), response.status().as_u16());
-            tracing::info!(target: "audit", who = admin, %method, path, ?body, status);
+            tracing::info!(target: "audit", who = admin, %method, path, body = &*body, status);
             Ok(response)
         });
         change.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
