@@ -40,8 +40,18 @@ with other work (load 50 on 32 cores), so each five-second run with a drain foll
 | 1,501 | 0.9 s | 33 ms | 38 ms |
 | 2,252 | 1.0 s | 29 ms | 27 ms |
 
-The drain can't be told from the noise. The tests assert only the promised 10 s, since they share
-their machine.
+That was by hand. `workloads/restart.toml` now drains, kills and restarts each of six nodes under 200
+busy VMs, with 3,000 volumes and about 3,200 changes of target. Measured at d2b768b, on 14 cores of a
+machine that was busy with other work, beside runs with no event:
+
+| Load, and where the data was | Longest stall | With no event |
+| --- | --- | --- |
+| 2,000 IOPS (`--load 0.25`), in memory | 41, 45 and 51 ms | 47 ms |
+| 8,000 IOPS, on the disk | 136 and 100 ms | 230 and 116 ms |
+| 8,000 IOPS, on the disk, sharing the cores too | 870 ms | 487 ms |
+
+The drain can't be told from the noise, and only the first row is quiet enough to show the goal. The
+tests assert only the promised 10 s, since they share their machine.
 
 ## Bugs found
 
@@ -64,5 +74,40 @@ Measured once in Chromium, with 40,000 volumes, 600 hosts and 5,001 volumes degr
 machine: 449 elements on the page, and 7.7 kB and 11 to 27 ms for each poll. The test in `make test`
 uses 1,200 volumes, and bounds the elements.
 
-The page shows flush latency, since that is what nodes report. Latency as VMs see it is known only to
-the agents, which send controllers no reports; it is in Prometheus.
+The page first showed only flush latency, since that is what nodes report. Now a busy agent sends the
+controllers a histogram each second (`hdrhistogram`, to within a sixteenth), and an idle one nothing.
+Having the page scrape 600 agents was rejected, as was timing at the target, which misses just what
+matters: a failover, a relay, a limit. A request counts only once it is answered, so a stall shows
+when it ends. Seen again at 40,000 volumes and 60 hosts: 363 elements.
+
+## Logs
+
+A full disk had each retry logged, 50 a second. The network layer had a limit of its own for strangers,
+and a host could still fill a controller's log with messages out of place. One layer in `baton` now
+limits every warning and error by its place in the code, and counts what it leaves out.
+
+## Revoking a controller
+
+Members already refused whoever a controller named, so it took only letting the API name one. It must
+not name itself: if it were the last, nobody could undo that. The API's clients check no revocations,
+and etcd none of Baton's, so the guide has the operator drop its address and renew etcd's authority.
+
+## The rehearsal
+
+The units had only been linted. `make rehearse` boots eight Debian 12 machines under QEMU's emulation,
+and follows the guide with ssh. `systemd-nspawn` would be far quicker, but has neither Debian's kernel
+nor AppArmor. What it found:
+
+- **A false ENOSPC.** With one disk full, a VM's write was refused while an emulated node was briefly
+  silent: the target took "no majority with room is in touch" for "no majority has room". A scenario in
+  the simulator then showed the same. Such a write is now dropped, and so repeated, for 3 s. Appending
+  it instead would use up the room that the nearly full replica keeps for TRIM.
+- **Shards ran at ordinary priority,** since the unit allowed no other. Hence `LimitNICE`.
+- **The audit log's JSON escaped each body twice.**
+- From reading the units, not from a failure: `Type=exec` let libvirt start guests before their
+  sockets were open, and made `systemctl start` succeed with a bad config. Hence `Type=notify`
+  (`sd-notify`).
+
+The sandbox was no trouble to io_uring, descriptors or the sockets' folder. Two virtual CPUs with the
+default clock spent 70% of their time in the kernel, so each machine has one, and the TSC. Once, fio
+reported a wrong block: a second copy of it, left from a failed start, was writing the same range.

@@ -34,3 +34,13 @@ the diffs. Where a test was tightened, it was run again.
   rarer under load; by how much was not measured.
 - **The simulator's checker and its ending** later became stricter: a restarted agent's first read shuts
   out its last run's writes, and progress is demanded with a node still off.
+
+## Later, and not yet checked by anyone else
+
+`one_full_disk_gives_a_clear_error_once_another_node_stays_away` never passed, and was never committed.
+It filled a disk, then paused another node for good, and demanded ENOSPC: first within 2 s, by mistake
+for P4's 10 s, and then within those. It failed with and without the fix that it was written for. By
+our reading it asked the impossible: writes that were in the log when the node fell silent may yet
+commit, so they can't be refused, and the full disk can't take them. Two tests replace it. One keeps
+its faults, and demands every answer within 2 s of the node's return. The other swaps their order, so
+that nothing is stranded, and demands ENOSPC within 10 s. PROMISES.md now states the limit.

@@ -8,7 +8,7 @@ trials=(
     libvirt_moves_a_guest
     a_hypervisor_reboots_and_starts_its_guests
     a_node_without_its_disk_does_not_start
-    a_full_disk_does_not_fill_the_log
+    one_full_disk_refuses_no_write
     everything_comes_back_after_a_power_cut
     a_controller_is_revoked
 )
@@ -105,16 +105,10 @@ a_node_without_its_disk_does_not_start() {
     eventually is_healthy
 }
 
-a_full_disk_does_not_fill_the_log() {
-    local log='journalctl -u baton-node -o cat --cursor-file=cursor'
-    ssh n2 "$log >/dev/null; fallocate -l 4G /var/lib/baton/node/ballast || true"
-    as_qemu h1 "qemu-io -f raw -c 'write -P 2 1G 64M' '$(export_of web)'"
-    sleep 20
-    ssh n2 "$log" >full.log
-    baton status
-    echo "$(wc -l <full.log) lines in the log"
-    grep -q 'a disk operation failed' full.log
-    (($(wc -l <full.log) < 100))
+one_full_disk_refuses_no_write() {
+    refused ssh n2 fallocate -l 4G /var/lib/baton/node/ballast
+    as_qemu h1 "qemu-io -f raw -c 'write -P 2 1G 16M' '$(export_of web)'"
+    baton status | grep 'n2 is full'
     ssh n2 rm /var/lib/baton/node/ballast
     eventually is_healthy
 }

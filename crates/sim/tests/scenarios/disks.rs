@@ -129,6 +129,47 @@ fn a_target_whose_flushes_all_fail_goes_on_serving_or_hands_over() {
 }
 
 #[test]
+fn one_full_disk_refuses_no_write_while_another_node_is_briefly_away() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        for away in [2, TARGET] {
+            world.inflict(Fault::Pause(away), ms(1500));
+            world.run_for(ms(4000))?;
+        }
+        assert_eq!(world.refused_for_space(), 0);
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn writes_that_one_full_disk_and_a_long_absence_hold_up_are_answered_once_that_ends() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::Pause(2), ms(8000));
+        world.run_for(ms(3000))?;
+        assert_eq!(world.refused_for_space(), 0);
+        world.run_for(ms(5000))?;
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_disk_that_fills_while_another_node_stays_away_gives_a_clear_error() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Pause(2), FOREVER);
+        world.run_for(ms(1000))?;
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        // As long as is promised.
+        wait(world, ms(10_000), "a write is refused", |world| world.refused_for_space() > 0)
+    });
+}
+
+#[test]
 fn one_full_disk_stops_nothing_and_two_give_a_clear_error() {
     let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
     tell(|world| {

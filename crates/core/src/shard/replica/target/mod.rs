@@ -41,6 +41,8 @@ pub struct Target {
     proposed: VecDeque<(Index, Caller)>,
     /// The entry that is next to be committed, and since when it has been seen to wait.
     awaited: Option<(Index, Time)>,
+    /// Since when writes have found no room.
+    cramped_since: Option<Time>,
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
@@ -71,6 +73,7 @@ impl Target {
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
             awaited: None,
+            cramped_since: None,
             followers: Followers::new(cx.now, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),

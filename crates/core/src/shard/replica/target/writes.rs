@@ -7,6 +7,7 @@ use super::Target;
 use super::queries::Question;
 use crate::shard::context::{Caller, Context};
 use crate::shard::replica::group::Group;
+use crate::shard::tuning::STUCK_AFTER;
 
 impl Target {
     pub(super) fn take_write(
@@ -18,15 +19,28 @@ impl Target {
     ) {
         self.count_request(cx, group);
         cx.stats.writes += 1;
-        // Peers that are out of touch are not thereby full: such a write waits, or is turned away.
-        let is_crowded = !group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
-            && group.is_in_touch(cx);
-        let has_room = cx.health.space == Space::Ample && !is_crowded;
+        // Without a majority in touch, a write waits or is turned away, whatever the room.
+        let has_room = cx.health.space == Space::Ample
+            && (group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
+                || !group.is_in_touch(cx));
+        if has_room {
+            self.cramped_since = None;
+        }
         if has_room || self.hand_over.is_some() || matches!(record, Record::Zero { .. }) {
             self.enqueue(cx, caller, record);
-        } else {
+        } else if !self.may_find_room(cx, group) {
             self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
         }
+    }
+
+    /// ENOSPC pauses a VM until someone resumes it. So while only one disk is known to be full, a
+    /// write is dropped, for its host to repeat once a silent peer is back or we have handed over.
+    fn may_find_room(&mut self, cx: &Context, group: &Group) -> bool {
+        let peers = group.fellows().filter_map(|fellow| cx.peers.reach(fellow));
+        let disks = peers.map(|peer| peer.health.space).chain([cx.health.space]);
+        let full = disks.filter(|space| *space != Space::Ample).count();
+        let since = *self.cramped_since.get_or_insert(cx.now);
+        2 * full < 1 + group.fellows().count() && cx.now - since < STUCK_AFTER
     }
 
     /// A change of owner waits behind nobody's writes.
