@@ -72,6 +72,7 @@ pub enum Change {
         owner: Owner,
         version: Index,
     },
+    /// It follows the [`Gaps`](Self::Gaps) that it causes.
     PageLost {
         owner: Owner,
     },

@@ -166,6 +166,8 @@ impl<D: Disk> LogStore<D> {
                 Some(data) => self.tables.admit(owner, pointer, Page(data.to_vec().into())),
                 None => {
                     self.stats.damaged_pages += 1;
+                    let gaps = self.tables.volume(owner.0).gaps_without_page(owner.1);
+                    self.record(Change::Gaps { owner, gaps }, None);
                     self.record(Change::PageLost { owner }, None);
                     self.events.push_back(StoreEvent::Damaged { volume: owner.0 });
                 }

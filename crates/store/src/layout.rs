@@ -74,6 +74,9 @@ pub struct Superblock {
     pub checkpoint: Checkpoint,
     /// Of use if the checkpoint proves damaged, unless its segments have been reused by then.
     pub previous: Checkpoint,
+    /// This run found the journal cut short. Opening voids the evidence, so it is kept here, for
+    /// the case that the run ends before it has written anything.
+    pub cut_short: bool,
 }
 
 impl Superblock {

@@ -77,6 +77,7 @@ pub fn recover(disk: &mut impl Disk, config: &Config, seed: u64) -> Result<Recov
     superblock.run += 1;
     superblock.inherited = replay.last;
     superblock.checkpoint = replay.checkpoint;
+    superblock.cut_short = replay.recovery.cut_short;
     for copy in Superblock::COPIES {
         disk.run(&mut write_superblock(&superblock, copy))?;
     }
@@ -127,6 +128,7 @@ fn new_superblock(geometry: Geometry, salt: u64) -> Superblock {
         inherited: Position(0),
         checkpoint,
         previous: checkpoint,
+        cut_short: false,
     }
 }
 
@@ -166,7 +168,8 @@ impl Replay {
         while let Some(found) = reader.next()? {
             self.take(found)?;
         }
-        self.recovery.cut_short = reader.attested() > self.last;
+        let unheeded = superblock.cut_short && self.last == superblock.inherited;
+        self.recovery.cut_short = unheeded || reader.attested() > self.last;
         Ok(())
     }
 

@@ -47,8 +47,8 @@ pub struct SegmentRow {
 pub enum Status {
     /// It holds nothing that is needed. It is in one of the pools, unless it has been taken.
     Free { written: bool },
-    /// `first` is its first frame, or for a cold segment the journal's last one back then. A head
-    /// has no summary yet.
+    /// `first` is its first frame, or for a cold segment the last that replay could do without
+    /// back then. A head has no summary yet.
     Used { first: Position, summary: Option<Summary> },
 }
 

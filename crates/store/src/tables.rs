@@ -37,7 +37,8 @@ impl Tables {
     ///
     /// A checkpoint is written piece by piece among other changes, so replay meets changes to
     /// things whose image is yet to come. It may skip those or get them wrong: the image will
-    /// replace them.
+    /// replace them. A replica's image comes before its map's, so what a change does to the
+    /// replica must never depend on the map.
     pub fn make(&mut self, change: Change, payload: Location) -> Option<Outcome> {
         match change {
             Change::Notes(notes) => self.notes = notes,

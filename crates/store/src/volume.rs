@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use baton_core::store::Vote;
 use baton_proto::limits::EXTENT_BLOCKS;
+use baton_proto::peer::Gaps;
 use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, State};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
@@ -118,15 +119,18 @@ impl Volume {
 
     /// Without its page, an extent may lack any write up to the latest that the page had. The gap
     /// goes no further, so that a replica which has missed the writes since can still fill it.
-    pub fn lose_page(&mut self, extent: Extent, cache: &Cache, ledger: &mut Ledger) {
+    pub fn gaps_without_page(&self, extent: Extent) -> Gaps {
         let mut gaps = self.replica.flaws.gaps(extent);
         gaps.push(1..self.map.row(extent).version.min(self.replica.applied()) + 1);
+        union(gaps)
+    }
+
+    pub fn lose_page(&mut self, extent: Extent, cache: &Cache, ledger: &mut Ledger) {
         let mut known = self.map.changes(extent);
         let damaged = self.replica.flaws.damaged(extent);
         known.extend(damaged.map(|(block, version)| (block, Slot::damaged(version))));
         self.blank(extent, 0, ledger);
         self.map.put(extent, known.into_iter(), cache, &mut ledger.account(extent));
-        self.replica.flaws.set_gaps(extent, union(gaps));
     }
 
     /// Runs that cover all of `blocks` that may be other than zeros.

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Position, checksum};
@@ -26,6 +27,8 @@ pub struct Reader<'a, D> {
     disk: &'a mut D,
     superblock: &'a Superblock,
     window: (Location, Buffer),
+    /// A window that could not be read whole. Its blocks are read one at a time.
+    faulty: Range<Location>,
     /// Where the next frame should be, and its position. `None` at the end.
     expected: Option<(Location, Position)>,
     /// Of the latest frame. Runs never go back, but an earlier one may have left frames ahead.
@@ -51,6 +54,7 @@ impl<'a, D: Disk> Reader<'a, D> {
             disk,
             superblock,
             window: (0, Buffer::zeroed(0)),
+            faulty: 0..0,
             expected: Some((superblock.geometry.start(from.segment), from.first)),
             run: 0,
             next_segment: None,
@@ -70,7 +74,7 @@ impl<'a, D: Disk> Reader<'a, D> {
         {
             match self.frame_at(location)?.filter(|found| found.header.position == position) {
                 Some(found) => self.follow(found),
-                None => self.look_beyond(location)?,
+                None => self.look_beyond(location),
             }
         }
         let Some(found) = self.unconfirmed.pop_front() else { return Ok(None) };
@@ -97,36 +101,49 @@ impl<'a, D: Disk> Reader<'a, D> {
     }
 
     /// Searches the rest of this segment, and the next, for word of frames that are missing.
-    fn look_beyond(&mut self, end: Location) -> io::Result<()> {
+    fn look_beyond(&mut self, end: Location) {
         let (_, missing) = self.expected.take().expect("the end is reached once");
         let geometry = self.superblock.geometry;
-        self.search(end..geometry.end(geometry.segment(end)), missing)?;
-        match self.next_segment {
-            Some(next) => self.search(geometry.start(next)..geometry.end(next), missing),
-            None => Ok(()),
+        self.search(end..geometry.end(geometry.segment(end)), missing);
+        if let Some(next) = self.next_segment {
+            self.search(geometry.start(next)..geometry.end(next), missing);
         }
     }
 
-    fn search(&mut self, range: std::ops::Range<Location>, missing: Position) -> io::Result<()> {
+    /// A block that cannot be read says as little as one that is damaged.
+    fn search(&mut self, range: Range<Location>, missing: Position) {
         for location in range {
-            if let Some(Found { header, .. }) = self.frame_at(location)?
+            if let Ok(Some(Found { header, .. })) = self.frame_at(location)
                 && header.position > missing
             {
                 self.attested = self.attested.max(header.flushed);
                 self.next_segment = Some(header.next);
             }
         }
+    }
+
+    /// Moves the window to start at `location`.
+    fn slide(&mut self, location: Location, segment_end: Location) -> io::Result<()> {
+        if !self.faulty.contains(&location) {
+            let end = segment_end.min(location + WINDOW_BLOCKS);
+            if let Ok(window) = read(self.disk, location, end - location) {
+                self.window = (location, window);
+                return Ok(());
+            }
+            self.faulty = location..end;
+        }
+        self.window = (location, read(self.disk, location, 1)?);
         Ok(())
     }
 
     fn frame_at(&mut self, location: Location) -> io::Result<Option<Found>> {
         let Superblock { geometry, salt, run, inherited, .. } = *self.superblock;
         let segment_end = geometry.end(geometry.segment(location));
-        let (start, window) = &mut self.window;
+        let (start, window) = &self.window;
         if !(*start..*start + blocks(window.len() as u64)).contains(&location) {
-            *window = read(self.disk, location, WINDOW_BLOCKS.min(segment_end - location))?;
-            *start = location;
+            self.slide(location, segment_end)?;
         }
+        let (start, window) = &self.window;
         let block = &window[bytes(location - *start) as usize..][..BLOCK_BYTES];
         Ok(unseal::<Header>(block).and_then(|(header, rest)| {
             let changes = rest.get(..header.change_bytes.into())?.to_vec();

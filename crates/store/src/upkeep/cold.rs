@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_proto::Time;
+use baton_proto::{Position, Time};
 
 use super::Pause;
 use crate::change::Change;
@@ -110,7 +110,8 @@ impl<D: Disk> LogStore<D> {
         let written: Vec<_> = (start..).zip(self.upkeep.cold.survivors.drain(..count)).collect();
         let extents = written.chunk_by(|(_, (a, _)), (_, (b, _))| a == b);
         let owners = extents.clone().map(|blocks| blocks[0].1.0).collect();
-        let (end, position) = (start + count as u64, self.journal.last());
+        // Replay needs no cold segment, so it is dated such that it never waits for a checkpoint.
+        let (end, position) = (start + count as u64, Position(self.kept_from().0 - 1));
         self.record(Change::ColdWritten { end, position, owners }, None);
         self.stats.moved_blocks += count as u64;
         for blocks in extents {

@@ -51,14 +51,15 @@ fn pass_a_checkpoint(rig: &mut Rig) {
     rig.wait_until("a checkpoint", |store| store.stats().checkpoints > before);
 }
 
+/// The page of the extent that starts with this block. It starts with the block's checksum.
+fn damage_page(disk: &mut MemoryDisk, fill: u64) {
+    let sum = payload(fill, 1).sums[0].to_le_bytes();
+    let page = disk.platter.blocks.iter().find(|(_, block)| block.starts_with(&sum));
+    disk.flip_bit(*page.unwrap().0);
+}
+
 fn lose_first_page(rig: Rig) -> Rig {
-    let damage = |disk: &mut MemoryDisk| {
-        // The page is the one block that starts with the first block's checksum.
-        let sum = payload(10, 1).sums[0].to_le_bytes();
-        let page = disk.platter.blocks.iter().find(|(_, block)| block.starts_with(&sum));
-        disk.flip_bit(*page.unwrap().0);
-    };
-    rig.restart(damage).unwrap()
+    rig.restart(|disk| damage_page(disk, 10)).unwrap()
 }
 
 #[test]
@@ -101,6 +102,29 @@ fn a_damaged_page_becomes_a_gap_that_a_replica_without_the_later_writes_can_fill
 }
 
 #[test]
+fn a_page_lost_at_any_point_of_a_checkpoint_is_still_a_gap_after_a_restart() {
+    let start = |extent: u64| Blocks { first: extent as u32 * 256, count: 1 };
+    let config = Config { spread_percent: 1000, ..Config::tiny() };
+    let mut rig = Rig::open(MemoryDisk::new(1), config).unwrap();
+    rig.create(VOLUME);
+    (2..2000).for_each(|extent| rig.write(VOLUME, start(extent), 1_000_000 + extent));
+    (0..2000).for_each(|_| rig.turn(Duration::from_millis(5)));
+
+    // The last extents are the last to be imaged.
+    let (before, mut lost) = (rig.store.stats().checkpoints, 1990..1990);
+    while rig.store.stats().checkpoints == before {
+        lost.start -= 1;
+        damage_page(rig.store.disk_mut(), 1_000_000 + lost.start);
+        assert_eq!(rig.read(VOLUME, start(lost.start)), Err(Flawed));
+        rig.write(VOLUME, FIRST, 10);
+    }
+    rig.flush();
+    let mut rig = rig.lose_power();
+    let served = lost.filter(|extent| rig.read(VOLUME, start(*extent)).is_ok());
+    assert_eq!(served.collect::<Vec<_>>(), [0; 0]);
+}
+
+#[test]
 fn a_gap_is_filled_with_a_later_version_where_the_sender_has_no_other_left() {
     let [mut rig, mut peer] = [(); 2].map(|()| with_two_writes());
     pass_a_checkpoint(&mut rig);
@@ -137,6 +161,38 @@ fn a_damaged_header_in_the_middle_of_the_journal_is_not_taken_for_its_end() {
     let mut rig = rig.lose_power();
     assert!(!rig.store.recovery().cut_short);
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+}
+
+#[test]
+fn a_cut_is_reported_until_a_run_has_lasted_long_enough_to_act_on_it() {
+    let mut rig = with_two_writes().restart(|disk| damage_header(disk, 10)).unwrap();
+    for _ in 0..3 {
+        assert!(rig.store.recovery().cut_short);
+        rig.store.save_notes(b"an old disk".into());
+        rig = rig.lose_power();
+    }
+}
+
+#[test]
+fn a_bad_sector_in_the_journals_data_costs_only_that_block() {
+    let bad = |disk: &mut MemoryDisk| disk.unreadable = Some(disk.find(&block(10))[0]);
+    let mut rig = with_two_writes().restart(bad).unwrap();
+    assert!(!rig.store.recovery().cut_short);
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn a_bad_sector_beyond_the_journals_end_costs_nothing() {
+    let bad = |disk: &mut MemoryDisk| disk.unreadable = Some(disk.find(&block(23))[0] + 10);
+    let mut rig = with_two_writes().restart(bad).unwrap();
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn a_header_that_cannot_be_read_is_not_taken_for_the_journals_end() {
+    let bad = |disk: &mut MemoryDisk| disk.unreadable = Some(disk.find(&block(20))[0] - 1);
+    assert!(matches!(with_two_writes().restart(bad), Err(OpenError::Io(_))));
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct MemoryDisk {
     pub failures: f64,
     /// Reads and writes that start at this block never happen.
     pub stuck_at: Option<u64>,
+    /// Reads that cover this block fail.
+    pub unreadable: Option<u64>,
     under_way: Vec<(Tag, Operation)>,
     random: Pcg64,
 }
@@ -44,6 +46,7 @@ impl MemoryDisk {
             eagerness: 1.0,
             failures: 0.0,
             stuck_at: None,
+            unreadable: None,
             under_way: Vec::new(),
             random: Pcg64::seed_from_u64(seed),
         }
@@ -83,6 +86,12 @@ impl MemoryDisk {
     pub fn find(&self, contents: &[u8]) -> Vec<u64> {
         let found = self.platter.blocks.iter().filter(|(_, block)| block[..] == *contents);
         found.map(|(number, _)| *number).collect()
+    }
+
+    fn is_unreadable(&self, operation: &Operation) -> bool {
+        let Operation::Read { offset, buffer } = operation else { return false };
+        let covered = *offset..offset + buffer.len() as u64;
+        self.unreadable.is_some_and(|block| covered.contains(&(block * BLOCK_BYTES as u64)))
     }
 
     fn perform(&mut self, operation: &mut Operation, may_be_durable: bool) {
@@ -134,7 +143,8 @@ impl Disk for MemoryDisk {
         let chosen = self.random.random_range(0..self.under_way.len());
         let (tag, mut operation) = self.under_way.swap_remove(chosen);
         let is_write = matches!(operation, Operation::Write { .. });
-        let fails = is_write && self.random.random_bool(self.failures);
+        let fails =
+            self.is_unreadable(&operation) || is_write && self.random.random_bool(self.failures);
         if !fails || self.random.random_bool(0.5) {
             self.perform(&mut operation, !fails);
         }
@@ -143,6 +153,9 @@ impl Disk for MemoryDisk {
     }
 
     fn run(&mut self, operation: &mut Operation) -> io::Result<()> {
+        if self.is_unreadable(operation) {
+            return Err(io::Error::other("a bad sector"));
+        }
         self.perform(operation, true);
         Ok(())
     }

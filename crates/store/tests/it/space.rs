@@ -175,6 +175,19 @@ fn a_trim_gives_its_space_back_even_if_the_store_restarts_at_once() {
 }
 
 #[test]
+fn what_the_cleaner_has_just_moved_is_given_back_too_when_its_volume_goes() {
+    let mut rig = Filled::with(32 * MIB).rig;
+    (0..512).for_each(|number| rig.zero(VOLUME, run(2 * number)));
+    let rest = |rig: &mut Rig| (0..20_000).for_each(|_| rig.turn(Duration::from_millis(5)));
+    rest(&mut rig);
+    assert!(rig.store.stats().moved_blocks > 2000);
+    rig.store.remove(VOLUME, ReplicaId(1));
+    rest(&mut rig);
+    let used_bytes = rig.store.disk().used_bytes();
+    assert!(used_bytes < 3 * MIB, "an empty store takes {used_bytes} bytes");
+}
+
+#[test]
 fn an_entry_that_is_never_applied_outlives_its_segment() {
     let (mut filled, idle) = (Filled::with(MIB), VolumeId(2));
     filled.rig.create(idle);
