@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -136,6 +137,11 @@ pub enum Action {
     Restart {
         nodes: Option<usize>,
         pick: Option<Pick>,
+    },
+    SlowLink {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+        mbit_s: NonZeroU32,
     },
     KillAgent {
         hosts: usize,
@@ -323,6 +329,7 @@ impl Action {
             Self::Pause { .. } => "pause",
             Self::SlowDisk { .. } => "slow_disk",
             Self::Restart { .. } => "restart",
+            Self::SlowLink { .. } => "slow_link",
             Self::KillAgent { .. } => "kill_agent",
             Self::KillControl {} => "kill_control",
             Self::Pileup { .. } => "pileup",
@@ -349,7 +356,8 @@ impl Action {
             | Self::Kill { nodes, pick, .. }
             | Self::Pause { nodes, pick }
             | Self::Restart { nodes, pick }
-            | Self::SlowDisk { nodes, pick, .. } => (nodes, pick),
+            | Self::SlowDisk { nodes, pick, .. }
+            | Self::SlowLink { nodes, pick, .. } => (nodes, pick),
             _ => (None, None),
         }
     }
@@ -360,7 +368,7 @@ impl Action {
     }
 
     pub fn drops_packets(&self) -> bool {
-        matches!(self, Self::Glitch { .. } | Self::Cut { .. })
+        matches!(self, Self::Glitch { .. } | Self::Cut { .. } | Self::SlowLink { .. })
     }
 }
 

@@ -5,3 +5,4 @@
 pub mod agent;
 pub mod shard;
 pub mod store;
+mod window;

@@ -176,6 +176,7 @@ impl Driver {
             has_controller: self.endpoint.has_controller(),
             connections: self.endpoint.parties().len(),
             pushes_back: !shard.accepts_host_input(),
+            jammed_lanes: shard.jammed_lanes(),
             turns: self.turns,
             busy_us: self.busy_us,
             shard: *shard.stats(),

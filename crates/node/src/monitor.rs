@@ -28,6 +28,7 @@ pub struct Reading {
     pub has_controller: bool,
     pub connections: usize,
     pub pushes_back: bool,
+    pub jammed_lanes: usize,
     pub turns: u64,
     pub busy_us: u64,
     pub shard: baton_core::shard::Stats,
@@ -136,6 +137,7 @@ const GAUGES: &[Metric] = &[
     ("out_of_space", "1 while writes are refused", |r| (r.health.space != Space::Ample).into()),
     ("flush_seconds", "What a flush has lately taken", |r| f64::from(r.health.flush_us) / 1e6),
     ("pushing_back", "1 while hosts' requests are left unread", |r| r.pushes_back.into()),
+    ("jammed_lanes", "Peers whose link or disk is setting the pace", |r| r.jammed_lanes as f64),
     ("connections", "Connections that are up", |r| r.connections as f64),
     ("controller_connected", "1 while a controller is in touch", |r| r.has_controller.into()),
 ];

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
 use crate::{State, VolumeId};
 
+/// A host's tag ends in this many bits that count its rounds of sending. Two tags that differ only
+/// there belong to copies of one request.
+pub const ROUND_BITS: u32 = u8::BITS;
+
 /// A request may be lost with its connection or its target, so the sender repeats it until it
 /// has a final answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +38,9 @@ pub enum Op {
     /// Make this voter the target, or with `None` any other that is up to date. Controllers only.
     /// It is answered with `Route` as soon as it has been tried.
     HandOver { to: Option<ShardId> },
+    /// What has become of the request with this same tag? A target that still holds it says
+    /// nothing. Any other answer is `Route`.
+    Inquire,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

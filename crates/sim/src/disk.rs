@@ -75,6 +75,8 @@ fn first_page(offset: u64, bytes: u64) -> u64 {
 pub struct Ailments {
     /// Added to each operation.
     pub delay: Duration,
+    /// The most that it writes. Writes then wait for each other.
+    pub bytes_per_s: Option<u64>,
     /// Of writes and flushes.
     pub failing_percent: u64,
     pub failing_reads_percent: u64,
@@ -94,6 +96,8 @@ pub struct Device {
     /// By when each will finish, with when it began.
     under_way: BTreeMap<(Time, u64), (Time, Tag, Operation)>,
     operations: u64,
+    /// When it will have written all that it has been given, if its pace is limited.
+    free_at: Time,
     /// The pages of the latest durable writes.
     latest: [Range<u64>; 4],
     ailments: Ailments,
@@ -117,6 +121,7 @@ impl SimDisk {
             queued: Vec::new(),
             under_way: BTreeMap::new(),
             operations: 0,
+            free_at: Time(0),
             latest: Default::default(),
             ailments: Ailments::default(),
             has_failed: false,
@@ -197,6 +202,15 @@ impl Device {
             bytes[byte] ^= 1 << bit;
             image.0.insert(number, page(&bytes));
         }
+    }
+
+    fn queue_up(&mut self, operation: &Operation) -> Time {
+        let (Operation::Write { buffer, .. }, Some(pace)) = (operation, self.ailments.bytes_per_s)
+        else {
+            return self.now;
+        };
+        self.free_at = self.free_at.max(self.now) + us(buffer.len() as u64 * 1_000_000 / pace);
+        self.free_at
     }
 
     fn lose_unflushed(&mut self) {
@@ -298,9 +312,10 @@ impl Disk for SimDisk {
 
     fn submit(&mut self) {
         let device = &mut *self.device();
-        for (tag, operation) in device.queued.drain(..) {
+        for (tag, operation) in std::mem::take(&mut device.queued) {
             let slowest = if device.dice.percent(2) { us(8000) } else { us(600) };
-            let done = device.now + device.dice.span(us(80), slowest) + device.ailments.delay;
+            let start = device.queue_up(&operation);
+            let done = start + device.dice.span(us(80), slowest) + device.ailments.delay;
             device.operations += 1;
             device.under_way.insert((done, device.operations), (device.now, tag, operation));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_core::agent::{Agent, Event, Standing};
+use baton_core::agent::{Agent, DiskKey, Event, Standing};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
 use baton_proto::{Generation, HostId, Message, Output, Party, Time};
 
@@ -46,6 +46,10 @@ impl Host {
         self.agent = None;
         self.guests.clear();
         self.exporting.clear();
+    }
+
+    pub fn accepts(&self, key: DiskKey) -> bool {
+        self.agent.as_ref().is_some_and(|agent| agent.accepts(key))
     }
 
     pub fn handle(&mut self, now: Time, local: Time, from: Party, input: Input) {

@@ -24,6 +24,8 @@ const CONNECT_PATIENCE: Duration = ms(200);
 /// What TCP may wait before it sends again what a cut has dropped.
 const RETRANSMIT: (Duration, Duration) = (ms(1), ms(200));
 const BYTES_PER_US: usize = 1000;
+/// How long each sender in turn has a bottleneck to itself. It is longer than a process's turn.
+const FIRST_REFUSAL: Duration = us(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
@@ -46,6 +48,20 @@ enum Packet {
     Close,
 }
 
+impl Packet {
+    fn bytes(&self) -> usize {
+        if let Self::Message(message) = self { data_bytes(message) } else { 0 }
+    }
+
+    /// When it may pass. One without data waits only for those ahead of it on its connection.
+    fn passes(&self, from: Pid, bottleneck: Option<Bottleneck>) -> Time {
+        bottleneck.filter(|_| self.bytes() > 0).map_or(Time(0), |link| {
+            let senders_ahead = (from + link.senders - link.last_sender - 1) % link.senders;
+            link.free_at + FIRST_REFUSAL * senders_ahead as u32
+        })
+    }
+}
+
 /// One direction between two processes, and the receiver's end of their connection.
 #[derive(Default)]
 struct Path {
@@ -66,8 +82,18 @@ struct Path {
     dial_at: Option<Time>,
 }
 
+/// A machine's link, while it takes in less than its senders can send. They take turns at it.
+#[derive(Clone, Copy)]
+struct Bottleneck {
+    bytes_per_s: u64,
+    free_at: Time,
+    last_sender: Pid,
+    senders: usize,
+}
+
 pub struct Network {
     dice: Dice,
+    bottlenecks: Vec<Option<Bottleneck>>,
     presence: Vec<Presence>,
     /// By receiver, then by sender.
     paths: Vec<Vec<Path>>,
@@ -78,7 +104,8 @@ impl Network {
     pub fn new(dice: Dice, processes: usize) -> Self {
         let paths = (0..processes).map(|_| (0..processes).map(|_| Path::default()).collect());
         let presence = vec![Presence::Dead; processes];
-        Self { dice, presence, paths: paths.collect(), connections: 0 }
+        let bottlenecks = vec![None; processes];
+        Self { dice, bottlenecks, presence, paths: paths.collect(), connections: 0 }
     }
 
     pub fn send(&mut self, now: Time, from: Pid, to: Pid, message: Message) {
@@ -121,7 +148,8 @@ impl Network {
             if !path.notices.is_empty() {
                 return Some(Time(0));
             }
-            path.packets.front().filter(|_| path.cuts == 0 && reads(from)).map(|packet| packet.0)
+            let next = path.packets.front().filter(|_| path.cuts == 0 && reads(from));
+            next.map(|(arrival, _, packet)| packet.passes(from, self.bottlenecks[to]).max(*arrival))
         };
         self.paths[to].iter().enumerate().filter_map(due).min()
     }
@@ -133,7 +161,16 @@ impl Network {
                 return Some(Input::Link(link));
             }
             let is_open = path.cuts == 0 && reads;
-            let (_, connection, packet) = path.packets.pop_front_if(|p| is_open && p.0 <= now)?;
+            let bottleneck = &mut self.bottlenecks[to];
+            let is_due = |p: &mut (Time, _, Packet)| p.2.passes(from, *bottleneck).max(p.0) <= now;
+            let (_, connection, packet) = path.packets.pop_front_if(|p| is_open && is_due(p))?;
+            if let Some(link) = bottleneck.as_mut().filter(|_| packet.bytes() > 0) {
+                // Waiting for senders that had nothing to send costs the link no time.
+                let waited = FIRST_REFUSAL * link.senders as u32;
+                let start = link.free_at.max(now.saturating_sub(waited));
+                link.last_sender = from;
+                link.free_at = start + us(packet.bytes() as u64 * 1_000_000 / link.bytes_per_s);
+            }
             match packet {
                 Packet::Open => {
                     path.notices.extend(path.connection.replace(connection).map(|_| Link::Down));
@@ -210,6 +247,13 @@ impl Network {
         self.paths[to][from].lag = lag;
     }
 
+    pub fn set_bottleneck(&mut self, to: Pid, bytes_per_s: Option<u64>) {
+        let (free_at, senders) = (Time(0), self.presence.len());
+        let bottleneck =
+            |bytes_per_s| Bottleneck { bytes_per_s, free_at, last_sender: to, senders };
+        self.bottlenecks[to] = bytes_per_s.map(bottleneck);
+    }
+
     /// Garbling ends with a reset, since the protocol may count on being told of a loss.
     pub fn set_garbling(&mut self, now: Time, from: Pid, to: Pid, percent: u64) {
         if std::mem::replace(&mut self.paths[to][from].garbled_percent, percent) > percent {
@@ -269,9 +313,8 @@ impl Network {
         let path = &mut self.paths[to][from];
         let slowest = if self.dice.percent(1) { ms(5) } else { us(300) };
         let earliest = now + self.dice.span(us(30), slowest) + path.lag;
-        let bytes = if let Packet::Message(message) = &packet { data_bytes(message) } else { 0 };
         let free_at = path.packets.back().map_or(now, |packet| packet.0);
-        let arrival = earliest.max(free_at) + us((bytes / BYTES_PER_US) as u64);
+        let arrival = earliest.max(free_at) + us((packet.bytes() / BYTES_PER_US) as u64);
         path.packets.push_back((arrival, connection, packet));
     }
 }

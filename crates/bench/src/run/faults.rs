@@ -18,7 +18,7 @@ use tokio::sync::Mutex;
 use super::Run;
 use super::events::Scene;
 use super::moves::Manner;
-use super::network::Filter;
+use super::network::{Bottleneck, Filter};
 use super::scratch::execute;
 use super::stage::{Local, blocking};
 use crate::check::stalls::{Effect, Outage};
@@ -111,10 +111,12 @@ impl Run {
         let effect = match *action {
             Action::Cut { .. } => Effect::Cut,
             Action::SlowDisk { delay_ms: ..DELAY_MS_HARMLESS, .. } => Effect::Harmless,
+            Action::SlowLink { .. } => Effect::Harmless,
             _ => Effect::Away,
         };
         let outage = Outage { span: self.clock.now()..NEVER, effect, hosts, nodes };
         let lasts = scene.event.for_s.is_none()
+            && !matches!(action, Action::SlowLink { .. })
             && self.can_last(&outage)
             && !self.is_disk_lost_after(scene.event.at_s);
         let entry = self.faults.outages.borrow().len();
@@ -188,6 +190,11 @@ impl Run {
                 &scene.nodes[..],
                 Holds { delay_ms: delay_ms as i64, ..Holds::default() },
             ),
+            Action::SlowLink { mbit_s, .. } => {
+                let bottleneck = self.narrow_links(scene, mbit_s.get()).await?;
+                self.clock.sleep_until(self.end_of(scene.event)).await;
+                return blocking(|| bottleneck.remove()).await;
+            }
             _ => {
                 let filter = self.lose_packets(scene).await?;
                 if !lasts {
@@ -238,6 +245,12 @@ impl Run {
         };
         let (event, metrics_port) = (scene.index, local.process(Role::Node, 0).metrics().port());
         blocking(move || Filter::install(event, &these, those.as_deref(), metrics_port)).await
+    }
+
+    async fn narrow_links(&self, scene: &Scene<'_>, mbit_s: u32) -> Result<Bottleneck, Error> {
+        let address = |node: &usize| self.stage.local().process(Role::Node, *node).entry().address;
+        let (event, nodes): (_, Vec<_>) = (scene.index, scene.nodes.iter().map(address).collect());
+        blocking(move || Bottleneck::install(event, &nodes, mbit_s)).await
     }
 
     /// Takes a hold on each process, or with `times` = -1 lets go of it.

@@ -1,8 +1,9 @@
-//! Lost packets: nftables, in a network namespace of the run's own.
+//! Lost packets and small links: nftables and `tc`, in a network namespace of the run's own.
 
 use std::fs;
 use std::net::Ipv4Addr;
 use std::process::Command;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use nix::sched::{CloneFlags, unshare};
 use rustix::process::{getegid, geteuid};
@@ -14,7 +15,7 @@ use crate::error::Doing;
 /// Moves this process, and so all that it starts, into a new network. The rules end with it.
 pub fn isolate() -> Result<(), Error> {
     let (user, group) = (geteuid(), getegid());
-    let action = "make the network namespace that glitch and cut need";
+    let action = "make the network namespace that glitch, cut and slow_link need";
     if user.is_root() {
         unshare(CloneFlags::CLONE_NEWNET).doing(action)?;
     } else {
@@ -66,6 +67,39 @@ impl Filter {
     pub fn remove(self) -> Result<(), Error> {
         nft(&format!("delete table ip {}", self.table))
     }
+}
+
+/// One event's limits on what reaches its nodes. Each node has a queue of its own, as at a switch.
+pub struct Bottleneck {
+    priority: usize,
+}
+
+impl Bottleneck {
+    pub fn install(event: usize, nodes: &[Ipv4Addr], mbit_s: u32) -> Result<Self, Error> {
+        static CLASSES: AtomicU16 = AtomicU16::new(1);
+        /// Loopback's packets have up to 64 KiB.
+        const QUEUE_PACKETS: u32 = 60;
+        // It fails if an earlier event has added it. If for any other reason, so will the next.
+        let _ = tc("qdisc add dev lo root handle 1: htb");
+        let priority = event + 1;
+        for node in nodes {
+            let class = format!("1:{:x}", CLASSES.fetch_add(1, Ordering::Relaxed));
+            let rate = format!("rate {mbit_s}mbit quantum 65536");
+            tc(&format!("class add dev lo parent 1: classid {class} htb {rate}"))?;
+            tc(&format!("qdisc add dev lo parent {class} pfifo limit {QUEUE_PACKETS}"))?;
+            let rule = format!("u32 match ip dst {node} flowid {class}");
+            tc(&format!("filter add dev lo parent 1: protocol ip prio {priority} {rule}"))?;
+        }
+        Ok(Self { priority })
+    }
+
+    pub fn remove(self) -> Result<(), Error> {
+        tc(&format!("filter del dev lo parent 1: prio {}", self.priority))
+    }
+}
+
+fn tc(arguments: &str) -> Result<(), Error> {
+    execute(Command::new("tc").args(arguments.split(' ')))
 }
 
 fn nft(script: &str) -> Result<(), Error> {

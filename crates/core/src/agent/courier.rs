@@ -3,25 +3,29 @@
 //! Requests go out in rounds. Any doubt ends the round, and the next one repeats all that are
 //! unanswered. A tag holds its round, so that a hundred requests turned away together make one
 //! new round and not a hundred. A final answer counts whichever round it belongs to.
+//!
+//! A long wait is no doubt, since copies would only add to the queue that caused it. The target is
+//! asked whether it still has the oldest request, and that costs it next to nothing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
-use baton_proto::{Answer, Message, Op, Outcome, Record, Refusal, Reply, Request, Stamp, Time};
+use baton_proto::{Answer, Message, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, Request};
+use baton_proto::{Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHT_BYTES_MAX, FLIGHTS_MAX, PATIENCE_MAX, PATIENCE_MIN, TICK};
+use super::limits::{FLIGHT_WINDOW, PATIENCE, REQUEST_BYTES, TICK};
 use super::route::{Leg, Route};
-
-const ROUND_BITS: u32 = u8::BITS;
+use crate::window::Window;
 
 /// A request that has no final answer yet, with the sender's note of what it is for.
 pub struct Flight<T> {
     pub number: u64,
     pub op: Op,
     pub errand: T,
+    /// When it was last sent.
+    sent_at: Time,
 }
 
 pub struct Courier<T> {
@@ -29,6 +33,8 @@ pub struct Courier<T> {
     /// In order of their numbers.
     flights: VecDeque<Flight<T>>,
     flight_bytes: usize,
+    window: Window,
+    is_overdue: bool,
     next_number: u64,
     /// The latest entry acknowledged to us.
     seen: Stamp,
@@ -37,10 +43,9 @@ pub struct Courier<T> {
     /// The first number that this round has yet to send, and the first that no round has sent.
     unsent: u64,
     never_sent: u64,
-    /// The oldest flight, and since when it has been the oldest.
+    /// The oldest flight, and since when it has been the oldest or was last asked about.
     oldest: (u64, Time),
     round_began_at: Time,
-    patience: Duration,
 }
 
 impl<T> Courier<T> {
@@ -51,6 +56,8 @@ impl<T> Courier<T> {
             route,
             flights: VecDeque::new(),
             flight_bytes: 0,
+            window: Window::new(FLIGHT_WINDOW),
+            is_overdue: false,
             next_number: first,
             seen: Stamp::default(),
             round: 0,
@@ -59,12 +66,16 @@ impl<T> Courier<T> {
             never_sent: first,
             oldest: (0, cx.now),
             round_began_at: cx.now,
-            patience: PATIENCE_MIN,
         }
     }
 
     pub fn has_room(&self) -> bool {
-        self.flights.len() < FLIGHTS_MAX && self.flight_bytes < FLIGHT_BYTES_MAX
+        (self.flight_bytes as u64) < self.window_bytes()
+    }
+
+    /// It closes as soon as an answer is overdue, since that answer may be seconds in coming.
+    pub fn window_bytes(&self) -> u64 {
+        (if self.is_overdue { FLIGHT_WINDOW.least_bytes } else { self.window.bytes() }) as u64
     }
 
     /// Oldest first.
@@ -74,7 +85,7 @@ impl<T> Courier<T> {
 
     pub fn post(&mut self, op: Op, errand: T) {
         self.flight_bytes += weight(&op);
-        self.flights.push_back(Flight { number: self.next_number, op, errand });
+        self.flights.push_back(Flight { number: self.next_number, op, errand, sent_at: Time(0) });
         self.next_number += 1;
     }
 
@@ -84,10 +95,6 @@ impl<T> Courier<T> {
         if self.oldest.0 != oldest {
             self.oldest = (oldest, cx.now);
         }
-        if self.leg.is_some() && cx.now - self.oldest.1.max(self.round_began_at) >= self.patience {
-            self.patience = (self.patience * 2).min(PATIENCE_MAX);
-            self.doubt();
-        }
         let (leg, locate_at) = self.route.steer(cx);
         if leg != self.leg {
             (self.leg, self.unsent, self.round_began_at) = (leg, 0, cx.now);
@@ -95,6 +102,13 @@ impl<T> Courier<T> {
         }
         if let Some(leg) = leg {
             self.send_unsent(cx, leg);
+            self.is_overdue = self.front_is_overdue(cx.now);
+            if cx.now - self.oldest.1.max(self.round_began_at) >= PATIENCE {
+                self.oldest.1 = cx.now;
+                self.send(cx, leg, oldest, Op::Inquire);
+                // The target may be the last to hear that it has been replaced.
+                self.route.locate_now(cx);
+            }
         }
         super::earliest(locate_at, Some(cx.now + TICK))
     }
@@ -112,11 +126,10 @@ impl<T> Courier<T> {
             return None;
         }
         self.route.note_progress();
+        let Flight { op, sent_at, .. } = &self.flights[position];
+        self.window.hear(now, self.round_began_at.max(*sent_at), weight(op), self.flight_bytes);
         let flight = self.remove(position);
-        if flight.number == self.oldest.0 {
-            // A target that is slow but working must not be sent everything twice.
-            self.patience = ((now - self.oldest.1) * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        }
+        self.is_overdue = self.front_is_overdue(now);
         Some(flight)
     }
 
@@ -138,8 +151,14 @@ impl<T> Courier<T> {
         self.round_began_at = now;
     }
 
-    pub fn shrink(&mut self) {
+    pub fn rest(&mut self) {
+        self.window.rest();
         self.flights.shrink_to_fit();
+    }
+
+    fn front_is_overdue(&self, now: Time) -> bool {
+        let sent = self.flights.front().filter(|flight| flight.number < self.unsent);
+        sent.is_some_and(|flight| now - flight.sent_at > FLIGHT_WINDOW.late_after)
     }
 
     fn doubt(&mut self) {
@@ -149,19 +168,21 @@ impl<T> Courier<T> {
 
     fn send_unsent(&mut self, cx: &mut Context, leg: Leg) {
         let first = self.flights.partition_point(|flight| flight.number < self.unsent);
-        for flight in self.flights.range(first..) {
-            let request = Request {
-                tag: flight.number << ROUND_BITS | u64::from(self.round),
-                volume: self.route.volume,
-                seen: self.seen,
-                relay: leg.relay.is_some(),
-                op: flight.op.clone(),
-            };
+        for position in first..self.flights.len() {
+            let flight = &mut self.flights[position];
+            flight.sent_at = cx.now;
             cx.stats.resends += u64::from(flight.number < self.never_sent);
-            cx.stats.relayed += u64::from(request.relay);
-            cx.paths.send(leg.shard, Message::Request(request));
+            cx.stats.relayed += u64::from(leg.relay.is_some());
+            let (number, op) = (flight.number, flight.op.clone());
+            self.send(cx, leg, number, op);
         }
         (self.unsent, self.never_sent) = (self.next_number, self.next_number);
+    }
+
+    fn send(&self, cx: &mut Context, leg: Leg, number: u64, op: Op) {
+        let (tag, volume) = (number << ROUND_BITS | u64::from(self.round), self.route.volume);
+        let request = Request { tag, volume, seen: self.seen, relay: leg.relay.is_some(), op };
+        cx.paths.send(leg.shard, Message::Request(request));
     }
 
     fn position(&self, reply: &Reply) -> Option<usize> {
@@ -175,12 +196,13 @@ impl<T> Courier<T> {
     }
 }
 
-/// The bytes that a request and its answer carry.
+/// What a request takes of the window.
 fn weight(op: &Op) -> usize {
-    match op {
+    let data_bytes = match op {
         Op::Commit(Record::Write { blocks, .. }) | Op::Read { blocks, .. } => blocks.bytes(),
         _ => 0,
-    }
+    };
+    REQUEST_BYTES as usize + data_bytes
 }
 
 fn is_final(op: &Op, answer: &Answer) -> bool {

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX, SILENCE};
 
-const MIB: u64 = 1024 * 1024;
+use crate::window::Bounds;
+
+const KIB: u64 = 1024;
+const MIB: u64 = 1024 * KIB;
 
 /// Every offset and length is a multiple of this.
 pub const SECTOR_BYTES: u64 = 512;
@@ -13,12 +16,19 @@ pub const IO_BYTES_MAX: u64 = 32 * MIB;
 
 /// What all disks together hold of their clients' requests, give or take one request each.
 pub const AGENT_WINDOW_BYTES: u64 = 32 * MIB;
-/// What a request takes of the window besides its data, so that it also bounds their number.
+/// What a request takes of a window besides its data, so that it also bounds their number.
 pub const REQUEST_BYTES: u64 = 8 * 1024;
 
-/// What one disk has on its way to a target. Volumes share a connection, and wait behind this.
-pub const FLIGHT_BYTES_MAX: usize = 4 * MIB as usize;
-pub const FLIGHTS_MAX: usize = 256;
+/// What one disk has on its way to a target. Volumes share a connection and the target's memory, so
+/// a disk that asks for more than it can get must queue the rest here, or in its VM.
+pub const FLIGHT_WINDOW: Bounds = Bounds {
+    least_bytes: 64 * KIB as usize,
+    resting_bytes: 512 * KIB as usize,
+    most_bytes: 4 * MIB as usize,
+    late_after: Duration::from_millis(300),
+};
+/// How many such windows a disk takes from its clients, so that these too are answered in time.
+pub const WINDOWS_TAKEN_MAX: u64 = 2;
 
 /// How often timers are looked at while anything is outstanding.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -35,9 +45,8 @@ pub const REDIAL_GRACE: Duration = Duration::from_millis(50);
 pub const LOCATE_PAUSE_MIN: Duration = Duration::from_millis(10);
 pub const LOCATE_PAUSE_MAX: Duration = Duration::from_millis(200);
 
-/// How long a reachable target may sit on the oldest request before all are sent again.
-pub const PATIENCE_MIN: Duration = Duration::from_secs(1);
-pub const PATIENCE_MAX: Duration = Duration::from_secs(4);
+/// How long a reachable target may sit on the oldest request before it is asked about it.
+pub const PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a read whose data fails its checksums is tried.
 pub const READ_TRIES_MAX: u8 = 3;
@@ -50,9 +59,9 @@ pub const UNEXPORTED_MAX: usize = 4096;
 pub const TARGET_ROWS_MAX: usize = 16 * 1024;
 
 const _: () = {
-    assert!(FLIGHT_BYTES_MAX >= IO_BLOCKS_MAX as usize * BLOCK_BYTES);
+    assert!(FLIGHT_WINDOW.resting_bytes >= IO_BLOCKS_MAX as usize * BLOCK_BYTES);
     // A ping has time to be answered, even if the turn that sends it is almost a stall late.
     assert!(QUIET.as_millis() + TICK.as_millis() + STALL.as_millis() < SILENCE.as_millis());
-    // A path is given up before its requests are repeated on it.
-    assert!(SILENCE.as_millis() < PATIENCE_MIN.as_millis());
+    // A path is given up before its requests are asked about.
+    assert!(SILENCE.as_millis() < PATIENCE.as_millis());
 };

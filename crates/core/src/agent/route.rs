@@ -179,6 +179,11 @@ impl Route {
         Some(Leg { shard, connection: connection?, relay })
     }
 
+    pub fn locate_now(&mut self, cx: &mut Context) {
+        self.hurry();
+        self.locate(cx);
+    }
+
     /// Returns whether any replica is within reach.
     fn locate(&mut self, cx: &mut Context) -> bool {
         let is_due = self.locate_at <= cx.now;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_proto::limits::BEAT_INTERVAL;
 use baton_proto::peer::{Beat, Echo, PeerMessage};
-use baton_proto::{DiskId, Mark, ShardId, Time};
+use baton_proto::{DiskId, Mark, Message, ShardId, Time};
 use rand::RngExt;
 
 use super::Shard;
@@ -42,6 +42,12 @@ impl<S: Store + 'static> Shard<S> {
             self.cx.budget.hand_overs = HAND_OVERS_PER_BEAT;
             self.check_disk(lateness);
             self.cx.peers.tick(now, lateness);
+            self.cx.budget.tick(now, &self.cx.peers);
+            // Their pings are stuck behind their own writes. If they took us for lost, they would
+            // send all of those again through a relay.
+            for party in std::mem::take(&mut self.kept_waiting) {
+                self.cx().send(party, Message::Pong);
+            }
             for shard in self.cx.peers.shards() {
                 self.beat(shard);
             }
@@ -110,6 +116,7 @@ impl<S: Store + 'static> Shard<S> {
     fn check_disk(&mut self, lateness: Duration) {
         let cx = &mut self.cx;
         cx.health = cx.store.health(cx.now);
+        cx.budget.is_outrun = cx.peers.mostly_outrun(cx.health);
         // A flush is timed from one turn to another, so a shard that runs late makes its disk seem slow.
         let may_be_us = 3 * lateness.as_micros() >= cx.health.flush_us.into();
         if cx.health.flush_us < SLOW_FLUSH_US || may_be_us {

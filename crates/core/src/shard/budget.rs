@@ -3,22 +3,29 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_proto::{Time, VolumeId};
+use baton_proto::{Position, ShardId, Time, VolumeId};
 
+use super::lane::Lane;
+use super::lanes::Lanes;
+use super::peers::Peers;
 use super::tuning::{
     EASY_FLUSH_US, Memory, PATCH_OVERHEAD_BYTES, REBUILD_HEAD_START, REPAIR_BYTES_PER_S,
     REPAIRS_AT_ONCE, SHARED_FOR, STRAIN_MAX,
 };
 
-#[derive(Default)]
 pub struct Budget {
     pub memory: Memory,
     /// Entries that targets here keep for their followers.
     pub log_bytes: usize,
     /// Writes that wait to be admitted, and reads under way.
     pub pending_bytes: usize,
-    /// Targets that wait for `log_bytes` to fall. They take turns.
-    pub blocked: VecDeque<VolumeId>,
+    /// Into this shard's journal. Its line also waits for `log_bytes` to fall.
+    pub own_lane: Lane<Position>,
+    /// The disk is far slower than the peers', which commit without it. So nothing waits for it.
+    pub is_outrun: bool,
+    pub lanes: Lanes,
+    /// Some lane is, as of the last beat.
+    pub is_strained: bool,
     /// How many more targets may hand over of their own accord before the next beat.
     pub hand_overs: u32,
     last_written: VolumeId,
@@ -29,11 +36,42 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(memory: Memory) -> Self {
-        Self { memory, ..Self::default() }
+        Self {
+            memory,
+            log_bytes: 0,
+            pending_bytes: 0,
+            own_lane: Lane::new(memory.own_window()),
+            is_outrun: false,
+            lanes: Lanes::new(memory.peer_window()),
+            is_strained: false,
+            hand_overs: 0,
+            last_written: VolumeId::default(),
+            written_at: Time(0),
+            shared_until: Time(0),
+        }
+    }
+
+    /// Called at each beat.
+    pub fn tick(&mut self, now: Time, peers: &Peers) {
+        self.own_lane.tick(now);
+        self.lanes.tick(now, peers);
+        self.is_strained = self.own_lane.is_strained() || self.lanes.iter().any(Lane::is_strained);
     }
 
     pub fn has_log_room(&self) -> bool {
         self.log_bytes < self.memory.target_log_bytes
+            && (self.own_lane.has_room() || self.is_outrun)
+    }
+
+    /// Whether the shard can keep entries for followers that lag.
+    pub fn has_laggard_room(&self) -> bool {
+        self.log_bytes < self.memory.laggard_log_bytes
+    }
+
+    /// Whether volumes that are in line for this peer must slow down to the pace of its lane.
+    pub fn is_paced_by(&self, shard: ShardId) -> bool {
+        let is_full = |lane: &Lane<_>| lane.is_strained() && !self.has_laggard_room();
+        self.lanes.get(shard).is_some_and(|lane| lane.is_jammed() || is_full(lane))
     }
 
     /// Whether there is room for this much more in requests that are going nowhere.

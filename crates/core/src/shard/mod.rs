@@ -10,6 +10,8 @@ mod budget;
 mod census;
 mod context;
 mod identity;
+mod lane;
+mod lanes;
 mod peers;
 mod replica;
 mod tuning;
@@ -28,7 +30,7 @@ use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::replica::{Fate, Replica};
 pub use self::tuning::Memory;
-use self::tuning::{ADMISSIONS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
+use self::tuning::{ADMISSIONS_PER_TURN, CALLS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
 use crate::store::{Store, StoreEvent};
 
 /// Counts since the shard started.
@@ -58,6 +60,8 @@ pub struct Shard<S> {
     /// Volumes whose data is in the store, but belongs to no member on this disk.
     quarantined: BTreeSet<VolumeId>,
     controllers: BTreeSet<ControlId>,
+    /// Those whose requests have come, since the last beat, to a shard that is slow to answer.
+    kept_waiting: BTreeSet<Party>,
     report: Report,
     census: Option<Census>,
     next_beat: Time,
@@ -77,6 +81,7 @@ impl<S: Store + 'static> Shard<S> {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
             controllers: BTreeSet::new(),
+            kept_waiting: BTreeSet::new(),
             report: Report::default(),
             census: None,
             next_beat: now,
@@ -96,6 +101,9 @@ impl<S: Store + 'static> Shard<S> {
             (Party::Shard(shard), Message::Peer(message)) => self.handle_peer(shard, message),
             (Party::Shard(_), _) => {}
             (party, Message::Request(request)) => {
+                if self.cx.budget.is_strained {
+                    self.kept_waiting.insert(party);
+                }
                 self.handle_request(Caller { party, tag: request.tag, via: None }, request);
             }
             (party, Message::Ping) => self.cx().send(party, Message::Pong),
@@ -110,6 +118,7 @@ impl<S: Store + 'static> Shard<S> {
         self.observe(now);
         match (party, link) {
             (Party::Shard(shard), Link::Up) => {
+                self.cx.budget.lanes.forget(shard);
                 self.beat(shard);
                 self.cx().repeat_farewells(shard);
             }
@@ -130,7 +139,7 @@ impl<S: Store + 'static> Shard<S> {
         self.release_held();
         self.keep_in_touch();
         self.ring_alarms();
-        self.admit_blocked();
+        self.call_lines();
         self.start_repairs();
         self.take_census();
         while let Some(volume) = self.cx.dirty.pop() {
@@ -147,16 +156,21 @@ impl<S: Store + 'static> Shard<S> {
     pub fn poll_timeout(&self) -> Time {
         let cx = &self.cx;
         let alarm = cx.alarms.peek().map(|Reverse((at, _))| *at);
-        let admission =
-            (cx.budget.has_log_room() && !cx.budget.blocked.is_empty()).then_some(cx.now);
+        let may_admit = cx.budget.has_log_room() && cx.budget.own_lane.has_line();
+        let call = (may_admit || cx.budget.lanes.may_call()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
-        let others = [alarm, admission, census, cx.repairs.next_at(), cx.store.poll_timeout()];
+        let others = [alarm, call, census, cx.repairs.next_at(), cx.store.poll_timeout()];
         others.into_iter().flatten().fold(self.next_beat, Time::min)
     }
 
     /// While this is false, the driver leaves hosts' requests in their sockets.
     pub fn accepts_host_input(&self) -> bool {
         self.cx.budget.pending_bytes < self.cx.budget.memory.pending_bytes
+    }
+
+    /// How many peers, for want of link or disk, are setting the pace of their volumes here.
+    pub fn jammed_lanes(&self) -> usize {
+        self.cx.budget.lanes.iter().filter(|lane| lane.is_jammed()).count()
     }
 
     /// The requests and log entries that are in memory. It takes a pass over all replicas.
@@ -273,6 +287,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn release_held(&mut self) {
         let flushed = self.cx.store.flushed();
+        self.cx.budget.own_lane.hear_while(self.cx.now, |position, _| *position <= flushed);
         while let Some((_, held)) = self.cx.held.pop_front_if(|(at, _)| *at <= flushed) {
             match held {
                 Held::Send(to, envelope) => self.cx().send_envelope(to, envelope),
@@ -296,11 +311,18 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    fn admit_blocked(&mut self) {
+    fn call_lines(&mut self) {
+        for _ in 0..CALLS_PER_TURN {
+            let Some((shard, volume)) = self.cx.budget.lanes.call_next() else { break };
+            self.with(volume, |replica, cx| replica.handle_call(cx, shard));
+        }
         for _ in 0..ADMISSIONS_PER_TURN {
-            let has_room = self.cx.budget.has_log_room();
-            let Some(volume) = self.cx.budget.blocked.pop_front_if(|_| has_room) else { break };
-            self.with(volume, Replica::unblock);
+            if !self.cx.budget.has_log_room() {
+                break;
+            }
+            let Some(volume) = self.cx.budget.own_lane.call_next() else { break };
+            let here = self.cx.id;
+            self.with(volume, |replica, cx| replica.handle_call(cx, here));
         }
     }
 

@@ -13,7 +13,7 @@ use baton_proto::limits::{BEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::{Beat, Health};
 use baton_proto::{BootId, DiskId, Member, ShardId, Time};
 
-use super::tuning::{LATENESS_IGNORED, SLACK_MAX, SLACK_PER_LATENESS};
+use super::tuning::{LATENESS_IGNORED, SLACK_MAX, SLACK_PER_LATENESS, SLOW_FLUSH_US, SLOW_RATIO};
 
 /// An echo dates from when its beat was sent, but counts as no older than this. Under overload
 /// beats queue behind data both ways, and a link that is slow but flowing is not lost.
@@ -108,6 +108,17 @@ impl Peers {
         self.get(shard).map_or(Touch::Lost, |peer| peer.touch)
     }
 
+    /// When we sent the latest beat that it has echoed, if it is in touch.
+    pub fn echoed(&self, shard: ShardId) -> Option<Time> {
+        self.get(shard).filter(|peer| peer.touch > Touch::Lost).map(|peer| peer.echoed)
+    }
+
+    /// Whether our disk, with this health, is slow beside most of theirs.
+    pub fn mostly_outrun(&self, own: Health) -> bool {
+        let in_touch = || self.peers.values().filter(|peer| peer.touch > Touch::Lost);
+        2 * in_touch().filter(|peer| is_far_slower(own, peer.health)).count() > in_touch().count()
+    }
+
     /// The member's shard, if it is in touch and still has the member's disk.
     pub fn reach(&self, member: &Member) -> Option<&Peer> {
         let has_disk = |peer: &Peer| peer.life.is_some_and(|life| life.disk == member.disk);
@@ -193,6 +204,11 @@ impl Peers {
             (peer.heard_at, peer.unbroken_since, peer.touch) = (now, now, Touch::Recent);
         }
     }
+}
+
+/// Whether a disk is so much slower than another that it is ailing, and not just busy.
+pub fn is_far_slower(disk: Health, other: Health) -> bool {
+    disk.flush_us >= SLOW_FLUSH_US && disk.flush_us / SLOW_RATIO > other.flush_us
 }
 
 #[cfg(test)]

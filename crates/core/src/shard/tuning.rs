@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
+use baton_proto::limits::{BEAT_INTERVAL, BLOCK_BYTES, IO_BLOCKS_MAX, SILENCE};
+
+use crate::window::Bounds;
 
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
@@ -28,6 +30,7 @@ impl Backoff {
 
 pub const WAKES_PER_TURN: usize = 64;
 pub const ADMISSIONS_PER_TURN: usize = 256;
+pub const CALLS_PER_TURN: usize = 256;
 pub const COUNTS_PER_TURN: usize = 32;
 pub const REPAIR_STEPS_PER_TURN: usize = 8;
 
@@ -49,6 +52,8 @@ pub struct Memory {
     /// Past this much unwritten in its store, a follower drops appends, and gets them again later.
     pub backlog_bytes: usize,
     pub appends_in_flight: usize,
+    /// The window of a resting lane to a peer. All of a lane's sizes follow from it.
+    pub lane_bytes: usize,
 }
 
 impl Default for Memory {
@@ -66,6 +71,7 @@ impl Memory {
         pending_bytes: 32 * MIB,
         backlog_bytes: 128 * MIB,
         appends_in_flight: 128,
+        lane_bytes: 512 * KIB,
     };
 
     /// So little that a simulation meets every limit with a few requests.
@@ -77,7 +83,27 @@ impl Memory {
         pending_bytes: 48 * KIB,
         backlog_bytes: 192 * KIB,
         appends_in_flight: 3,
+        lane_bytes: 16 * KIB,
     };
+
+    pub(super) const fn peer_window(&self) -> Bounds {
+        Bounds {
+            least_bytes: self.lane_bytes / 4,
+            resting_bytes: self.lane_bytes,
+            most_bytes: 32 * self.lane_bytes,
+            late_after: LANE_LATE_AFTER,
+        }
+    }
+
+    /// It rests wider, as it carries all of the shard's targets, and no beat waits behind it.
+    pub(super) const fn own_window(&self) -> Bounds {
+        Bounds { resting_bytes: 4 * self.lane_bytes, ..self.peer_window() }
+    }
+
+    /// What a volume may send when it is called from a line, give or take a write.
+    pub(super) const fn ration_bytes(&self) -> usize {
+        self.lane_bytes / 16
+    }
 
     const fn is_consistent(&self) -> bool {
         self.shared_window_bytes <= self.volume_window_bytes
@@ -90,6 +116,18 @@ impl Memory {
 pub const SHARED_FOR: Duration = ms(100);
 /// An entry or a read that has waited this long no longer has a claim on the shard's memory.
 pub const STUCK_AFTER: Duration = ms(3000);
+
+// Lanes.
+
+/// About how long a full lane lets an append queue, on its link and for its disk.
+const LANE_LATE_AFTER: Duration = ms(150);
+/// An append that has reached its shard, and has no answer this long after it was sent, gets none.
+pub const ANSWER_TIME: Duration = ms(400);
+pub const LANE_RESTS_AFTER: Duration = ms(1000);
+/// After a line has stood this long, its volumes slow to the pace of the lane.
+pub const JAMMED_AFTER_BEATS: u32 = 10;
+/// How long a volume waits for a follower on a strained lane, before it may leave that behind.
+pub const LINE_PATIENCE: Duration = ms(3000);
 
 // Replication.
 
@@ -156,5 +194,7 @@ pub const SALVAGE_WITHIN: Duration = ms(3000);
 
 const _: () = {
     assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= Memory::DEFAULT.shared_window_bytes);
+    // A peer that has stopped is lost before anyone slows down for it.
+    assert!(JAMMED_AFTER_BEATS as u128 * BEAT_INTERVAL.as_millis() > SILENCE.as_millis());
     assert!(Memory::DEFAULT.is_consistent() && Memory::TINY.is_consistent());
 };

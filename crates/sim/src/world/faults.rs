@@ -23,6 +23,11 @@ pub enum Fault {
         to: Pid,
         by: Duration,
     },
+    /// The machine takes in no more than this, from all senders together.
+    Bottleneck {
+        to: Pid,
+        bytes_per_s: u64,
+    },
     /// This share of messages is lost, repeated or reordered.
     Garble {
         from: Pid,
@@ -53,6 +58,9 @@ impl World {
         match fault {
             Fault::Cut { from, to } => self.network.cut(from, to),
             Fault::Lag { from, to, by } => self.network.set_lag(from, to, by),
+            Fault::Bottleneck { to, bytes_per_s } => {
+                self.network.set_bottleneck(to, Some(bytes_per_s));
+            }
             Fault::Garble { from, to, percent } => {
                 self.network.set_garbling(now, from, to, percent)
             }
@@ -105,6 +113,7 @@ impl World {
             match fault {
                 Fault::Cut { from, to } => self.network.mend(now, from, to),
                 Fault::Lag { from, to, .. } => self.network.set_lag(from, to, Duration::ZERO),
+                Fault::Bottleneck { to, .. } => self.network.set_bottleneck(to, None),
                 Fault::Garble { from, to, .. } => self.network.set_garbling(now, from, to, 0),
                 Fault::Pause(pid) | Fault::Kill(pid) | Fault::PowerOff(pid) => self.revive(pid)?,
                 Fault::Disk(node, _) => self.nodes[node].disk.device().afflict(Ailments::default()),

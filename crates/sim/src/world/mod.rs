@@ -71,9 +71,10 @@ pub struct World {
 }
 
 impl World {
-    fn empty(mut dice: Dice, &Shape { nodes, hosts, memory, .. }: &Shape, trace: Trace) -> Self {
+    fn empty(mut dice: Dice, shape: &Shape, store: &Config, trace: Trace) -> Self {
+        let &Shape { nodes, hosts, memory, .. } = shape;
         let nodes: Vec<_> = (0..nodes)
-            .map(|n| Node::new(shard_of(n), dice.fork(), memory, Config::tiny()))
+            .map(|n| Node::new(shard_of(n), dice.fork(), memory, store.clone()))
             .collect();
         let host_ids = (nodes.len()..).take(hosts).map(|pid| HostId(pid as u64));
         let hosts: Vec<_> = host_ids.map(|id| Host::new(id, dice.fork())).collect();

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use baton_core::agent::DiskKey;
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::Store;
 use baton_proto::admin::{Command, Limits};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{HostId, Message, Op, Party, Request, State, Time, VolumeId};
-use baton_store::LogStore;
+use baton_store::{Config, LogStore};
 
 use super::{World, pid_of};
 use crate::check::{Verdict, require};
@@ -34,7 +35,11 @@ impl World {
     /// Starts every process. The controller then creates the volumes, numbered from 1, and
     /// attaches the VMs to the hosts in turn.
     pub fn new(dice: Dice, shape: &Shape, trace: Trace) -> Verdict<Self> {
-        let mut world = Self::empty(dice, shape, trace);
+        Self::with_store(dice, shape, &Config::tiny(), trace)
+    }
+
+    pub fn with_store(dice: Dice, shape: &Shape, store: &Config, trace: Trace) -> Verdict<Self> {
+        let mut world = Self::empty(dice, shape, store, trace);
         for pid in 0..world.machines.len() {
             world.boot(pid)?;
         }
@@ -71,6 +76,15 @@ impl World {
             guest.request(verb, volume, sectors);
         }
         self.wake_all();
+    }
+
+    /// The same, unless the agent would leave it in the VM's socket.
+    pub fn offer(&mut self, verb: Verb, volume: VolumeId, sectors: Range<u64>) {
+        let Some(home) = self.controller.catalog().home_of(volume) else { return };
+        let key = DiskKey { volume, generation: home.generation };
+        if self.hosts.iter().any(|host| host.id == home.host && host.accepts(key)) {
+            self.request(verb, volume, sectors);
+        }
     }
 
     pub fn begin(&mut self, vm: usize, host: Pid, plan: Plan) {

@@ -8,6 +8,7 @@ mod load;
 mod migrations;
 mod quiet;
 mod races;
+mod saturation;
 
 use std::time::Duration;
 

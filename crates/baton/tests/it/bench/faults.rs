@@ -111,6 +111,14 @@ fn a_slow_disk_costs_each_volume_at_most_one_change_of_target() {
 }
 
 #[test]
+fn a_full_link_that_every_majority_needs_carries_no_write_twice() {
+    let run = survives("link-full", 0..=1);
+    // The link has room for 610 writes a second.
+    let served: f64 = (8..14).map(|second| run.get(&format!("seconds/{second}/iops"))).sum();
+    assert!((450.0..650.0).contains(&(served / 6.0)), "{} writes a second", served / 6.0);
+}
+
+#[test]
 fn overload_is_pushed_back_and_changes_no_target() {
     let run = survives("overload", 0..=0);
     assert!(run.get("offered_iops") >= 2.0 * run.get("achieved_iops"), "it was no overload");

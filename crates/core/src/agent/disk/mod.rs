@@ -15,7 +15,7 @@ use baton_proto::{ShardId, Time, VolumeId};
 use self::reads::Purpose;
 use self::session::Session;
 use self::writes::Write;
-use super::courier::{Courier, Flight};
+use super::courier::Courier;
 use super::job::{JobKey, Jobs};
 use super::limits::{IO_BYTES_MAX, SECTOR_BYTES};
 use super::piece;
@@ -168,7 +168,7 @@ impl Disk {
             self.throttled.shrink_to_fit();
             self.reads.shrink_to_fit();
             self.writes.shrink_to_fit();
-            self.courier.shrink();
+            self.courier.rest();
         }
     }
 
@@ -188,17 +188,19 @@ impl Disk {
     pub fn handle_reply(&mut self, cx: &mut Context, from: ShardId, reply: Reply) -> Option<Reply> {
         let flight = self.courier.settle(cx.now, &reply);
         self.learn_route(cx, from, &reply, flight.is_some() || reply.tag == LOCATE_TAG);
-        let Some(Flight { number, op, errand }) = flight else { return Some(reply) };
-        if let Errand::Read(job, _) | Errand::Write(job) = errand {
+        let Some(flight) = flight else { return Some(reply) };
+        if let Errand::Read(job, _) | Errand::Write(job) = flight.errand {
             let key = (reply.volume, reply.epoch, reply.target.unwrap_or(from));
             cx.targets.record(key, &self.name, self.jobs.get(job).issued_at, cx.now);
         }
-        match errand {
+        match flight.errand {
             Errand::Open => self.opened(cx, &reply.answer),
             Errand::Claim if took_effect(&reply.answer) => self.settle_claim(Claim::Committed),
             Errand::Claim => self.settle_claim(Claim::Refused),
-            Errand::Read(job, purpose) => self.finish_read(cx, job, op, purpose, reply.answer),
-            Errand::Write(_) => self.finish_write(cx, Flight { number, op, errand }, &reply.answer),
+            Errand::Read(job, purpose) => {
+                self.finish_read(cx, job, flight.op, purpose, reply.answer);
+            }
+            Errand::Write(_) => self.finish_write(cx, flight, &reply.answer),
         }
         None
     }

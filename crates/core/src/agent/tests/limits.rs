@@ -1,5 +1,5 @@
 use super::*;
-use crate::agent::limits::{AGENT_WINDOW_BYTES, FLIGHT_BYTES_MAX};
+use crate::agent::limits::{AGENT_WINDOW_BYTES, FLIGHT_WINDOW};
 
 #[test]
 fn requests_that_are_empty_unaligned_too_long_or_past_the_end_are_invalid() {
@@ -54,7 +54,7 @@ fn stuck_volumes_are_pushed_back_and_leave_room_for_others() {
 fn a_huge_write_goes_out_a_window_at_a_time_and_shares_it_with_reads() {
     let mut story = Story::owner(1);
     let write = story.write(1, 0, 32 * MIB, 1);
-    assert_eq!(story.wire.len() * 256 * 1024, FLIGHT_BYTES_MAX);
+    assert_eq!(story.wire.len() * 256 * 1024, FLIGHT_WINDOW.resting_bytes);
     let read = story.submit(1, Io::Read { offset: 0, length: 512 });
     story.serve();
     story.serve();
@@ -74,8 +74,29 @@ fn a_limited_volume_gets_its_rate_and_a_short_burst() {
         (0..200).for_each(|_| _ = story.write(1, 0, 4 * KIB, 1));
         assert_eq!(story.wire.len(), 11);
         story.serve();
-        story.wait_ms(1000);
-        story.serve();
+        for _ in 0..10 {
+            story.wait_ms(100);
+            story.serve();
+        }
         assert_eq!(story.done.len(), 111);
     }
+}
+
+#[test]
+fn a_disk_takes_little_from_its_vm_while_answers_are_late_and_more_once_they_are_prompt() {
+    let mut story = Story::owner(1);
+    let fill = |story: &mut Story| {
+        while story.agent.accepts(key(1)) {
+            story.write(1, 0, 64 * KIB, 1);
+        }
+        story.agent.stats().window_bytes
+    };
+    story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(350);
+    assert!(fill(&mut story) < 256 * KIB);
+    for _ in 0..10 {
+        story.serve();
+        fill(&mut story);
+    }
+    assert!(fill(&mut story) > 8 * MIB);
 }

@@ -320,6 +320,7 @@ fn describe(to: ShardId, request: &Request) -> String {
         Op::Read { blocks, .. } => format!("read {}", span(blocks)),
         Op::Allocation { blocks, .. } => format!("status {}", span(blocks)),
         Op::Locate => "locate".into(),
+        Op::Inquire => "inquire".into(),
         other => panic!("a host never sends {other:?}"),
     };
     let relay = if request.relay { " (relay)" } else { "" };

@@ -109,7 +109,7 @@ fn an_agent_that_was_stalled_itself_blames_no_path() {
 }
 
 #[test]
-fn a_slow_target_is_not_sent_everything_twice() {
+fn a_slow_target_is_sent_nothing_twice() {
     let mut story = Story::owner(1);
     for _ in 0..20 {
         story.write(1, 0, 4 * KIB, 1);
@@ -119,16 +119,30 @@ fn a_slow_target_is_not_sent_everything_twice() {
         }
         story.serve_all();
     }
-    assert_eq!(story.agent.stats().resends, 1, "only until it has learnt how slow");
+    assert_eq!(story.agent.stats().resends, 0);
+}
+
+#[test]
+fn a_write_is_sent_again_only_once_its_target_says_that_it_lacks_it() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.lose_all();
+    story.wait_ms(3500);
+    assert_eq!(story.payloads(), ["n1: v1 inquire"; 3]);
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+    assert_eq!(story.agent.stats().resends, 1);
 }
 
 #[test]
 fn many_requests_turned_away_together_are_resent_once() {
     let mut story = Story::owner(1);
     (0..100).for_each(|byte| _ = story.write(1, 0, 4 * KIB, byte));
+    let sent = story.wire.len() as u64;
+    assert!(sent > 32);
     story.elect(2);
     story.serve_all();
-    assert_eq!((story.done.len(), story.agent.stats().resends), (100, 100));
+    assert_eq!((story.done.len(), story.agent.stats().resends), (100, sent));
 }
 
 #[test]

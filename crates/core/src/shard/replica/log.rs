@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use baton_proto::limits::APPEND_BYTES_MAX;
-use baton_proto::{Entry, Index, Stamp};
+use baton_proto::{Entry, Index, Record, Stamp};
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
 pub struct Log {
@@ -16,13 +16,17 @@ pub struct Log {
     /// Each with the total weight of all entries before it.
     entries: VecDeque<(Entry, usize)>,
     total_weight: usize,
+    /// How much the library may put in an append now, give or take one entry. While this is zero it
+    /// gets no write, so that none leaves except through a lane.
+    pub allowance: usize,
     /// Read once, as the Raft group starts.
     initial: RaftState,
 }
 
 impl Log {
     pub fn new(base: Stamp, entries: Vec<Entry>, initial: RaftState) -> Self {
-        let mut log = Self { base, entries: VecDeque::new(), total_weight: 0, initial };
+        let mut log =
+            Self { base, entries: VecDeque::new(), total_weight: 0, allowance: 0, initial };
         entries.into_iter().for_each(|entry| log.push(entry));
         log
     }
@@ -37,6 +41,10 @@ impl Log {
 
     pub fn get(&self, index: Index) -> Option<&Entry> {
         self.slot(index).map(|(entry, _)| entry)
+    }
+
+    pub fn is_write(&self, index: Index) -> bool {
+        self.get(index).is_some_and(|entry| matches!(entry.record, Record::Write { .. }))
     }
 
     pub fn weight(&self) -> usize {
@@ -85,15 +93,20 @@ impl raft::Storage for Log {
         &self,
         low: Index,
         high: Index,
-        max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        _: impl Into<Option<u64>>,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low <= self.base.index {
             return Err(StorageError::Compacted.into());
         }
-        let limit = if max_size.into().is_some() { APPEND_BYTES_MAX } else { usize::MAX };
+        let is_for_append = context.can_async();
         let fits = |&index: &Index| {
-            index == low || self.weight_after(low - 1) - self.weight_after(index) <= limit
+            let weight = self.weight_after(low - 1) - self.weight_after(index);
+            match self.allowance {
+                _ if !is_for_append => true,
+                0 => weight <= APPEND_BYTES_MAX && !self.is_write(index),
+                allowance => weight <= allowance || index == low,
+            }
         };
         let entries = (low..high).take_while(fits).map_while(|index| self.get(index));
         Ok(entries.map(|entry| outline(entry.stamp)).collect())

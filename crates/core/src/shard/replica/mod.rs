@@ -192,10 +192,10 @@ impl Replica {
         self.settle(cx);
     }
 
-    /// The shard has room again, and it is this volume's turn.
-    pub fn unblock(&mut self, cx: &mut Context) {
+    /// The lane to this shard's disk has room again, and it is this volume's turn.
+    pub fn handle_call(&mut self, cx: &mut Context, shard: ShardId) {
         if let Some(target) = &mut self.target {
-            target.unblock(cx, &mut self.group);
+            target.handle_call(cx, &mut self.group, shard);
             self.settle(cx);
         }
     }

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 
 use baton_proto::peer::{Appended, Body, Canvass, Envelope, Round};
-use baton_proto::{Entry, Epoch, Member, Record, ReplicaId, Stamp, State, VolumeId};
+use baton_proto::{Entry, Epoch, Index, Member, Record, ReplicaId, Stamp, State, VolumeId};
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
 use raft::{Raft, RaftState};
 
@@ -100,6 +100,16 @@ impl Group {
     pub fn stand(&mut self, cx: &mut Context) {
         let message = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
         self.step(cx, message, Vec::new());
+    }
+
+    /// Queues an append of about `bytes` at most, and returns its last entry and its weight.
+    pub fn append_to(&mut self, follower: ReplicaId, bytes: usize) -> (Index, usize) {
+        self.raft.mut_store().allowance = bytes;
+        self.raft.send_append(follower.0);
+        self.raft.mut_store().allowance = 0;
+        let append = self.raft.msgs.last().expect("the follower is not paused, nor behind the log");
+        let last = append.index + append.entries.len() as u64;
+        (last, self.log().weight_after(append.index) - self.log().weight_after(last))
     }
 
     /// Sends all that the library has queued. It must run before the log is next trimmed.

@@ -1,15 +1,16 @@
 //! Keeping the other replicas up with the target's log, and falling silent once they are.
 
-use baton_proto::limits::SILENCE;
+use baton_proto::limits::{APPEND_BYTES_MAX, SILENCE};
 use baton_proto::peer::{Body, Envelope, Snapshot, Space};
-use baton_proto::{Condition, Index, Member, ReplicaId, Time};
+use baton_proto::{Condition, Index, Member, ReplicaId, ShardId, Time};
 use raft::{Progress, ProgressState};
 
 use crate::shard::beats::on_the_beat;
 use crate::shard::context::Context;
-use crate::shard::peers::{Life, Peer};
+use crate::shard::lane::{Lane, Place};
+use crate::shard::peers::{Life, Peer, is_far_slower};
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::{RESEND_AFTER, SETTLE_AFTER, SLOW_FLUSH_US, SLOW_RATIO};
+use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER, SETTLE_AFTER};
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
@@ -28,6 +29,11 @@ pub struct Follower {
     snapshot_up_to: Index,
     /// Since when we have waited for it to take in more.
     waited_since: Time,
+    /// In the lane to its shard.
+    place: Place,
+    /// How far behind it may be while that lane sets the pace. It begins as what the majority had
+    /// gained by then, and shrinks by half of all that is sent, so that no write waits for it all.
+    lag_bytes: usize,
     prodded_at: Time,
     prods: u32,
 }
@@ -98,12 +104,30 @@ impl Followers {
             if follower.progress(group).matched >= self.sent_up_to {
                 follower.waited_since = cx.now;
             }
-            if cx.peers.reach(&follower.member).is_some() {
-                follower.send_entries(cx, group);
-            }
+            follower.send_entries(cx, group);
         }
         (self.sent_up_to, self.sent_at) = (last, cx.now);
         group.wake_after(cx, RESEND_AFTER.first);
+    }
+
+    pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, shard: ShardId) {
+        // A member and its replacement may be on the same shard, and then have a turn each.
+        let is_called = |f: &&mut Follower| f.member.shard == shard && f.place.is_in_line();
+        if let Some(follower) = self.all.iter_mut().find(is_called) {
+            follower.place.answer_call();
+            follower.send_entries(cx, group);
+            follower.place.leave();
+        }
+    }
+
+    /// Whether the volume must wait for a follower that its lane can't carry any more to. Short of
+    /// that, a majority goes on ahead, and a third replica's hiccup delays nothing.
+    pub fn hold_back(&self, cx: &Context, group: &Group) -> bool {
+        self.all.iter().any(|follower| {
+            follower.unsent_bytes(group) >= follower.lag_bytes.max(cx.budget.memory.ration_bytes())
+                && cx.budget.is_paced_by(follower.member.shard)
+                && cx.peers.reach(&follower.member).is_some_and(|p| follower.keeps_up(cx, group, p))
+        })
     }
 
     /// Returns whether the follower's condition may have changed.
@@ -113,6 +137,7 @@ impl Followers {
         group: &mut Group,
         envelope: Envelope,
     ) -> bool {
+        let sent_up_to = self.sent_up_to;
         let Some(follower) = self.get_mut(envelope.from) else { return false };
         let before = follower.progress(group).state;
         match &envelope.body {
@@ -123,12 +148,16 @@ impl Followers {
                 }
                 if answer.index > follower.progress(group).matched && answer.mismatch.is_none() {
                     (follower.waited_since, follower.prods) = (cx.now, 0);
+                    cx.budget.lanes.hear(cx.now, follower.member.shard, group.volume, answer.index);
                 }
                 follower.applied = answer.applied;
                 follower.whole = answer.whole && answer.applied >= follower.snapshot_up_to;
                 follower.life = cx.peers.life(follower.member.shard);
                 group.receive(cx, envelope);
                 follower.catch_up(cx, group);
+                if group.leads() {
+                    follower.send_backlog(cx, group, sent_up_to);
+                }
                 was != (follower.whole, follower.life) || before != follower.progress(group).state
             }
             &Body::Absent { applied } => {
@@ -180,7 +209,7 @@ impl Followers {
     /// How much of the log no follower needs. One that is lost gets a snapshot when it returns. So
     /// does one that lags, once the shard is short of memory. The others set the volume's pace.
     pub fn floor(&self, cx: &Context, group: &Group) -> Index {
-        let has_memory = cx.budget.log_bytes < cx.budget.memory.laggard_log_bytes;
+        let has_memory = cx.budget.has_laggard_room();
         let needs = self.all.iter().filter_map(|follower| {
             let (peer, progress) = (cx.peers.reach(&follower.member)?, follower.progress(group));
             let waits = has_memory || follower.keeps_up(cx, group, peer);
@@ -207,6 +236,8 @@ impl Follower {
             snapshot_since: 0,
             snapshot_up_to: 0,
             waited_since: now,
+            place: Place::default(),
+            lag_bytes: 0,
             prodded_at: now,
             prods: 0,
         }
@@ -235,12 +266,19 @@ impl Follower {
     }
 
     fn keeps_up(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
-        let flush_us = peer.health.flush_us;
-        let is_slow = flush_us >= SLOW_FLUSH_US && flush_us / SLOW_RATIO > cx.health.flush_us;
+        let patience = if self.has_strained_lane(cx) { LINE_PATIENCE } else { SILENCE };
         self.progress(group).state == ProgressState::Replicate
-            && cx.now - self.waited_since < SILENCE
+            && cx.now - self.waited_since < patience
             && peer.health.space != Space::Exhausted
-            && !is_slow
+            && !is_far_slower(peer.health, cx.health)
+    }
+
+    fn has_strained_lane(&self, cx: &Context) -> bool {
+        cx.budget.lanes.get(self.member.shard).is_some_and(Lane::is_strained)
+    }
+
+    fn unsent_bytes(&self, group: &Group) -> usize {
+        group.log().weight_after(self.progress(group).next_idx - 1)
     }
 
     fn next_prod(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
@@ -249,7 +287,9 @@ impl Follower {
         let lacks_entries = self.progress(group).matched < group.log().last().index;
         let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
         if lacks_entries || self.life != peer.life {
-            Some(again.max(self.waited_since + RESEND_AFTER.first))
+            // On a strained lane, the wait is no sign of a loss.
+            let tries = if self.has_strained_lane(cx) { u32::MAX } else { 0 };
+            Some(again.max(self.waited_since + RESEND_AFTER.wait(tries)))
         } else if lacks_news || !self.whole {
             Some(again.max(sent_at + SETTLE_AFTER))
         } else {
@@ -257,7 +297,7 @@ impl Follower {
         }
     }
 
-    /// Sends an append even if there is nothing new. The answer shows whether any were lost.
+    /// Sends an append with no writes. The answer shows whether any were lost.
     fn prod(&mut self, cx: &mut Context, group: &mut Group) {
         (self.prodded_at, self.floor_told) = (cx.now, group.floor);
         self.prods += 1;
@@ -276,18 +316,49 @@ impl Follower {
         group.raft.send_append(self.member.id.0);
     }
 
-    fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
-        let (base, last) = (group.log().base(), group.log().last().index);
-        loop {
-            let progress = self.progress(group);
-            if progress.is_paused() || progress.next_idx > last {
-                return;
-            }
-            if progress.next_idx <= base {
-                return self.prod(cx, group);
-            }
-            group.raft.send_append(self.member.id.0);
+    /// This turn's new entries are left for its end, to go together.
+    fn send_backlog(&mut self, cx: &mut Context, group: &mut Group, sent_up_to: Index) {
+        if self.progress(group).next_idx <= sent_up_to {
+            self.send_entries(cx, group);
         }
+    }
+
+    fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
+        if cx.peers.reach(&self.member).is_none() {
+            return;
+        }
+        while self.send_append(cx, group) {}
+        let unsent_bytes = self.unsent_bytes(group);
+        if unsent_bytes == 0 || !cx.budget.is_paced_by(self.member.shard) {
+            self.lag_bytes = unsent_bytes;
+        }
+    }
+
+    /// Returns whether another may follow.
+    fn send_append(&mut self, cx: &mut Context, group: &mut Group) -> bool {
+        let (progress, log) = (self.progress(group), group.log());
+        if progress.is_paused() || progress.next_idx > log.last().index {
+            return false;
+        }
+        if progress.next_idx <= log.base() {
+            self.prod(cx, group);
+            return false;
+        }
+        if !log.is_write(progress.next_idx) {
+            // A change of owner stands in no line.
+            group.append_to(self.member.id, 0);
+            return true;
+        }
+        let ration_bytes = cx.budget.memory.ration_bytes();
+        let lane = cx.budget.lanes.open(self.member.shard);
+        if !lane.ask(group.volume, &mut self.place, lane.has_room()) {
+            return false;
+        }
+        let bytes = if lane.has_line() { ration_bytes } else { APPEND_BYTES_MAX };
+        let (last, weight) = group.append_to(self.member.id, bytes);
+        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight);
+        self.lag_bytes = self.lag_bytes.saturating_sub(weight / 2);
+        true
     }
 
     /// After an answer: sends a snapshot if the log no longer reaches back to what it needs.

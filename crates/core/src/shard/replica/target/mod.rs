@@ -5,6 +5,7 @@
 //! [`Target::settle`] applies it once two have it, which checks the fence and gives the answer.
 
 mod checks;
+mod copies;
 mod followers;
 mod hand_over;
 mod members;
@@ -30,6 +31,7 @@ use self::members::Reshaping;
 use self::queries::{Queries, Question};
 use super::group::Group;
 use crate::shard::context::{Caller, Context};
+use crate::shard::lane::Place;
 
 pub struct Target {
     epoch: Epoch,
@@ -52,8 +54,9 @@ pub struct Target {
     next_hand_over: Time,
     /// It is in touch with a majority.
     working: bool,
-    /// It is in the shard's lists of those names.
-    blocked: bool,
+    /// In the lane to the shard's own disk.
+    place: Place,
+    /// It is in the shard's list of that name.
     dirty: bool,
     /// Its share of the shard's `log_bytes`.
     charged_bytes: usize,
@@ -81,7 +84,7 @@ impl Target {
             failed_hand_overs: 0,
             next_hand_over: cx.now,
             working: true,
-            blocked: false,
+            place: Place::default(),
             dirty: false,
             charged_bytes: 0,
             requests: 0,
@@ -125,6 +128,7 @@ impl Target {
             Op::Commit(record) if self.is_from_stranger(cx, group, caller, &record) => {
                 self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
             }
+            Op::Commit(Record::Write { .. }) if self.holds_record_of(caller) => {}
             Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
                 self.take_write(cx, group, caller, record);
             }
@@ -139,6 +143,8 @@ impl Target {
             }
             Op::Describe => self.ask(cx, group, caller, Question::Describe),
             Op::Locate => group.route_here(cx, caller),
+            Op::Inquire if self.holds(caller) => {}
+            Op::Inquire => group.route_here(cx, caller),
             Op::HandOver { to } => self.hand_over_on_request(cx, group, caller, to),
         }
     }
@@ -149,6 +155,16 @@ impl Target {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
             Body::Resend => self.followers.remind(cx, group, Some(envelope.from)),
             _ => self.reshaping.due |= self.followers.handle_answer(cx, group, envelope),
+        }
+    }
+
+    pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, shard: ShardId) {
+        if shard == cx.id {
+            self.place.answer_call();
+            self.admit(cx, group);
+            self.place.leave();
+        } else {
+            self.followers.handle_call(cx, group, shard);
         }
     }
 
@@ -203,6 +219,7 @@ impl Target {
         self.followers.replicate(cx, group);
         self.seek_confirmation(cx, group);
         group.send_messages(cx);
+        self.admit(cx, group);
     }
 
     /// Returns whether it is idle and has nothing to tell.

@@ -83,6 +83,10 @@ impl Queries {
         self.pending.is_empty()
     }
 
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.pending.iter().map(|query| query.caller)
+    }
+
     /// Drops those that have waited long, for anything but this shard's own disk.
     pub fn drop_stale(&mut self, cx: &mut Context) {
         let now = cx.now;

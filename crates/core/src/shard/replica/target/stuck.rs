@@ -1,8 +1,7 @@
 //! A volume that makes no progress must not stop the others on its shard.
 //!
 //! Its followers may answer beats and nothing else, or a read may wait for a replica that is away.
-//! Its host sends the same requests again for as long as that lasts, and in the end the copies
-//! would take all the memory that the shard has for requests.
+//! A few such volumes would take all the memory that the shard has for requests.
 
 use super::Target;
 use crate::shard::context::Context;
@@ -10,7 +9,7 @@ use crate::shard::replica::group::Group;
 use crate::shard::tuning::STUCK_AFTER;
 
 impl Target {
-    /// Called each second. Whatever it drops, the sender repeats.
+    /// Called each second. Whatever it drops, the sender inquires about, and repeats.
     pub fn watch_progress(&mut self, cx: &mut Context, group: &Group) {
         if self.awaited.is_none_or(|(index, _)| index <= group.applied) {
             let has_unapplied = group.applied < group.log().last().index;

@@ -59,19 +59,11 @@ impl Target {
     }
 
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
-        while !self.blocked && self.may_admit(cx, group) {
-            if cx.budget.has_log_room() && cx.budget.blocked.is_empty() {
-                self.admit_one(cx, group);
-            } else {
-                self.blocked = true;
-                cx.budget.blocked.push_back(group.volume);
+        while self.may_admit(cx, group) {
+            let has_room = cx.budget.has_log_room();
+            if !cx.budget.own_lane.ask(group.volume, &mut self.place, has_room) {
+                return;
             }
-        }
-    }
-
-    pub fn unblock(&mut self, cx: &mut Context, group: &mut Group) {
-        self.blocked = false;
-        if self.may_admit(cx, group) {
             self.admit_one(cx, group);
         }
     }
@@ -108,12 +100,15 @@ impl Target {
         !self.waiting.is_empty()
             && self.hand_over.is_none()
             && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now)
+            && !self.followers.hold_back(cx, group)
     }
 
     fn admit_one(&mut self, cx: &mut Context, group: &mut Group) {
         if let Some((caller, record)) = self.waiting.pop_front() {
-            cx.budget.pending_bytes -= record.weight();
+            let weight = record.weight();
+            cx.budget.pending_bytes -= weight;
             self.propose(cx, group, caller, record);
+            cx.budget.own_lane.note_sent(cx.now, &mut self.place, group.logged_at, weight);
             self.charge(cx, group);
         }
     }

@@ -1,0 +1,197 @@
+//! The way from a shard's targets to one disk: a peer's, or the shard's own.
+//!
+//! A connection and a journal are first come, first served, so whatever is put into them delays
+//! all that follows, beats included. A lane lets in only a window's worth. The rest stays with its
+//! volume, and the volumes stand in line. The line is start-time fair queueing: whichever volume has
+//! sent least lately goes next, so the heaviest wait and a light one hardly does.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use baton_proto::{Time, VolumeId};
+
+use super::tuning::{JAMMED_AFTER_BEATS, LANE_RESTS_AFTER};
+use crate::window::{Bounds, Window};
+
+/// `K` is what an answer names.
+pub struct Lane<K> {
+    window: Window,
+    /// Oldest first.
+    unanswered: VecDeque<Parcel<K>>,
+    unanswered_bytes: usize,
+    sent_at: Time,
+    /// By their `Place::start`, and then by arrival.
+    line: BinaryHeap<Reverse<(u64, u64, VolumeId)>>,
+    arrivals: u64,
+    /// The start of the last volume called: how many bytes one that never paused would have sent.
+    clock: u64,
+    /// Rises with each beat that finds a line, and falls with each that finds none.
+    strain: u32,
+}
+
+struct Parcel<K> {
+    key: K,
+    sent_at: Time,
+    bytes: usize,
+}
+
+/// One volume's standing in a lane.
+#[derive(Default)]
+pub struct Place {
+    /// Where the lane's clock must be for it to have had no more than its share.
+    start: u64,
+    stage: Stage,
+}
+
+#[derive(Default, PartialEq)]
+enum Stage {
+    #[default]
+    Outside,
+    InLine,
+    Called,
+}
+
+impl Place {
+    pub fn is_in_line(&self) -> bool {
+        self.stage == Stage::InLine
+    }
+
+    /// The lane has called this volume. It may send once, if it does so before it leaves.
+    pub fn answer_call(&mut self) {
+        self.stage = Stage::Called;
+    }
+
+    pub fn leave(&mut self) {
+        if self.stage == Stage::Called {
+            self.stage = Stage::Outside;
+        }
+    }
+}
+
+impl<K> Lane<K> {
+    pub fn new(bounds: Bounds) -> Self {
+        Self {
+            window: Window::new(bounds),
+            unanswered: VecDeque::new(),
+            unanswered_bytes: 0,
+            sent_at: Time(0),
+            line: BinaryHeap::new(),
+            arrivals: 0,
+            clock: 0,
+            strain: 0,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.unanswered_bytes < self.window.bytes()
+    }
+
+    pub fn has_line(&self) -> bool {
+        !self.line.is_empty()
+    }
+
+    /// It has a line, or had one lately.
+    pub fn is_strained(&self) -> bool {
+        self.strain > 0 || self.has_line()
+    }
+
+    /// It has had a line for longer than a hiccup would explain.
+    pub fn is_jammed(&self) -> bool {
+        self.strain >= JAMMED_AFTER_BEATS
+    }
+
+    /// Whether the volume may send now. If not, it is in line, and will be called.
+    pub fn ask(&mut self, volume: VolumeId, place: &mut Place, has_room: bool) -> bool {
+        match place.stage {
+            Stage::Called => return true,
+            Stage::Outside if has_room && !self.has_line() => return true,
+            Stage::InLine => return false,
+            Stage::Outside => {}
+        }
+        self.arrivals += 1;
+        self.line.push(Reverse((place.start.max(self.clock), self.arrivals, volume)));
+        place.stage = Stage::InLine;
+        false
+    }
+
+    pub fn call_next(&mut self) -> Option<VolumeId> {
+        let Reverse((start, _, volume)) = self.line.pop()?;
+        self.clock = start;
+        Some(volume)
+    }
+
+    pub fn note_sent(&mut self, now: Time, place: &mut Place, key: K, bytes: usize) {
+        *place = Place { start: self.clock + bytes as u64, stage: Stage::Outside };
+        self.unanswered.push_back(Parcel { key, sent_at: now, bytes });
+        self.unanswered_bytes += bytes;
+        self.sent_at = now;
+    }
+
+    /// Takes in the answers to the oldest parcels, for as long as they pass the test.
+    pub fn hear_while(&mut self, now: Time, is_answered: impl Fn(&K, Time) -> bool) {
+        while self.unanswered.front().is_some_and(|it| is_answered(&it.key, it.sent_at)) {
+            self.hear_oldest(now);
+        }
+    }
+
+    /// All is delivered and flushed in order, so an answer speaks for every earlier parcel too.
+    pub fn hear(&mut self, now: Time, key: &K)
+    where
+        K: PartialEq,
+    {
+        if let Some(last) = self.unanswered.iter().position(|parcel| parcel.key == *key) {
+            (0..=last).for_each(|_| self.hear_oldest(now));
+        }
+    }
+
+    /// What is unanswered has been lost with its connection.
+    pub fn forget(&mut self) {
+        self.unanswered.clear();
+        self.unanswered_bytes = 0;
+    }
+
+    /// Called at each beat. Returns whether the lane is in use.
+    pub fn tick(&mut self, now: Time) -> bool {
+        self.strain = match self.has_line() {
+            true => (self.strain + 1).min(2 * JAMMED_AFTER_BEATS),
+            false => self.strain.saturating_sub(1),
+        };
+        let is_idle = self.unanswered.is_empty() && now - self.sent_at >= LANE_RESTS_AFTER;
+        if is_idle {
+            self.window.rest();
+        }
+        !is_idle || self.is_strained()
+    }
+
+    fn hear_oldest(&mut self, now: Time) {
+        if let Some(Parcel { sent_at, bytes, .. }) = self.unanswered.pop_front() {
+            self.window.hear(now, sent_at, bytes, self.unanswered_bytes);
+            self.unanswered_bytes -= bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shard::Memory;
+
+    #[test]
+    fn volumes_in_line_get_equal_bytes_and_a_newcomer_goes_first() {
+        let mut lane = Lane::new(Memory::DEFAULT.peer_window());
+        let (sizes, mut places, mut sent) = ([4, 64], [Place::default(), Place::default()], [0, 0]);
+        for (volume, place) in (0..).zip(&mut places) {
+            assert!(!lane.ask(VolumeId(volume), place, false));
+        }
+        for _ in 0..170 {
+            let volume = lane.call_next().unwrap();
+            let at = volume.0 as usize;
+            lane.note_sent(Time(0), &mut places[at], (), sizes[at]);
+            sent[at] += sizes[at];
+            assert!(!lane.ask(volume, &mut places[at], true), "it passed the other");
+        }
+        assert_eq!(sent, [640, 640]);
+        assert!(!lane.ask(VolumeId(2), &mut Place::default(), true));
+        assert_eq!(lane.call_next(), Some(VolumeId(2)));
+    }
+}

@@ -1,0 +1,82 @@
+//! A shard's lanes to its peers. Only those that are in use exist.
+
+use std::collections::BTreeMap;
+
+use baton_proto::{Index, ShardId, Time, VolumeId};
+
+use super::lane::Lane;
+use super::peers::Peers;
+use super::tuning::ANSWER_TIME;
+use crate::window::Bounds;
+
+/// An append is known by its volume and its last entry.
+pub type PeerLane = Lane<(VolumeId, Index)>;
+
+pub struct Lanes {
+    bounds: Bounds,
+    all: BTreeMap<ShardId, PeerLane>,
+    /// Those that may have both a line and room.
+    moving: Vec<ShardId>,
+}
+
+impl Lanes {
+    pub fn new(bounds: Bounds) -> Self {
+        Self { bounds, all: BTreeMap::new(), moving: Vec::new() }
+    }
+
+    pub fn get(&self, shard: ShardId) -> Option<&PeerLane> {
+        self.all.get(&shard)
+    }
+
+    pub fn open(&mut self, shard: ShardId) -> &mut PeerLane {
+        self.all.entry(shard).or_insert_with(|| Lane::new(self.bounds))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &PeerLane> {
+        self.all.values()
+    }
+
+    pub fn hear(&mut self, now: Time, shard: ShardId, volume: VolumeId, index: Index) {
+        self.make_room(shard, |lane| lane.hear(now, &(volume, index)));
+    }
+
+    pub fn forget(&mut self, shard: ShardId) {
+        self.make_room(shard, Lane::forget);
+    }
+
+    pub fn may_call(&self) -> bool {
+        !self.moving.is_empty()
+    }
+
+    /// The next volume whose turn has come, and where. The lanes take turns too.
+    pub fn call_next(&mut self) -> Option<(ShardId, VolumeId)> {
+        while let Some(shard) = self.moving.pop() {
+            let lane = self.all.get_mut(&shard).filter(|lane| lane.has_room());
+            if let Some(volume) = lane.and_then(Lane::call_next) {
+                self.moving.insert(0, shard);
+                return Some((shard, volume));
+            }
+        }
+        None
+    }
+
+    /// A replica may drop an append, or never answer it. That must not close the lane to the rest,
+    /// so a later beat's echo is taken for the answer, once the real one is long overdue.
+    pub fn tick(&mut self, now: Time, peers: &Peers) {
+        self.all.retain(|_, lane| lane.tick(now));
+        for shard in self.all.keys().copied().collect::<Vec<_>>() {
+            self.make_room(shard, |lane| match peers.echoed(shard) {
+                Some(echoed) => lane.hear_while(now, |_, at| at < echoed && now - at > ANSWER_TIME),
+                None => lane.forget(),
+            });
+        }
+    }
+
+    fn make_room(&mut self, shard: ShardId, change: impl FnOnce(&mut PeerLane)) {
+        let Some(lane) = self.all.get_mut(&shard) else { return };
+        change(lane);
+        if lane.has_line() && !self.moving.contains(&shard) {
+            self.moving.push(shard);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Knowing a request that the target already holds, so that a wait makes no more work.
+
+use baton_proto::{Party, ROUND_BITS};
+
+use super::Target;
+use crate::shard::context::Caller;
+
+impl Target {
+    /// Whether the caller's request, or a copy of it, is sure to be answered.
+    pub(super) fn holds(&self, caller: Caller) -> bool {
+        self.records().chain(self.queries.callers()).any(|held| is_copy(held, caller))
+    }
+
+    /// Whether a record can be dropped, since an earlier copy's answer will do for both. That
+    /// answer keeps its own tag: this epoch may be over by now, and must then not seem to serve a
+    /// request that was sent after its end.
+    pub(super) fn holds_record_of(&self, caller: Caller) -> bool {
+        // A host's numbers rise, so a new request is told at a glance.
+        let not_earlier = |held: &Caller| held.tag >> ROUND_BITS >= caller.tag >> ROUND_BITS;
+        self.records().rev().take_while(not_earlier).any(|held| is_copy(held, caller))
+    }
+
+    fn records(&self) -> impl DoubleEndedIterator<Item = Caller> {
+        let proposed = self.proposed.iter().map(|(_, caller)| *caller);
+        proposed.chain(self.waiting.iter().map(|(caller, _)| *caller))
+    }
+}
+
+/// One that came by another way doesn't count, since its answer may not get back.
+fn is_copy(a: Caller, b: Caller) -> bool {
+    matches!(a.party, Party::Host(_))
+        && (a.party, a.via, a.tag >> ROUND_BITS) == (b.party, b.via, b.tag >> ROUND_BITS)
+}

@@ -1,0 +1,110 @@
+//! A link or a disk that is offered several times what it can carry, for a long time.
+
+use baton_sim::{Ailments, Fault, Kind, Verb};
+use baton_store::Config;
+
+use super::*;
+
+const MB: u64 = 1_000_000;
+const VOLUMES: usize = 60;
+const HOSTS: usize = 4;
+const WRITE_BYTES: u64 = 64 * 1024;
+const WRITE_SECTORS: u64 = WRITE_BYTES / 512;
+const LOAD_LASTS: Duration = ms(12_000);
+const STEP: Duration = ms(10);
+
+/// The node whose link is too small, and one that the cluster can do without.
+const NARROW: Pid = 0;
+const OTHER: Pid = 1;
+
+/// Three nodes, each the target of a third of the volumes.
+fn cluster() -> Verdict<World> {
+    let vms = (0..VOLUMES).map(|vm| vec![[0, 1, 2].map(|node| (vm + node) % 3)]).collect();
+    let shape = Shape { nodes: 3, hosts: HOSTS, vms, ..shape() };
+    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.wait_until_attached()?;
+    world.run_for(ms(1500))?;
+    Ok(world)
+}
+
+/// Offers `times` the `capacity`, evenly over the volumes, and then nothing.
+fn saturate(mut world: World, capacity: u64, times: u64, goodput_percent: u64) -> Verdict {
+    let (volumes, began) = (world.volumes(), world.now());
+    let (targets, answered) = (changes(&world), world.answered());
+    let snapshots = |w: &World| -> u64 {
+        w.node_pids().filter_map(|n| w.shard(n)).map(|s| s.stats().snapshots_installed).sum()
+    };
+    let snapshots_before = snapshots(&world);
+    world.take_longest_stall();
+    world.take_traffic();
+    let mut writes = 0;
+    while world.now() - began < LOAD_LASTS {
+        let due_bytes = capacity * times * (world.now() - began).as_millis() as u64 / 1000;
+        while writes * WRITE_BYTES < due_bytes {
+            let first = writes / VOLUMES as u64 % 4 * WRITE_SECTORS;
+            let volume = volumes[writes as usize % VOLUMES];
+            world.offer(Verb::Write, volume, first..first + WRITE_SECTORS);
+            writes += 1;
+        }
+        world.run_for(STEP)?;
+    }
+    let served = (world.answered() - answered) * WRITE_BYTES;
+    let percent = 100 * served / (capacity * LOAD_LASTS.as_secs());
+    let (ended, stall) = (world.now(), world.take_longest_stall());
+    drain(&mut world, FOREVER)?;
+    let (recovery, traffic) = (world.now() - ended, world.take_traffic());
+    let copies = traffic.data_bytes(Kind::Request) as f64
+        / ((world.answered() - answered) * WRITE_BYTES) as f64;
+    let snapshots = snapshots(&world) - snapshots_before;
+    println!(
+        "{times} times: {percent}% of capacity, longest stall {stall:?}, drained in {recovery:?}"
+    );
+    println!("each write sent {copies:.2} times, {snapshots} snapshots");
+
+    assert!(percent >= goodput_percent, "only {percent}% of the capacity was of use");
+    assert!(stall.max(world.take_longest_stall()) < ms(5000), "a request waited too long");
+    assert!(recovery < ms(3000), "the backlog lasted {recovery:?} after the load");
+    assert!(copies == 1.0, "hosts sent writes again");
+    assert!(changes(&world) == targets, "a target changed");
+    assert_eq!(snapshots, 0, "replicas were left behind");
+    world.finish().map(drop)
+}
+
+fn at_each_overload(story: impl Fn(u64) -> Verdict) {
+    for times in [2, 5] {
+        if let Err(violation) = story(times) {
+            panic!("{violation}");
+        }
+    }
+}
+
+#[test]
+fn a_link_that_every_majority_needs_is_kept_full_of_useful_work() {
+    at_each_overload(|times| {
+        let mut world = cluster()?;
+        world.inflict(Fault::PowerOff(OTHER), FOREVER);
+        world.volumes().into_iter().for_each(|volume| world.request(Verb::Write, volume, 0..8));
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::Bottleneck { to: NARROW, bytes_per_s: 10 * MB }, FOREVER);
+        saturate(world, 10 * MB, times, 90)
+    });
+}
+
+#[test]
+fn a_third_replicas_small_link_sets_the_pace_and_degrades_nothing() {
+    at_each_overload(|times| {
+        let mut world = cluster()?;
+        world.inflict(Fault::Bottleneck { to: NARROW, bytes_per_s: 10 * MB }, FOREVER);
+        saturate(world, 10 * MB, times, 90)
+    });
+}
+
+#[test]
+fn disks_that_cannot_keep_up_are_kept_full_of_useful_work() {
+    at_each_overload(|times| {
+        let mut world = cluster()?;
+        let ailments = Ailments { bytes_per_s: Some(10 * MB), ..Ailments::default() };
+        world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
+        saturate(world, 10 * MB, times, 85)
+    });
+}
