@@ -98,10 +98,10 @@ a_hypervisor_reboots_and_starts_its_guests() {
 
 # Or it would take the root file system for a replaced disk, and fill it.
 a_node_without_its_disk_does_not_start() {
-    ssh n3 'systemctl stop baton-node && umount /dev/vdb && sed -i s/vdb/vdb9/ /etc/fstab'
-    ssh n3 'sed -i s/nofail/nofail,x-systemd.device-timeout=2/ /etc/fstab && systemctl daemon-reload'
-    refused ssh n3 systemctl start baton-node
-    ssh n3 'sed -i s/vdb9/vdb/ /etc/fstab && systemctl daemon-reload && systemctl start baton-node'
+    ssh n3 'systemctl stop baton-node && umount /dev/vdb'
+    ssh n3 "sed -i.good '/vdb/{s/vdb/vdb9/; s/\$/,x-systemd.device-timeout=2/}' /etc/fstab"
+    refused ssh n3 'systemctl daemon-reload && systemctl start baton-node'
+    ssh n3 'mv /etc/fstab.good /etc/fstab && systemctl daemon-reload && systemctl start baton-node'
     eventually is_healthy
 }
 
