@@ -197,6 +197,17 @@ impl Device {
         // Headers are at the front of a page, and much of the rest may be padding.
         let reach = self.dice.pick(&[64, 512, PAGE_BYTES]);
         let (byte, bit) = (self.dice.index(reach), self.dice.below(8));
+        self.flip(number, byte, bit);
+    }
+
+    /// Flips a bit in each page that has these contents.
+    pub fn spoil(&mut self, has: impl Fn(&[u8]) -> bool) {
+        let found = self.durable.0.iter().filter(|(_, page)| page.as_deref().is_some_and(&has));
+        let numbers: Vec<_> = found.map(|(&number, _)| number).collect();
+        numbers.into_iter().for_each(|number| self.flip(number, 0, 0));
+    }
+
+    fn flip(&mut self, number: u64, byte: usize, bit: u64) {
         for image in [&mut self.visible, &mut self.durable] {
             let mut bytes = contents(&image.page(number));
             bytes[byte] ^= 1 << bit;

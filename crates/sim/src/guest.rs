@@ -74,6 +74,9 @@ pub struct Logbook {
     /// Some disk has been short of room, so a write may be refused for that.
     pub space_was_short: bool,
     pub refused_for_space: u64,
+    /// Every copy of some block has been spoiled, so a request may be refused for that.
+    pub data_was_lost: bool,
+    pub refused_for_damage: u64,
 }
 
 struct Pending {
@@ -176,7 +179,10 @@ impl Guest {
             Err(IoError::Fenced) if is_one_record(&operation.sectors) => Fate::Refused,
             Err(error) => {
                 let is_full = *error == IoError::NoSpace && is_change && logbook.space_was_short;
-                require!(TrueRefusals, is_fenced || is_full, "#{id}, {operation:?}: {error}");
+                let is_lost = *error == IoError::Damaged && logbook.data_was_lost;
+                let is_true = is_fenced || is_full || is_lost;
+                require!(TrueRefusals, is_true, "#{id}, {operation:?}: {error}");
+                logbook.refused_for_damage += u64::from(is_lost);
                 logbook.refused_for_space += u64::from(is_full);
                 Fate::Failed
             }

@@ -8,7 +8,7 @@ mod wiretap;
 use std::fmt;
 
 pub use history::{Author, Fate, History, Operation};
-pub use sectors::{SECTOR_BYTES, stamped};
+pub use sectors::{SECTOR_BYTES, origin, stamped};
 pub use wiretap::{Wiretap, is_promise};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -16,7 +16,7 @@ use baton_proto::peer::{Beat, Echo, PeerMessage};
 use baton_proto::{DiskId, Mark, Member, Message, ReplicaId, VolumeId};
 
 use super::{Fault, World, pid_of};
-use crate::check::is_promise;
+use crate::check::{SECTOR_BYTES, is_promise, origin};
 use crate::disk::{Ailments, Image};
 use crate::network::Pid;
 
@@ -151,6 +151,17 @@ impl World {
         self.trace.note(self.now, format_args!("FAULT {bits} flipped bits on {node}"));
         self.damage(node);
         (0..bits).for_each(|_| self.nodes[node].disk.device().flip_bit());
+    }
+
+    /// Spoils the block that begins at `sector` on each of the nodes. That is outside the envelope,
+    /// and only if it leaves no copy may a read of it be refused.
+    pub fn spoil(&mut self, nodes: &[Pid], volume: VolumeId, sector: u64) {
+        let has = |page: &[u8]| origin(&page[..SECTOR_BYTES as usize], volume, sector) > Some(0);
+        for &node in nodes {
+            self.damage(node);
+            self.nodes[node].disk.device().spoil(has);
+        }
+        self.logbook.data_was_lost |= self.placement(volume).iter().all(|n| nodes.contains(n));
     }
 
     pub fn fail_reads(&mut self, node: Pid, failing_reads_percent: u64, span: Duration) {

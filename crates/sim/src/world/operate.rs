@@ -223,6 +223,10 @@ impl World {
         self.logbook.refused_for_space
     }
 
+    pub fn refused_for_damage(&self) -> u64 {
+        self.logbook.refused_for_damage
+    }
+
     pub fn take_traffic(&mut self) -> Traffic {
         std::mem::take(&mut self.traffic)
     }

@@ -241,3 +241,39 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
         wait(world, ms(10_000), "the replicas are whole", is_whole)
     });
 }
+
+#[test]
+fn a_read_waits_for_the_one_replica_that_still_has_its_block() {
+    tell(|world| {
+        world.request(Verb::Write, LEAD, 800..808);
+        rest(world)?;
+        world.inflict(Fault::Kill(2), ms(5000));
+        world.spoil(&[TARGET, 1], LEAD, 800);
+        let answered = world.answered();
+        world.request(Verb::Read, LEAD, 800..808);
+        world.run_for(ms(5000))?;
+        assert_eq!(world.answered(), answered);
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_block_with_no_good_copy_is_refused_until_it_is_written_again() {
+    tell(|world| {
+        world.request(Verb::Write, LEAD, 800..816);
+        rest(world)?;
+        world.spoil(&[0, 1, 2], LEAD, 800);
+        for (verb, sectors, refusals) in [
+            (Verb::Read, 800..808, 1),
+            (Verb::Read, 808..816, 1),
+            (Verb::Write, 800..801, 2),
+            (Verb::Write, 800..808, 2),
+            (Verb::Read, 800..816, 2),
+        ] {
+            world.request(verb, LEAD, sectors);
+            drain(world, ms(500))?;
+            assert_eq!(world.refused_for_damage(), refusals);
+        }
+        Ok(())
+    });
+}

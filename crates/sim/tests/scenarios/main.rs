@@ -15,7 +15,7 @@ use std::time::Duration;
 use baton_core::shard::Memory;
 use baton_proto::{Blocks, Grant, Op, Request, Stamp, VolumeId};
 use baton_sim::check::Verdict;
-use baton_sim::{Dice, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World, ms};
+use baton_sim::{Dice, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World, ms, us};
 
 const SEEDS: u64 = 8;
 
@@ -78,7 +78,8 @@ fn assert_stall(world: &mut World, at_most: Duration) {
 
 /// Runs until every request made so far has been answered.
 fn drain(world: &mut World, limit: Duration) -> Verdict {
-    let now = world.now();
+    // A host that is in the middle of a turn takes a request up only in its next.
+    let now = world.now() + us(200);
     let is_done = world.run_until(limit, |w| w.waiting_since().is_none_or(|since| since > now))?;
     assert!(is_done, "a request is still unanswered after {limit:?}");
     Ok(())

@@ -1,6 +1,6 @@
 //! Moves that meet faults.
 
-use baton_sim::{Fault, Kind, Plan, us};
+use baton_sim::{Fault, Kind, Plan};
 
 use super::*;
 

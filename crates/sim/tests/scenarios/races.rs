@@ -2,7 +2,7 @@
 
 use baton_core::store::Store;
 use baton_proto::State;
-use baton_sim::{Ailments, Fault, Kind, Verb, shard_of, us};
+use baton_sim::{Ailments, Fault, Kind, Verb, shard_of};
 
 use super::*;
 
