@@ -69,6 +69,8 @@ pub struct Report {
     pub targets: u32,
     /// The highest id that has data here. A catalog that has gone back in time must not reuse it.
     pub last_volume: VolumeId,
+    /// Likewise, the highest generation that any volume here has seen.
+    pub last_generation: Generation,
     /// Reads and writes served as a target, in the last interval.
     pub requests: u64,
     /// The targets that served most of them.

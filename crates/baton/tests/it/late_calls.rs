@@ -236,20 +236,57 @@ fn a_controller_that_has_lost_its_catalog_erases_and_closes_nothing() {
 }
 
 #[test]
+fn a_controller_that_has_lost_its_catalog_vouches_for_no_disk() {
+    let cluster = TestCluster::start();
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    ["c1", "n2", "n3"].into_iter().for_each(|name| cluster.process(name).kill().unwrap());
+    cluster.process("c1").empty_data().unwrap();
+    ["c1", "n2"].into_iter().for_each(|name| cluster.revive(name));
+    let write = thread::spawn(move || writes(&uri));
+    thread::sleep(2 * NO_WAIT);
+    assert!(!write.is_finished(), "n2 took part on the word of n1 alone");
+    cluster.revive("n3");
+    assert!(write.join().unwrap());
+}
+
+/// Stops the controller to copy its catalog, or to put the copy back.
+fn copy_catalog(cluster: &TestCluster, is_restoring: bool) {
+    let controller = cluster.process("c1");
+    let (catalog, backup) = (controller.entry().data.join("catalog.redb"), cluster.dir().join("b"));
+    let (from, to) = if is_restoring { (backup, catalog) } else { (catalog, backup) };
+    controller.kill().unwrap();
+    std::fs::copy(from, to).unwrap();
+    cluster.revive("c1");
+    wait_until("h2 was back", || cluster.api.get("hosts/h2").body["up"] == true);
+}
+
+#[test]
+fn a_vm_that_has_moved_since_the_catalogs_backup_can_be_attached_again_with_its_data() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    copy_catalog(&cluster, false);
+    let moved = api.begin("m", "vm", "h2").exports;
+    api.step("m", "finish").ok::<Migration>();
+    assert!(writes(&moved["disk"]));
+    copy_catalog(&cluster, true);
+    wait_until("the move's export was closed", || all_closed(&moved));
+
+    assert_eq!(api.delete("attachments/vm").status, 204);
+    let again = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
+    let uri = &api.post("attachments", again).ok::<Attachment>().exports["disk"];
+    assert_eq!(Client::connect(uri).unwrap().read(0, 4096).unwrap(), [1; 4096]);
+    assert!(writes(uri));
+}
+
+#[test]
 fn a_catalog_from_a_backup_never_gives_a_new_volume_the_data_of_one_that_it_lacks() {
     let cluster = TestCluster::start();
-    let (api, controller) = (&cluster.api, cluster.process("c1"));
-    let (catalog, backup) = (controller.entry().data.join("catalog.redb"), cluster.dir().join("b"));
-    let restart_after_copying = |from, to| {
-        controller.kill().unwrap();
-        std::fs::copy(from, to).unwrap();
-        cluster.revive("c1");
-        wait_until("h2 was back", || api.get("hosts/h2").body["up"] == true);
-    };
-    restart_after_copying(&catalog, &backup);
+    let api = &cluster.api;
+    copy_catalog(&cluster, false);
     assert!(writes(&api.vm("vm", "h1", &["secret"], GIB).exports["secret"]));
     let secret = api.volume("secret");
-    restart_after_copying(&backup, &catalog);
+    copy_catalog(&cluster, true);
 
     let new = api.post("volumes", json!({ "name": "new", "size_bytes": GIB })).ok::<Volume>();
     assert_ne!(new.id, secret.id);

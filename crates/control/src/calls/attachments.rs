@@ -139,6 +139,12 @@ impl Controller {
         }
     }
 
+    /// A catalog from a backup knows nothing of the latest ones, so the shards' word counts too.
+    pub(super) async fn new_generation(&self, above: Generation) -> Result<Generation> {
+        let floor = above.max(self.fleet.last_generation());
+        Ok(Generation(self.generations.next_above(floor.0).await?))
+    }
+
     async fn record_joining(
         &self,
         transaction: &mut Transaction,
@@ -160,7 +166,7 @@ impl Controller {
         }
         self.ready_host(&attachment.host).await?;
         let floor = volumes.iter().map(|volume| volume.highest).fold(attachment.highest, Ord::max);
-        let generation = Generation(self.generations.next_above(floor.0).await?);
+        let generation = self.new_generation(floor).await?;
         attachment.highest = generation;
         for mut volume in volumes {
             volume.attachment = Some(attachment.name.clone());

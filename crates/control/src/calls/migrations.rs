@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, MigrationState as State, Page, Paging};
 use baton_proto::planted::Bug;
-use baton_proto::{Generation, Grant, Outcome, Record};
+use baton_proto::{Grant, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
 use super::attachments::{is_settled, record_owner};
@@ -116,7 +116,7 @@ impl Controller {
             return Err(Failure::SameHost(attachment.host));
         }
         self.ready_host(&new.to).await?;
-        let generation = Generation(self.generations.next_above(attachment.highest.0).await?);
+        let generation = self.new_generation(attachment.highest).await?;
         let migration = Migration {
             id: new.id.clone(),
             attachment: name.clone(),

@@ -8,7 +8,7 @@ use baton_api::NodeMode;
 use baton_proto::admin::{Cause, Report, Takeover};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
-use baton_proto::{Identity, ShardId, VolumeId};
+use baton_proto::{Generation, Identity, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::Roster;
@@ -31,6 +31,7 @@ struct Inner {
     unsettled: Instant,
     turned_away: BTreeMap<Identity, Failure>,
     catalog_failure: Option<Failure>,
+    last_generation: Generation,
 }
 
 /// A shard as it last reported itself.
@@ -69,6 +70,7 @@ impl Fleet {
             unsettled: Instant::now(),
             turned_away: BTreeMap::new(),
             catalog_failure: None,
+            last_generation: Generation::default(),
         }))
     }
 
@@ -100,6 +102,7 @@ impl Fleet {
             last.map_or((now, 0.0), |last| (last.since, last.smoothed_requests));
         let smoothed_requests = smoothed + (report.requests as f64 - smoothed) / SMOOTHING;
         inner.unsettled = inner.unsettled.max(since);
+        inner.last_generation = inner.last_generation.max(report.last_generation);
         inner
             .sightings
             .insert(shard, Sighting { report, up: true, at: now, since, smoothed_requests });
@@ -166,6 +169,11 @@ impl Fleet {
     pub fn last_volume(&self) -> VolumeId {
         let inner = self.0.lock();
         inner.sightings.values().map(|last| last.report.last_volume).max().unwrap_or_default()
+    }
+
+    /// The highest that any shard has been heard to know.
+    pub fn last_generation(&self) -> Generation {
+        self.0.lock().last_generation
     }
 
     pub fn is_up(&self, shard: ShardId) -> bool {

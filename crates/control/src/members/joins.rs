@@ -83,15 +83,17 @@ impl Controller {
     }
 
     fn hear_report(self: &Arc<Self>, shard: ShardId, joined: &Arc<Joined>, report: Arc<Report>) {
+        let known = self.fleet.roster();
         match report.mark {
             Some(mark) => self.marks.note(report.disk, mark),
+            // A catalog that has lost the node has lost its marks too, and is no witness.
+            None if report.replicas > 0 && !known.nodes.contains_key(&shard.node) => {}
             None => drop(tokio::spawn(self.clone().testify(shard, report.clone()))),
         }
         if report.takeovers.iter().any(|takeover| takeover.cause != Cause::Founded) {
             self.fleet.note_takeovers(&report.takeovers);
             tokio::spawn(self.clone().record_takeovers(shard, report.clone()));
         }
-        let known = self.fleet.roster();
         if known
             .nodes
             .get(&shard.node)

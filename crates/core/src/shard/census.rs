@@ -67,6 +67,7 @@ impl<S: Store + 'static> Shard<S> {
             used_bytes: usage.used_bytes,
             capacity_bytes: usage.capacity_bytes,
             last_volume: self.quarantined.iter().copied().fold(draft.last_volume, Ord::max),
+            last_generation: cx.last_generation,
             ..draft
         };
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
-use baton_proto::{ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Generation, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -60,6 +60,7 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub dirty: Vec<VolumeId>,
     /// For the next report.
     pub takeovers: Vec<Takeover>,
+    pub last_generation: Generation,
     /// Replicas with no target, which wait for a majority to be steadily in touch.
     pub unable_to_stand: BTreeSet<VolumeId>,
     pub rng: Pcg64Mcg,
@@ -88,6 +89,7 @@ impl<S: Store> Context<S> {
             dirty: Vec::new(),
             unable_to_stand: BTreeSet::new(),
             takeovers: Vec::new(),
+            last_generation: Generation::default(),
             rng,
             last_ticket: 0,
             store,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use baton_proto::limits::REPLICAS;
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Index, Member, Outcome, Position, Record, ReplicaId, ShardId};
-use baton_proto::{Stamp, State, Time, VolumeId};
+use baton_proto::{Grant, Stamp, State, Time, VolumeId};
 use raft::{Raft, StateRole};
 
 use super::Fate;
@@ -53,6 +53,7 @@ impl Group {
         let raft = library::start(cx, volume, state, vote)?;
         let (members, applied) = (state.members.clone(), state.applied.index);
         let placed = state.placement.shards;
+        cx.last_generation = cx.last_generation.max(state.ownership.highest);
         let flushed_at = cx.store.sync();
         Some(Self {
             volume,
@@ -178,6 +179,9 @@ impl Group {
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
+            Some(&(Record::Offer(Grant { generation, .. }) | Record::Withdraw(generation))) => {
+                cx.last_generation = cx.last_generation.max(generation);
+            }
             Some(Record::Place(_)) => {
                 self.placed = self.state(cx).placement.shards;
                 self.need_peers(cx);
