@@ -35,16 +35,31 @@ and the next three came in 6,000 more once the swarm had tiny memory limits and 
    an answer no longer counts toward giving up.
 9. **A target served nothing, for good** (119499). It had to hand over, its successor didn't stand,
    and it tried again at once each time, holding its I/O throughout. It now rests between tries, and
-   takes the candidates in turn. Why that successor ignored it, we have not found.
+   takes the candidates in turn.
+10. **Why that successor ignored it.** It had lost its target for a moment and begun a pre-vote, which
+    the others rightly left unanswered. Nothing ends a pre-vote but a message from a target, and the
+    volume had fallen silent. The Raft library takes `TimeoutNow` only from a follower, so `TakeOver`
+    now makes the replica one first. Our guesses, four voters or a missing voucher, were both wrong.
+11. **An extent was unreadable on all three replicas** (163760). Node 2's reads were failing, so it
+    lost a map page. Then node 0 got an old disk, while node 1 was paused at entry 2665. We first took
+    that for two lost copies, and for a fault of the simulator. But no data was gone: node 1 had all
+    that the page had held, and entry 2666 was for another extent. The gap ran up to the applied entry
+    all the same, and nobody could speak for its last index. It now ends at the page's own highest
+    version, which a row keeps in place of the extent's, so it costs no memory. The envelope is as it was.
+12. **A flooded volume made 25 writes a second** (1071790). A follower with too much unwritten drops
+    an append, and the target learned of that only from its timer, 100 ms or more later. The follower
+    now asks again once it has room. The scenario's 200 writes took 1.8 s, and take 0.2 s (simulated).
 
-## Still failing
+The scenario for 163760 was wrong twice before it was right. A checkpoint had put the later entry in
+the page too, and a page that is lost with the only other disk really is two lost copies. It now
+asserts that no page was written in between, and ends the failing reads at the first lost page. It
+fails without the fix.
 
-Seed 163760 ends with a gap in one extent on all three replicas, so reads of it would get EIO. One
-replica's map page was unreadable, after bits had been flipped on its disk. Before it had fetched the
-last two entries' worth, the only other disk that had them was spoiled too; the third replica had been
-paused. That is two copies lost, which no promise covers, so the fault may be that the simulator
-allowed it. We have not shown that, and have not changed the simulator. The seed is not yet among
-the tests.
+## A known hole in the envelope
+
+A disk that is replaced while its reads are failing goes on failing them, but no longer counts as the
+harmed one. That is how 163760 came to harm two disks at once. It makes the simulator harsher than it
+says, so it stays. A seed that loses both copies of a write in this way would be no bug.
 
 ## Mistakes in the simulator
 
@@ -56,3 +71,6 @@ the tests.
   have been found yet. It now accepts a refusal there, if that very read found the damage.
 - The zombie's story counted fenced writes as soon as the VM was back. With a relay, that can be
   before they arrive. It now waits for them.
+- When deletion was added, a late script met a VM with no volumes, and a deleted VM's old export was
+  never closed, as the real controller's audit closes it.
+- `drain`, in the scenarios, didn't wait for a request that a busy host took up a few µs later.

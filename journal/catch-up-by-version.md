@@ -23,7 +23,7 @@ needed at any moment: if the target dies, it is half of the only majority.
 
 We took 4. Only committed entries give versions, so merging is safe from any peer, in any order, at
 any time. Two replicas with different gaps repair each other. A new replica is a gap over all of
-history; a damaged map page is the same for one extent; a damaged block asks for itself. An old
+history; a damaged map page is one over the history that the page held; a damaged block asks for itself. An old
 disk's data is a sound base, so it too copies only what changed. A target with gaps still serves: a
 read that meets one has that extent fetched first, so a failover never needs a second handover.
 

@@ -28,11 +28,25 @@ acknowledged write or to read a stale one was found. Each bug below has a test t
 
 The tests of the last two were written with their fixes, and were not run without them.
 
+## Left at first, and looked at again
+
+Each has a test that was seen to fail without its fix.
+
+- **A salvage that was answered 503 was still carried out when its node woke,** however long the other
+  two had been serving. It now names the shard's latest report, and is refused 3 s after that. Asking
+  whether the replica has a target would not do: on waking, it has yet to hear of one.
+- **A host that had lost a volume could stop it for the new owner,** by claiming to have seen an entry
+  that doesn't exist. Only the owner, or the host that is offered the volume, is now believed. Either
+  could overwrite all of it anyway. A receipt with a keyed hash on each answer would close that too,
+  but costs 16 bytes and a hash for each write, and a secret in each volume's state.
+- **A controller that had lost its catalog vouched for disks,** of which it knew nothing.
+- **A restored catalog gave out generations again.** A VM whose disks it had closed could then not be
+  attached. Shards now report their highest generation, as they do their highest volume id.
+
 ## Seen, and left
 
 - An older catalog closes the exports that it doesn't know. The operator's guide says so.
-- A salvage that was answered 503 may still be carried out when its node wakes, and two lost replicas
-  that return together can serve the old history until the new target reaches them.
-- A host can stop a volume that it holds, is offered, or has just lost, by claiming to have seen an
-  entry that doesn't exist. It takes a restart of the target's node to undo.
-- A controller that has lost its catalog still vouches for disks, of which it knows nothing.
+- Two lost replicas that return together after a salvage have a majority of the old history until the
+  new target reaches them. It then replaces both, and an agent that has heard of it ignores them.
+- A volume remembers four former owners. A resend from before those is `Fenced` even if it had landed.
+  Its VM lost the volume five owners ago, and no number of aborted moves counts toward that.

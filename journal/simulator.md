@@ -36,8 +36,10 @@ every process at once. Faults that destroy data are held to this (`world/losses.
 - A flipped bit spares the disk's last four durable writes. After a crash, damage in the last commit
   looks just like a torn write that nobody was told of.
 
-So the owner's `seen` stamp, the last defence against an old disk, is never needed here: a halted
-target counts as a violation. Growing and deleting volumes, and I/O limits, aren't simulated.
+So the owner's `seen` stamp, the last defence against an old disk, is never needed by the swarm: a
+halted target counts as a violation. The scenarios in `last_resorts.rs` leave the envelope to try it.
+
+Volumes also grow, get rate limits, and are deleted under a guest that is still there.
 
 ## Can it fail?
 
@@ -66,7 +68,18 @@ Then 17 one-line mutants were made by hand, and each run on 1,500 seeds.
 | A patch omits blocks written past the gaps | 0 |
 | A change of members is logged before the last is applied | 0 |
 
-The last five are blind spots at that many seeds. They weren't tried on more.
+The last five were blind spots, and each now fails a test. Each was planted again to see that.
+
+| Mutant | Why the swarm missed it | What catches it |
+| --- | --- | --- |
+| A shared confirmation | The answer must be slow, and the target not notice the silence | A scenario with a slow clock there |
+| A read before the session | It takes two reads while the old write waits for its flush | A scenario with slow disks |
+| A segment reused too soon | Repair would hide the damage. The journal takes a segment so early that only the cleaner or a discard can do any | A sound disk may find no damage; a scenario with failing writes and a trim |
+| Members logged too soon | It takes a torn commit, and then only shows as a second majority in a rare election | No replica may start two changes behind; a scenario that tears such commits |
+| A patch without later blocks | The receiver applies the later write before it can serve, unless it is salvaged | A test of the store alone |
+
+The first scenarios for three of them passed with the mutant in place, and so did the one for the
+false ENOSPC. A scenario for a race proves nothing until its mutant has failed it.
 
 ## Scale
 
