@@ -46,6 +46,9 @@ and the next three came in 6,000 more once the swarm had tiny memory limits and 
     that the page had held, and entry 2666 was for another extent. The gap ran up to the applied entry
     all the same, and nobody could speak for its last index. It now ends at the page's own highest
     version, which a row keeps in place of the extent's, so it costs no memory. The envelope is as it was.
+    That fix brought a worse bug, which a reading of the store found and no seed did: replay worked
+    the gap out again, from a row that it might not have restored yet, and the extent then read as
+    zeros. The gap is now a change of its own in the journal.
 12. **A flooded volume made 25 writes a second** (1071790). A follower with too much unwritten drops
     an append, and the target learned of that only from its timer, 100 ms or more later. The follower
     now asks again once it has room. The scenario's 200 writes took 1.8 s, and take 0.2 s (simulated).

@@ -115,8 +115,10 @@ pub enum Body {
 
     Fetch(Want),
     Patch(Patch),
-    /// From a follower that dropped entries for want of memory, and now has room for them.
-    Resend,
+    /// From a follower that dropped the append which ended here, and now has the memory for it.
+    Resend {
+        last: Index,
+    },
 }
 
 /// A follower's answer to an append or a snapshot.

@@ -89,7 +89,7 @@ impl Replica {
         }
         // Writes that there is no room for are dropped here, and the target sends them again.
         let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
-        let sent = entries.len();
+        let (sent, last) = (entries.len(), previous.index + entries.len() as u64);
         if cx.health.space == Space::Exhausted || is_backlogged {
             let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
             entries.truncate(fits.count());
@@ -103,8 +103,12 @@ impl Replica {
         self.group.receive(cx, envelope);
         self.election.hear_target(cx, &self.group, from, sender);
         if wants_resend {
-            let (has_room_at, resend) = (cx.store.sync(), self.group.envelope(from, Body::Resend));
-            cx.send_once_flushed(has_room_at, sender, resend);
+            let has_room_at = cx.store.sync();
+            cx.send_once_flushed(
+                has_room_at,
+                sender,
+                self.group.envelope(from, Body::Resend { last }),
+            );
         }
     }
 }

@@ -167,6 +167,12 @@ impl Followers {
                 }
                 false
             }
+            &Body::Resend { last } => {
+                // Nothing else answers that append, and it would keep its room in the lane.
+                cx.budget.lanes.hear(cx.now, follower.member.shard, group.volume, last);
+                self.remind(cx, group, Some(envelope.from));
+                false
+            }
             Body::Gone => !std::mem::replace(&mut follower.gone, true),
             _ => false,
         }

@@ -153,7 +153,6 @@ impl Target {
     pub fn handle_answer(&mut self, cx: &mut Context, group: &mut Group, envelope: Envelope) {
         match envelope.body {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
-            Body::Resend => self.followers.remind(cx, group, Some(envelope.from)),
             _ => self.reshaping.due |= self.followers.handle_answer(cx, group, envelope),
         }
     }
