@@ -174,7 +174,7 @@ fn a_cut_is_reported_until_a_run_has_lasted_long_enough_to_act_on_it() {
 }
 
 #[test]
-fn a_bad_sector_in_the_journals_data_costs_only_that_block() {
+fn a_bad_sector_in_the_journals_data_costs_only_the_read_that_meets_it() {
     let bad = |disk: &mut MemoryDisk| disk.unreadable = Some(disk.find(&block(10))[0]);
     let mut rig = with_two_writes().restart(bad).unwrap();
     assert!(!rig.store.recovery().cut_short);

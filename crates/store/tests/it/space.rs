@@ -188,6 +188,19 @@ fn what_the_cleaner_has_just_moved_is_given_back_too_when_its_volume_goes() {
 }
 
 #[test]
+fn a_bad_sector_under_a_dead_block_costs_its_neighbours_nothing_when_they_are_moved() {
+    let Filled { mut rig, fills, .. } = Filled::with(8 * MIB);
+    let dead = rig.store.disk().find(&block(fills[0]))[0];
+    let home = rig.store.disk().find(&block(fills[1]));
+    rig.store.disk_mut().unreadable = Some(dead);
+    (0..128).for_each(|number| rig.zero(VOLUME, run(2 * number)));
+    rig.wait_until("the move", |store| {
+        store.flawed_extents(VOLUME) > 0 || store.disk().find(&block(fills[1])) != home
+    });
+    assert_eq!(rig.read(VOLUME, run(1)), Ok(payload(fills[1], RUN_BLOCKS)));
+}
+
+#[test]
 fn an_entry_that_is_never_applied_outlives_its_segment() {
     let (mut filled, idle) = (Filled::with(MIB), VolumeId(2));
     filled.rig.create(idle);
