@@ -50,3 +50,50 @@ Each has a test that was seen to fail without its fix.
   new target reaches them. It then replaces both, and an agent that has heard of it ignores them.
 - A volume remembers four former owners. A resend from before those is `Fenced` even if it had landed.
   Its VM lost the volume five owners ago, and no number of aborted moves counts toward that.
+- A salvage that was answered 503 may still be carried out when its node wakes, and two lost replicas
+  that return together can serve the old history until the new target reaches them.
+- A host can stop a volume that it holds, is offered, or has just lost, by claiming to have seen an
+  entry that doesn't exist. It takes a restart of the target's node to undo.
+- A controller that has lost its catalog still vouches for disks, of which it knows nothing.
+
+## The store
+
+All of `crates/store` was read against its contract. Each of these had a test that failed first.
+
+1. **A lost map page could come back as zeros, served as sound.** Replay worked the gap out from the
+   extent's row. Between a replica's image and its map's there is no row yet, so a page lost in that
+   stretch of a checkpoint left no gap after a restart. The gap is now a change of its own. The model
+   test damages nothing, and the bit flips all came before a restart, so neither could meet it.
+2. **A cut in the journal was reported only once.** Opening voids what lies past the cut, so a process
+   that died before its first commit came back as a sound disk, with only the witnesses to say
+   otherwise. The superblock now keeps the verdict until a later run has written something.
+3. **One unreadable sector kept a shard from opening, for good,** if it lay in data since the checkpoint
+   or in the two segments searched past the end. Replay read a megabyte at a time, and any error was
+   fatal. It now reads such a stretch block by block. An unreadable header is still an error.
+4. **An idle store kept the space of a removed volume** (15 MB of 32 in the test). Cold segments waited
+   for a checkpoint, though replay never needs them, and only writes bring a checkpoint.
+
+Of ten faults planted in the cleaner, the tests caught seven. Taking a victim's unreadable piece for
+damage now has a test. The other two change only speed, and still have none: never reading a victim
+whole, and putting a recycled segment at the far end of the pool.
+
+### Seen in the store, and left
+
+Only the first was seen in a run; the rest come from reading.
+
+- The unwritten parts of the journal's head, its next segment and the cold head count both as the
+  store's and as free on the device. Where the device is the limit, capacity wobbles by a segment or
+  two. That is most of the margin behind `Exhausted`, and shards that share a device each count on the
+  same free space. After a restart, segments discarded since the checkpoint count twice too.
+- A write that fails is retried in the same place for ever. So a device that is truly full, or has a
+  sector that takes no writes, stops the shard's commits, and with them the freeing of segments.
+- An unreadable block fails the whole read that covers it, so up to 63 sound neighbours are marked
+  damaged and fetched again. An unreadable header, last commit or unapplied write still fails opening
+  with an I/O error, and the operator must set the folder aside.
+- A `segments-NN` file that was deleted is made anew. If the journal had just entered it, that looks
+  like its end, and only the witnesses can tell.
+- If notes take several frames, a torn first commit after a cut may keep the new run's and lose the
+  quarantine's. The cut is then forgotten, as in 2.
+- Unapplied writes don't count as live, so more than a checkpoint interval of them would be moved
+  round and round.
+- Without direct I/O, what a failed flush left in the page cache may pass for durable at a restart.
