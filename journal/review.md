@@ -50,11 +50,6 @@ Each has a test that was seen to fail without its fix.
   new target reaches them. It then replaces both, and an agent that has heard of it ignores them.
 - A volume remembers four former owners. A resend from before those is `Fenced` even if it had landed.
   Its VM lost the volume five owners ago, and no number of aborted moves counts toward that.
-- A salvage that was answered 503 may still be carried out when its node wakes, and two lost replicas
-  that return together can serve the old history until the new target reaches them.
-- A host can stop a volume that it holds, is offered, or has just lost, by claiming to have seen an
-  entry that doesn't exist. It takes a restart of the target's node to undo.
-- A controller that has lost its catalog still vouches for disks, of which it knows nothing.
 
 ## The store
 
