@@ -177,6 +177,7 @@ impl Driver {
             connections: self.endpoint.parties().len(),
             pushes_back: !shard.accepts_host_input(),
             jammed_lanes: shard.jammed_lanes(),
+            bulk_pause: shard.bulk_pause(),
             turns: self.turns,
             busy_us: self.busy_us,
             shard: *shard.stats(),

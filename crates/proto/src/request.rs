@@ -41,6 +41,9 @@ pub enum Op {
     /// What has become of the request with this same tag? A target that still holds it says
     /// nothing. Any other answer is `Route`.
     Inquire,
+    /// The sender's VM has waited long, so its writes must not pause for others' sake just now.
+    /// A target does not answer.
+    Urge,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

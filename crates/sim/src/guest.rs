@@ -71,6 +71,8 @@ pub struct Logbook {
     pub last_id: u64,
     pub answered: u64,
     pub longest_stall: Duration,
+    /// What each request has taken, while someone wants to know.
+    pub latencies: Option<Vec<(VolumeId, Duration)>>,
     /// Some disk has been short of room, so a write may be refused for that.
     pub space_was_short: bool,
     pub refused_for_space: u64,
@@ -172,6 +174,9 @@ impl Guest {
             self.pending.remove(&id).expect("it awaits it");
         logbook.answered += 1;
         logbook.longest_stall = logbook.longest_stall.max(now - issued_at);
+        if let Some(latencies) = &mut logbook.latencies {
+            latencies.push((operation.volume, now - issued_at));
+        }
         let is_change = matches!(verb, Verb::Write | Verb::Trim);
         let is_fenced = matches!(result, Err(IoError::Fenced | IoError::Unconfirmed));
         let fate = match &result {

@@ -46,6 +46,7 @@ pub struct Courier<T> {
     /// The oldest flight, and since when it has been the oldest or was last asked about.
     oldest: (u64, Time),
     round_began_at: Time,
+    urged_at: Time,
 }
 
 impl<T> Courier<T> {
@@ -66,6 +67,7 @@ impl<T> Courier<T> {
             never_sent: first,
             oldest: (0, cx.now),
             round_began_at: cx.now,
+            urged_at: cx.now,
         }
     }
 
@@ -111,6 +113,14 @@ impl<T> Courier<T> {
             }
         }
         super::earliest(locate_at, Some(cx.now + TICK))
+    }
+
+    pub fn urge(&mut self, cx: &mut Context) {
+        if let Some(leg) = self.leg.filter(|_| cx.now - self.urged_at >= PATIENCE) {
+            self.urged_at = cx.now;
+            // No flight has this number.
+            self.send(cx, leg, 0, Op::Urge);
+        }
     }
 
     /// The flight that this reply ends, if it ends one.

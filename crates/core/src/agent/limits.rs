@@ -48,6 +48,9 @@ pub const LOCATE_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// How long a reachable target may sit on the oldest request before it is asked about it.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 
+/// A request that has waited this long, as a huge one may, is urged on.
+pub const URGE_AFTER: Duration = Duration::from_secs(4);
+
 /// How often a read whose data fails its checksums is tried.
 pub const READ_TRIES_MAX: u8 = 3;
 /// The shards remembered for a volume: its members, and those heard of while they move.

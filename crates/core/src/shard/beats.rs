@@ -42,7 +42,7 @@ impl<S: Store + 'static> Shard<S> {
             self.cx.budget.hand_overs = HAND_OVERS_PER_BEAT;
             self.check_disk(lateness);
             self.cx.peers.tick(now, lateness);
-            self.cx.budget.tick(now, &self.cx.peers);
+            self.cx.budget.tick(now, self.cx.health, &self.cx.peers);
             // Their pings are stuck behind their own writes. If they took us for lost, they would
             // send all of those again through a relay.
             for party in std::mem::take(&mut self.kept_waiting) {
@@ -116,7 +116,6 @@ impl<S: Store + 'static> Shard<S> {
     fn check_disk(&mut self, lateness: Duration) {
         let cx = &mut self.cx;
         cx.health = cx.store.health(cx.now);
-        cx.budget.is_outrun = cx.peers.mostly_outrun(cx.health);
         // A flush is timed from one turn to another, so a shard that runs late makes its disk seem slow.
         let may_be_us = 3 * lateness.as_micros() >= cx.health.flush_us.into();
         if cx.health.flush_us < SLOW_FLUSH_US || may_be_us {

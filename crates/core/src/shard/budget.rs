@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use baton_proto::peer::Health;
 use baton_proto::{Position, ShardId, Time, VolumeId};
 
+use super::bulk::BulkPace;
 use super::lane::Lane;
 use super::lanes::Lanes;
-use super::peers::Peers;
+use super::peers::{Peers, is_far_slower};
 use super::tuning::{
     EASY_FLUSH_US, Memory, PATCH_OVERHEAD_BYTES, REBUILD_HEAD_START, REPAIR_BYTES_PER_S,
-    REPAIRS_AT_ONCE, SHARED_FOR, STRAIN_MAX,
+    REPAIR_PEAK_BYTES_PER_S, REPAIRS_AT_ONCE, SHARED_FOR, STRAIN_MAX,
 };
 
 pub struct Budget {
@@ -24,6 +26,7 @@ pub struct Budget {
     /// The disk is far slower than the peers', which commit without it. So nothing waits for it.
     pub is_outrun: bool,
     pub lanes: Lanes,
+    pub bulk: BulkPace,
     /// Some lane is, as of the last beat.
     pub is_strained: bool,
     /// How many more targets may hand over of their own accord before the next beat.
@@ -43,6 +46,7 @@ impl Budget {
             own_lane: Lane::new(memory.own_window()),
             is_outrun: false,
             lanes: Lanes::new(memory.peer_window()),
+            bulk: BulkPace::default(),
             is_strained: false,
             hand_overs: 0,
             last_written: VolumeId::default(),
@@ -52,10 +56,13 @@ impl Budget {
     }
 
     /// Called at each beat.
-    pub fn tick(&mut self, now: Time, peers: &Peers) {
+    pub fn tick(&mut self, now: Time, own: Health, peers: &Peers) {
+        let usual = peers.usual_health(own);
+        self.is_outrun = is_far_slower(own, usual);
         self.own_lane.tick(now);
         self.lanes.tick(now, peers);
         self.is_strained = self.own_lane.is_strained() || self.lanes.iter().any(Lane::is_strained);
+        self.bulk.tick(now, usual.flush_us, self.is_strained);
     }
 
     pub fn has_log_room(&self) -> bool {
@@ -107,18 +114,28 @@ pub struct RepairPace {
     pub queue: VecDeque<VolumeId>,
     pub running: usize,
     next_at: Time,
+    started_at: Time,
+    /// The least time between two starts, going by the size of the last patch.
+    spacing: Duration,
 }
 
 impl RepairPace {
     /// When the next repair may start, if there is one and room for it.
     pub fn next_at(&self) -> Option<Time> {
-        (!self.queue.is_empty() && self.running < REPAIRS_AT_ONCE).then_some(self.next_at)
+        let at = self.next_at.max(self.started_at + self.spacing);
+        (!self.queue.is_empty() && self.running < REPAIRS_AT_ONCE).then_some(at)
+    }
+
+    pub fn note_start(&mut self, now: Time, is_idle: bool) {
+        self.running += 1;
+        self.started_at = if is_idle { Time(0) } else { now };
     }
 
     /// A disk that is already struggling gets longer pauses, or a node's return could tip it over.
     pub fn charge(&mut self, now: Time, bytes: usize, flush_us: u32) {
         let strain = u64::from(flush_us).clamp(EASY_FLUSH_US, STRAIN_MAX * EASY_FLUSH_US);
         let micros = (bytes + PATCH_OVERHEAD_BYTES) as u64 * 1_000_000 / REPAIR_BYTES_PER_S;
+        self.spacing = Duration::from_micros(bytes as u64 * 1_000_000 / REPAIR_PEAK_BYTES_PER_S);
         let micros = micros * strain / EASY_FLUSH_US;
         self.next_at = self.next_at.max(now) + Duration::from_micros(micros);
     }

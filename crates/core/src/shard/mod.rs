@@ -7,6 +7,7 @@
 mod admin;
 mod beats;
 mod budget;
+mod bulk;
 mod census;
 mod context;
 mod identity;
@@ -18,6 +19,7 @@ mod tuning;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use baton_proto::admin::Report;
 use baton_proto::limits::HICCUP;
@@ -171,6 +173,11 @@ impl<S: Store + 'static> Shard<S> {
     /// How many peers, for want of link or disk, are setting the pace of their volumes here.
     pub fn jammed_lanes(&self) -> usize {
         self.cx.budget.lanes.iter().filter(|lane| lane.is_jammed()).count()
+    }
+
+    /// How long bulk writers must wait between writes, to keep flushes short for the rest.
+    pub fn bulk_pause(&self) -> Duration {
+        self.cx.budget.bulk.pause()
     }
 
     /// The requests and log entries that are in memory. It takes a pass over all replicas.

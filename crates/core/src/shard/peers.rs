@@ -113,10 +113,12 @@ impl Peers {
         self.get(shard).filter(|peer| peer.touch > Touch::Lost).map(|peer| peer.echoed)
     }
 
-    /// Whether our disk, with this health, is slow beside most of theirs.
-    pub fn mostly_outrun(&self, own: Health) -> bool {
-        let in_touch = || self.peers.values().filter(|peer| peer.touch > Touch::Lost);
-        2 * in_touch().filter(|peer| is_far_slower(own, peer.health)).count() > in_touch().count()
+    /// That of the median disk, among ours and those in touch. Of two, it is the slower.
+    pub fn usual_health(&self, own: Health) -> Health {
+        let in_touch = self.peers.values().filter(|peer| peer.touch > Touch::Lost);
+        let mut all: Vec<_> = in_touch.map(|peer| peer.health).chain([own]).collect();
+        let middle = all.len() / 2;
+        *all.select_nth_unstable_by_key(middle, |health| health.flush_us).1
     }
 
     /// The member's shard, if it is in touch and still has the member's disk.

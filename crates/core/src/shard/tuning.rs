@@ -129,6 +129,22 @@ pub const JAMMED_AFTER_BEATS: u32 = 10;
 /// How long a volume waits for a follower on a strained lane, before it may leave that behind.
 pub const LINE_PATIENCE: Duration = ms(3000);
 
+// Bulk writers.
+
+/// A request of this size is large, and a volume whose writes average this much is a bulk writer.
+pub const BULK_BYTES: usize = 32 * KIB;
+pub const SMALL_REQUESTS_COUNT_FOR: Duration = ms(1000);
+/// Flushes that take longer than this, for this many beats in a row, start the pauses.
+pub const LONG_FLUSH_US: u32 = 6000;
+pub const LONG_FOR_BEATS: u32 = 3;
+/// Even with the longest, a VM that has 32 writes queued gets the last answered within P4's 10 s.
+pub const BULK_PAUSE: RangeInclusive<Duration> = ms(1)..=ms(250);
+pub const FIRST_BULK_PAUSE: Duration = ms(16);
+/// A host repeats its urging a little more often than this.
+pub const URGED_FOR: Duration = ms(1200);
+/// How long the longest pauses are given to work.
+pub const FUTILE_AFTER: Duration = ms(2000);
+
 // Replication.
 
 /// How long a target waits on a follower before it asks again.
@@ -183,6 +199,9 @@ pub const EASY_FLUSH_US: u64 = 500;
 pub const STRAIN_MAX: u64 = 6;
 /// How much of that pace a rebuild may use up at its start.
 pub const REBUILD_HEAD_START: Duration = ms(1000);
+/// However much has been saved up, patches are spread out to this pace, so that a commit of a busy
+/// shard has no more than one.
+pub const REPAIR_PEAK_BYTES_PER_S: u64 = 128 * MIB as u64;
 /// What each patch is charged besides its data.
 pub const PATCH_OVERHEAD_BYTES: usize = 16 * KIB;
 /// When to go over a volume's flaws again, if some replica could not be asked.

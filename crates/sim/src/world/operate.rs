@@ -206,6 +206,11 @@ impl World {
         std::mem::take(&mut self.logbook.longest_stall).max(waiting)
     }
 
+    /// Of the requests answered since this was last asked.
+    pub fn take_latencies(&mut self) -> Vec<(VolumeId, Duration)> {
+        self.logbook.latencies.replace(Vec::new()).unwrap_or_default()
+    }
+
     /// When the oldest unanswered request was made.
     pub fn waiting_since(&self) -> Option<Time> {
         self.hosts

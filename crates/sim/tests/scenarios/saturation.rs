@@ -103,8 +103,78 @@ fn a_third_replicas_small_link_sets_the_pace_and_degrades_nothing() {
 fn disks_that_cannot_keep_up_are_kept_full_of_useful_work() {
     at_each_overload(|times| {
         let mut world = cluster()?;
-        let ailments = Ailments { bytes_per_s: Some(10 * MB), ..Ailments::default() };
-        world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
+        limit_disks(&mut world, 10 * MB);
         saturate(world, 10 * MB, times, 85)
     });
+}
+
+/// What each class's requests took, shortest first.
+struct Latencies {
+    small: Vec<Duration>,
+    bulk: Vec<Duration>,
+}
+
+fn p99(sorted: &[Duration]) -> Duration {
+    sorted[sorted.len() * 99 / 100]
+}
+
+/// One disk's share of the drain: 29 MB/s of small writes, and 21 MB/s from twenty logs.
+fn write_beside_logs(world: &mut World, span: Duration) -> Verdict<Latencies> {
+    let (volumes, mut dice, end) = (world.volumes(), Dice::new(2), world.now() + span);
+    let (logs, databases) = volumes.split_at(20);
+    world.take_latencies();
+    while world.now() < end {
+        for _ in 0..4 {
+            let (first, sectors) = (dice.below(700) * 8, dice.pick(&[8, 8, 8, 16, 32]));
+            world.offer(Verb::Write, dice.pick(databases), first..first + sectors);
+        }
+        if dice.percent(17) {
+            let (first, sectors) = (dice.below(12) * 512, if dice.percent(30) { 512 } else { 128 });
+            world.offer(Verb::Write, dice.pick(logs), first..first + sectors);
+        }
+        world.run_for(ms(1))?;
+    }
+    let mut latencies = world.take_latencies();
+    latencies.sort_unstable_by_key(|&(_, took)| took);
+    let of = |class: &[VolumeId]| {
+        let own = latencies.iter().filter(|(volume, _)| class.contains(volume));
+        own.map(|&(_, took)| took).collect()
+    };
+    Ok(Latencies { small: of(databases), bulk: of(logs) })
+}
+
+fn limit_disks(world: &mut World, bytes_per_s: u64) {
+    let ailments = Ailments { bytes_per_s: Some(bytes_per_s), ..Ailments::default() };
+    world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
+}
+
+#[test]
+fn on_disks_that_are_just_too_slow_bulk_writers_wait_and_small_writes_do_not() -> Verdict {
+    let mut world = cluster()?;
+    limit_disks(&mut world, 46 * MB);
+    write_beside_logs(&mut world, ms(2000))?;
+    let Latencies { small, bulk } = write_beside_logs(&mut world, ms(4000))?;
+    let (median, tail) = (small[small.len() / 2], p99(&small));
+    println!("{} small writes: {median:?}, {tail:?}; {} large", small.len(), bulk.len());
+    assert!(small.len() > 15_800 && median < ms(30) && tail < ms(120));
+    assert!(bulk.len() >= 20 * 15, "the logs were starved");
+
+    world.heal()?;
+    write_beside_logs(&mut world, ms(1500))?;
+    assert!(p99(&write_beside_logs(&mut world, ms(500))?.bulk) < ms(15), "the pauses go on");
+    Ok(())
+}
+
+#[test]
+fn a_huge_write_stops_pausing_in_time() -> Verdict {
+    let mut world = cluster()?;
+    limit_disks(&mut world, 46 * MB);
+    write_beside_logs(&mut world, ms(1000))?;
+    // Sixty pieces, which would take 15 s if each paused.
+    (0..5).for_each(|_| world.request(Verb::Write, LEAD, 0..3 * 2048));
+    world.take_longest_stall();
+    write_beside_logs(&mut world, ms(8000))?;
+    let stall = world.take_longest_stall();
+    assert!((ms(4000)..ms(7500)).contains(&stall), "it took {stall:?}");
+    Ok(())
 }

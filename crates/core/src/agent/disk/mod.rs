@@ -17,7 +17,7 @@ use self::session::Session;
 use self::writes::Write;
 use super::courier::Courier;
 use super::job::{JobKey, Jobs};
-use super::limits::{IO_BYTES_MAX, SECTOR_BYTES};
+use super::limits::{IO_BYTES_MAX, SECTOR_BYTES, URGE_AFTER};
 use super::piece;
 use super::route::{LOCATE_TAG, Route};
 use super::throttle::Throttle;
@@ -157,6 +157,12 @@ impl Disk {
         }
         while self.courier.has_room() && self.start_piece(cx) {
             self.reads_go_first ^= true;
+        }
+        let oldest = self.courier.flights().next().map(|flight| &flight.errand);
+        if let Some(&Errand::Write(job)) = oldest
+            && cx.now - self.jobs.get(job).issued_at >= URGE_AFTER
+        {
+            self.courier.urge(cx);
         }
         self.courier.dispatch(cx)
     }

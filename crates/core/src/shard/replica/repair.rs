@@ -177,7 +177,9 @@ impl Repair {
         if self.jobs.iter().all(|job| job.want.extent != extent) {
             let want = Want { extent, gaps: Vec::new(), damaged: Vec::new() };
             let step = Step::Merging(0);
-            cx.repairs.running += usize::from(paced);
+            if paced {
+                cx.repairs.note_start(cx.now, cx.budget.is_idle(cx.now));
+            }
             let job = Job { want, applied: 0, asked: Vec::new(), answered: 0, step, paced };
             self.proceed(cx, group, job);
         }

@@ -240,6 +240,9 @@ impl Group {
                 // with a majority that need not overlap the true one.
                 self.apply_up_to(cx, entry.stamp.index - 1);
             }
+            if let Record::Write { blocks, .. } = entry.record {
+                cx.budget.bulk.note_request(cx.now, blocks.bytes());
+            }
             self.logged_at = cx.store.append(self.volume, entry.clone());
             self.raft.mut_store().push(entry);
         }

@@ -30,6 +30,7 @@ use self::hand_over::HandOver;
 use self::members::Reshaping;
 use self::queries::{Queries, Question};
 use super::group::Group;
+use crate::shard::bulk;
 use crate::shard::context::{Caller, Context};
 use crate::shard::lane::Place;
 
@@ -56,6 +57,7 @@ pub struct Target {
     working: bool,
     /// In the lane to the shard's own disk.
     place: Place,
+    writer: bulk::Writer,
     /// It is in the shard's list of that name.
     dirty: bool,
     /// Its share of the shard's `log_bytes`.
@@ -85,6 +87,7 @@ impl Target {
             next_hand_over: cx.now,
             working: true,
             place: Place::default(),
+            writer: bulk::Writer::default(),
             dirty: false,
             charged_bytes: 0,
             requests: 0,
@@ -136,6 +139,7 @@ impl Target {
             Op::Read { grant, blocks } => {
                 self.count_request(cx, group);
                 cx.stats.reads += 1;
+                cx.budget.bulk.note_request(cx.now, blocks.bytes());
                 self.ask(cx, group, caller, Question::Read { grant, blocks });
             }
             Op::Allocation { grant, blocks } => {
@@ -145,6 +149,8 @@ impl Target {
             Op::Locate => group.route_here(cx, caller),
             Op::Inquire if self.holds(caller) => {}
             Op::Inquire => group.route_here(cx, caller),
+            Op::Urge if is_from_its_host(cx, group, caller) => self.writer.urge(cx.now),
+            Op::Urge => {}
             Op::HandOver { to } => self.hand_over_on_request(cx, group, caller, to),
         }
     }
@@ -288,6 +294,10 @@ impl Target {
             group.route(cx, caller, successor);
         }
     }
+}
+
+fn is_from_its_host(cx: &Context, group: &Group, caller: Caller) -> bool {
+    group.state(cx).ownership.hosts().any(|host| caller.party == Party::Host(host))
 }
 
 /// Tells the volume's hosts where it is served, so that none has to wait for its own next try.

@@ -59,7 +59,7 @@ impl Target {
     }
 
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
-        while self.may_admit(cx, group) {
+        while self.may_admit(cx, group) && !self.pauses(cx, group) {
             let has_room = cx.budget.has_log_room();
             if !cx.budget.own_lane.ask(group.volume, &mut self.place, has_room) {
                 return;
@@ -103,10 +103,17 @@ impl Target {
             && !self.followers.hold_back(cx, group)
     }
 
+    fn pauses(&self, cx: &mut Context, group: &mut Group) -> bool {
+        let bytes = self.waiting.front().map_or(0, |(_, record)| record.weight());
+        let until = self.writer.resumes_at(&cx.budget.bulk, bytes).filter(|&at| at > cx.now);
+        until.inspect(|&at| group.wake_by(cx, at)).is_some()
+    }
+
     fn admit_one(&mut self, cx: &mut Context, group: &mut Group) {
         if let Some((caller, record)) = self.waiting.pop_front() {
             let weight = record.weight();
             cx.budget.pending_bytes -= weight;
+            self.writer.note_write(cx.now, weight);
             self.propose(cx, group, caller, record);
             cx.budget.own_lane.note_sent(cx.now, &mut self.place, group.logged_at, weight);
             self.charge(cx, group);
