@@ -158,7 +158,7 @@ impl<T> Courier<T> {
     }
 
     pub fn restart_timer(&mut self, now: Time) {
-        self.round_began_at = now;
+        (self.round_began_at, self.urged_at) = (now, now);
     }
 
     pub fn rest(&mut self) {
