@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use baton_proto::Time;
 
-use super::tuning::{BULK_BYTES, BULK_PAUSE, LONG_FLUSH_US, SMALL_REQUESTS_COUNT_FOR};
-use super::tuning::{FIRST_BULK_PAUSE, FUTILE_AFTER, LONG_FOR_BEATS, URGED_FOR};
+use super::tuning::{
+    BULK_BYTES, BULK_PAUSE, BULK_WINDOW_BYTES, LONG_FLUSH_US, SMALL_REQUESTS_COUNT_FOR,
+};
+use super::tuning::{FUTILE_AFTER, LONG_FOR_BEATS, RUNAWAY_FLUSH_US, URGED_FOR};
 
 /// The shard's.
 #[derive(Default)]
@@ -50,7 +52,7 @@ impl BulkPace {
     /// backing up even so.
     pub fn tick(&mut self, now: Time, flush_us: u32, is_strained: bool) {
         let (shortest, longest) = (*BULK_PAUSE.start(), *BULK_PAUSE.end());
-        let excess = flush_us as f32 / LONG_FLUSH_US.max(self.unavoidable_us / 2 * 3) as f32;
+        let excess = flush_us as f32 / self.bearable_flush_us() as f32;
         self.long_beats = if excess > 1.0 { self.long_beats + 1 } else { 0 };
         self.learn_unavoidable(
             now,
@@ -58,14 +60,24 @@ impl BulkPace {
             excess > 1.0 && self.pause == longest && !is_strained,
         );
 
-        let is_lately = |at| now - at < SMALL_REQUESTS_COUNT_FOR;
         let pause = self.pause.mul_f32((excess * excess).clamp(0.8, 3.0)).min(longest);
         self.pause = match pause {
-            _ if !self.small_request_at.is_some_and(is_lately) => Duration::ZERO,
+            _ if !self.has_neighbours(now) => Duration::ZERO,
             _ if pause >= shortest => pause,
-            _ if self.long_beats >= LONG_FOR_BEATS => FIRST_BULK_PAUSE,
+            _ if self.long_beats >= LONG_FOR_BEATS => 2 * shortest,
             _ => Duration::ZERO,
         };
+    }
+
+    fn has_neighbours(&self, now: Time) -> bool {
+        self.small_request_at.is_some_and(|at| now - at < SMALL_REQUESTS_COUNT_FOR)
+    }
+
+    /// Short pauses touch only a flood, and are worth it to spare the others a few milliseconds. Long
+    /// ones hold up ordinary logs for seconds, and must be reserved for flushes that are running away.
+    fn bearable_flush_us(&self) -> u32 {
+        let by_pause = LONG_FLUSH_US + self.pause.as_micros() as u32 / 3;
+        by_pause.min(RUNAWAY_FLUSH_US).max(self.unavoidable_us / 2 * 3)
     }
 
     fn learn_unavoidable(&mut self, now: Time, flush_us: u32, seems_futile: bool) {
@@ -89,6 +101,13 @@ impl Writer {
     pub fn resumes_at(&self, pace: &BulkPace, bytes: usize) -> Option<Time> {
         let pauses = !pace.pause.is_zero() && bytes.min(self.usual_bytes) >= BULK_BYTES;
         (pauses && self.wrote_at >= self.urged_until).then(|| self.wrote_at + pace.pause)
+    }
+
+    /// Whether it has put as much in front of small requests as it may, even with no pause.
+    pub fn has_had_its_share(&self, pace: &BulkPace, now: Time, uncommitted_bytes: usize) -> bool {
+        uncommitted_bytes >= BULK_WINDOW_BYTES
+            && self.usual_bytes >= BULK_BYTES
+            && pace.has_neighbours(now)
     }
 
     pub fn urge(&mut self, now: Time) {
@@ -125,9 +144,15 @@ mod tests {
     }
 
     #[test]
+    fn disks_that_are_somewhat_slow_bring_only_short_pauses() {
+        let flushes_us = [5000, 9000, 7000].into_iter().cycle().take(200);
+        assert!(pauses(flushes_us, 4096).iter().all(|pause| pause.as_millis() < 20));
+    }
+
+    #[test]
     fn pauses_end_if_the_disks_turn_out_to_be_slow_whatever_they_are_given() {
         let pauses = pauses([20_000; 200], 4096);
-        assert_eq!(pauses[10], *BULK_PAUSE.end());
+        assert_eq!(pauses[15], *BULK_PAUSE.end());
         assert!(pauses[100..].iter().all(Duration::is_zero));
     }
 }

@@ -133,13 +133,17 @@ pub const LINE_PATIENCE: Duration = ms(3000);
 
 /// A request of this size is large, and a volume whose writes average this much is a bulk writer.
 pub const BULK_BYTES: usize = 32 * KIB;
+/// A bulk writer's uncommitted writes, while there are small requests about: one of the longest.
+pub const BULK_WINDOW_BYTES: usize = IO_BLOCKS_MAX as usize * BLOCK_BYTES;
 pub const SMALL_REQUESTS_COUNT_FOR: Duration = ms(1000);
 /// Flushes that take longer than this, for this many beats in a row, start the pauses.
-pub const LONG_FLUSH_US: u32 = 6000;
+pub const LONG_FLUSH_US: u32 = 4000;
 pub const LONG_FOR_BEATS: u32 = 3;
+/// Only flushes longer than this bring long pauses. A write waits for up to two, and a VM with 32
+/// in flight can then just keep up 1,200 a second.
+pub const RUNAWAY_FLUSH_US: u32 = 13_000;
 /// Even with the longest, a VM that has 32 writes queued gets the last answered within P4's 10 s.
 pub const BULK_PAUSE: RangeInclusive<Duration> = ms(1)..=ms(250);
-pub const FIRST_BULK_PAUSE: Duration = ms(16);
 /// A host repeats its urging a little more often than this.
 pub const URGED_FOR: Duration = ms(1200);
 /// How long the longest pauses are given to work.

@@ -178,3 +178,43 @@ fn a_huge_write_stops_pausing_in_time() -> Verdict {
     assert!((ms(4000)..ms(7500)).contains(&stall), "it took {stall:?}");
     Ok(())
 }
+
+/// Returns the p99 of the other volumes, which make `others` requests a millisecond, and how many
+/// writes of 256 KiB the lead got done.
+fn flood(world: &mut World, others: u64, flood: u64) -> Verdict<(Option<Duration>, usize)> {
+    let (volumes, mut dice) = (world.volumes(), Dice::new(3));
+    world.take_latencies();
+    for _ in 0..700 {
+        for _ in 0..others {
+            let verb = if dice.percent(30) { Verb::Read } else { Verb::Write };
+            let first = dice.below(700) * 8;
+            world.offer(verb, dice.pick(&volumes[1..]), first..first + 8);
+        }
+        for _ in 0..flood {
+            let first = dice.below(12) * 512;
+            world.offer(Verb::Write, LEAD, first..first + 512);
+        }
+        world.run_for(ms(1))?;
+    }
+    let (own, rest): (Vec<_>, Vec<_>) =
+        world.take_latencies().into_iter().partition(|&(volume, _)| volume == LEAD);
+    let mut rest: Vec<_> = rest.into_iter().map(|(_, took)| took).collect();
+    rest.sort_unstable();
+    Ok(((others > 0).then(|| p99(&rest)), own.len()))
+}
+
+#[test]
+fn a_flood_has_the_disks_to_itself_when_alone_and_at_most_doubles_its_neighbours_tail() -> Verdict {
+    let mut world = cluster()?;
+    limit_disks(&mut world, 200 * MB);
+    let (calm, _) = flood(&mut world, 3, 0)?;
+    // Until the others have been quiet for a while, it is not alone.
+    world.run_for(ms(1100))?;
+    let (_, alone) = flood(&mut world, 0, 2)?;
+    flood(&mut world, 3, 2)?;
+    let (flooded, shared) = flood(&mut world, 3, 2)?;
+    println!("p99 {calm:?} calm and {flooded:?} flooded; {alone} writes alone and {shared} shared");
+    assert!(alone * 256 * 1024 > 120 * MB as usize && shared > alone / 4);
+    assert!(flooded <= calm.map(|calm| 2 * calm));
+    Ok(())
+}

@@ -100,6 +100,7 @@ impl Target {
         !self.waiting.is_empty()
             && self.hand_over.is_none()
             && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now)
+            && !self.writer.has_had_its_share(&cx.budget.bulk, cx.now, group.uncommitted_bytes())
             && !self.followers.hold_back(cx, group)
     }
 
