@@ -44,3 +44,9 @@ our reading it asked the impossible: writes that were in the log when the node f
 commit, so they can't be refused, and the full disk can't take them. Two tests replace it. One keeps
 its faults, and demands every answer within 2 s of the node's return. The other swaps their order, so
 that nothing is stranded, and demands ENOSPC within 10 s. PROMISES.md now states the limit.
+
+`a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too` needs two trims that no
+checkpoint has folded, and asserts that it has them before it injects its faults. It took for granted
+that no checkpoint closely follows another. After a change to the pace of large writes one did, under
+one of its eight seeds, and that assertion failed. Its set-up now repeats until a checkpoint is followed
+by a quiet journal. Its faults, seeds, assertions and limits are the same.

@@ -218,12 +218,21 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
     tell(|world| {
         world.set_load(Load::IDLE);
         fill(world)?;
-        // A checkpoint puts all of that in pages, and the next is then a long way off.
+        // A checkpoint puts all of that in pages. The next is then a long way off, unless the
+        // cleaner follows it by filling the journal.
         let stats = |world: &World| *world.shard(2).expect("it runs").store().stats();
-        let checkpoints = stats(world).checkpoints;
-        while stats(world).checkpoints == checkpoints {
-            world.request(Verb::Write, VolumeId(2), 0..64);
-            world.run_for(ms(100))?;
+        for tries in 0.. {
+            assert!(tries < 20, "the store never comes to rest");
+            let checkpoints = stats(world).checkpoints;
+            while stats(world).checkpoints == checkpoints {
+                world.request(Verb::Write, VolumeId(2), 0..64);
+                world.run_for(ms(100))?;
+            }
+            let journal_blocks = stats(world).journal_blocks;
+            world.run_for(ms(3000))?;
+            if stats(world).journal_blocks < journal_blocks + 32 {
+                break;
+            }
         }
         let pages_written = stats(world).pages_written;
         world.inflict(Fault::PowerOff(1), ms(4000));
