@@ -77,6 +77,7 @@ impl Up {
 
     fn shape(&self, or: Shape) -> Shape {
         Shape {
+            cpus: or.cpus,
             nodes: self.nodes.unwrap_or(or.nodes),
             racks: self.racks.unwrap_or(or.racks),
             hosts: self.hosts.unwrap_or(or.hosts),

@@ -62,6 +62,9 @@ fn text(layout: &Layout, member: &Member) -> String {
     if member.role == Role::Node {
         config["rack"] = json!(member.rack);
         config["cores"] = json!(shape.cores_per_node);
+        if let Some(cpus) = shape.cpus.chunks(shape.cores_per_node).nth(member.index) {
+            config["cpus"] = json!(cpus);
+        }
         config["port"] = json!(subnet.shards_port());
         config["fault_injection"] = json!(true);
         if let Some(capacity) = shape.capacity_bytes {

@@ -18,6 +18,9 @@ pub struct Shape {
     pub racks: usize,
     pub hosts: usize,
     pub cores_per_node: usize,
+    /// The CPU of each shard, node by node. Empty if they have none of their own.
+    #[serde(default)]
+    pub cpus: Vec<usize>,
     pub controllers: usize,
     /// Empty for the embedded catalog.
     pub etcd: Vec<String>,
@@ -34,6 +37,7 @@ impl Default for Shape {
             racks: 3,
             hosts: 2,
             cores_per_node: 1,
+            cpus: Vec::new(),
             controllers: 1,
             etcd: Vec::new(),
             capacity_bytes: None,
@@ -86,6 +90,8 @@ pub struct Layout {
 
 pub struct Member {
     pub role: Role,
+    /// Among those of its role.
+    pub index: usize,
     pub name: String,
     pub rack: Option<String>,
     pub address: Ipv4Addr,
@@ -126,6 +132,7 @@ impl Layout {
         roles.into_iter().flat_map(move |(role, letter, count)| {
             (0..count).map(move |index| Member {
                 role,
+                index,
                 name: format!("{letter}{}", index + 1),
                 rack: (role == Role::Node).then(|| format!("r{}", index % racks + 1)),
                 address: self.subnet.address(role, index),

@@ -1,9 +1,11 @@
 //! A node's settings.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use baton_proto::{NAME_RULE, is_valid_name};
+use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 
 const CORES_MAX: u16 = 256;
@@ -22,6 +24,9 @@ pub struct Config {
     pub metrics_port: u16,
     /// How many shards it runs, each on a thread of its own. It can't change later.
     pub cores: u16,
+    /// The CPU that each shard keeps to. Without it they go wherever the kernel puts them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cpus: Vec<usize>,
     /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
     pub credentials: PathBuf,
     /// The folder on the disk that holds the replicas. Emptying it is like replacing that disk.
@@ -43,6 +48,8 @@ pub enum ConfigError {
     Address(IpAddr),
     #[error("`cores` must be 1 to {CORES_MAX}")]
     Cores,
+    #[error("`cpus` must name a different CPU, below {}, for each of `cores`", CpuSet::MAX_CPU)]
+    Cpus,
     #[error("each core needs a port, counting up from `port`, which can't be 0")]
     Ports,
     #[error("`metrics_port` can't be 0, or one of the shards' ports")]
@@ -58,6 +65,9 @@ impl Config {
         require(is_valid_name(&self.rack), ConfigError::Name("rack"))?;
         require(!self.address.is_unspecified(), ConfigError::Address(self.address))?;
         require((1..=CORES_MAX).contains(&self.cores), ConfigError::Cores)?;
+        let cpus: BTreeSet<_> = self.cpus.iter().filter(|cpu| **cpu < CpuSet::MAX_CPU).collect();
+        let is_one_each = cpus.len() == usize::from(self.cores) && cpus.len() == self.cpus.len();
+        require(self.cpus.is_empty() || is_one_each, ConfigError::Cpus)?;
         let last_port = self.port.checked_add(self.cores - 1).filter(|_| self.port != 0);
         let ports = self.port..=last_port.ok_or(ConfigError::Ports)?;
         let is_free = self.metrics_port != 0 && !ports.contains(&self.metrics_port);

@@ -14,6 +14,7 @@ use baton_store::disk::{Delay, FileDisk};
 use baton_store::{LogStore, OpenError};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{error, info, info_span};
 
 use crate::monitor::{Gauge, Reading};
@@ -30,6 +31,7 @@ pub struct Driver {
     /// The whole node's, of which each of its `shards` gets an equal part.
     capacity: Option<u64>,
     shards: u16,
+    cpu: Option<usize>,
     /// The first message to each controller.
     joins: AdminMessage,
     poll: Poll,
@@ -58,6 +60,7 @@ impl Driver {
             folder: config.data.join(format!("shard-{index}")),
             capacity: config.capacity,
             shards: config.cores,
+            cpu: config.cpus.get(usize::from(index)).copied(),
             joins: AdminMessage::NodeJoins {
                 rack: config.rack.clone(),
                 shards: config.cores,
@@ -78,9 +81,7 @@ impl Driver {
     pub fn run(mut self, delay: Delay) -> Result<Infallible, Error> {
         let _span = info_span!("shard", index = self.id.index).entered();
         let mut shard = self.open(delay)?;
-        // A shard that is kept off its core for long enough loses its targets. Without the
-        // privilege to go first, it takes its chance.
-        let _ = rustix::process::nice(-10);
+        self.take_core()?;
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             self.wait(&mut events, shard.poll_timeout())?;
@@ -88,6 +89,16 @@ impl Driver {
             self.turn(&mut shard, start);
             self.publish(&shard, start);
         }
+    }
+
+    /// Each wait for a core is in some write's latency, and a long one loses the shard its targets.
+    fn take_core(&self) -> Result<(), Error> {
+        // Without the privilege to go first, it takes its chance.
+        let _ = rustix::process::nice(-10);
+        let Some(cpu) = self.cpu else { return Ok(()) };
+        let mut own = CpuSet::new();
+        own.set(cpu);
+        sched_setaffinity(None, &own).map_err(|error| Error::Cpu { cpu, error: error.into() })
     }
 
     fn open(&self, delay: Delay) -> Result<Shard, Error> {

@@ -45,6 +45,8 @@ pub enum Error {
     File { path: PathBuf, error: io::Error },
     #[error("can't open {}: {error}; {}", path.display(), remedy(error))]
     Store { path: PathBuf, error: OpenError },
+    #[error("can't run on CPU {cpu}: {error}; check `cpus`")]
+    Cpu { cpu: usize, error: io::Error },
     #[error("shard {0} has panicked")]
     Panic(u16),
     #[error("the system is short of something: {0}")]

@@ -6,6 +6,7 @@
 //!
 //! All of it is one task, whose many futures share a [`Run`] without locks.
 
+mod cpus;
 mod events;
 mod faults;
 mod fleet;
@@ -93,13 +94,18 @@ pub fn run(workload: Workload, options: Options) -> Result<Report, Error> {
     if actions.any(|action| action.drops_packets()) {
         network::isolate()?;
     }
+    let shards = workload.cluster.nodes * workload.cluster.cores_per_node;
+    // Counted before this process gives up any cores.
+    let workers = options.workers.or(is_local.then(|| workers::needed(&workload)));
+    let cpus = if is_local { cpus::set_aside(shards).doing("share out CPUs")? } else { Vec::new() };
+    let options = Options { workers, ..options };
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(4).enable_all().build().doing("start threads")?;
     runtime.block_on(async {
         let [mut interrupt, mut terminate] = [SignalKind::interrupt(), SignalKind::terminate()]
             .map(|kind| signal(kind).expect("these signals can be caught"));
         tokio::select! {
-            report = async { Run::start(workload, options).await?.conduct().await } => report,
+            report = async { Run::start(workload, options, cpus).await?.conduct().await } => report,
             _ = interrupt.recv() => Err(Error::Interrupted),
             _ = terminate.recv() => Err(Error::Interrupted),
         }
@@ -107,10 +113,10 @@ pub fn run(workload: Workload, options: Options) -> Result<Report, Error> {
 }
 
 impl Run {
-    async fn start(workload: Workload, options: Options) -> Result<Self, Error> {
+    async fn start(workload: Workload, options: Options, cpus: Vec<usize>) -> Result<Self, Error> {
         let (clock, watch) = (Clock::start(), Watch::new());
         watch.phase("starting");
-        let (stage, workers) = Stage::set(&workload, options).await?;
+        let (stage, workers) = Stage::set(&workload, options, cpus).await?;
         workers.plan(clock, &workload).await?;
         let fleet = Fleet::new(&workload, &stage, &workers);
         let calls = Semaphore::new(workers::descriptors() / 2);

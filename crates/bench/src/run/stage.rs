@@ -10,7 +10,7 @@ use baton_api::{Client, Node};
 use baton_local::{Cluster, Process, Program, Role, Shape};
 
 use super::scratch::Scratch;
-use super::workers::{self, Workers};
+use super::workers::Workers;
 use super::{Options, Site};
 use crate::{Error, Workload};
 
@@ -38,15 +38,15 @@ impl Local {
 }
 
 impl Stage {
-    pub async fn set(workload: &Workload, options: Options) -> Result<(Self, Workers), Error> {
+    pub async fn set(
+        workload: &Workload,
+        options: Options,
+        cpus: Vec<usize>,
+    ) -> Result<(Self, Workers), Error> {
+        let workers = options.workers.unwrap_or(1);
         match options.site {
-            Site::Local { dir, keep } => {
-                let workers = options.workers.unwrap_or_else(|| workers::needed(workload));
-                Self::start(workload, dir, keep, workers).await
-            }
-            Site::Running { api, listen } => {
-                Self::join(workload, api, listen, options.workers.unwrap_or(1)).await
-            }
+            Site::Local { dir, keep } => Self::start(workload, dir, keep, workers, cpus).await,
+            Site::Running { api, listen } => Self::join(workload, api, listen, workers).await,
         }
     }
 
@@ -55,9 +55,10 @@ impl Stage {
         dir: Option<PathBuf>,
         keep: bool,
         workers: usize,
+        cpus: Vec<usize>,
     ) -> Result<(Self, Workers), Error> {
         let crate::workload::Shape { nodes, racks, cores_per_node, hosts } = workload.cluster;
-        let shape = Shape { nodes, racks, hosts, cores_per_node, ..Shape::default() };
+        let shape = Shape { nodes, racks, hosts, cores_per_node, cpus, ..Shape::default() };
         let local = blocking(move || {
             let scratch = Scratch::new(dir, keep)?;
             let cluster = Cluster::start(scratch.path(), &shape, &Program::current()?)?;
