@@ -23,6 +23,9 @@ pub struct Workload {
     pub seed: u64,
     #[serde(default)]
     pub warmup_s: f64,
+    /// Idle time between the fill and the warm-up, for a disk that is slow to digest a burst.
+    #[serde(default)]
+    pub rest_s: f64,
     pub duration_s: f64,
     pub cluster: Shape,
     pub vms: Vec<Class>,
@@ -205,6 +208,7 @@ impl Workload {
 
     pub fn parse(text: &str) -> Result<Self, String> {
         let workload: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        amount("rest_s", workload.rest_s)?;
         amount("warmup_s", workload.warmup_s)?;
         amount("duration_s", workload.duration_s)?;
         require(workload.duration_s > 0.0, "duration_s must be more than 0")?;

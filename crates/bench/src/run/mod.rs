@@ -156,6 +156,7 @@ impl Run {
         self.workers.order_all(Order::Fill).await?;
         let is_filled = self.settle().await?;
         if is_filled {
+            tokio::time::sleep(Duration::from_secs_f64(self.workload.rest_s)).await;
             self.describe_fleet().await?;
         }
         let before = self.targets();
