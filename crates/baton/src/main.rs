@@ -84,14 +84,23 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    // The usual soft limit of 1,024 is less than a node's connections. If this is refused, the
-    // process may still fit, and says so if it doesn't.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    make_room_for_descriptors();
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }
+}
+
+/// If either step is refused, the process may still fit, and says so if it doesn't.
+fn make_room_for_descriptors() {
+    const EXPECTED: u64 = 16 * 1024;
+    // The usual soft limit of 1,024 is less than a node's connections.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // The kernel's table never shrinks. Once there is a second thread, each doubling of it stops
+    // whoever is opening a socket for some 40 ms, and all the I/O that it serves.
+    let highest = maximum.map_or(EXPECTED, |maximum| maximum.min(EXPECTED)) - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
 
 fn run(command: Command) -> Result<(), Error> {
