@@ -1,5 +1,6 @@
 //! One NBD connection past its handshake, which never blocks.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
@@ -20,8 +21,9 @@ pub struct Connection {
     pub is_doomed: bool,
     /// Each request's cookie, which is its op's index, and the data that its success brings.
     in_flight: Vec<(usize, usize)>,
-    /// What the socket had no room for, and how much of that has since gone.
-    unsent: Vec<u8>,
+    /// What the socket had no room for, and how much of the first has since gone. One buffer for all
+    /// would have to be moved, and a deep queue's many MiB would hold up every VM on this thread.
+    unsent: VecDeque<Vec<u8>>,
     sent: usize,
     /// The start of a reply whose rest has yet to arrive.
     partial: Vec<u8>,
@@ -60,16 +62,22 @@ impl Connection {
         let was_clear = self.unsent.is_empty();
         // A broken socket is dealt with when reading finds it so.
         let written = if was_clear { self.stream.write(request).unwrap_or(0) } else { 0 };
-        self.unsent.extend_from_slice(&request[written..]);
+        if written < request.len() {
+            self.unsent.push_back(request[written..].to_vec());
+        }
         if was_clear && !self.unsent.is_empty() {
             self.watch(Interest::READABLE | Interest::WRITABLE, registry);
         }
     }
 
     pub fn flush(&mut self, registry: &Registry) {
-        self.sent += self.stream.write(&self.unsent[self.sent..]).unwrap_or(0);
-        if self.sent > self.unsent.len() / 2 {
-            self.unsent = self.unsent.split_off(std::mem::take(&mut self.sent));
+        while let Some(first) = self.unsent.front() {
+            self.sent += self.stream.write(&first[self.sent..]).unwrap_or(0);
+            if self.sent < first.len() {
+                break;
+            }
+            self.unsent.pop_front();
+            self.sent = 0;
         }
         // A Unix socket reports room each time its peer reads, which would double the wake-ups.
         if self.unsent.is_empty() {
