@@ -52,6 +52,10 @@ and the next three came in 6,000 more once the swarm had tiny memory limits and 
 12. **A flooded volume made 25 writes a second** (1071790). A follower with too much unwritten drops
     an append, and the target learned of that only from its timer, 100 ms or more later. The follower
     now asks again once it has room. The scenario's 200 writes took 1.8 s, and take 0.2 s (simulated).
+13. **EPERM for a write that had landed, five owners later** (428797). A volume remembers four former
+    owners. We had just decided to leave that, since only a zombie can meet it, and then a seed did.
+    Remembering more would only move the limit. The answer is now `Forgotten`, which the agent turns
+    into EIO if it had sent the write before, and into EPERM if not.
 
 The scenario for 163760 was wrong twice before it was right. A checkpoint had put the later entry in
 the page too, and a page that is lost with the only other disk really is two lost copies. It now

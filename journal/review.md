@@ -48,8 +48,6 @@ Each has a test that was seen to fail without its fix.
 - An older catalog closes the exports that it doesn't know. The operator's guide says so.
 - Two lost replicas that return together after a salvage have a majority of the old history until the
   new target reaches them. It then replaces both, and an agent that has heard of it ignores them.
-- A volume remembers four former owners. A resend from before those is `Fenced` even if it had landed.
-  Its VM lost the volume five owners ago, and no number of aborted moves counts toward that.
 
 ## The store
 

@@ -54,7 +54,8 @@ impl Ownership {
             return Outcome::Applied;
         }
         let Some(holder) = self.holders_mut().find(|h| h.grant == writer.grant) else {
-            return Outcome::Fenced;
+            let is_forgotten = self.may_have_forgotten(writer.grant);
+            return if is_forgotten { Outcome::Forgotten } else { Outcome::Fenced };
         };
         let in_session = holder.session == Some(writer.session);
         if in_session && writer.sequence < holder.next_sequence {
@@ -81,6 +82,11 @@ impl Ownership {
     /// Any record in the name of another grant would be fenced.
     pub fn knows(&self, grant: Grant) -> bool {
         self.holders().any(|holder| holder.grant == grant)
+    }
+
+    /// Whether the grant may have been an owner, longer ago than is remembered.
+    pub fn may_have_forgotten(&self, grant: Grant) -> bool {
+        self.former.len() == FORMER_MAX && grant.generation < self.former[0].grant.generation
     }
 
     /// Whether `generation` is the owner, or was one lately.

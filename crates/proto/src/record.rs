@@ -64,6 +64,8 @@ pub enum Outcome {
     Early,
     /// It lies past the volume's end. A write's sequence number is not used up.
     OutOfRange,
+    /// A write that is fenced, from so many owners ago that an earlier copy may have landed. Final.
+    Forgotten,
 }
 
 impl Record {

@@ -91,6 +91,9 @@ pub enum Refusal {
     NoSpace,
     #[error("no replica has a good copy of these blocks")]
     Damaged,
+    /// As [`Outcome::Forgotten`], for a record that was kept out of the log.
+    #[error("this generation was over long ago")]
+    Forgotten,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The fence's races, each as a short story. The model check in `sim` covers every ordering.
 
-use baton_proto::Outcome::{Applied, Early, Fenced, Repeated, SessionIs, TooLate};
+use baton_proto::Outcome::{Applied, Early, Fenced, Forgotten, Repeated, SessionIs, TooLate};
 use baton_proto::{Generation, Grant, HostId, Ownership, SessionId, Writer};
 
 const SESSION: SessionId = SessionId(7);
@@ -126,15 +126,15 @@ fn a_source_reads_until_it_is_released() {
 }
 
 #[test]
-fn a_resend_from_five_owners_ago_is_fenced_whether_or_not_it_landed() {
+fn a_resend_from_five_owners_ago_is_told_that_nobody_knows_whether_it_landed() {
     let first = grant("a", 1);
     let mut volume = attached_to(first);
     assert_eq!(volume.write(write(first, 0)), Applied);
-    for (later, outcome) in (2..).zip([Repeated, Repeated, Repeated, Repeated, Fenced]) {
+    for (later, outcome) in (2..).zip([Repeated, Repeated, Repeated, Repeated, Forgotten]) {
         begin(&mut volume, grant("b", later));
         volume.claim(grant("b", later));
         assert_eq!(volume.write(write(first, 0)), outcome);
-        assert_eq!(volume.write(write(first, 1)), Fenced);
+        assert!(matches!(volume.write(write(first, 1)), Fenced | Forgotten));
     }
 }
 

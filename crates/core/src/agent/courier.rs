@@ -24,6 +24,7 @@ pub struct Flight<T> {
     pub number: u64,
     pub op: Op,
     pub errand: T,
+    pub is_resent: bool,
     /// When it was last sent.
     sent_at: Time,
 }
@@ -87,7 +88,8 @@ impl<T> Courier<T> {
 
     pub fn post(&mut self, op: Op, errand: T) {
         self.flight_bytes += weight(&op);
-        self.flights.push_back(Flight { number: self.next_number, op, errand, sent_at: Time(0) });
+        let number = self.next_number;
+        self.flights.push_back(Flight { number, op, errand, is_resent: false, sent_at: Time(0) });
         self.next_number += 1;
     }
 
@@ -181,7 +183,8 @@ impl<T> Courier<T> {
         for position in first..self.flights.len() {
             let flight = &mut self.flights[position];
             flight.sent_at = cx.now;
-            cx.stats.resends += u64::from(flight.number < self.never_sent);
+            flight.is_resent = flight.number < self.never_sent;
+            cx.stats.resends += u64::from(flight.is_resent);
             cx.stats.relayed += u64::from(leg.relay.is_some());
             let (number, op) = (flight.number, flight.op.clone());
             self.send(cx, leg, number, op);
@@ -221,7 +224,7 @@ fn is_final(op: &Op, answer: &Answer) -> bool {
         (_, Answer::Committed { outcome: Outcome::OutOfRange, .. }) => false,
         (_, Answer::Committed { outcome: Outcome::Early, .. }) => false,
         (Op::Commit(Record::Open { .. } | Record::Claim(_)), Answer::Refused(refusal)) => {
-            matches!(refusal, Refusal::Fenced | Refusal::Denied)
+            matches!(refusal, Refusal::Fenced | Refusal::Forgotten | Refusal::Denied)
         }
         (Op::Commit(_), Answer::Committed { .. })
         | (Op::Read { .. }, Answer::Data(_))

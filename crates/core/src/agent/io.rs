@@ -56,7 +56,7 @@ pub enum IoError {
     NoSpace,
     #[error("no replica has a good copy of these blocks")]
     Damaged,
-    #[error("the write landed, but the VM moved on before all of its disks were claimed")]
+    #[error("the write may have landed, but the VM moved on before that could be confirmed")]
     Unconfirmed,
 }
 

@@ -120,7 +120,7 @@ impl Wiretap {
         let is_passed_on = request.relay && *target != Some(sender);
         let is_final = match answer {
             Answer::Route { .. } => false,
-            Answer::Refused(refusal) => *refusal == Refusal::Fenced,
+            Answer::Refused(refusal) => matches!(refusal, Refusal::Fenced | Refusal::Forgotten),
             _ => true,
         };
         if is_passed_on || !is_final {

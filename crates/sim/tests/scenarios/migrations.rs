@@ -89,3 +89,19 @@ fn a_move_ends_whoever_dies_at_whichever_step() {
         });
     }
 }
+
+#[test]
+fn a_write_whose_answer_was_lost_is_not_called_fenced_however_many_owners_have_come_since() {
+    tell(|world| {
+        rest(world)?;
+        world.request(baton_sim::Verb::Write, LEAD, 0..8);
+        assert!(world.run_until_sent(ms(100), Kind::Append)?.is_some());
+        world.partition(&[SOURCE], &Vec::from_iter(world.node_pids()), ms(3000));
+        world.partition(&[SOURCE], &[CONTROLLER], ms(6000));
+        for _ in 0..6 {
+            migrate(world, DESTINATION, ms(400))?;
+        }
+        world.request(baton_sim::Verb::Read, LEAD, 0..8);
+        drain(world, ms(5000))
+    });
+}

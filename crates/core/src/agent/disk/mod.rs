@@ -280,7 +280,7 @@ fn took_effect(answer: &Answer) -> bool {
 impl From<Refusal> for IoError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::Fenced | Refusal::Denied => Self::Fenced,
+            Refusal::Fenced | Refusal::Forgotten | Refusal::Denied => Self::Fenced,
             Refusal::Invalid => Self::Invalid,
             Refusal::NoSpace => Self::NoSpace,
             Refusal::Damaged => Self::Damaged,

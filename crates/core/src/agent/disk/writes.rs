@@ -5,7 +5,7 @@
 //! if there is none, a read during which no other write to the block is given a number.
 
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Answer, Blocks, Op, Record};
+use baton_proto::{Answer, Blocks, Op, Outcome, Record, Refusal};
 use bytes::Bytes;
 
 use super::reads::Purpose;
@@ -95,6 +95,7 @@ impl Disk {
             }
             return;
         }
+        let may_have_landed = flight.is_resent && is_forgotten(answer);
         let later = self.courier.recall(number..u64::MAX, Errand::is_write);
         let stopped = [flight].into_iter().chain(later).map(Write::of);
         match answer {
@@ -103,8 +104,8 @@ impl Disk {
             }
             _ => {
                 self.fence(cx);
-                stopped
-                    .for_each(|write| self.jobs.finish_piece(cx, write.job, Err(IoError::Fenced)));
+                let error = if may_have_landed { IoError::Unconfirmed } else { IoError::Fenced };
+                stopped.for_each(|write| self.jobs.finish_piece(cx, write.job, Err(error)));
             }
         }
     }
@@ -150,4 +151,11 @@ impl Disk {
             _ => None,
         })
     }
+}
+
+fn is_forgotten(answer: &Answer) -> bool {
+    matches!(
+        answer,
+        Answer::Committed { outcome: Outcome::Forgotten, .. } | Answer::Refused(Refusal::Forgotten)
+    )
 }

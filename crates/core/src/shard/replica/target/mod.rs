@@ -129,7 +129,12 @@ impl Target {
         }
         match request.op {
             Op::Commit(record) if self.is_from_stranger(cx, group, caller, &record) => {
-                self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
+                let ownership = &group.state(cx).ownership;
+                let refusal = match record.grant() {
+                    Some(grant) if ownership.may_have_forgotten(grant) => Refusal::Forgotten,
+                    _ => Refusal::Fenced,
+                };
+                self.ask(cx, group, caller, Question::Refuse(refusal));
             }
             Op::Commit(Record::Write { .. }) if self.holds_record_of(caller) => {}
             Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {

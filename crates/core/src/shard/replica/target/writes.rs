@@ -73,7 +73,8 @@ impl Target {
         let index = group.applied;
         match group.log().get(index).map(|entry| &entry.record) {
             Some(Record::Write { .. } | Record::Zero { .. }) => {
-                cx.stats.fenced_writes += u64::from(outcome == Outcome::Fenced);
+                cx.stats.fenced_writes +=
+                    u64::from(matches!(outcome, Outcome::Fenced | Outcome::Forgotten));
             }
             Some(Record::Members(_)) => self.handle_new_members(cx, group),
             _ => self.reshaping.due = true,
