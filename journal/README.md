@@ -23,6 +23,7 @@ code was written.
 - [The cleaner](store-cleaner.md): what taking space back costs.
 - [Stocking room](stocking-room.md): where the time goes in a drain, and what was done about it.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
+- [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
