@@ -22,6 +22,8 @@ code was written.
 - [Write once, or write back](write-once-or-write-back.md): the other side, built to check that choice.
 - [The cleaner](store-cleaner.md): what taking space back costs.
 - [Stocking room](stocking-room.md): where the time goes in a drain, and what was done about it.
+- [Young segments](young-segments.md): what the disk does under a long load, and a journal that goes round a ring.
+- [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.
 - [Connections](connections.md): one non-blocking endpoint for each thread.

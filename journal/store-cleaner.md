@@ -57,3 +57,4 @@ on (one run of each variant). And once the cleaner ran as well, `submit` at time
 100 to 290 ms; we suspect that its reads use up the block layer's 256 requests.
 
 The spread has changed since, and nothing is zeroed any more: see [stocking-room.md](stocking-room.md).
+Most victims are now read whole after all: see [young-segments.md](young-segments.md).

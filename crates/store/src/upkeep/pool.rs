@@ -1,7 +1,7 @@
 //! The free segments: when a freed one may be reused, and giving surplus ones back.
 //!
 //! A durable write into space that the file system has yet to allocate is slower than one into
-//! space that was written before. So freed segments are kept, and are the first to be taken.
+//! space that was written before. So freed segments are kept, and the journal has first call on them.
 
 use std::time::Duration;
 
