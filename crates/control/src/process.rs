@@ -82,10 +82,7 @@ async fn serve(config: Config) -> Result<(), Error> {
         Catalog::embedded(&folder.path().join("catalog.redb"))?
     } else {
         let credentials = config.etcd_credentials.as_ref().unwrap_or(&config.credentials);
-        // Controllers with names like c1, c2 and c3 thus start on different members.
-        let mut urls = config.etcd.clone();
-        urls.rotate_left(config.name.bytes().map(usize::from).sum::<usize>() % config.etcd.len());
-        Catalog::etcd(&urls, &cluster, tls::for_etcd(credentials)?)
+        Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(credentials)?)
     };
     check_format(&catalog).await?;
 
