@@ -48,7 +48,8 @@ code was written.
 - [The baseline](baseline.md), against which speed is measured.
 - [The independent check](independent-check.md).
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
-- [Scaling](scaling.md): from 3 nodes to 98.
+- [Scaling](scaling.md): from 3 nodes to 102.
+- [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
 - [Overload changed targets](overload-changed-targets.md): a bug that only real processes showed.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.

@@ -39,3 +39,36 @@ that index until a compaction, which is why the example settings compact every f
 
 **Libraries.** `redb`: pure Rust, with transactions. `axum` and `utoipa-axum`: a route and its OpenAPI
 entry are one declaration. `axum-server`: TLS on the same `rustls`. `subtle`: comparing tokens.
+
+## A second reader
+
+**The 625 was the machine's figure, not etcd's.** On separate machines (three controllers, each beside
+a member of etcd, with TLS and real flushes; 12 nodes and 120 agents) the same code did 1,632 whole
+migrations a second. We had meanwhile cut a migration's round trips from nine to seven, and let three
+batches be under way at once. That build did 1,379, so both changes were dropped. It also did 1,454
+in a run where etcd's leader was stopped, and the controller beside it killed, 3 s into the 15,000
+migrations. None failed. One run each.
+
+On one quiet machine, with 60 agents and all data in memory, 5a7b977 did 1,025.
+
+In a profile, an eighth of one member's time went on ranges, which we take to be the sweep's: it walks
+every key deleted since the last compaction. So the sweep now rests in proportion. That member also
+spent twice the CPU of the others, since all controllers used it. Starting each on another changed
+nothing, probably because each stays with the first that answers, and was dropped.
+
+**Bugs, found by reading.**
+
+- *A value could come back.* The claim above, that rows only move forward, was wrong for a node's mode
+  and a volume's limits. A commit held up in a paused member, and meanwhile repeated at another, could
+  land after the operator had undone it. Each value now carries a random stamp.
+- *A host's joining, and a revocation, guarded nothing.* A late copy put back an old roster version,
+  and a controller that had last seen that one would miss the change in between.
+- *`Remove` was a decision by a read.* A controller that paused between finding a leftover and ordering
+  it away could erase a replica that had since been placed there again. The order now names the
+  placement that it rests on.
+
+**What scans.** No call reads more than one VM's, one node's or one page's rows, and status also those
+of the nodes and the moves. But etcd 3.4 walks its index to the end of a range, so a page of a long
+listing costs it as much as the rest of the table's keys: 374 ms for the first page of 400,000
+volumes. That is left. So is this: every shard's mark is saved each second, which is 4,000 writes a
+second for 1,000 nodes of four shards, and has not been run.

@@ -1,4 +1,6 @@
-# From 3 nodes to 98
+# From 3 nodes to 102
+
+The first round is told first. [The second](#again-after-the-work-on-saturation) is at the end.
 
 **In short:** 98 nodes served 500,000 IOPS through a drain and the loss of a rack, with every promise
 kept. Offered a million, they served 977,000, but fell behind, and **broke P4's 10 s**. Throughput at
@@ -123,3 +125,63 @@ counts all three, is the next thing to try ([done since](saturation.md)). No ans
 
 We did not trace a volume in the 98-node run, or repeat that run after the fix. Expect it to break P4
 still.
+
+## Again, after the work on saturation
+
+Commit 00be67e, the same kind of machines and the same method, with a working set of 2 MiB a disk.
+One run each; write p50 / p99 in ms.
+
+| IOPS offered for each node | 3 nodes | 12 nodes | 48 nodes |
+| --- | --- | --- | --- |
+| 2,500 | 5.1 / 7.5 | 4.7 / 7.7 | 4.8 / 10.02 |
+| 3,700 | 3.9 / 37 | 3.8 / 8.0 | 3.9 / 9.5 |
+| 5,000 | 4.2 / 6.7 | 4.9 / 10.01 | 5.6 / 13.8 |
+| 6,200 | 4.6 / 25 | 6.4 / 21 | 7.3 / 21 |
+| 7,500 | 5.1 / 24, and again 5.5 / 24 | 6.8 / 16 | 9.5 / 24 |
+| 10,000 | 6.4 / 146 | 9.4 / 22 | 14 / 98 |
+| 12,500 | 7.6 / 498 | 12 / 75 | 19 / 1,889 |
+| 15,000 | 8.7 / 3,514 | | |
+
+No run had a violation or an error. On 48 nodes, 6 targets changed in three of the runs, because both
+followers lost them.
+
+**48 nodes do what they did before:** 178,000 IOPS within 10 ms, and 360,000 within 30. Their share of
+linear is now 74% and 100%, but only because the three nodes did worse than last time. Those had
+single seconds of 35 to 200 ms, and TCP retransmitted 70 to 330 times on each machine in one run. We
+don't count that as meeting the goal.
+
+**102 nodes** in 10 racks, with 34 hypervisors and 136 agents, under the drain described above. A rack
+of 10 was cut off about 10 s into the timed part. These two runs used CUBIC in place of the machines'
+BBR, on a suspicion that later proved idle.
+
+| Through the tunnels | 700,000 | A million |
+| --- | --- | --- |
+| Served, of offered | 700,100 of 700,035 | 995,802 of 1,000,140 |
+| Write p50 / p99 | 11 / 47 ms | 26 ms / 4.8 s |
+| Handoff p99 | 100 ms | 322 ms |
+| Longest stall, the wait in the VM included | 8.6 s | 28.5 s |
+| Moves finished / failed | 4,997 / 0 | 4,997 / 0 |
+| Target changes: the lost rack's, and others; most on a volume | 3,921 and 25; 1 | 3,918 and 68; 1 |
+| Errors, wrong answers, lost writes | none | none |
+| Volumes with a request unanswered for 10 s (P4) | 0 | **7**, for up to 12.7 s |
+
+At a million, p99 was 3.6 s before the rack went, so some machines were short from the start. We took
+no sample of their CPU under load this time; in the first round it was the tunnels. **P4 still
+breaks,** on 7 volumes where it was 587. Every such request in the report is a write of 64 or 256 KiB
+by the `logs` class, so we suspect that large writes lose out to small ones on a full link for too
+long. The later changes to bulk writers were not in this build.
+
+## Connections at ten times the target
+
+Every shard and every host keeps a connection to every controller. With 6,000 hosts and 1,000 nodes of
+four shards that is 10,000 descriptors, and it passes 20,000 at 14 shards a node. We looked for a
+simple way out, and found none.
+
+- *One shard speaks for its node.* Commands, requests and link events all need an envelope, and one
+  stuck shard would make the whole node look lost.
+- *A host dials one controller.* Then controllers must forward to each other, and know who has whom.
+- *Controllers dial on demand.* Hosts don't listen, and placement needs every shard's report.
+
+So it is unchanged. The units allow a million descriptors. Where only 20,000 are to be had, a cluster
+of that size must keep to about ten shards a node, since calls to the API need some too. No controller
+has been run with more than about 650 members.

@@ -55,6 +55,18 @@ tmpfs, on a busy machine): 93 MiB of memory and a restart in 0.22 s. By extrapol
 node is 9 GB, and a 6 TiB shard loads its checkpoint in under 2 s. It then replays up to about 17
 times the checkpoint's size, some 2 GB. We have not run at that size.
 
+The slope, later and on the real disk (00be67e, one shard, one run each):
+
+| Extents, in millions | 0.25 | 1 | 2 | 4 |
+| --- | --- | --- | --- | --- |
+| Memory, MiB | 29 | 91 | 176 | 369 |
+| Replayed, MiB | 61 | 91 | 100 | 478 |
+| Restart, s | 0.34 | 0.51 | 0.85 | 2 |
+
+100 TB is 95 million full extents, so 9 GB; extents that are half empty double that. At half a second
+a million, four shards restart in 12 s. Just before a checkpoint they would replay about 30 GB between
+them, and by a rough fit take 17 to 26 s. Fewer than four shards could miss the 30 s.
+
 There is room for snapshots: a row's base is an enum, a slot has unused kinds, and the cleaner asks
 the maps what is live instead of trusting counts.
 
