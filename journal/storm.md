@@ -26,7 +26,8 @@ At a load average of 190, 2,409 targets changed, most because both followers had
   a storm starves its peers too. A refused connection still counts at once.
 
 The price is a slower failover from a silent node while the survivors are starved: over 2 s in the
-simulator's story, whose first version failed because that slack was counted twice. A target that is
+simulator's story. That story failed while the slack was counted twice, and later had its pause
+lengthened, since it also passed with no slack at all. A target that is
 starved alone for 400 ms is still replaced, as it should be. We have not run at a load of 190 again.
 
 After both, the full storm changed no target at a load average of about 100, nor did the light ones

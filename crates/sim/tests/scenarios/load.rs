@@ -101,8 +101,8 @@ fn a_shard_that_is_short_of_cpu_does_not_take_its_disk_for_slow() {
 fn when_every_node_is_short_of_cpu_the_worst_off_keeps_its_targets_and_a_dead_one_loses_them() {
     tell(|world| {
         starve(world, &[TARGET, 1, 2], ms(150), 5)?;
-        world.inflict(Fault::Pause(TARGET), ms(750));
-        starve(world, &[1, 2], ms(150), 10)?;
+        world.inflict(Fault::Pause(TARGET), ms(2100));
+        starve(world, &[1, 2], ms(150), 19)?;
         assert_eq!(changes(world), [0, 0, 0]);
         world.inflict(Fault::PowerOff(TARGET), FOREVER);
         starve(world, &[1, 2], ms(150), 25)?;
