@@ -60,6 +60,13 @@ draft, which had the tiny store and a link that favoured some senders.
   soon as one is overdue.
 - An append that a follower dropped kept its room in the lane for 400 ms. A scenario caught it.
 
+**Fair by bytes starved large writes.** On 102 nodes offered a million IOPS, 7 volumes still broke P4 (587
+before), all with writes of 64 or 256 KiB. A VM's queue holds 32 requests of any size, so it needs over
+three a second. By reading we found two causes: the line, and a late host sending one large write per round
+trip. Now a write counts for at most 16 KiB in a line, and a disk may always have three in flight. In a new
+scenario the large writers went from 2 writes a second to 6. The waits in the first table grew by up to
+0.3 s, and its goodput fell by up to 3 points. The large run was not repeated.
+
 ## A disk that is only just too slow
 
 Lanes bound the queue, but at 150 ms, and everyone is in it. In the drain, writes of 64 KiB or more are

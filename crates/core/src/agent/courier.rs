@@ -15,7 +15,7 @@ use baton_proto::{Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHT_WINDOW, PATIENCE, REQUEST_BYTES, TICK};
+use super::limits::{FLIGHT_WINDOW, FLIGHTS_MIN, PATIENCE, REQUEST_BYTES, TICK};
 use super::route::{Leg, Route};
 use crate::window::Window;
 
@@ -73,7 +73,7 @@ impl<T> Courier<T> {
     }
 
     pub fn has_room(&self) -> bool {
-        (self.flight_bytes as u64) < self.window_bytes()
+        self.flights.len() < FLIGHTS_MIN || (self.flight_bytes as u64) < self.window_bytes()
     }
 
     /// It closes as soon as an answer is overdue, since that answer may be seconds in coming.

@@ -62,6 +62,10 @@ impl Jobs {
         Self { open: Slab::new(), acknowledgements, window_bytes: 0 }
     }
 
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn window_bytes(&self) -> u64 {
         self.window_bytes
     }

@@ -27,6 +27,9 @@ pub const FLIGHT_WINDOW: Bounds = Bounds {
     most_bytes: 4 * MIB as usize,
     late_after: Duration::from_millis(300),
 };
+/// A disk may have this many requests on their way, however large they are. One at a time, at the
+/// pace of a full link, its VM's queue would wait for longer than P4 allows.
+pub const FLIGHTS_MIN: usize = 3;
 /// How many such windows a disk takes from its clients, so that these too are answered in time.
 pub const WINDOWS_TAKEN_MAX: u64 = 2;
 

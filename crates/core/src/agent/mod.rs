@@ -34,7 +34,9 @@ use rustc_hash::FxHashMap;
 use self::attachment::Attachment;
 use self::disk::Disk;
 pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
-use self::limits::{AGENT_WINDOW_BYTES, STALL, TIDY_INTERVAL, UNEXPORTED_MAX, WINDOWS_TAKEN_MAX};
+use self::limits::{
+    AGENT_WINDOW_BYTES, FLIGHTS_MIN, STALL, TIDY_INTERVAL, UNEXPORTED_MAX, WINDOWS_TAKEN_MAX,
+};
 pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
 use self::paths::Paths;
 pub use self::targets::TargetRow;
@@ -139,7 +141,8 @@ impl Agent {
         let free_bytes = AGENT_WINDOW_BYTES.saturating_sub(self.cx.stats.window_bytes);
         self.disk(key).is_none_or(|disk| {
             let prompt_bytes = WINDOWS_TAKEN_MAX * disk.courier.window_bytes();
-            disk.jobs.window_bytes() <= prompt_bytes.min(free_bytes / 2)
+            let bytes = disk.jobs.window_bytes();
+            bytes <= free_bytes / 2 && (bytes <= prompt_bytes || disk.jobs.count() < FLIGHTS_MIN)
         })
     }
 

@@ -10,7 +10,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use baton_proto::{Time, VolumeId};
 
-use super::tuning::{JAMMED_AFTER_BEATS, LANE_RESTS_AFTER};
+use super::tuning::{ENTRY_CHARGE_MAX, JAMMED_AFTER_BEATS, LANE_RESTS_AFTER};
 use crate::window::{Bounds, Window};
 
 /// `K` is what an answer names.
@@ -120,8 +120,9 @@ impl<K> Lane<K> {
         Some(volume)
     }
 
-    pub fn note_sent(&mut self, now: Time, place: &mut Place, key: K, bytes: usize) {
-        *place = Place { start: self.clock + bytes as u64, stage: Stage::Outside };
+    pub fn note_sent(&mut self, now: Time, place: &mut Place, key: K, bytes: usize, entries: u64) {
+        let charge = (bytes as u64).min(entries * ENTRY_CHARGE_MAX);
+        *place = Place { start: self.clock + charge, stage: Stage::Outside };
         self.unanswered.push_back(Parcel { key, sent_at: now, bytes });
         self.unanswered_bytes += bytes;
         self.sent_at = now;
@@ -186,7 +187,7 @@ mod tests {
         for _ in 0..170 {
             let volume = lane.call_next().unwrap();
             let at = volume.0 as usize;
-            lane.note_sent(Time(0), &mut places[at], (), sizes[at]);
+            lane.note_sent(Time(0), &mut places[at], (), sizes[at], 1);
             sent[at] += sizes[at];
             assert!(!lane.ask(volume, &mut places[at], true), "it passed the other");
         }

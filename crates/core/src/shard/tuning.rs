@@ -123,6 +123,9 @@ pub const STUCK_AFTER: Duration = ms(3000);
 const LANE_LATE_AFTER: Duration = ms(150);
 /// An append that has reached its shard, and has no answer this long after it was sent, gets none.
 pub const ANSWER_TIME: Duration = ms(400);
+/// The most that one write counts for in a line. By bytes alone, a volume of large writes would get
+/// so few turns that its VM's queue would wait for longer than P4 allows.
+pub const ENTRY_CHARGE_MAX: u64 = 16 * KIB as u64;
 pub const LANE_RESTS_AFTER: Duration = ms(1000);
 /// After a line has stood this long, its volumes slow to the pace of the lane.
 pub const JAMMED_AFTER_BEATS: u32 = 10;

@@ -218,3 +218,34 @@ fn a_flood_has_the_disks_to_itself_when_alone_and_at_most_doubles_its_neighbours
     assert!(flooded <= calm.map(|calm| 2 * calm));
     Ok(())
 }
+
+/// A VM's queue holds so many requests whatever their size. So a fair share of bytes is not enough
+/// for P4: with 32 queued, a volume needs over three writes a second.
+#[test]
+fn large_writes_are_not_starved_on_a_link_that_is_full_of_small_ones() -> Verdict {
+    // The link brings them from a peer, and then from the hosts.
+    for target in [2, NARROW] {
+        let mut world = cluster()?;
+        world.inflict(Fault::Kill(OTHER), FOREVER);
+        world.run_for(ms(1000))?;
+        world.inflict(Fault::Bottleneck { to: NARROW, bytes_per_s: 10 * MB }, FOREVER);
+        let volumes: Vec<_> = world.volumes().into_iter().skip(target).step_by(3).collect();
+        let (logs, databases) = volumes.split_at(3);
+        for step in 0..800 {
+            if step == 400 {
+                world.take_latencies();
+            }
+            databases.iter().for_each(|&volume| world.offer(Verb::Write, volume, 0..32));
+            if step % 5 == 0 {
+                logs.iter().for_each(|&volume| world.offer(Verb::Write, volume, 0..512));
+            }
+            world.run_for(STEP)?;
+        }
+        let answered = world.take_latencies();
+        let per_s = |volume| answered.iter().filter(|(its, _)| its == volume).count() / 4;
+        let (log, database) = (logs.iter().map(per_s).min(), databases.iter().map(per_s).min());
+        println!("writes a second, at least: {log:?} large and {database:?} small");
+        assert!(log.min(database) >= Some(4));
+    }
+    Ok(())
+}

@@ -1,5 +1,5 @@
 use super::*;
-use crate::agent::limits::{AGENT_WINDOW_BYTES, FLIGHT_WINDOW};
+use crate::agent::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN};
 
 #[test]
 fn requests_that_are_empty_unaligned_too_long_or_past_the_end_are_invalid() {
@@ -54,7 +54,7 @@ fn stuck_volumes_are_pushed_back_and_leave_room_for_others() {
 fn a_huge_write_goes_out_a_window_at_a_time_and_shares_it_with_reads() {
     let mut story = Story::owner(1);
     let write = story.write(1, 0, 32 * MIB, 1);
-    assert_eq!(story.wire.len() * 256 * 1024, FLIGHT_WINDOW.resting_bytes);
+    assert_eq!(story.wire.len(), FLIGHTS_MIN);
     let read = story.submit(1, Io::Read { offset: 0, length: 512 });
     story.serve();
     story.serve();

@@ -355,14 +355,14 @@ impl Follower {
             group.append_to(self.member.id, 0);
             return true;
         }
-        let ration_bytes = cx.budget.memory.ration_bytes();
+        let (first, ration_bytes) = (progress.next_idx, cx.budget.memory.ration_bytes());
         let lane = cx.budget.lanes.open(self.member.shard);
         if !lane.ask(group.volume, &mut self.place, lane.has_room()) {
             return false;
         }
         let bytes = if lane.has_line() { ration_bytes } else { APPEND_BYTES_MAX };
         let (last, weight) = group.append_to(self.member.id, bytes);
-        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight);
+        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight, last + 1 - first);
         self.lag_bytes = self.lag_bytes.saturating_sub(weight / 2);
         true
     }

@@ -117,7 +117,7 @@ impl Target {
             cx.budget.pending_bytes -= weight;
             self.writer.note_write(cx.now, weight);
             self.propose(cx, group, caller, record);
-            cx.budget.own_lane.note_sent(cx.now, &mut self.place, group.logged_at, weight);
+            cx.budget.own_lane.note_sent(cx.now, &mut self.place, group.logged_at, weight, 1);
             self.charge(cx, group);
         }
     }
