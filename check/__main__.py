@@ -2,8 +2,10 @@
 
 import argparse
 import asyncio
+import gc
 import hashlib
 import logging
+import multiprocessing
 import os
 import random
 import shutil
@@ -12,13 +14,15 @@ import subprocess
 import sys
 import tempfile
 import traceback
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from . import judge, record
+from . import apart, judge, record
 from .api import Api
 from .cluster import Cluster
-from .faults import FAULTS
-from .report import report
+from .faults import FAULTS, GRACE_S, HEAVY_ONLY
+from .report import Tally, report
 from .run import run
 
 IN_NAMESPACE = "BATON_CHECK_IN_NAMESPACE"
@@ -35,11 +39,12 @@ def parse_options():
     add("--seed", type=int, default=random.randrange(10**6), help="default: a random one")
     add("--dir", type=Path, help="where to make the run's folder, which is kept if it fails")
     add("--keep", action="store_true", help="keep the record and the logs of a pass too")
+    add("--heavy", action="store_true", help="add six busy VMs, a tenant and three faults")
     add("--vms", type=int, default=6)
     add("--think-ms", type=float, default=30, help="mean pause after a request (default: 30)")
     add("--nodes", type=int, default=4)
     add("--cores-per-node", type=int, default=1)
-    add("--faults", type=names, default=list(FAULTS), metavar="A,B", help=", ".join(FAULTS))
+    add("--faults", type=names, metavar="A,B", help=", ".join(FAULTS))
     add = parser.add_argument_group("a running cluster, with faults from outside").add_argument
     add("--hosts", type=names, metavar="A,B",
         help="its agents on this machine; needs BATON_API, BATON_TOKEN and, for TLS, BATON_CA")
@@ -47,6 +52,8 @@ def parse_options():
     add("--outages", type=Path, metavar="FILE",
         help="times with no majority, or no agent: lines of `START END [HOST]` in Unix time")
     options = parser.parse_args()
+    options.faults = options.faults or [
+        name for name in FAULTS if options.heavy or name not in HEAVY_ONLY]
     if unknown := set(options.faults) - set(FAULTS):
         parser.error(f"no such fault: {', '.join(unknown)}")
     return options
@@ -64,9 +71,12 @@ def enter_namespace():
 def run_locally(options, folder, recorder):
     digest = hashlib.sha256(options.baton.read_bytes()).hexdigest()
     print(f"{options.baton} has SHA-256 {digest}", flush=True)
+    shard_mib = 1536 if options.heavy else 512  # Small, so that space is soon reused.
+    has_grace = "outlast-grace" in options.faults
     cluster = Cluster(options.baton.resolve(), folder / "cluster", [
         f"--nodes={options.nodes}", "--hosts=3", f"--cores-per-node={options.cores_per_node}",
-        f"--capacity={512 * options.cores_per_node}M"])  # Small, so that space is soon reused.
+        f"--capacity={shard_mib * options.cores_per_node}M",
+        *[f"--repair-grace={GRACE_S}"] * has_grace])
     try:
         cluster.wait_ready()
         asyncio.run(run(options, Api(cluster.api, cluster.token), recorder, cluster))
@@ -86,15 +96,26 @@ def make_record(options, folder):
     except Exception:  # What was recorded until then is still worth judging.
         recorder.add("cut_short", error=traceback.format_exc())
     finally:
+        apart.end_all()
         recorder.close()
 
 
-def passes(path, outages):
+def judge_part(faults, outages, path):
+    gc.disable()  # It would walk millions of entries again and again, and find nothing.
     entries = record.load(path)
+    entries.update(fault=faults, outage=outages)
+    return Tally(entries), judge.violations(entries)
+
+
+def passes(path, outages):
+    entries = record.load_all_but_io(path)
     if outages:
         record.add_outages(entries, outages)
-    violations = judge.violations(entries)
-    report(entries, violations)
+    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("fork")) as pool:
+        tallies, found = zip(*pool.map(
+            partial(judge_part, entries["fault"], entries["outage"]), record.parts(path)))
+    violations = [violation for part in found for violation in part]
+    report(entries, tallies, violations)
     return not violations
 
 

@@ -15,10 +15,14 @@ PATIENCE_S = 120
 
 class Api:
     def __init__(self, url, token, ca=None):
+        self._arguments = url, token, ca
         self._url = urlsplit(url)
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._tls = ssl.create_default_context(cafile=ca) if self._url.scheme == "https" else None
         self._threads = ThreadPoolExecutor(96)
+
+    def __reduce__(self):
+        return Api, self._arguments
 
     async def attempt(self, method, path, body=None):
         """Calls once, and returns (status, JSON)."""

@@ -80,6 +80,10 @@ class Process:
         shutil.rmtree(self.data)
         self.data.mkdir()
 
+    def delete_damaged(self):
+        for folder in self.data.glob("shard-*.damaged-*"):
+            shutil.rmtree(folder)
+
     def flip_bits(self, rng, count):
         """Flips bits anywhere in what the shards have written, be it data or metadata."""
         spans = [span for path in sorted(self.data.glob("shard-*/*")) for span in _written(path)]
@@ -132,9 +136,9 @@ class Cluster:
             process.reap()
 
 
-async def cut(*paths):
+async def cut(*paths, harm="drop"):
     """Drops the packets of each (senders, receivers), in place of any earlier cut."""
-    rules = "".join(f"ip saddr {_addresses(senders)} ip daddr {_addresses(receivers)} drop\n"
+    rules = "".join(f"ip saddr {_addresses(senders)} ip daddr {_addresses(receivers)} {harm}\n"
                     for senders, receivers in paths)
     script = ("table ip check\ndelete table ip check\ntable ip check {\nchain input {\n"
               f"type filter hook input priority 0\n{rules}}}\n}}\n")

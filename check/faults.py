@@ -9,7 +9,9 @@ from .cluster import cut
 
 LONG_S = 11.5  # Longer than the 10 s of P4, so that sitting a fault out can't pass.
 GLITCH_S = 3
+GRACE_S = 25
 FAULTS = {}
+HEAVY_ONLY = ("lossy-node", "stutter-node", "outlast-grace")
 
 
 def fault(most_changes):
@@ -48,6 +50,8 @@ class Nemesis:
                            start=start, end=self._recorder.now(), most_changes=most_changes,
                            before=epochs, after=after)
         await self._revive_crashed()
+        if after:
+            await to_thread(self._rotten.delete_damaged)
         for node in self._nodes:
             counters = await to_thread(node.counters)
             self._recorder.add("counters", node=node.name, time=self._recorder.now(), **{
@@ -89,6 +93,21 @@ class Nemesis:
     @fault(1)
     async def kill_node_and_controller(self):
         return await self._hold(self._killed([self._node(), *self._cluster.controllers]))
+
+    @fault(1)
+    async def lossy_node(self):
+        percent = self._rng.choice((2, 10, 30))
+        lossy = self._cut([self._node()], harm=f"numgen random mod 100 < {percent} drop")
+        return await self._hold(lossy, LONG_S)
+
+    @fault(1)
+    async def stutter_node(self):
+        """It is never silent for long, but runs only a tenth of the time, and falls behind."""
+        node, ends = self._node(), self._recorder.now() + LONG_S
+        while self._recorder.now() < ends:
+            await self._hold(self._paused([node]), self._rng.uniform(0.05, 0.3))
+            await sleep(0.02)
+        return [node]
 
     # Disks.
 
@@ -158,9 +177,7 @@ class Nemesis:
     @fault(1)
     async def retire_dead_node(self):
         """Its replicas are rebuilt on another node of its rack. It returns with the stale ones."""
-        racks = [node.rack for node in self._nodes]
-        spares = [node for node in self._nodes if racks.count(node.rack) > 1]
-        if not spares:
+        if not (spares := self._spares()):
             return []
         async with self._killed([self._rng.choice(spares)]) as (node,):
             await self._api.require("POST", f"/nodes/{node.name}/remove")
@@ -168,6 +185,16 @@ class Nemesis:
             await self._watch.wait_healthy()
         await self._api.require("POST", f"/nodes/{node.name}/undrain")
         return [node]
+
+    @fault(1)
+    async def outlast_grace(self):
+        """The same, with no operator."""
+        if not (spares := self._spares()):
+            return []
+        async with self._killed([self._rng.choice(spares)]) as nodes:
+            await sleep(GRACE_S)
+            await self._watch.wait_healthy()
+        return nodes
 
     # No majority.
 
@@ -250,6 +277,10 @@ class Nemesis:
     def _host(self):
         return self._rng.choice(self._hosts)
 
+    def _spares(self):
+        racks = [node.rack for node in self._nodes]
+        return [node for node in self._nodes if racks.count(node.rack) > 1]
+
     def _one_of_each_rack(self):
         shuffled = self._rng.sample(self._nodes, len(self._nodes))
         return list({node.rack: node for node in shuffled}.values())
@@ -306,8 +337,8 @@ class Nemesis:
             process.signal(signal.SIGCONT)
 
     @contextlib.asynccontextmanager
-    async def _cut(self, these, those=None, ways=(1, -1)):
+    async def _cut(self, these, those=None, ways=(1, -1), harm="drop"):
         those = those or [process for process in self._cluster.processes if process not in these]
-        await cut(*((these, those)[::way] for way in ways))
+        await cut(*((these, those)[::way] for way in ways), harm=harm)
         yield these
         await cut()

@@ -7,20 +7,28 @@ recorder can hide a wrong order but never invent one. README.md lists the kinds 
 import json
 import time
 from collections import defaultdict
+from functools import partial
 from types import SimpleNamespace
 
 
 class Recorder:
-    def __init__(self, path, **about):
-        self._file = open(path, "w")
-        self._origin = time.monotonic()
-        self.add("run", unix_time=time.time(), **about)
+    def __init__(self, path, origin=None, **about):
+        self._path, self._file = path, open(path, "w")
+        self._origin = origin or time.monotonic()
+        self.add("run", unix_time=time.time() - self.now(), **about)
+
+    def part(self, name):
+        """Returns what opens a record for another process, beside this one and on its clock."""
+        return partial(Recorder, self._path.with_suffix(f".{name}.jsonl"), self._origin)
 
     def now(self):
         return time.monotonic() - self._origin
 
     def add(self, kind, **fields):
         print(json.dumps({"kind": kind, **fields}, separators=(",", ":")), file=self._file)
+
+    def flush(self):
+        self._file.flush()
 
     def close(self):
         self._file.close()
@@ -34,9 +42,18 @@ def by_kind(entries):
     return record
 
 
+def parts(path):
+    return [path, *sorted(path.parent.glob(f"{path.stem}.*.jsonl"))]
+
+
 def load(path):
     with open(path) as lines:
         return by_kind(map(json.loads, lines))
+
+
+def load_all_but_io(path):
+    with open(path) as lines:
+        return by_kind(json.loads(line) for line in lines if not line.startswith('{"kind":"io"'))
 
 
 def add_outages(record, path):

@@ -2,37 +2,59 @@
 
 from collections import Counter, defaultdict
 
+from .judge import promises
 from .judge.service import stalls, target_changes
-from .judge.turns import Turns
+from .judge.turns import CHANGES, Turns
+from .payload import SECTOR
 
 EXAMPLES = 5
 
 
-def report(record, violations):
-    turns = Turns(record)
-    requests = [io for io in record["io"] if io.op != "connect"]
-    moves = Counter(f"{turn.style} {'aborted' if turn.is_aborted else 'finished'}"
-                    for turn in turns if turn.number)
-    late = sum(io.op in ("write", "trim", "zero") and turns.of(io).is_fenced_at(io.start)
-               for io in requests)
-    print(f"\n{len(requests)} requests: {_list(Counter(io.op for io in requests))}")
-    print(f"Answers: {_list(Counter(io.result for io in requests))}")
+class Tally:
+    """What one part of a record holds, in brief."""
+
+    def __init__(self, record):
+        turns = Turns(record)
+        requests = [io for io in record["io"] if io.op != "connect"]
+        self.ops = Counter(io.op for io in requests)
+        self.answers = Counter(io.result for io in requests)
+        self.moves = Counter(f"{turn.style} {'aborted' if turn.is_aborted else 'finished'}"
+                             for turn in turns if turn.style != "attach")
+        self.late = sum(io.op in CHANGES and turns.of(io).is_fenced_at(io.start) for io in requests)
+        self.written = SECTOR * sum(
+            io.count for io in requests if io.op == "write" and io.result == "ok")
+        self.lives = sum(call.step == "detach" for call in record["call"])
+        self.waits = [(io.start, io.end, wait) for io, wait in stalls(record, turns) if wait > 0.1]
+
+
+def report(record, tallies, violations):
+    def total(name, start=0):
+        return sum((getattr(tally, name) for tally in tallies), start)
+
+    ops, moves = total("ops", Counter()), total("moves", Counter())
+    print(f"\n{ops.total()} requests: {_list(ops)}")
+    print(f"Answers: {_list(total('answers', Counter()))}")
+    print(f"{total('written') / 2**30:.1f} GiB of writes were acknowledged")
     print(f"{moves.total()} migrations: {_list(moves)}")
-    print(f"{late} writes were sent by zombies that had been fenced for sure")
-    _report_faults(record, turns)
+    print(f"{total('late')} writes were sent by zombies that had been fenced for sure")
+    if copies := {pair for entry in record["read_back"] for pair in entry.targets.items()}:
+        print(f"{total('lives')} volumes were created, grown, attached twice and deleted")
+        print(f"{len(copies)} of {3 * len(dict(copies))} replicas served a whole read-back")
+    _report_faults(record, total("waits", []))
 
     by_promise = defaultdict(list)
     for promise, evidence in violations:
         by_promise[promise].append(evidence)
-    for promise, cases in by_promise.items():
-        print(f"\nVIOLATED {len(cases)} times: {promise}")
+    print()
+    for promise in promises.ALL:
+        cases = by_promise[promise]
+        print(f"VIOLATED {len(cases)} times: {promise}" if cases else f"Held: {promise}")
         for evidence in cases[:EXAMPLES]:
             print(f"  {evidence}")
     print("\nFAILED" if violations else "\nPASSED: no promise was broken")
 
 
-def _report_faults(record, turns):
-    waits = [(io.start, io.end, wait) for io, wait in stalls(record, turns) if wait > 0.1]
+def _report_faults(record, waits):
     print(f"Longest stall, outages aside: {max((wait for *_, wait in waits), default=0):.1f} s")
     rows = defaultdict(list)
     for fault, changes in target_changes(record):

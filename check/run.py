@@ -3,7 +3,10 @@
 import asyncio
 import random
 
+from .apart import VmApart
 from .faults import Nemesis
+from .loads import HEAVY, LIGHT
+from .tenant import Tenant
 from .vm import Vm
 from .watch import Watch
 
@@ -12,15 +15,20 @@ async def run(options, api, recorder, cluster=None):
     """With no `cluster` to hurt, the faults are someone else's to cause."""
     hosts = [host.name for host in cluster.hosts] if cluster else options.hosts
     stopping, seconds = asyncio.Event(), options.minutes * 60
+    prefix = f"check{options.seed}"
+    tenants = [f"{prefix}-tenant"] if options.heavy else []
     async with asyncio.TaskGroup() as tasks:
-        vms = [Vm(f"check{options.seed}-vm{index}", 2 + index % 2, hosts,
-                  random.Random(f"{options.seed}/{index}"),
-                  api=api, recorder=recorder, tasks=tasks, think_s=options.think_ms / 1000)
+        shared = dict(api=api, recorder=recorder, tasks=tasks, think_s=options.think_ms / 1000)
+        vms = [Vm(f"{prefix}-vm{index}", LIGHT, 2 + index % 2, hosts,
+                  random.Random(f"{options.seed}/{index}"), **shared)
                for index in range(options.vms)]
+        vms += [VmApart(f"{prefix}-{load.name}{index}", load, 2, hosts,
+                        random.Random(f"{options.seed}/heavy/{index}"), **shared)
+                for index, load in enumerate(HEAVY if options.heavy else ())]
         await asyncio.gather(*(vm.boot() for vm in vms))
-        watch = Watch(api, recorder, [disk.name for vm in vms for disk in vm.disks])
+        watch = Watch(api, recorder, [disk.name for vm in vms for disk in vm.disks], tenants)
         tasks.create_task(watch.run(stopping))
-        for vm in vms:
+        for vm in vms + [Tenant(name, hosts, random.Random(name), **shared) for name in tenants]:
             tasks.create_task(vm.run(stopping))
         if cluster:
             nemesis = Nemesis(cluster, api, watch, recorder, random.Random(options.seed))
@@ -32,3 +40,18 @@ async def run(options, api, recorder, cluster=None):
         stopping.set()
     await asyncio.gather(*(vm.read_back() for vm in vms))
     await watch.note_histories()
+    if options.heavy:
+        await _read_from_each_replica(vms, api, watch, recorder)
+
+
+async def _read_from_each_replica(vms, api, watch, recorder):
+    """Reads go to the target alone, so each node is drained in turn to pass the targets round."""
+    for node in await watch.nodes() * 2:
+        await watch.wait_healthy()
+        status, _ = await api.call("POST", f"/nodes/{node}/drain")
+        if status == 409:  # It hasn't yet heard that all is healthy.
+            continue
+        targets = await watch.wait_drained(node)
+        await asyncio.gather(*(vm.read_back() for vm in vms))
+        recorder.add("read_back", targets=targets)
+        await api.require("POST", f"/nodes/{node}/undrain")

@@ -6,15 +6,15 @@ Its attachment is turn 0, and each migration's destination is the next turn.
 import asyncio
 import contextlib
 
-from .guest import Disk, Guest
+from .guest import Guest
 from .payload import SECTOR
 
 
 class Vm:
-    def __init__(self, name, disks, hosts, rng, *, api, recorder, tasks, think_s):
-        self.name, self.rng, self.think_s = name, rng, think_s
+    def __init__(self, name, load, disks, hosts, rng, *, api, recorder, tasks, think_s):
+        self.name, self.load, self.rng, self.think_s = name, load, rng, think_s
         self.recorder, self.tasks = recorder, tasks
-        self.disks = [Disk(f"{name}-{index}", rng) for index in range(disks)]
+        self.disks = [load.disk(f"{name}-{index}", rng) for index in range(disks)]
         self._api, self._hosts = api, hosts
         self._host, self._last_host = rng.choice(hosts), None
         self._newest_turn = self._owning_turn = 0
@@ -37,7 +37,7 @@ class Vm:
         self._guest.may_write = True
         self._guest.start()
         while not stopping.is_set():
-            await asyncio.sleep(self.rng.choice((0, 0.3, 1, 2, 6)))
+            await asyncio.sleep(self.rng.choice(self.load.stays_s))
             await self._migrate()
         self._guest.stop()
         await self._guest.task

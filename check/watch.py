@@ -6,8 +6,9 @@ RECOVERY_S = 60
 
 
 class Watch:
-    def __init__(self, api, recorder, volumes):
-        self.volumes = volumes
+    def __init__(self, api, recorder, volumes, passing=()):
+        """The `passing` ones come and go. They must heal too, but have no history to judge."""
+        self.volumes, self._passing = volumes, passing
         self._api, self._recorder = api, recorder
 
     async def run(self, stopping):
@@ -21,11 +22,31 @@ class Watch:
         while True:
             views = await self._look_at_all()
             ailing = {name: view for name, view in views.items() if not _is_whole(view)}
+            for name in self._passing:
+                status, view = await self._api.attempt("GET", f"/volumes/{name}")
+                if status != 404 and not _is_whole(view):
+                    ailing[name] = view
             if not ailing:
                 return {name: view["epoch"] for name, view in views.items()}
             if self._recorder.now() > start + RECOVERY_S:
                 self._recorder.add("unhealed", start=start, volumes=ailing)
                 return None
+            await asyncio.sleep(0.2)
+
+    async def nodes(self):
+        views = (await self._look_at_all()).values()
+        return sorted({replica["node"] for view in views for replica in view["replicas"]})
+
+    async def wait_drained(self, node):
+        """Returns each volume's target, once none is this node."""
+        start = self._recorder.now()
+        while True:
+            targets = {name: view.get("target")
+                       for name, view in (await self._look_at_all()).items()}
+            if not {node, None} & set(targets.values()):
+                return targets
+            if self._recorder.now() > start + RECOVERY_S:
+                raise RuntimeError(f"{node} was drained, yet the targets are {targets}")
             await asyncio.sleep(0.2)
 
     async def note_histories(self):

@@ -13,6 +13,8 @@ NO_FLAPPING = "A fault changes a target at most once, and a glitch or a report n
 MOVES_END = "Every migration ends finished or aborted, and the API says which"
 RECOVERY = "The cluster heals by itself, and says what is wrong until then"
 COMPLETE = "The check ran to its end"
+ALL = (FRESH, ONE_OWNER, ONE_TARGET, TEN_SECONDS, SAFE_ABORT, WHOLE_VMS, UNDAMAGED, ATOMIC,
+       NO_ERRORS, NO_FLAPPING, MOVES_END, RECOVERY, COMPLETE)
 
 
 def show(io):

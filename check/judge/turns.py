@@ -42,7 +42,7 @@ class Turns:
                 self.of(io).note_claim(io.start, io.end, io.result == "ok")
         for call in record["call"]:
             turn = self.of(call)
-            if call.step in ("switch", "finish"):
+            if call.step in ("switch", "finish", "detach"):
                 turn.note_claim(call.start, call.end, call.ok)
             elif call.step == "abort" and call.ok:
                 turn.abort_sent, turn.abort_done = call.start, call.end

@@ -159,6 +159,13 @@ class Ownership(Story):
         self.read(10, 11, self.io("write", 3, 9), turn=1)
         self.expect(promises.ONE_OWNER)
 
+    def test_a_guest_is_acknowledged_after_its_detach(self):
+        self.call("detach", 3, 4)
+        self.io("write", 3, 3.5, "EPERM")
+        self.expect()
+        self.io("write", 5, 6)
+        self.expect(promises.ONE_OWNER)
+
     def test_the_owner_is_refused(self):
         self.io("write", 3, 4, "EPERM")
         self.expect(promises.NO_ERRORS)

@@ -1,0 +1,67 @@
+"""Volumes that are created, grown, detached and deleted while the faults go on.
+
+Each life is a VM of its own in the record, but all use one name in the API. So a new volume that
+shows anything of a deleted one fails, and so does a guest that writes after its detach.
+"""
+
+import asyncio
+import itertools
+
+from .guest import Guest
+from .loads import LIGHT, Disk
+from .payload import SECTOR
+
+FIRST_SECTORS = 1024
+
+
+class Tenant:
+    load = LIGHT
+
+    def __init__(self, name, hosts, rng, *, api, recorder, tasks, think_s):
+        self.rng, self.think_s, self.recorder, self.tasks = rng, think_s, recorder, tasks
+        self._api, self._hosts, self._in_api = api, hosts, name
+
+    async def run(self, stopping):
+        for life in itertools.count():
+            if stopping.is_set():
+                return
+            self.name = f"{self._in_api}-life-{life}"
+            self.disks = [Disk(self.name, self.rng)]
+            await self._live(self.disks[0], f"/volumes/{self._in_api}")
+
+    async def _live(self, disk, volume):
+        hosts = self.rng.choices(self._hosts, k=2)
+        for turn, host in enumerate(hosts):
+            self.recorder.add("turn", vm=self.name, turn=turn, host=host, style="attach")
+        await self._api.require(
+            "POST", "/volumes", {"name": self._in_api, "size_bytes": FIRST_SECTORS * SECTOR})
+        self.recorder.add("volume", name=disk.name, sectors=disk.sectors)
+        first = await self._attach(0, hosts[0])
+        await first.sweep("read", FIRST_SECTORS)
+        await first.sweep("write", FIRST_SECTORS)
+        await self._api.require("PATCH", volume, {"size_bytes": disk.sectors * SECTOR})
+        await first.sweep("read")
+        first.may_write = True
+        first.start()
+        await first.has_written.wait()
+        await asyncio.sleep(self.rng.uniform(0, 2))
+
+        start = self.recorder.now()
+        await self._api.require("DELETE", f"/attachments/{self._in_api}")
+        self.recorder.add("call", step="detach", vm=self.name, turn=1, start=start,
+                          end=self.recorder.now(), ok=True)
+        second = await self._attach(1, hosts[1])
+        second.may_write = True
+        second.start()
+        await asyncio.sleep(self.rng.uniform(0, 2))
+        for guest in (first, second):
+            guest.stop()
+            await guest.task
+        await Guest(self, 1, second.exports).sweep("read")
+        await self._api.require("DELETE", f"/attachments/{self._in_api}")
+        await self._api.require("DELETE", volume)
+
+    async def _attach(self, turn, host):
+        attachment = await self._api.require(
+            "POST", "/attachments", {"name": self._in_api, "host": host, "volumes": [self._in_api]})
+        return Guest(self, turn, {self.name: attachment["exports"][self._in_api]})
