@@ -33,6 +33,9 @@ pub const ADMISSIONS_PER_TURN: usize = 256;
 pub const CALLS_PER_TURN: usize = 256;
 pub const COUNTS_PER_TURN: usize = 32;
 pub const REPAIR_STEPS_PER_TURN: usize = 8;
+/// Among how many of a volume's requests a copy is looked for. An honest host has fewer in flight,
+/// and to miss one costs only a resend.
+pub const COPIES_SOUGHT_AMONG: usize = 1024;
 
 // Back-pressure.
 

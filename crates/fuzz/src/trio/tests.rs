@@ -1,6 +1,8 @@
 //! What a host could do to volumes that are not its own, with messages too long or too many for a
 //! fuzzer to come upon.
 
+use std::time::Instant;
+
 use baton_core::shard::Memory;
 use baton_proto::limits::FRAME_BYTES_MAX;
 
@@ -45,4 +47,25 @@ fn a_flood_of_claims_is_pushed_back() {
         trio.deliver(HOST, 0, request(false, claim.clone()));
     }
     panic!("the shard holds {} bytes, and takes more", trio.shards[0].buffered_bytes());
+}
+
+#[test]
+fn a_request_costs_no_more_for_the_flood_that_came_before_it() {
+    let claim = request(false, Record::Claim(GRANT));
+    let (tag, seen) = (u64::MAX, Stamp::default());
+    let inquiry = Request { tag, volume: NEIGHBOUR, seen, relay: false, op: Op::Inquire };
+    for message in [claim.clone(), Message::Request(inquiry)] {
+        let mut trio = Trio::new();
+        let [early, late] = [2_000, 40_000].map(|claims| {
+            (0..claims).for_each(|_| trio.deliver(HOST, 0, claim.clone()));
+            // The fastest of many, so that a busy machine doesn't matter.
+            let time = |_| {
+                let began = Instant::now();
+                (0..10).for_each(|_| trio.deliver(HOST, 0, message.clone()));
+                began.elapsed()
+            };
+            (0..50).map(time).min().unwrap()
+        });
+        assert!(late < 5 * early, "{message:?} took {early:?}, and then {late:?}");
+    }
 }

@@ -4,11 +4,13 @@ use baton_proto::{Party, ROUND_BITS};
 
 use super::Target;
 use crate::shard::context::Caller;
+use crate::shard::tuning::COPIES_SOUGHT_AMONG;
 
 impl Target {
     /// Whether the caller's request, or a copy of it, is sure to be answered.
     pub(super) fn holds(&self, caller: Caller) -> bool {
-        self.records().chain(self.queries.callers()).any(|held| is_copy(held, caller))
+        let queries = self.queries.callers().take(COPIES_SOUGHT_AMONG);
+        self.records().take(COPIES_SOUGHT_AMONG).chain(queries).any(|held| is_copy(held, caller))
     }
 
     /// Whether a record can be dropped, since an earlier copy's answer will do for both. That
@@ -17,7 +19,8 @@ impl Target {
     pub(super) fn holds_record_of(&self, caller: Caller) -> bool {
         // A host's numbers rise, so a new request is told at a glance.
         let not_earlier = |held: &Caller| held.tag >> ROUND_BITS >= caller.tag >> ROUND_BITS;
-        self.records().rev().take_while(not_earlier).any(|held| is_copy(held, caller))
+        let latest = self.records().rev().take(COPIES_SOUGHT_AMONG);
+        latest.take_while(not_earlier).any(|held| is_copy(held, caller))
     }
 
     fn records(&self) -> impl DoubleEndedIterator<Item = Caller> {

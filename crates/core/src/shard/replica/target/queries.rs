@@ -60,6 +60,8 @@ struct Query {
 
 #[derive(Default)]
 pub struct Queries {
+    /// Oldest first, so those that are not begun or not confirmed are at the end. Any host can add
+    /// to those by the thousand, so no request may cost a pass over them.
     pending: Vec<Query>,
     /// The last round begun, and when the last was begun that is still unanswered.
     round: u64,
@@ -181,19 +183,19 @@ impl Target {
         if self.queries.pending.is_empty() {
             return;
         }
-        if self.is_ready(group) && self.hand_over.is_none() {
-            for at in 0..self.queries.pending.len() {
-                if let Query { work: Work::NotBegun, question, .. } = self.queries.pending[at] {
-                    self.queries.pending[at].work = self.begin(cx, group, question);
-                }
-            }
+        let mut begun = self.queries.pending.partition_point(|q| !matches!(q.work, Work::NotBegun));
+        while begun < self.queries.pending.len() && self.may_begin(group) {
+            let question = self.queries.pending[begun].question;
+            self.queries.pending[begun].work = self.begin(cx, group, question);
+            begun += 1;
         }
         let confirmed = self.confirmed_round(group);
         if confirmed >= self.queries.round {
             self.queries.unanswered_since = None;
         }
-        let is_final = |q: &mut Query| q.round <= confirmed && matches!(q.work, Work::Done(_));
-        for query in self.queries.pending.extract_if(.., is_final) {
+        let standing = self.queries.pending[..begun].partition_point(|q| q.round <= confirmed);
+        let is_done = |query: &mut Query| matches!(query.work, Work::Done(_));
+        for query in self.queries.pending.extract_if(..standing, is_done) {
             cx.budget.pending_bytes -= query.weight;
             self.queries.are_stuck = false;
             if let Work::Done(answer) = query.work {
@@ -217,9 +219,11 @@ impl Target {
             (self.queries.pending, self.queries.unanswered_since) = (Vec::new(), None);
             return;
         }
-        for query in &mut self.queries.pending {
-            if let Work::Postponed = query.work {
-                query.work = Work::NotBegun;
+        for at in 0..self.queries.pending.len() {
+            if let Query { work: Work::Postponed, question, .. } = self.queries.pending[at]
+                && self.may_begin(group)
+            {
+                self.queries.pending[at].work = self.begin(cx, group, question);
             }
         }
         if self.confirmed_round(group) < self.queries.round {
@@ -249,6 +253,10 @@ impl Target {
         let rounds = group.fellows().map(|fellow| confirmed(fellow.id));
         let stands = |round: &u64| group.has_majority(|fellow| confirmed(fellow.id) >= *round);
         rounds.filter(stands).max().unwrap_or(0)
+    }
+
+    fn may_begin(&self, group: &Group) -> bool {
+        self.is_ready(group) && self.hand_over.is_none()
     }
 
     fn begin(&self, cx: &mut Context, group: &Group, question: Question) -> Work {
