@@ -24,7 +24,7 @@ pub struct Lane<K> {
     line: BinaryHeap<Reverse<(u64, u64, VolumeId)>>,
     arrivals: u64,
     /// The start of the last volume called: how many bytes one that never paused would have sent.
-    clock: u64,
+    pub clock: u64,
     /// Rises with each beat that finds a line, and falls with each that finds none.
     strain: u32,
 }

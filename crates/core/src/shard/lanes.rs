@@ -17,11 +17,14 @@ pub struct Lanes {
     all: BTreeMap<ShardId, PeerLane>,
     /// Those that may have both a line and room.
     moving: Vec<ShardId>,
+    /// The furthest that any lane's clock has come. Places outlive a lane, and one that was ahead of
+    /// the next lane's clock would stand last in line until the rest had sent as much.
+    clock: u64,
 }
 
 impl Lanes {
     pub fn new(bounds: Bounds) -> Self {
-        Self { bounds, all: BTreeMap::new(), moving: Vec::new() }
+        Self { bounds, all: BTreeMap::new(), moving: Vec::new(), clock: 0 }
     }
 
     pub fn get(&self, shard: ShardId) -> Option<&PeerLane> {
@@ -29,7 +32,11 @@ impl Lanes {
     }
 
     pub fn open(&mut self, shard: ShardId) -> &mut PeerLane {
-        self.all.entry(shard).or_insert_with(|| Lane::new(self.bounds))
+        self.all.entry(shard).or_insert_with(|| {
+            let mut lane = Lane::new(self.bounds);
+            lane.clock = self.clock;
+            lane
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PeerLane> {
@@ -63,6 +70,7 @@ impl Lanes {
     /// A replica may drop an append, or never answer it. That must not close the lane to the rest,
     /// so a later beat's echo is taken for the answer, once the real one is long overdue.
     pub fn tick(&mut self, now: Time, peers: &Peers) {
+        self.clock = self.iter().map(|lane| lane.clock).fold(self.clock, u64::max);
         self.all.retain(|_, lane| lane.tick(now));
         for shard in self.all.keys().copied().collect::<Vec<_>>() {
             self.make_room(shard, |lane| match peers.echoed(shard) {
@@ -78,5 +86,40 @@ impl Lanes {
         if lane.has_line() && !self.moving.contains(&shard) {
             self.moving.push(shard);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::NodeId;
+
+    use super::*;
+    use crate::shard::Memory;
+    use crate::shard::lane::Place;
+
+    const PEER: ShardId = ShardId { node: NodeId(1), index: 0 };
+
+    /// Returns whether the volume was the next to be called, this many times in a row.
+    fn send(lanes: &mut Lanes, volume: VolumeId, place: &mut Place, times: usize) -> bool {
+        let lane = lanes.open(PEER);
+        (0..times).all(|_| {
+            lane.ask(volume, place, false);
+            let is_called = lane.call_next() == Some(volume);
+            lane.note_sent(Time(0), place, (volume, 1), 4096, 1);
+            is_called
+        })
+    }
+
+    #[test]
+    fn a_volume_is_not_kept_last_in_line_for_what_it_sent_in_an_earlier_jam() {
+        let mut lanes = Lanes::new(Memory::DEFAULT.peer_window());
+        let (mut earlier, mut later) = (Place::default(), Place::default());
+        assert!(send(&mut lanes, VolumeId(1), &mut earlier, 1000));
+        lanes.forget(PEER);
+        lanes.tick(Time(60_000_000), &Peers::default());
+        assert!(lanes.get(PEER).is_none());
+
+        lanes.open(PEER).ask(VolumeId(1), &mut earlier, false);
+        assert!(!send(&mut lanes, VolumeId(2), &mut later, 3), "the other had no turn");
     }
 }
