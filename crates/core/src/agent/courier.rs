@@ -15,7 +15,7 @@ use baton_proto::{Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHT_WINDOW, FLIGHTS_MIN, PATIENCE, REQUEST_BYTES, TICK};
+use super::limits::{FLIGHT_WINDOW, FLIGHTS_MIN, PATIENCE, READ_QUEUES_FOR, REQUEST_BYTES, TICK};
 use super::route::{Leg, Route};
 use crate::window::Window;
 
@@ -27,6 +27,12 @@ pub struct Flight<T> {
     pub is_resent: bool,
     /// When it was last sent.
     sent_at: Time,
+}
+
+impl<T> Flight<T> {
+    fn is_record(&self) -> bool {
+        matches!(self.op, Op::Commit(_))
+    }
 }
 
 pub struct Courier<T> {
@@ -109,7 +115,7 @@ impl<T> Courier<T> {
             self.is_overdue = self.front_is_overdue(cx.now);
             if cx.now - self.oldest.1.max(self.round_began_at) >= PATIENCE {
                 self.oldest.1 = cx.now;
-                self.send(cx, leg, oldest, Op::Inquire);
+                self.inquire(cx, leg);
                 // The target may be the last to hear that it has been replaced.
                 self.route.locate_now(cx);
             }
@@ -170,7 +176,22 @@ impl<T> Courier<T> {
 
     fn front_is_overdue(&self, now: Time) -> bool {
         let sent = self.flights.front().filter(|flight| flight.number < self.unsent);
-        sent.is_some_and(|flight| now - flight.sent_at > FLIGHT_WINDOW.late_after)
+        sent.is_some_and(|flight| {
+            let waited = now - flight.sent_at;
+            waited > FLIGHT_WINDOW.late_after && (flight.is_record() || waited < READ_QUEUES_FOR)
+        })
+    }
+
+    /// A read may be held for as long as a replica is away, and must not hide a loss behind it.
+    fn inquire(&self, cx: &mut Context, leg: Leg) {
+        for flight in &self.flights {
+            if cx.now - flight.sent_at >= PATIENCE {
+                self.send(cx, leg, flight.number, Op::Inquire);
+            }
+            if flight.is_record() {
+                break;
+            }
+        }
     }
 
     fn doubt(&mut self) {

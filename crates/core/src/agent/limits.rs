@@ -54,6 +54,10 @@ pub const PATIENCE: Duration = Duration::from_secs(1);
 /// A request that has waited this long, as a huge one may, is urged on.
 pub const URGE_AFTER: Duration = Duration::from_secs(4);
 
+/// A read that takes longer is in no queue that sending less would shorten. It waits for the replica
+/// that has its block, and the rest of the disk need not.
+pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);
+
 /// How often a read whose data fails its checksums is tried.
 pub const READ_TRIES_MAX: u8 = 3;
 /// The shards remembered for a volume: its members, and those heard of while they move.

@@ -267,6 +267,25 @@ fn a_read_waits_for_the_one_replica_that_still_has_its_block() {
 }
 
 #[test]
+fn reads_that_wait_for_a_replica_do_not_stop_the_rest_of_their_disk() {
+    tell(|world| {
+        world.request(Verb::Write, LEAD, 512..1024);
+        rest(world)?;
+        world.inflict(Fault::Kill(2), ms(15_000));
+        world.spoil(&[TARGET, 1], LEAD, 800);
+        let answered = world.answered();
+        (0..4).for_each(|_| world.request(Verb::Read, LEAD, 768..896));
+        world.run_for(ms(500))?;
+        world.request(Verb::Write, LEAD, 0..8);
+        wait(world, ms(10_000), "the write is answered", |world| world.answered() > answered)?;
+        world.offer(Verb::Read, LEAD, 0..8);
+        world.run_for(ms(100))?;
+        assert_eq!(world.answered(), answered + 2);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_block_with_no_good_copy_is_refused_until_it_is_written_again() {
     tell(|world| {
         world.request(Verb::Write, LEAD, 800..816);

@@ -135,6 +135,18 @@ fn a_write_is_sent_again_only_once_its_target_says_that_it_lacks_it() {
 }
 
 #[test]
+fn a_read_that_the_target_holds_does_not_hide_a_write_that_it_has_dropped() {
+    let mut story = Story::owner(1);
+    story.submit(1, Io::Read { offset: 0, length: 4 * KIB });
+    let write = story.write(1, 4 * KIB, 4 * KIB, 1);
+    let held = story.lose_all()[0].1.tag;
+    story.wait_ms(1100);
+    story.wire.retain(|(_, request)| request.tag != held);
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
 fn many_requests_turned_away_together_are_resent_once() {
     let mut story = Story::owner(1);
     (0..100).for_each(|byte| _ = story.write(1, 0, 4 * KIB, byte));
