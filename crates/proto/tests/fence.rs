@@ -134,7 +134,8 @@ fn a_resend_from_five_owners_ago_is_told_that_nobody_knows_whether_it_landed() {
         begin(&mut volume, grant("b", later));
         volume.claim(grant("b", later));
         assert_eq!(volume.write(write(first, 0)), outcome);
-        assert!(matches!(volume.write(write(first, 1)), Fenced | Forgotten));
+        let never_landed = if outcome == Repeated { Fenced } else { Forgotten };
+        assert_eq!(volume.write(write(first, 1)), never_landed);
     }
 }
 
