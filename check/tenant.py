@@ -26,8 +26,14 @@ class Tenant:
             if stopping.is_set():
                 return
             self.name = f"{self._in_api}-life-{life}"
-            self.disks = [Disk(self.name, self.rng)]
-            await self._live(self.disks[0], f"/volumes/{self._in_api}")
+            self.disks, self._guests = [Disk(self.name, self.rng)], []
+            try:
+                await self._live(self.disks[0], f"/volumes/{self._in_api}")
+            except RuntimeError as refusal:  # The run has failed, but may have more to find.
+                self.recorder.add("cut_short", error=f"{self.name}: {refusal}")
+                for guest in self._guests:
+                    guest.stop()
+                return
 
     async def _live(self, disk, volume):
         hosts = self.rng.choices(self._hosts, k=2)
@@ -54,7 +60,7 @@ class Tenant:
         second.may_write = True
         second.start()
         await asyncio.sleep(self.rng.uniform(0, 2))
-        for guest in (first, second):
+        for guest in self._guests:
             guest.stop()
             await guest.task
         await Guest(self, 1, second.exports).sweep("read")
@@ -64,4 +70,5 @@ class Tenant:
     async def _attach(self, turn, host):
         attachment = await self._api.require(
             "POST", "/attachments", {"name": self._in_api, "host": host, "volumes": [self._in_api]})
-        return Guest(self, turn, {self.name: attachment["exports"][self._in_api]})
+        self._guests.append(Guest(self, turn, {self.name: attachment["exports"][self._in_api]}))
+        return self._guests[-1]
