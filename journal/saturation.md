@@ -18,7 +18,8 @@ clear.** A host resent all that it had in flight after 1 to 4 s, and the target 
   real doubt brings. The first copy keeps its own caller, which is what
   [an earlier attempt](bugs-the-simulator-found.md) got wrong.
 - **Chosen: no resend on a timer.** After a second the host sends `Inquire`, which has no payload. A
-  target that holds the request says nothing. Otherwise it says `Route`, and the host resends.
+  target that holds the request says nothing. Otherwise it says `Route`, and the host resends. It
+  asks about the oldest write and each read ahead of it, since a read may be held for long.
 
 ## Every limit was in bytes
 
@@ -85,6 +86,10 @@ longer one would break P4 for a VM with 32 writes queued.
 
 - A write that the agent took 4 s ago is urged on, and stops pausing. What is still in the VM can't be
   seen, so a queue of more than about 36 can pass 10 s if the longest pauses last that long.
+- Each piece pauses by itself, so writes of 1 MiB at first got 12 answers in 10 s, and none waited the
+  4 s. One of several pieces is now urged after a second. That gave 37, and half a second 38, of the 40
+  promised. An urged writer may now also have two writes uncommitted, and gets 45. What that costs its
+  neighbours was not measured.
 - If 2 s of the longest pauses shorten no flush, and nothing backs up, the disks are just slow, and the
   pauses end.
 - At first any flush over 6 ms led to long pauses. On a disk that is merely noisy that could have held

@@ -51,8 +51,12 @@ pub const LOCATE_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// How long a reachable target may sit on the oldest request before it is asked about it.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 
-/// A request that has waited this long, as a huge one may, is urged on.
-pub const URGE_AFTER: Duration = Duration::from_secs(4);
+/// How long a write may wait before it is urged on. Each piece pauses by itself, so a VM's queue of
+/// longer writes would move too slowly for P4, though none had waited long since it was taken.
+pub fn urge_after(data_bytes: u64) -> Duration {
+    let is_one_piece = data_bytes <= IO_BLOCKS_MAX * BLOCK_BYTES as u64;
+    Duration::from_secs(if is_one_piece { 4 } else { 1 })
+}
 
 /// A read that takes longer is in no queue that sending less would shorten. It waits for the replica
 /// that has its block, and the rest of the disk need not.

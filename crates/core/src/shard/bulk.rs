@@ -108,6 +108,7 @@ impl Writer {
         uncommitted_bytes >= BULK_WINDOW_BYTES
             && self.usual_bytes >= BULK_BYTES
             && pace.has_neighbours(now)
+            && now >= self.urged_until
     }
 
     pub fn urge(&mut self, now: Time) {

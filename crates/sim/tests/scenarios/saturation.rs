@@ -112,6 +112,7 @@ fn disks_that_cannot_keep_up_are_kept_full_of_useful_work() {
 struct Latencies {
     small: Vec<Duration>,
     bulk: Vec<Duration>,
+    lead: Vec<Duration>,
 }
 
 fn p99(sorted: &[Duration]) -> Duration {
@@ -120,10 +121,19 @@ fn p99(sorted: &[Duration]) -> Duration {
 
 /// One disk's share of the drain: 29 MB/s of small writes, and 21 MB/s from twenty logs.
 fn write_beside_logs(world: &mut World, span: Duration) -> Verdict<Latencies> {
+    write_beside_logs_and(world, span, |_| {})
+}
+
+fn write_beside_logs_and(
+    world: &mut World,
+    span: Duration,
+    each_ms: impl Fn(&mut World),
+) -> Verdict<Latencies> {
     let (volumes, mut dice, end) = (world.volumes(), Dice::new(2), world.now() + span);
     let (logs, databases) = volumes.split_at(20);
     world.take_latencies();
     while world.now() < end {
+        each_ms(world);
         for _ in 0..4 {
             let (first, sectors) = (dice.below(700) * 8, dice.pick(&[8, 8, 8, 16, 32]));
             world.offer(Verb::Write, dice.pick(databases), first..first + sectors);
@@ -140,7 +150,7 @@ fn write_beside_logs(world: &mut World, span: Duration) -> Verdict<Latencies> {
         let own = latencies.iter().filter(|(volume, _)| class.contains(volume));
         own.map(|&(_, took)| took).collect()
     };
-    Ok(Latencies { small: of(databases), bulk: of(logs) })
+    Ok(Latencies { small: of(databases), bulk: of(logs), lead: of(&[LEAD]) })
 }
 
 fn limit_disks(world: &mut World, bytes_per_s: u64) {
@@ -153,7 +163,7 @@ fn on_disks_that_are_just_too_slow_bulk_writers_wait_and_small_writes_do_not() -
     let mut world = cluster()?;
     limit_disks(&mut world, 46 * MB);
     write_beside_logs(&mut world, ms(2000))?;
-    let Latencies { small, bulk } = write_beside_logs(&mut world, ms(4000))?;
+    let Latencies { small, bulk, .. } = write_beside_logs(&mut world, ms(4000))?;
     let (median, tail) = (small[small.len() / 2], p99(&small));
     println!("{} small writes: {median:?}, {tail:?}; {} large", small.len(), bulk.len());
     assert!(small.len() > 15_800 && median < ms(30) && tail < ms(120));
@@ -165,17 +175,41 @@ fn on_disks_that_are_just_too_slow_bulk_writers_wait_and_small_writes_do_not() -
     Ok(())
 }
 
-#[test]
-fn a_huge_write_stops_pausing_in_time() -> Verdict {
+/// Sixty pieces in all, which would take 15 s if each paused.
+fn longest_stall_of(writes: u64) -> Verdict<Duration> {
     let mut world = cluster()?;
     limit_disks(&mut world, 46 * MB);
     write_beside_logs(&mut world, ms(1000))?;
-    // Sixty pieces, which would take 15 s if each paused.
-    (0..5).for_each(|_| world.request(Verb::Write, LEAD, 0..3 * 2048));
+    (0..writes).for_each(|_| world.request(Verb::Write, LEAD, 0..60 * 512 / writes));
     world.take_longest_stall();
     write_beside_logs(&mut world, ms(8000))?;
-    let stall = world.take_longest_stall();
+    Ok(world.take_longest_stall())
+}
+
+#[test]
+fn a_long_queue_of_writes_stops_pausing_in_time() -> Verdict {
+    let stall = longest_stall_of(60)?;
     assert!((ms(4000)..ms(7500)).contains(&stall), "it took {stall:?}");
+    Ok(())
+}
+
+#[test]
+fn a_huge_write_stops_pausing_in_time() -> Verdict {
+    let stall = longest_stall_of(5)?;
+    assert!((ms(1000)..ms(4000)).contains(&stall), "it took {stall:?}");
+    Ok(())
+}
+
+/// The agent takes so few of them that none has waited long there, whatever it has in the VM.
+#[test]
+fn writes_of_several_pieces_go_fast_enough_for_a_queue_of_32() -> Verdict {
+    let mut world = cluster()?;
+    limit_disks(&mut world, 46 * MB);
+    write_beside_logs(&mut world, ms(2000))?;
+    let copy = |world: &mut World| world.offer(Verb::Write, LEAD, 0..2048);
+    let answered = write_beside_logs_and(&mut world, ms(10_000), copy)?.lead.len();
+    println!("{answered} writes of 1 MiB in 10 s");
+    assert!(answered >= 40);
     Ok(())
 }
 

@@ -17,7 +17,7 @@ use self::session::Session;
 use self::writes::Write;
 use super::courier::Courier;
 use super::job::{JobKey, Jobs};
-use super::limits::{IO_BYTES_MAX, SECTOR_BYTES, URGE_AFTER};
+use super::limits::{IO_BYTES_MAX, SECTOR_BYTES, urge_after};
 use super::piece;
 use super::route::{LOCATE_TAG, Route};
 use super::throttle::Throttle;
@@ -160,7 +160,8 @@ impl Disk {
         }
         let oldest = self.courier.flights().next().map(|flight| &flight.errand);
         if let Some(&Errand::Write(job)) = oldest
-            && cx.now - self.jobs.get(job).issued_at >= URGE_AFTER
+            && let job = self.jobs.get(job)
+            && cx.now - job.issued_at >= urge_after(job.data_bytes)
         {
             self.courier.urge(cx);
         }
