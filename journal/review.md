@@ -49,6 +49,30 @@ Each has a test that was seen to fail without its fix.
 - Two lost replicas that return together after a salvage have a majority of the old history until the
   new target reaches them. It then replaces both, and an agent that has heard of it ignores them.
 
+## Lanes, windows and the end of timed resends
+
+A second reading of these found no wrong answer, and four ways to wait too long. Each has a test that
+was seen to fail without its fix.
+
+1. **Any host could stall a shard.** Its claims wait as queries, and each request walked them all: 3 µs
+   after 2,000, and 97 µs after 42,000. So did each `Inquire`. Now only queries that are begun and
+   confirmed are walked, and a copy is sought among 1,024 requests at most.
+2. **Reads that waited for an absent replica stopped their whole disk.** They counted as overdue, which
+   shut the window. And only the oldest request was asked about, so a write dropped behind one was
+   never sent again.
+3. **A volume could stand last in line for an old jam.** An idle lane is dropped, and the next one's
+   clock began at zero, behind the places that volumes had kept. Only a unit test shows it: a story of
+   two jams passed without the fix, and was not kept.
+4. **Writes of 1 MiB got one answer a second** while bulk writers paused, not the promised four. See
+   [saturation.md](saturation.md).
+
+Seen by reading, and left:
+
+- Held reads still take room in their disk's window, so 512 KiB of them stop it, or less if it was narrow.
+- A copy that is dropped for its original leaves that with an old tag. If the answer is then not final,
+  the host ignores it, and finds out only by its next `Inquire`, a second later.
+- A stranger's queries still count against the shard's memory until they are confirmed.
+
 ## The store
 
 All of `crates/store` was read against its contract. Each of these had a test that failed first.
