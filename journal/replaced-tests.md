@@ -65,9 +65,9 @@ The rest are as strict as before:
   injects, and the stories that do inject them count each. It has two new rules. `drain` waits for more.
 - **The swarm** has three new acts, so old seeds take other paths, as after any change. Where it grows
   volumes, they start at under one extent, and deleted ones are not read back. The first VM's always are.
-- **The starved nodes** keep their assertions through a longer pause, and **the longest bulk pause** is
-  looked for five beats later, since it now builds up more slowly on purpose.
-- **The story of a forgotten owner** is new, and the wiretap holds `Forgotten` to the rules for `Fenced`.
+- **The starved nodes** keep their assertions through a longer pause, and fail without the slack.
+- **The longest bulk pause** is looked for five beats later, since it now builds up more slowly on purpose.
+- **The story of a forgotten owner** fails without its fix. The wiretap judges `Forgotten` as it does `Fenced`.
 - **A stranger's records** must now be refused outside the log. The test of deployment checks each config
   after its certificates exist. No workload and no rule of the benchmark's checker was changed.
 
