@@ -34,9 +34,7 @@ use rustc_hash::FxHashMap;
 use self::attachment::Attachment;
 use self::disk::Disk;
 pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
-use self::limits::{
-    AGENT_WINDOW_BYTES, FLIGHTS_MIN, STALL, TIDY_INTERVAL, UNEXPORTED_MAX, WINDOWS_TAKEN_MAX,
-};
+use self::limits::{AGENT_WINDOW_BYTES, STALL, TIDY_INTERVAL, UNEXPORTED_MAX};
 pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
 use self::paths::Paths;
 pub use self::targets::TargetRow;
@@ -139,11 +137,8 @@ impl Agent {
     /// Nor may it take much more than its target is answering promptly.
     pub fn accepts(&self, key: DiskKey) -> bool {
         let free_bytes = AGENT_WINDOW_BYTES.saturating_sub(self.cx.stats.window_bytes);
-        self.disk(key).is_none_or(|disk| {
-            let prompt_bytes = WINDOWS_TAKEN_MAX * disk.courier.window_bytes();
-            let bytes = disk.jobs.window_bytes();
-            bytes <= free_bytes / 2 && (bytes <= prompt_bytes || disk.jobs.count() < FLIGHTS_MIN)
-        })
+        self.disk(key)
+            .is_none_or(|disk| disk.jobs.window_bytes() <= free_bytes / 2 && !disk.is_full())
     }
 
     /// Starts an I/O, which ends in one [`Event::Done`] with this `id`.

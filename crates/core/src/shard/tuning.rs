@@ -148,7 +148,7 @@ pub const LONG_FOR_BEATS: u32 = 3;
 /// Only flushes longer than this bring long pauses. A write waits for up to two, and a VM with 32
 /// in flight can then just keep up 1,200 a second.
 pub const RUNAWAY_FLUSH_US: u32 = 13_000;
-/// Even with the longest, a VM that has 32 writes queued gets the last answered within P4's 10 s.
+/// The longest is safe for P4 only because a host urges its writes on once they have waited.
 pub const BULK_PAUSE: RangeInclusive<Duration> = ms(1)..=ms(250);
 /// A host repeats its urging a little more often than this.
 pub const URGED_FOR: Duration = ms(1200);

@@ -17,7 +17,8 @@ use self::session::Session;
 use self::writes::Write;
 use super::courier::Courier;
 use super::job::{JobKey, Jobs};
-use super::limits::{IO_BYTES_MAX, SECTOR_BYTES, urge_after};
+use super::limits::{FLIGHTS_MIN, IO_BYTES_MAX, PATIENCE, SECTOR_BYTES};
+use super::limits::{WINDOWS_TAKEN_MAX, urge_after};
 use super::piece;
 use super::route::{LOCATE_TAG, Route};
 use super::throttle::Throttle;
@@ -57,6 +58,8 @@ pub struct Disk {
     /// Blocks that are being read in order to write part of them.
     widening: Vec<u32>,
     pub courier: Courier<Errand>,
+    /// The latest spell in which it filled up again and again, so that its VM may have a queue.
+    full_during: Range<Time>,
 }
 
 impl Disk {
@@ -75,6 +78,7 @@ impl Disk {
             reads_go_first: true,
             widening: Vec::new(),
             courier: Courier::new(cx, Route::new(volume.id, &volume.shards)),
+            full_during: cx.now..cx.now,
         };
         disk.send_open(None);
         disk
@@ -126,6 +130,23 @@ impl Disk {
             Some(bytes) => self.throttled.push_back((self.jobs.add(cx, id, bytes, data_bytes), io)),
             None => cx.events.push_back(Event::Done { id, result: Err(IoError::Invalid) }),
         }
+        if self.is_full() {
+            let Range { start, end } = self.full_during;
+            self.full_during = (if cx.now - end < PATIENCE { start } else { cx.now })..cx.now;
+        }
+    }
+
+    /// Whether it has taken all that it could answer in time.
+    pub fn is_full(&self) -> bool {
+        self.jobs.window_bytes() > WINDOWS_TAKEN_MAX * self.courier.window_bytes()
+            && self.jobs.count() >= FLIGHTS_MIN
+    }
+
+    /// Since when a request may have waited. One that is still in the VM can't be seen, but it is
+    /// no older than the spell that has kept it there.
+    fn waiting_since(&mut self, now: Time, oldest: JobKey) -> Time {
+        let (taken_at, Range { start, end }) = (self.jobs.get(oldest).issued_at, &self.full_during);
+        if now - *end < PATIENCE { taken_at.min(*start) } else { taken_at }
     }
 
     /// Cuts up the jobs that the throttle allows, and says when it will allow the next.
@@ -160,8 +181,7 @@ impl Disk {
         }
         let oldest = self.courier.flights().next().map(|flight| &flight.errand);
         if let Some(&Errand::Write(job)) = oldest
-            && let job = self.jobs.get(job)
-            && cx.now - job.issued_at >= urge_after(job.data_bytes)
+            && cx.now - self.waiting_since(cx.now, job) >= urge_after(self.jobs.get(job).data_bytes)
         {
             self.courier.urge(cx);
         }

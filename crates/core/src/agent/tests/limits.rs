@@ -100,3 +100,18 @@ fn a_disk_takes_little_from_its_vm_while_answers_are_late_and_more_once_they_are
     }
     assert!(fill(&mut story) > 8 * MIB);
 }
+
+#[test]
+fn a_queue_that_stays_in_the_vm_is_urged_on_though_each_write_is_answered_in_good_time() {
+    let mut story = Story::owner(1);
+    let urged = (1..=40).find(|_| {
+        while story.agent.accepts(key(1)) {
+            story.write(1, 0, 256 * KIB, 1);
+        }
+        story.wait_ms(250);
+        let is_urged = story.payloads().iter().any(|sent| sent.ends_with("urge"));
+        story.serve_all();
+        is_urged
+    });
+    assert!(matches!(urged, Some(16..=20)), "{urged:?}");
+}
