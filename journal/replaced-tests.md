@@ -71,8 +71,9 @@ The rest are as strict as before:
 - **A stranger's records** must now be refused outside the log. The test of deployment checks each config
   after its certificates exist. No workload and no rule of the benchmark's checker was changed.
 
-## Later, and not yet checked by anyone else
+## Later still
 
 `a_huge_write_stops_pausing_in_time` demanded 4 to 7.5 s of sixty pieces in five writes, the 4 s being
 when a write was urged. Such writes are now urged after a second, so it demands 1 to 4 s. The old
-limits are kept by a second test, of the same sixty pieces as sixty writes.
+limits are kept by a second test, of the same sixty pieces as sixty writes. Checked by someone who did not
+write it: the faults and the load are the same, and each upper limit is as tight or tighter.

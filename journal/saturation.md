@@ -84,8 +84,10 @@ We wanted a p99 of 20 ms at three quarters of the load, and **missed it**. One l
 disk 5 ms, which is some of that. And the longest pause, 250 ms, cuts only half of the logs' bytes. A
 longer one would break P4 for a VM with 32 writes queued.
 
-- A write that the agent took 4 s ago is urged on, and stops pausing. What is still in the VM can't be
-  seen, so a queue of more than about 36 can pass 10 s if the longest pauses last that long.
+- A write that the agent took 4 s ago is urged on, and stops pausing. At first that was all, and a queue
+  of more than about 36, still in the VM, could pass 10 s unseen: the independent check saw 9.7. Such a
+  request is no older than the spell in which its disk has been full, so that spell's start now counts.
+  A longest pause of 32 ms would have been simpler, but the small writes' story failed with it.
 - Each piece pauses by itself, so writes of 1 MiB at first got 12 answers in 10 s, and none waited the
   4 s. One of several pieces is now urged after a second. That gave 37, and half a second 38, of the 40
   promised. An urged writer may now also have two writes uncommitted, and gets 45. What that costs its
