@@ -77,3 +77,8 @@ The rest are as strict as before:
 when a write was urged. Such writes are now urged after a second, so it demands 1 to 4 s. The old
 limits are kept by a second test, of the same sixty pieces as sixty writes. Checked by someone who did not
 write it: the faults and the load are the same, and each upper limit is as tight or tighter.
+
+**The wiretap and `Inquire`.** Seed 179924 said that a deposed target had served an inquiry. It had
+answered the write that the inquiry asked about, which has the same tag and was sent before the next
+epoch served anyone. The wiretap had let the inquiry take the write's place, and so also skipped its
+checks of that write's entry. It now ignores inquiries. The seed is kept.
