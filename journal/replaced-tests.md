@@ -82,3 +82,4 @@ write it: the faults and the load are the same, and each upper limit is as tight
 answered the write that the inquiry asked about, which has the same tag and was sent before the next
 epoch served anyone. The wiretap had let the inquiry take the write's place, and so also skipped its
 checks of that write's entry. It now ignores inquiries. The seed is kept.
+Someone who did not write it checked the trace and the change, and agreed.
