@@ -2,8 +2,8 @@
 
 [`check/`](../check) was written from the brief, the documents and the binary alone. Its README lists
 the promises, how each is checked, and what is left out. This page lists the runs with faults,
-failures included. The load is light, one or two thousand requests a second on 15 volumes, so they say
-nothing of overload.
+failures included. Until [the last section](#under-heavy-load) the load is light, one or two thousand
+requests a second on 15 volumes.
 
 ## Runs
 
@@ -58,3 +58,47 @@ withdrawal of a change to resends. The same check, unchanged, then passed on c92
 (seeds 41 and 42, five minutes each). It passed again once the store wrote nothing ahead (seeds 43
 and 44, four minutes each). After the last fix, to hand-overs, it ran only for the minute that
 `make test` gives it. The runs on separate machines and the 30-minute run were not repeated.
+
+## Under heavy load
+
+A second reader, again without the source, listed the promises afresh. Nothing had checked deep queues,
+large writes among small ones, old data under the reuse of space, the followers' copies, a volume's
+life from creation to deletion, or the grace time. `--heavy` adds these, and loosens nothing.
+
+Both runs are of **7e2c773**, on four nodes of two shards and 3 GiB, with 780 MiB of live data.
+
+| | One machine | Six machines, with TLS |
+| --- | --- | --- |
+| Seed, minutes | 34868, 30 | 52817, 15 |
+| Faults | 121, of all 29 kinds | Power lost on one node (4 times), on all nodes at once (9), on the controller (2); 9 partitions; 2 nodes destroyed, and one of them replaced |
+| Requests; writes acknowledged | 9,017,507; 119.3 GiB | 5,066,227; 63.5 GiB |
+| Moves; writes by fenced zombies | 5,769; 69,176 | 3,106; 38,216 |
+| Volumes created and deleted | 425 | 297 |
+| Replicas read back whole, of 81 | 76 | 78 |
+| P1, P2, P3, P5, P6, P7, one target, atomic blocks | Held | Held |
+| P4's 10 s; the longest stall | Held; 6.8 s | Held; 4.5 s |
+| No error for an owner; no flapping; healing | Held | Held; no error, and healthy at the end (the rest isn't judged here) |
+| Calls end within 10 s | Held | **Broken once:** 15.6 s |
+| Verdict | Passed | **Failed,** on that call |
+
+The one machine had its data on a real disk, which it shared, like its cores, with builds and tests.
+
+**The slow call** was a detach. Its volume had been created while one node was cut off. A second later
+all nodes lost power, and for 15 s only that node and one other were back. A volume's third replica is
+set up by a working target, so this volume had no majority, though two of its three nodes were up. On
+one machine the same steps held its writes too. The promises now name this limit. The run was neither
+repeated nor judged again.
+
+**Large writes waited for seconds.** A two-minute trial of an earlier build, in memory on busy cores,
+kept deep queues of large writes waiting for up to 9.7 s, and all that was behind them. The pause for
+bulk writers was at its cap, at times with no node down. 7e2c773 urges such queues on. The longest
+stalls are still theirs.
+
+**Catching up is slow under hot writes.** After 11 s away, a node's volumes of 48 MiB took up to 40 s to
+be current. On separate machines one was still catching up 87 s after its node was back, and for part
+of that time `baton status` listed nothing as degraded. No promise sets a time, but a second fault
+meanwhile finds one copy fewer. This is not fixed.
+
+**Not covered:** scale, overload that lasts, full disks, a drive's volatile cache, etcd, and the rest of
+the list in the check's README. The judge also still fails the EIO that the promises now allow for a
+write resent after five later owners.
