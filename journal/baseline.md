@@ -60,3 +60,9 @@ An experiment on 678dfde asked whether writing zeros ahead is to blame, with a d
 
 The device slowed in all five. With nothing written ahead, the first 23 seconds had a p99 of 5 to
 13 ms. So writing ahead seems to make matters worse on this disk, but it is not the whole cause.
+
+## Against 3f9e49f
+
+We have since tested the disk alone, and changed the store to suit: see [young-segments.md](young-segments.md).
+In turns, the median write p99 fell from 16.2 s to 1.4 s, and IOPS per busy core from 3,165 to 2,434.
+[PERFORMANCE.md](../docs/PERFORMANCE.md) has every run.

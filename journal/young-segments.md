@@ -64,4 +64,4 @@ It is not enough by itself. A slow spell in mid-run cost the drain 1.3 to 2.6 s,
 of 8, 16 and 28 segments a shard could not be told apart in that noise, so it stays at the
 checkpoint's interval, 16. In a slow spell commits grow to 100 ms. That starves the hot disks, which
 have only 32 requests in flight, and theirs are the very writes that the ring would absorb. The answer
-to that is to have bulk writers wait instead.
+to that is [to have bulk writers wait instead](saturation.md).
