@@ -59,3 +59,8 @@ index that it lacks, and it stops rather than serve.
 Bursts lie within a class's `iops`, so that the drain offers the 20,000 that its classes add up to.
 Sequential requests wrap within the working set: taken literally, the logs class would walk out of its
 8 MiB at once, and `fresh_share` would mean nothing. The rest is in `docs/BENCHMARK.md`.
+
+**A request dropped during the fill was excused.** `a_dropped_request_is_caught` failed once: the planted
+bug struck in the fill, as it does in one run of nine. The run then never learnt the volume's replicas, and
+the checker took none for no majority. It ended as incomplete, with no violation. Time with no fault now
+always counts. The test is unchanged.

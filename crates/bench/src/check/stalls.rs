@@ -64,7 +64,8 @@ fn longest_unexcused(
     let (mut longest, mut since) = (0, span.start);
     for piece in edges.windows(2) {
         let active: Vec<_> = outages.iter().filter(|it| it.span.contains(&piece[0])).collect();
-        if can_serve(host, replicas, &active) {
+        // With no fault there is no excuse, even if the run ended before it knew the replicas.
+        if active.is_empty() || can_serve(host, replicas, &active) {
             longest = longest.max(piece[1] - since);
         } else {
             since = piece[1];
@@ -92,4 +93,14 @@ fn can_serve(host: usize, replicas: &[usize], active: &[&Outage]) -> bool {
     };
     !with(Effect::Away).any(|outage| outage.hosts.contains(&host))
         && replicas.iter().filter(is_up).any(could_be_target)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_with_no_fault_counts_though_the_replicas_are_unknown() {
+        assert_eq!(longest_unexcused(0..12 * SECOND, 0, &[], &[]), 12 * SECOND);
+    }
 }
