@@ -86,8 +86,7 @@ The one machine had its data on a real disk, which it shared, like its cores, wi
 **The slow call** was a detach. Its volume had been created while one node was cut off. A second later
 all nodes lost power, and for 15 s only that node and one other were back. A volume's third replica is
 set up by a working target, so this volume had no majority, though two of its three nodes were up. On
-one machine the same steps held its writes too. The promises now name this limit. The run was neither
-repeated nor judged again.
+one machine the same steps held its writes too. [Now either of the two can set it up](old-disks.md#a-node-that-missed-the-creation).
 
 **Large writes waited for seconds.** A two-minute trial of an earlier build, in memory on busy cores,
 kept deep queues of large writes waiting for up to 9.7 s, and all that was behind them. The pause for

@@ -29,6 +29,22 @@ it is the same case as an empty disk: each target sees that the member's disk is
 member, adds a learner, and promotes it once it is whole. No controller takes part. The old data
 stays as the learner's base, so only what changed is copied.
 
+## A node that missed the creation
+
+A volume is created once two of its three nodes have it, and only a target used to set up the third.
+If one of the two was lost first, there was no majority with two nodes up. The independent check met
+this as a detach of 15.6 s. The simulator had not, since its controller waited for all three; now it
+goes on with two, as the real one does.
+
+- *Wait for all three.* No volume could be created while a rack is down.
+- *Have the controller repeat `Create`.* Then a failover would wait for a controller.
+- **Chosen:** a shard that is canvassed for a replica that it has never had says so, and the candidate
+  sends it its applied state.
+
+The danger is a disk that had the replica and lost it. An empty disk has a new identity, which the members
+don't name. An erased replica leaves a tombstone. An old disk gets the replica, but that waits for
+witnesses before it votes, and they know the disk for old. So it is no easier to slip past than before.
+
 ## What can still slip past
 
 `docs/PROMISES.md` lists it: in short, a disk that goes back by less than any reachable witness has

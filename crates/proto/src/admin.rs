@@ -134,8 +134,8 @@ impl Sample {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// To a shard: found its replica of a new volume. Every copy of this command must carry the
-    /// same state, so the catalog keeps the founders. A majority is enough: the target sets up
-    /// the third replica when it can.
+    /// same state, so the catalog keeps the founders. A majority is enough: either of the two
+    /// sets up the third replica when it can.
     Create { volume: VolumeId, state: Box<State> },
     /// To a shard: erase the volume, which has been deleted or is whole elsewhere as of this
     /// version of its placement. A replica that a later one has put here stays.

@@ -56,7 +56,7 @@ impl Kind {
                 if changes { Self::Members } else { Self::Append }
             }
             Body::Appended(_) => Self::Appended,
-            Body::Snapshot(_) => Self::Snapshot,
+            Body::Snapshot(_) | Body::Introduce(_) => Self::Snapshot,
             Body::Dismiss => Self::Dismiss,
             Body::Canvass(_) => Self::Canvass,
             Body::Ballot { .. } => Self::Ballot,

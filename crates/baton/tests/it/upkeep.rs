@@ -121,6 +121,21 @@ fn a_volume_is_created_with_one_rack_down_and_is_unavailable_with_two() {
 }
 
 #[test]
+fn a_node_that_missed_a_volumes_creation_stands_in_for_one_that_is_lost() {
+    let cluster = TestCluster::start();
+    cluster.process("n1").kill().unwrap();
+    create(&cluster, 1);
+    let mut disk = Client::connect(&attach(&cluster, "v0")).unwrap();
+    disk.write(0, &[7; 4096]).unwrap();
+
+    cluster.process("n2").kill().unwrap();
+    cluster.revive("n1");
+    wait_until("it had a target", || cluster.api.volume("v0").health == VolumeHealth::Degraded);
+    disk.write(4096, &[8; 4096]).unwrap();
+    assert_eq!(disk.read(0, 8192).unwrap(), [[7; 4096], [8; 4096]].concat());
+}
+
+#[test]
 fn a_shard_that_serves_all_the_load_sheds_some_targets_each_of_them_once() {
     let cluster = TestCluster::start();
     let mut hot = create(&cluster, 24);

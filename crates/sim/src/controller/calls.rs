@@ -62,6 +62,10 @@ impl Calls {
         self.responses.remove(&tag)
     }
 
+    pub fn cancel(&mut self, tag: u64) {
+        self.pending.remove(&tag);
+    }
+
     /// Of the calls about a deleted volume, only its creation may still be repeated.
     pub fn give_up_on(&mut self, volume: VolumeId) {
         let is_futile = |call: &Call| match call {

@@ -3,6 +3,7 @@
 
 use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use baton_proto::admin::Command;
 use baton_proto::planted::Bug;
 use baton_proto::{Answer, Grant, Op, Outcome, Party, Record, State, VolumeId};
+use futures_util::future::{Either, select};
 
 use super::Desk;
 use super::calls::{Call, Response};
@@ -30,9 +32,14 @@ impl Script {
             }
             self.sleep(ms(5)).await;
         };
-        for founder in state.members.iter().rev() {
-            let create = Command::Create { volume: id, state: Box::new(state.clone()) };
-            self.call(Call::Tell(Party::Shard(founder.shard), create)).await;
+        let mut silent: Vec<_> = state.members.iter().rev().map(|member| member.shard).collect();
+        while silent.len() > 1 {
+            for shard in std::mem::take(&mut silent) {
+                let create = Command::Create { volume: id, state: Box::new(state.clone()) };
+                if !self.call_briefly(Call::Tell(Party::Shard(shard), create)).await {
+                    silent.push(shard);
+                }
+            }
         }
         self.catalog().volumes.entry(id).and_modify(|volume| volume.is_created = true);
         Ok(())
@@ -218,6 +225,15 @@ impl Script {
     async fn call(&self, call: Call) -> Response {
         let tag = self.0.borrow_mut().calls.make(call);
         self.response(tag).await
+    }
+
+    /// Returns whether it was answered in time.
+    async fn call_briefly(&self, call: Call) -> bool {
+        let tag = self.0.borrow_mut().calls.make(call);
+        let (answer, timeout) = (pin!(self.response(tag)), pin!(self.sleep(POLL)));
+        let is_answered = matches!(select(answer, timeout).await, Either::Left(_));
+        self.0.borrow_mut().calls.cancel(tag);
+        is_answered
     }
 
     async fn response(&self, tag: u64) -> Response {

@@ -3,6 +3,7 @@
 
 mod disks;
 mod failover;
+mod founders;
 mod last_resorts;
 mod load;
 mod migrations;

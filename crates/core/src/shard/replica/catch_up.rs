@@ -4,8 +4,9 @@
 //! those as having a gap and follows the log at once, so it counts toward a majority for new writes
 //! within one round trip. `repair` then fills the gaps.
 
+use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope, Snapshot};
-use baton_proto::{Index, ReplicaId, ShardId, State};
+use baton_proto::{Index, ReplicaId, ShardId, State, VolumeId};
 
 use super::Fate;
 use super::group::Group;
@@ -26,6 +27,10 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         }
         Body::Append { .. } => return answer(cx, Body::Absent { applied }),
         Body::Snapshot(snapshot) => snapshot,
+        Body::Canvass(_) if is_latecomer(cx, volume, me) => {
+            return answer(cx, Body::Absent { applied });
+        }
+        Body::Introduce(snapshot) if is_latecomer(cx, volume, me) => snapshot,
         _ => return false,
     };
     let is_ours = state.member(me).is_some_and(|member| cx.is_home_of(member));
@@ -40,12 +45,32 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         return answer(cx, Body::Absent { applied });
     }
     if !is_base {
-        cx.store.remove(volume, ReplicaId(0));
+        // Until the install is durable too, this keeps the former member from seeming a latecomer.
+        let former = cx.store.state(volume).map(|_| cx.store.vote(volume).me);
+        cx.store.remove(volume, former.unwrap_or_default());
     }
     let vote = Vote { me, epoch, voted_for: Some(from) };
     cx.store.install(volume, vote, State::clone(state), changed);
     cx.stats.snapshots_installed += 1;
     true
+}
+
+/// Whether this may be a founder that has yet to be set up, and so has promised nothing.
+///
+/// A disk that has lost the replica looks the same. But an empty one is not the disk that the members
+/// name, and an old one is caught by its witnesses, whom the new replica waits for like any other.
+fn is_latecomer(cx: &Context, volume: VolumeId, me: ReplicaId) -> bool {
+    me <= ReplicaId(REPLICAS as u64)
+        && me > cx.store.tombstone(volume)
+        && cx.store.state(volume).is_none()
+}
+
+/// Sets up a latecomer when there is no target to do it. Any replica's applied state will serve,
+/// since all of that is committed.
+pub fn introduce(cx: &mut Context, group: &Group, latecomer: ReplicaId) {
+    let state = Box::new(group.state(cx).clone());
+    let changed = cx.store.changed_since(group.volume, 0);
+    group.tell(cx, latecomer, Body::Introduce(Snapshot { state, since: 0, changed }));
 }
 
 /// Takes a snapshot from the current target, and answers it.

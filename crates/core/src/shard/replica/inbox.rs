@@ -33,6 +33,7 @@ impl Replica {
             (Body::Patch(patch), _) => repair.handle_patch(cx, group, from, patch),
             (Body::Dismiss, _) => group.fate = Fate::Dismissed,
             (Body::Gone, None) => election.lose(from),
+            (Body::Absent { .. }, None) => catch_up::introduce(cx, group, from),
 
             // A deposed target learns of the later epoch from any answer.
             (Body::Confirm { .. } | Body::Append { .. } | Body::Snapshot(_), _)
