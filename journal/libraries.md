@@ -37,4 +37,5 @@ comparison with its rivals.
 | `rustls-webpki` | Reading the names in a certificate |
 | `tokio`, `futures-util`, `async-trait`, `parking_lot`, `scopeguard` | The controller and the API's clients. No I/O request passes through async code |
 | `rayon`, `strum`, `cap` | The simulator: seeds on all cores, the list of its acts, and counting memory |
+| `serde-reflection` | The layout of every message, so that a test can demand a new protocol version when it changes |
 | `tempfile` | Scratch folders |

@@ -1,0 +1,42 @@
+//! Members that read a message differently must not take each other for compatible.
+
+use std::net::SocketAddr;
+
+use baton_proto::admin::{AdminMessage, Cause, Command, CommandError, Done};
+use baton_proto::limits::PROTOCOL_VERSION;
+use baton_proto::peer::{Body, Content, PeerMessage, Round, Snapshot, Space};
+use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
+use baton_proto::{Refusal, Role, ShardId, State};
+use crc_fast::{CrcAlgorithm, checksum};
+use serde_reflection::{Registry, Result, Samples, Tracer, TracerConfig};
+
+/// The layout of the messages in each version since there has been this test. Only add to it.
+const LAYOUTS: &[(u32, u64)] = &[(6, 0x1d6a_97af_2ae8_e01f)];
+
+/// Every field and variant that a message can hold. It fails if an enum is missing from the list.
+fn layout() -> Result<Registry> {
+    let mut tracer = Tracer::new(TracerConfig::default().record_samples_for_structs(true));
+    let mut samples = Samples::new();
+    macro_rules! trace {
+        ($($kind:ty),+) => { $(tracer.trace_type::<$kind>(&samples)?;)+ };
+    }
+    trace!(Party, Role, Record, Outcome, Op, Refusal, Condition, Answer);
+    // The tracer can't make up a valid bitmap.
+    let state = Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, DiskId(1)); 3]));
+    tracer.trace_value(&mut samples, &Snapshot { state, since: 0, changed: [1].into() })?;
+    trace!(Space, Round, Content, Body, PeerMessage);
+    trace!(SocketAddr, Cause, Command, Done, CommandError, std::result::Result<Done, CommandError>);
+    trace!(AdminMessage, Message);
+    tracer.registry()
+}
+
+#[test]
+fn the_protocol_version_rises_whenever_a_message_changes() -> Result<()> {
+    let digest = checksum(CrcAlgorithm::Crc64Nvme, &postcard::to_stdvec(&layout()?).unwrap());
+    assert!(LAYOUTS.is_sorted_by(|earlier, later| earlier.0 < later.0));
+    assert!(
+        LAYOUTS.last() == Some(&(PROTOCOL_VERSION, digest)),
+        "a message has changed: raise PROTOCOL_VERSION, and add it to LAYOUTS with {digest:#018x}"
+    );
+    Ok(())
+}
