@@ -104,9 +104,8 @@ Only the first was seen in a run; the rest come from reading.
   same free space. After a restart, segments discarded since the checkpoint count twice too.
 - A write that fails is retried in the same place for ever. So a device that is truly full, or has a
   sector that takes no writes, stops the shard's commits, and with them the freeing of segments.
-- An unreadable block fails the whole read that covers it, so up to 63 sound neighbours are marked
-  damaged and fetched again. An unreadable header, last commit or unapplied write still fails opening
-  with an I/O error, and the operator must set the folder aside.
+- An unreadable header, last commit or unapplied write fails opening with an I/O error, and the operator
+  must set the folder aside. Going on without it would give up writes for an error that may pass.
 - A `segments-NN` file that was deleted is made anew. If the journal had just entered it, that looks
   like its end, and only the witnesses can tell.
 - If notes take several frames, a torn first commit after a cut may keep the new run's and lose the

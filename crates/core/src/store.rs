@@ -67,14 +67,17 @@ pub trait Store {
     fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
     fn used_bytes(&self, volume: VolumeId) -> u64;
 
-    // Repair. An extent is flawed while it has a gap or a damaged block.
+    // Repair. An extent is flawed while it has a gap, or a block that is damaged or unreadable.
 
     /// At least the extents that any entry after `index` changed, those still in a gap included.
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
     fn flawed_extents(&self, volume: VolumeId) -> u64;
     /// What the first flawed extent at or after `from` lacks.
     fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
-    /// Gathers what this replica has of another's want. Ends in [`StoreEvent::Gathered`].
+    /// Whether the disk has failed to read some of the extent, so lately that it may still recover.
+    fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;
+    /// Gathers what this replica has of another's want. Ends in [`StoreEvent::Gathered`]. While it
+    /// may yet read more, the patch's `applied` is 0, so that it closes no gap and proves no loss.
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
     /// Keeps the higher version of each block, and a good copy over a damaged one. The extent's
     /// gaps lose whatever was asked for and the sender could speak for: the want's gaps, up to
@@ -127,7 +130,8 @@ pub enum StoreEvent {
     },
 }
 
-/// One of the blocks is damaged, or may have a later version in a gap. The extent needs repair.
+/// One of the blocks is damaged or unreadable, or may have a later version in a gap. The extent
+/// needs repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flawed;
 

@@ -111,6 +111,7 @@ const COUNTERS: &[Metric] = &[
     ("moved_blocks", "Blocks rewritten by the cleaner", |r| r.store.moved_blocks as f64),
     ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),
     ("damaged_blocks", "Blocks that failed their checksum", |r| r.store.damaged_blocks as f64),
+    ("unreadable_blocks", "Blocks that the disk failed to read", |r| r.store.unreadable_blocks as f64),
     ("damaged_pages", "Map pages that failed their checksum", |r| r.store.damaged_pages as f64),
     ("disk_write_errors", "Writes that the disk failed", |r| r.store.write_errors as f64),
     ("checkpoints", "Checkpoints of the store", |r| r.store.checkpoints as f64),

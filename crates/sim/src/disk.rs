@@ -1,7 +1,7 @@
 //! A disk that does the worst that [`Disk`] allows, and on request worse.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -80,6 +80,8 @@ pub struct Ailments {
     /// Of writes and flushes.
     pub failing_percent: u64,
     pub failing_reads_percent: u64,
+    /// Of reads that succeed, and have a bit wrong in every page.
+    pub garbled_reads_percent: u64,
     /// Something else has taken all the free space but this much.
     pub free_bytes: Option<u64>,
 }
@@ -101,6 +103,8 @@ pub struct Device {
     /// The pages of the latest durable writes.
     latest: [Range<u64>; 4],
     ailments: Ailments,
+    /// Pages that can't be read until they are written again.
+    unreadable: BTreeSet<u64>,
     /// Its latest write failed.
     has_failed: bool,
     page_limit: u64,
@@ -124,6 +128,7 @@ impl SimDisk {
             free_at: Time(0),
             latest: Default::default(),
             ailments: Ailments::default(),
+            unreadable: BTreeSet::new(),
             has_failed: false,
             page_limit: CAPACITY_BYTES / PAGE_BYTES as u64,
         })))
@@ -182,6 +187,7 @@ impl Device {
     pub fn replace(&mut self, image: Image) {
         self.lose_power();
         (self.visible, self.durable) = (image.clone(), image);
+        self.unreadable.clear();
         self.afflict(self.ailments);
     }
 
@@ -198,6 +204,10 @@ impl Device {
         let reach = self.dice.pick(&[64, 512, PAGE_BYTES]);
         let (byte, bit) = (self.dice.index(reach), self.dice.below(8));
         self.flip(number, byte, bit);
+    }
+
+    pub fn make_a_page_unreadable(&mut self) {
+        self.unreadable.extend(self.dice.choose(self.durable.0.keys().copied()));
     }
 
     /// Flips a bit in each page that has these contents.
@@ -233,6 +243,7 @@ impl Device {
 
     fn write(&mut self, pages: Vec<(u64, Page)>, durable: bool) {
         self.visible.0.extend(pages.iter().cloned());
+        self.unreadable.retain(|bad| pages.iter().all(|(number, _)| number != bad));
         if !durable {
             return self.unflushed.push((self.now, pages));
         }
@@ -281,9 +292,12 @@ impl Device {
     fn perform(&mut self, began: Time, operation: &mut Operation, fails: bool) -> io::Result<()> {
         let failure = || Err(io::Error::other("a simulated fault"));
         match operation {
-            Operation::Read { .. } if fails => return failure(),
             Operation::Read { offset, buffer } => {
                 let first = first_page(*offset, buffer.len() as u64);
+                let end = first + (buffer.len() / PAGE_BYTES) as u64;
+                if fails || self.unreadable.range(first..end).next().is_some() {
+                    return failure();
+                }
                 for (number, bytes) in (first..).zip(buffer.chunks_mut(PAGE_BYTES)) {
                     match self.visible.0.get(&number) {
                         Some(Some(page)) => bytes.copy_from_slice(page),
@@ -341,8 +355,15 @@ impl Disk for SimDisk {
             _ => device.ailments.failing_percent,
         });
         let result = device.perform(began, &mut operation, fails);
-        if let Operation::Write { .. } = operation {
-            device.has_failed = result.is_err();
+        let garbled_percent = device.ailments.garbled_reads_percent;
+        match &mut operation {
+            Operation::Write { .. } => device.has_failed = result.is_err(),
+            Operation::Read { buffer, .. }
+                if garbled_percent > 0 && device.dice.percent(garbled_percent) =>
+            {
+                buffer.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte ^= 1);
+            }
+            _ => {}
         }
         Some(Completion { tag, operation, result })
     }

@@ -103,8 +103,13 @@ impl Node {
     }
 
     /// How much damage the store has come upon in this run.
-    pub fn damage_found(&self) -> u64 {
+    fn damage_found(&self) -> u64 {
         self.store().map_or(0, |store| store.stats().damaged_blocks + store.stats().damaged_pages)
+    }
+
+    /// The same, with what it has failed to read.
+    pub fn trouble_found(&self) -> u64 {
+        self.damage_found() + self.store().map_or(0, |store| store.stats().unreadable_blocks)
     }
 
     /// Reads as the scrub would: the shard hears only of damage.

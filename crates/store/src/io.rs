@@ -9,7 +9,7 @@ use crate::disk::{Buffer, Completion, Disk, Operation, Tag};
 use crate::jobs::FetchId;
 use crate::layout::{Location, Pointer, Segment, bytes};
 
-/// A read that fails even these counts as damage.
+/// A read that fails even these puts its blocks in doubt.
 const READ_RETRIES: u8 = 2;
 
 #[derive(Clone, Copy, Debug)]
@@ -18,8 +18,8 @@ pub enum Purpose {
     Cold,
     Superblock,
     Page(Pointer),
-    /// The blocks of a fetch, from this one on.
-    Blocks(FetchId, usize),
+    /// The blocks of a fetch, from the first of these up to the second.
+    Blocks(FetchId, usize, usize),
     Summary,
     /// This piece of the cleaner's victim.
     Piece(usize),

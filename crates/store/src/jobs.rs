@@ -4,12 +4,13 @@
 //! A task chooses its blocks all at one moment. They stay where they are until they have been
 //! read, since a freed segment waits for every read of it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use baton_core::store::{Flawed, StoreEvent, Ticket};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Patch, Want};
-use baton_proto::{Blocks, Payload, checksum};
+use baton_proto::{Blocks, Payload, VolumeId, checksum};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -68,6 +69,16 @@ pub enum Task {
     Finish(Permit),
 }
 
+impl Task {
+    fn urgency(&self) -> Urgency {
+        match self {
+            // Another replica waits for a gather, and sets its pace.
+            Self::Read(..) | Self::Gathering(..) => Urgency::Foreground,
+            _ => Urgency::Background,
+        }
+    }
+}
+
 /// Counts as one job under way until it is dropped.
 #[derive(Clone, Default)]
 pub struct Permit(Arc<()>);
@@ -84,16 +95,17 @@ pub struct Block {
     pub number: u8,
     pub slot: Slot,
     pub data: Option<Bytes>,
+    pub is_unreadable: bool,
 }
 
 impl Block {
     pub fn new((number, slot): (u8, Slot)) -> Self {
-        Self { number, slot, data: None }
+        Self { number, slot, data: None, is_unreadable: false }
     }
 
-    /// What marks it as damaged, if it should have data and has none.
+    /// What marks it as damaged, if what was read of it fails its checksum.
     fn damage(&self) -> Option<Swap> {
-        let missing = self.slot.pointer().is_some() && self.data.is_none();
+        let missing = self.slot.pointer().is_some() && self.data.is_none() && !self.is_unreadable;
         missing.then_some(Swap { number: self.number, old: self.slot, new: Place::Damaged })
     }
 
@@ -130,6 +142,7 @@ impl<D: Disk> LogStore<D> {
         }
         let Job { owner, task, swaps } = job;
         self.swap(owner, swaps);
+        self.review_doubts(owner);
         match task {
             Task::Read(ticket, blocks) => self.start_read(owner, ticket, blocks),
             Task::Gather(ticket, want) | Task::Gathering(ticket, Patch { want, .. }) => {
@@ -161,19 +174,49 @@ impl<D: Disk> LogStore<D> {
         let jobs = self.jobs.waiting.remove(&pointer).expect("a page is read for a job");
         let owner = jobs[0].owner;
         if self.tables.page_of(owner) == Some(pointer) {
-            // Copied, because a read's buffer is twice the size.
-            match data.filter(|data| checksum(data) == pointer.sum) {
-                Some(data) => self.tables.admit(owner, pointer, Page(data.to_vec().into())),
-                None => {
+            match data {
+                // Copied, because a read's buffer is twice the size.
+                Some(data) if checksum(&data) == pointer.sum => {
+                    self.tables.admit(owner, pointer, Page(data.to_vec().into()));
+                }
+                Some(_) => {
                     self.stats.damaged_pages += 1;
-                    let gaps = self.tables.volume(owner.0).gaps_without_page(owner.1);
-                    self.record(Change::Gaps { owner, gaps }, None);
-                    self.record(Change::PageLost { owner }, None);
+                    self.lose_page(owner);
                     self.events.push_back(StoreEvent::Damaged { volume: owner.0 });
+                }
+                None if jobs.iter().any(|job| self.brings_all_of_page(job)) => {
+                    self.lose_page(owner);
+                }
+                None => {
+                    self.doubt_page(owner);
+                    return jobs.into_iter().for_each(|job| self.end_without_page(job));
                 }
             }
         }
         jobs.into_iter().for_each(|job| self.resume(job));
+    }
+
+    fn lose_page(&mut self, owner: Owner) {
+        let gaps = self.tables.volume(owner.0).gaps_without_page(owner.1);
+        self.record(Change::Gaps { owner, gaps }, None);
+        self.record(Change::PageLost { owner }, None);
+    }
+
+    fn brings_all_of_page(&self, job: &Job) -> bool {
+        matches!(&job.task, Task::Merge(_, patch) if self.replaces_page(job.owner, patch))
+    }
+
+    fn end_without_page(&mut self, Job { owner: owner @ (volume, _), task, .. }: Job) {
+        match task {
+            Task::Read(ticket, _) => self.refuse_read(ticket, volume),
+            Task::Gather(ticket, want) | Task::Gathering(ticket, Patch { want, .. }) => {
+                self.gather_nothing(owner, ticket, want);
+            }
+            Task::Merge(ticket, _) => self.events.push_back(StoreEvent::Merged { ticket, volume }),
+            Task::Evacuate(..) | Task::Finish(_) => self.upkeep.cleaner.keep_victim(),
+            Task::Count(_) => self.count(owner),
+            Task::Fold(_) | Task::Check(..) => {}
+        }
     }
 
     /// Reads and checks the blocks' data, and then goes on with the task.
@@ -197,11 +240,7 @@ impl<D: Disk> LogStore<D> {
                 runs.push((at, location, 1));
             }
         }
-        let urgency = match task {
-            // Another replica waits for a gather, and sets its pace.
-            Task::Read(..) | Task::Gathering(..) => Urgency::Foreground,
-            _ => Urgency::Background,
-        };
+        let urgency = task.urgency();
         let fetch = Fetch { owner, task, blocks, reads: runs.len() };
         if runs.is_empty() {
             return self.finish_fetch(fetch);
@@ -210,15 +249,33 @@ impl<D: Disk> LogStore<D> {
         self.jobs.next_fetch += 1;
         self.jobs.fetches.insert(id, fetch);
         for (first, location, count) in runs {
-            self.io.read(Purpose::Blocks(id, first), urgency, location, count as u64);
+            self.io.read(
+                Purpose::Blocks(id, first, first + count),
+                urgency,
+                location,
+                count as u64,
+            );
         }
     }
 
-    pub(crate) fn take_blocks(&mut self, id: FetchId, first: usize, data: Option<Bytes>) {
+    pub(crate) fn take_blocks(&mut self, id: FetchId, run: Range<usize>, data: Option<Bytes>) {
         let mut fetch = self.jobs.fetches.remove(&id).expect("blocks are read for a fetch");
-        let data = data.unwrap_or_default();
-        for (block, chunk) in fetch.blocks[first..].iter_mut().zip(data.chunks(BLOCK_BYTES)) {
-            block.fill(data.slice_ref(chunk));
+        match data {
+            Some(data) => {
+                for (block, chunk) in fetch.blocks[run].iter_mut().zip(data.chunks(BLOCK_BYTES)) {
+                    block.fill(data.slice_ref(chunk));
+                }
+            }
+            None if run.len() == 1 => fetch.blocks[run.start].is_unreadable = true,
+            // One bad sector fails the whole read, so each block is tried by itself.
+            None => {
+                fetch.reads += run.len();
+                for at in run {
+                    let pointer = fetch.blocks[at].slot.pointer().expect("it has been read from");
+                    let purpose = Purpose::Blocks(id, at, at + 1);
+                    self.io.read(purpose, fetch.task.urgency(), pointer.location, 1);
+                }
+            }
         }
         fetch.reads -= 1;
         if fetch.reads == 0 {
@@ -231,15 +288,21 @@ impl<D: Disk> LogStore<D> {
     fn finish_fetch(&mut self, Fetch { owner, task, blocks, .. }: Fetch) {
         let damaged: Vec<_> = blocks.iter().filter_map(Block::damage).collect();
         let (volume, intact) = (owner.0, damaged.is_empty());
+        let all_read = blocks.iter().all(|block| !block.is_unreadable);
+        self.doubt_blocks(owner, &blocks);
         match task {
+            Task::Read(ticket, _) if intact && !all_read => self.refuse_read(ticket, volume),
             Task::Read(ticket, _) if intact => {
                 let result = Ok(join(blocks));
                 self.events.push_back(StoreEvent::Read { ticket, volume, result });
             }
             Task::Gathering(ticket, patch) if intact => {
-                self.finish_gather(volume, ticket, patch, blocks);
+                self.finish_gather(owner, ticket, patch, blocks);
             }
             Task::Evacuate(permit, _) => {
+                if !all_read {
+                    self.upkeep.cleaner.keep_victim();
+                }
                 self.upkeep.cold.add(owner, blocks.into_iter().filter(|b| b.data.is_some()));
                 self.swap_then(owner, damaged, Task::Finish(permit));
             }
@@ -257,8 +320,12 @@ impl<D: Disk> LogStore<D> {
         if blocks.iter().all(|block| sound(block.slot)) {
             self.fetch(owner, Task::Read(ticket, range), blocks);
         } else {
-            self.events.push_back(StoreEvent::Read { ticket, volume, result: Err(Flawed) });
+            self.refuse_read(ticket, volume);
         }
+    }
+
+    fn refuse_read(&mut self, ticket: Ticket, volume: VolumeId) {
+        self.events.push_back(StoreEvent::Read { ticket, volume, result: Err(Flawed) });
     }
 
     fn swap(&mut self, owner: Owner, swaps: Vec<Swap>) {

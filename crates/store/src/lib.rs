@@ -17,6 +17,7 @@
 mod change;
 mod config;
 pub mod disk;
+mod doubts;
 mod flaws;
 mod io;
 mod jobs;

@@ -1,12 +1,12 @@
 //! The two ends of a repair: gathering a patch, and merging one.
 
-use baton_core::store::{StoreEvent, Ticket};
-use baton_proto::peer::{Content, Patch, PatchBlock, Space, Want};
-use baton_proto::{Index, Payload, VolumeId};
+use baton_core::store::{Store, StoreEvent, Ticket};
+use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
+use baton_proto::{Index, Payload};
 
 use crate::change::Change;
 use crate::disk::Disk;
-use crate::flaws::difference;
+use crate::flaws::{difference, union};
 use crate::jobs::{Block, Task};
 use crate::layout::Owner;
 use crate::map::{Place, Slot};
@@ -34,27 +34,59 @@ impl<D: Disk> LogStore<D> {
 
     pub(crate) fn finish_gather(
         &mut self,
-        volume: VolumeId,
+        (volume, extent): Owner,
         ticket: Ticket,
         mut patch: Patch,
-        blocks: Vec<Block>,
+        mut blocks: Vec<Block>,
     ) {
+        if blocks.iter().any(|block| block.is_unreadable) && self.may_yet_read(volume, extent) {
+            blocks.retain(|block| !block.is_unreadable);
+            patch.applied = 0;
+        }
         patch.blocks = blocks.into_iter().map(to_patch).collect();
         self.events.push_back(StoreEvent::Gathered { ticket, volume, patch });
+    }
+
+    /// Answers for an extent whose page can't be read.
+    pub(crate) fn gather_nothing(&mut self, (volume, extent): Owner, ticket: Ticket, want: Want) {
+        let applied = match self.may_yet_read(volume, extent) {
+            true => 0,
+            false => self.tables.volume(volume).replica.applied(),
+        };
+        let gaps = Vec::from_iter(Some(1..Index::MAX));
+        let patch = Patch { want, applied, gaps, blocks: Vec::new() };
+        self.events.push_back(StoreEvent::Gathered { ticket, volume, patch });
+    }
+
+    /// Whether merging the patch would bring back all that is lost with the extent's page.
+    pub(crate) fn replaces_page(&self, (id, extent): Owner, patch: &Patch) -> bool {
+        let volume = self.tables.volume(id);
+        let is_no_worse = |block: &PatchBlock| {
+            block.content != Content::Damaged
+                || volume.replica.flaws.damaged(extent).any(|(ours, _)| ours == block.block)
+        };
+        self.space() != Space::Exhausted
+            && difference(union(vec![volume.span_of_page(extent)]), &spoken_for(patch)).is_empty()
+            && patch.blocks.iter().all(is_no_worse)
     }
 
     /// A full disk takes nothing from the patch, and so its extent stays flawed.
     pub(crate) fn finish_merge(&mut self, owner: Owner, ticket: Ticket, patch: Patch) {
         if self.space() != Space::Exhausted {
             self.take_patch(owner, patch);
+            self.review_doubts(owner);
         }
         self.events.push_back(StoreEvent::Merged { ticket, volume: owner.0 });
     }
 
     fn take_patch(&mut self, owner: Owner, patch: Patch) {
-        let view = self.loaded(owner);
-        let rank = |slot: Slot| (slot.version, slot.place != Place::Damaged);
-        let better = |block: &Block| rank(block.slot) > rank(view.slot(block.number));
+        let (view, spoken_for) = (self.loaded(owner), spoken_for(&patch));
+        let rank = |slot: Slot, is_doubted: bool| {
+            (slot.version, slot.place != Place::Damaged, !is_doubted)
+        };
+        let better = |&Block { number, slot, .. }: &Block| {
+            rank(slot, false) > rank(view.slot(number), self.doubts.has_block(owner, number))
+        };
         let blocks: Vec<_> = patch.blocks.into_iter().map(from_patch).filter(better).collect();
         for blocks in blocks.chunks(REPAIR_BLOCKS_MAX) {
             let mut slots: Vec<_> = blocks.iter().map(|block| (block.number, block.slot)).collect();
@@ -66,17 +98,22 @@ impl<D: Disk> LogStore<D> {
         }
 
         // This comes after the blocks in the journal, so no crash closes a gap without them.
-        let mut unspoken = patch.gaps;
-        unspoken.push(patch.applied.saturating_add(1)..Index::MAX);
         let before = self.tables.volume(owner.0).replica.flaws.gaps(owner.1);
-        let gaps = difference(before.clone(), &difference(patch.want.gaps, &unspoken));
+        let gaps = difference(before.clone(), &spoken_for);
         if gaps != before {
             self.record(Change::Gaps { owner, gaps }, None);
         }
     }
 }
 
-fn to_patch(Block { number, slot, data }: Block) -> PatchBlock {
+/// The part of the gaps asked for that the patch fills.
+fn spoken_for(patch: &Patch) -> Gaps {
+    let mut unspoken = patch.gaps.clone();
+    unspoken.push(patch.applied.saturating_add(1)..Index::MAX);
+    difference(patch.want.gaps.clone(), &unspoken)
+}
+
+fn to_patch(Block { number, slot, data, .. }: Block) -> PatchBlock {
     let content = match (slot.place, data) {
         (Place::Data(at), Some(data)) => Content::Data(Payload { data, sums: vec![at.sum] }),
         (Place::Zeros, _) => Content::Zeros,
@@ -93,5 +130,5 @@ fn from_patch(PatchBlock { block, version, content }: PatchBlock) -> Block {
         Content::Zeros => (Slot::zeros(version), None),
         Content::Data(_) | Content::Damaged => (Slot::damaged(version), None),
     };
-    Block { number: block, slot, data }
+    Block { data, ..Block::new((block, slot)) }
 }

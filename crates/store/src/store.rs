@@ -11,6 +11,7 @@ use roaring::RoaringBitmap;
 
 use crate::change::Change;
 use crate::disk::{Completion, Disk, Operation};
+use crate::doubts::Doubts;
 use crate::io::{Io, Purpose};
 use crate::jobs::{Jobs, Task};
 use crate::journal::{Committer, Journal};
@@ -30,6 +31,7 @@ pub struct LogStore<D> {
     pub(crate) committer: Committer,
     pub(crate) tables: Tables,
     pub(crate) jobs: Jobs,
+    pub(crate) doubts: Doubts,
     pub(crate) upkeep: Upkeep,
     pub(crate) events: VecDeque<StoreEvent>,
     pub(crate) stats: Stats,
@@ -51,6 +53,8 @@ pub struct Stats {
     pub scrubbed_blocks: u64,
     pub damaged_blocks: u64,
     pub damaged_pages: u64,
+    /// Map pages included.
+    pub unreadable_blocks: u64,
     pub checkpoints: u64,
     pub cleaned_segments: u64,
 }
@@ -67,6 +71,7 @@ impl<D: Disk> LogStore<D> {
             upkeep: Upkeep::new(&tables.segments, disk.free_bytes(), &recovery),
             io: Io::new(disk),
             jobs: Jobs::default(),
+            doubts: Doubts::default(),
             events: VecDeque::new(),
             stats: Stats::default(),
             config,
@@ -132,7 +137,7 @@ impl<D: Disk> LogStore<D> {
             }
             Purpose::Cold => self.finish_cold(ok, now),
             Purpose::Page(pointer) => self.take_page(pointer, data(operation)),
-            Purpose::Blocks(fetch, first) => self.take_blocks(fetch, first, data(operation)),
+            Purpose::Blocks(id, first, end) => self.take_blocks(id, first..end, data(operation)),
             Purpose::Summary => self.take_summary(data(operation)),
             Purpose::Piece(number) => self.upkeep.cleaner.take_piece(number, data(operation)),
             Purpose::Superblock => self.finish_superblock(ok, now),
@@ -194,6 +199,7 @@ impl<D: Disk> Store for LogStore<D> {
 
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
         self.record(Change::Remove { volume, up_to }, None);
+        self.doubts.forget(volume);
         self.sync()
     }
 
@@ -245,14 +251,19 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn flawed_extents(&self, volume: VolumeId) -> u64 {
-        self.tables.volume(volume).replica.flaws.extents().len()
+        let flawed = self.tables.volume(volume).replica.flaws.extents();
+        let doubted = self.doubts.extents(volume, 0).filter(|extent| !flawed.contains(*extent));
+        flawed.len() + doubted.count() as u64
     }
 
     fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want> {
-        let flaws = &self.tables.volume(volume).replica.flaws;
-        let extent = flaws.extents().range(from..).next()?;
-        let damaged = flaws.damaged(extent).map(|(block, _)| block).collect();
-        Some(Want { extent, gaps: flaws.gaps(extent), damaged })
+        let flawed = self.tables.volume(volume).replica.flaws.extents().range(from..).take(1);
+        let extent = flawed.chain(self.doubts.extents(volume, from).take(1)).min()?;
+        Some(self.want((volume, extent)))
+    }
+
+    fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.doubts.is_fresh((volume, extent), self.upkeep.now())
     }
 
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want) {

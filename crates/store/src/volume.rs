@@ -1,6 +1,7 @@
 //! One volume in memory, and what applying an entry does to it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use baton_core::store::Vote;
 use baton_proto::limits::EXTENT_BLOCKS;
@@ -121,8 +122,12 @@ impl Volume {
     /// goes no further, so that a replica which has missed the writes since can still fill it.
     pub fn gaps_without_page(&self, extent: Extent) -> Gaps {
         let mut gaps = self.replica.flaws.gaps(extent);
-        gaps.push(1..self.map.row(extent).version.min(self.replica.applied()) + 1);
+        gaps.push(self.span_of_page(extent));
         union(gaps)
+    }
+
+    pub fn span_of_page(&self, extent: Extent) -> Range<Index> {
+        1..self.map.row(extent).version.min(self.replica.applied()) + 1
     }
 
     pub fn lose_page(&mut self, extent: Extent, cache: &Cache, ledger: &mut Ledger) {

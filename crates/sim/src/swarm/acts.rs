@@ -130,6 +130,9 @@ impl Swarm {
         let (dice, mut ailments) = (&mut self.dice, Ailments::default());
         match act {
             Act::SlowDisk => ailments.delay = dice.span(ms(2), ms(500)),
+            Act::FailingDisk if dice.percent(40) => {
+                ailments.failing_reads_percent = dice.pick(&[50, 100]);
+            }
             Act::FailingDisk => ailments.failing_percent = dice.pick(&[5, 50, 100]),
             _ => ailments.free_bytes = Some(dice.pick(&[0, 64 << 10, 1 << 20])),
         }
@@ -145,7 +148,8 @@ impl Swarm {
             },
             _ if !world.may_harm(node) => {}
             Act::EmptyDisk => world.wipe(node, span),
-            _ if dice.percent(20) => world.fail_reads(node, dice.pick(&[10, 100]), span),
+            _ if dice.percent(20) => world.garble_reads(node, dice.pick(&[10, 100]), span),
+            _ if dice.percent(25) => world.make_unreadable(node, dice.pick(&[1, 3, 30])),
             _ => world.flip_bits(node, dice.pick(&[1, 3, 30])),
         }
     }

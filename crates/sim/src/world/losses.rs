@@ -1,8 +1,9 @@
 //! The faults that destroy data, and the envelope within which the promises cover them.
 //!
 //! - Only one node's disk is harmed at a time. Another may be once every volume again has three
-//!   whole replicas that agree on who they are, and have flushed that. A disk with flipped bits, or with reads that fail,
-//!   stays the harmed one until it is replaced, since the damage may lie unnoticed.
+//!   whole replicas that agree on who they are, and have flushed that. A disk with flipped bits,
+//!   bad sectors or garbled reads stays the harmed one until it is replaced, since the damage may
+//!   lie unnoticed. Reads that only fail for a while harm nothing, and may strike any disk.
 //! - An old disk must be one that others can tell is old: the catalog has a later mark, and so has
 //!   one fellow of each of its replicas. Until it is found out, those fellows may be silent but
 //!   don't crash, since they write their marks down only once a second.
@@ -164,9 +165,15 @@ impl World {
         self.logbook.data_was_lost |= self.placement(volume).iter().all(|n| nodes.contains(n));
     }
 
-    pub fn fail_reads(&mut self, node: Pid, failing_reads_percent: u64, span: Duration) {
+    pub fn make_unreadable(&mut self, node: Pid, pages: u64) {
+        self.trace.note(self.now, format_args!("FAULT {pages} unreadable pages on {node}"));
         self.damage(node);
-        let ailments = Ailments { failing_reads_percent, ..Ailments::default() };
+        (0..pages).for_each(|_| self.nodes[node].disk.device().make_a_page_unreadable());
+    }
+
+    pub fn garble_reads(&mut self, node: Pid, garbled_reads_percent: u64, span: Duration) {
+        self.damage(node);
+        let ailments = Ailments { garbled_reads_percent, ..Ailments::default() };
         self.inflict(Fault::Disk(node, ailments), span);
     }
 

@@ -243,7 +243,7 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
         assert_eq!(stats(world).pages_written, pages_written, "the trims are in pages too");
         world.wipe(TARGET, ms(2000));
         world.inflict(Fault::Kill(2), ms(1));
-        world.fail_reads(2, 100, ms(500));
+        world.garble_reads(2, 100, ms(500));
         let is_lost = |w: &World| w.shard(2).is_some_and(|s| s.store().flawed_extents(LEAD) > 0);
         assert!(world.run_until(ms(500), is_lost)? && stats(world).damaged_pages > 0);
         world.inflict(Fault::Disk(2, Ailments::default()), ms(0));
@@ -302,6 +302,32 @@ fn a_block_with_no_good_copy_is_refused_until_it_is_written_again() {
             drain(world, ms(500))?;
             assert_eq!(world.refused_for_damage(), refusals);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_that_fail_for_a_while_on_every_disk_lose_nothing_and_refuse_nothing() {
+    let deaf = Ailments { failing_reads_percent: 100, ..Ailments::default() };
+    tell(|world| {
+        fill(world)?;
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, deaf), ms(5000)));
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        world.run_for(ms(5000))?;
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_read_that_meets_bad_sectors_on_the_target_is_answered_from_another_replica() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.make_unreadable(TARGET, 40);
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        drain(world, ms(500))?;
+        let shard = world.shard(TARGET).expect("it runs");
+        assert!((1..=40).contains(&shard.store().stats().unreadable_blocks));
         Ok(())
     });
 }

@@ -4,6 +4,7 @@
 //! the map still points to. Nothing can come to point into a closed segment later, except an
 //! unapplied entry, and the visit moves those too.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_core::store::Store;
@@ -30,10 +31,16 @@ const STEADY_EXCESS: f64 = 3.0;
 const EXCESS_MAX: u64 = 32;
 const IDLE_BLOCKS_PER_MS: f64 = 0.5;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a segment is left alone after something in it could not be read.
+const KEPT_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Cleaner {
     victim: Option<Victim>,
+    /// The victim may hold something that could not be moved.
+    must_keep: bool,
+    /// Former victims of that kind, with when each may be tried again.
+    pub(super) kept: BTreeMap<Segment, Time>,
     credit: Credit,
     permit: Permit,
     look_at: Time,
@@ -65,6 +72,10 @@ impl Cleaner {
         self.victim.as_mut().expect("it outlasts its reads").copy.take(number, data);
     }
 
+    pub fn keep_victim(&mut self) {
+        self.must_keep = self.is_working();
+    }
+
     pub fn look_again(&mut self) {
         self.look_at = Time::default();
     }
@@ -85,6 +96,7 @@ impl<D: Disk> LogStore<D> {
     }
 
     fn choose_victim(&mut self, now: Time) {
+        self.upkeep.cleaner.kept.retain(|_, until| now < *until);
         let needed = self.excess() > 0;
         let victim = if self.excess() > self.young_excess() {
             self.old_victim().or_else(|| self.young_victim())
@@ -206,6 +218,10 @@ impl<D: Disk> LogStore<D> {
 
     fn free_victim(&mut self) {
         let Victim { segment, age, .. } = self.upkeep.cleaner.victim.take().expect("there is one");
+        if std::mem::take(&mut self.upkeep.cleaner.must_keep) {
+            self.upkeep.cleaner.kept.insert(segment, self.upkeep.now() + KEPT_FOR);
+            return;
+        }
         self.record(Change::Free(segment), None);
         let position = self.sync();
         self.upkeep.pool.retire(segment, age, position);

@@ -114,6 +114,11 @@ impl Upkeep {
         }
     }
 
+    /// As of the latest turn.
+    pub fn now(&self) -> Time {
+        self.last_turn
+    }
+
     pub fn timeout(&self) -> Time {
         self.timeout
     }

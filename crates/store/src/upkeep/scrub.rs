@@ -10,7 +10,7 @@ use super::{Credit, STEP, Turn};
 use crate::disk::Disk;
 use crate::jobs::{Block, Permit, Task};
 use crate::layout::{Owner, blocks, bytes};
-use crate::map::Map;
+use crate::map::{Map, View};
 use crate::store::LogStore;
 
 const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -85,11 +85,11 @@ impl<D: Disk> LogStore<D> {
         }
     }
 
-    /// Counts an extent whose page is loaded, unless a new one has come to lie before it.
+    /// Counts an extent, unless a new one has come to lie before it. Without its page it has nothing.
     pub(crate) fn count(&mut self, owner: Owner) {
         if self.tables.next_extent(self.tables.segments.recounted, first_extent) == Some(owner) {
-            let view = self.loaded(owner);
-            let data = view.slots().filter_map(|(_, slot)| slot.pointer());
+            let view = self.tables.view(owner);
+            let data = view.iter().flat_map(View::slots).filter_map(|(_, slot)| slot.pointer());
             let live: Vec<_> = data.chain(self.tables.page_of(owner)).collect();
             self.tables.segments.recount(owner, live.iter().map(|pointer| pointer.location));
             self.upkeep.scrub.credit.spend(1.0);

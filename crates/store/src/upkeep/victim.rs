@@ -143,7 +143,7 @@ impl<D: Disk> LogStore<D> {
     fn closed(&self, segment: Segment) -> Option<(Position, u64, Summary)> {
         match self.tables.segments.rows()[segment as usize] {
             SegmentRow { status: Status::Used { first, summary }, live, .. }
-                if first < self.kept_from() =>
+                if first < self.kept_from() && !self.upkeep.cleaner.kept.contains_key(&segment) =>
             {
                 Some((first, live.into(), summary?))
             }

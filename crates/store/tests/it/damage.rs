@@ -12,11 +12,11 @@ use proptest::sample::Index;
 use crate::memory_disk::MemoryDisk;
 use crate::rig::{Rig, block, entry, payload, write_entry, writer};
 
-const VOLUME: VolumeId = VolumeId(1);
-const FIRST: Blocks = Blocks { first: 0, count: 4 };
-const SECOND: Blocks = Blocks { first: 4, count: 4 };
+pub const VOLUME: VolumeId = VolumeId(1);
+pub const FIRST: Blocks = Blocks { first: 0, count: 4 };
+pub const SECOND: Blocks = Blocks { first: 4, count: 4 };
 
-fn with_two_writes() -> Rig {
+pub fn with_two_writes() -> Rig {
     let mut rig = Rig::tiny();
     rig.create(VOLUME);
     for (blocks, fill) in [(FIRST, 10), (SECOND, 20)] {
@@ -35,7 +35,7 @@ fn damage_header(disk: &mut MemoryDisk, fill: u64) {
     disk.flip_bit(disk.find(&block(fill))[0] - 1);
 }
 
-fn repair(rig: &mut Rig, from: &mut Rig) {
+pub fn repair(rig: &mut Rig, from: &mut Rig) {
     let want = rig.store.next_flaw(VOLUME, 0).unwrap();
     let patch = from.gather(VOLUME, want);
     rig.merge(VOLUME, patch);
@@ -43,7 +43,7 @@ fn repair(rig: &mut Rig, from: &mut Rig) {
 }
 
 /// Writes to another extent until there has been a checkpoint.
-fn pass_a_checkpoint(rig: &mut Rig) {
+pub fn pass_a_checkpoint(rig: &mut Rig) {
     let before = rig.store.stats().checkpoints;
     for fill in 1..=3 {
         rig.write(VOLUME, Blocks { first: 256, count: 64 }, 1000 * fill);
@@ -52,10 +52,14 @@ fn pass_a_checkpoint(rig: &mut Rig) {
 }
 
 /// The page of the extent that starts with this block. It starts with the block's checksum.
-fn damage_page(disk: &mut MemoryDisk, fill: u64) {
+pub fn find_page(disk: &MemoryDisk, fill: u64) -> u64 {
     let sum = payload(fill, 1).sums[0].to_le_bytes();
     let page = disk.platter.blocks.iter().find(|(_, block)| block.starts_with(&sum));
-    disk.flip_bit(*page.unwrap().0);
+    *page.unwrap().0
+}
+
+fn damage_page(disk: &mut MemoryDisk, fill: u64) {
+    disk.flip_bit(find_page(disk, fill));
 }
 
 fn lose_first_page(rig: Rig) -> Rig {

@@ -7,3 +7,4 @@ mod model;
 mod random;
 mod rig;
 mod space;
+mod unreadable;

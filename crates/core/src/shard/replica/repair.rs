@@ -18,7 +18,7 @@ use crate::store::Ticket;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Sound,
-    /// A voter that might help can't be asked now.
+    /// A voter that might help can't be asked now, or some disk may yet read its copy.
     Postponed,
     /// Every voter has answered, and some of it is still lacking.
     Hopeless,
@@ -217,7 +217,9 @@ impl Repair {
                 group.wake_by(cx, until);
                 self.jobs.push(job);
             }
-            None if job.answered == group.fellows().count() => {
+            None if job.answered == group.fellows().count()
+                && !cx.store.may_yet_read(group.volume, extent) =>
+            {
                 tracing::error!(volume = %group.volume, extent, "no replica has a good copy");
                 self.end(cx, group, &job, Verdict::Hopeless);
             }

@@ -1,0 +1,114 @@
+//! Copies that the disk has failed to read.
+//!
+//! A read can fail and the next succeed, so such a copy is kept, and each read of it tries the disk
+//! again. Its extent counts as flawed, so that repair replaces it if another replica can. None of
+//! this is in the journal: after a restart, a read or the scrub finds it out anew.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_core::store::{Store, StoreEvent};
+use baton_proto::peer::Want;
+use baton_proto::{Extent, Time, VolumeId};
+
+use crate::disk::Disk;
+use crate::jobs::Block;
+use crate::layout::Owner;
+use crate::map::Slot;
+use crate::store::LogStore;
+
+/// For this long, whoever needs the copy waits for it. That outlasts the reset of a device.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Doubts(BTreeMap<Owner, Doubt>);
+
+struct Doubt {
+    since: Time,
+    page: bool,
+    blocks: BTreeMap<u8, Slot>,
+}
+
+impl Doubts {
+    pub fn extents(&self, volume: VolumeId, from: Extent) -> impl Iterator<Item = Extent> {
+        self.0.range((volume, from)..=(volume, Extent::MAX)).map(|((_, extent), _)| *extent)
+    }
+
+    pub fn has_block(&self, owner: Owner, number: u8) -> bool {
+        self.0.get(&owner).is_some_and(|doubt| doubt.blocks.contains_key(&number))
+    }
+
+    pub fn is_fresh(&self, owner: Owner, now: Time) -> bool {
+        self.0.get(&owner).is_some_and(|doubt| now - doubt.since < PATIENCE)
+    }
+
+    pub fn forget(&mut self, volume: VolumeId) {
+        self.0.retain(|owner, _| owner.0 != volume);
+    }
+
+    fn entry(&mut self, owner: Owner, since: Time) -> &mut Doubt {
+        self.0.entry(owner).or_insert(Doubt { since, page: false, blocks: BTreeMap::new() })
+    }
+
+    fn drop_if_empty(&mut self, owner: Owner) {
+        if self.0.get(&owner).is_some_and(|doubt| !doubt.page && doubt.blocks.is_empty()) {
+            self.0.remove(&owner);
+        }
+    }
+}
+
+impl<D: Disk> LogStore<D> {
+    pub(crate) fn doubt_page(&mut self, owner: Owner) {
+        let doubt = self.doubts.entry(owner, self.upkeep.now());
+        if !std::mem::replace(&mut doubt.page, true) {
+            self.report_unreadable(owner.0);
+        }
+    }
+
+    /// Takes note of which of these blocks could be read.
+    pub(crate) fn doubt_blocks(&mut self, owner: Owner, blocks: &[Block]) {
+        if let Some(doubt) = self.doubts.0.get_mut(&owner) {
+            for block in blocks.iter().filter(|block| block.data.is_some()) {
+                doubt.blocks.remove(&block.number);
+            }
+        }
+        for block in blocks.iter().filter(|block| block.is_unreadable) {
+            if self.state(owner.0).is_some() {
+                let doubt = self.doubts.entry(owner, self.upkeep.now());
+                if doubt.blocks.insert(block.number, block.slot).is_none() {
+                    self.report_unreadable(owner.0);
+                }
+            }
+        }
+        self.doubts.drop_if_empty(owner);
+    }
+
+    /// The extent's page is loaded. Only those blocks stay in doubt that it still points to.
+    pub(crate) fn review_doubts(&mut self, owner: Owner) {
+        if let Some(mut doubt) = self.doubts.0.remove(&owner) {
+            let view = self.loaded(owner);
+            doubt.page = false;
+            doubt.blocks.retain(|number, slot| view.slot(*number) == *slot);
+            self.doubts.0.insert(owner, doubt);
+            self.doubts.drop_if_empty(owner);
+        }
+    }
+
+    /// What the extent lacks, and what it would lack without the copies in doubt.
+    pub(crate) fn want(&self, owner @ (id, extent): Owner) -> Want {
+        let (volume, doubt) = (self.tables.volume(id), self.doubts.0.get(&owner));
+        let flaws = &volume.replica.flaws;
+        let gaps = match doubt {
+            Some(Doubt { page: true, .. }) => volume.gaps_without_page(extent),
+            _ => flaws.gaps(extent),
+        };
+        let doubted = doubt.into_iter().flat_map(|doubt| doubt.blocks.keys().copied());
+        let damaged = flaws.damaged(extent).map(|(block, _)| block).chain(doubted).collect();
+        Want { extent, gaps, damaged }
+    }
+
+    fn report_unreadable(&mut self, volume: VolumeId) {
+        self.stats.unreadable_blocks += 1;
+        self.events.push_back(StoreEvent::Damaged { volume });
+    }
+}
