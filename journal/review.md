@@ -106,10 +106,5 @@ Only the first was seen in a run; the rest come from reading.
   sector that takes no writes, stops the shard's commits, and with them the freeing of segments.
 - An unreadable header, last commit or unapplied write fails opening with an I/O error, and the operator
   must set the folder aside. Going on without it would give up writes for an error that may pass.
-- A `segments-NN` file that was deleted is made anew. If the journal had just entered it, that looks
-  like its end, and only the witnesses can tell.
-- If notes take several frames, a torn first commit after a cut may keep the new run's and lose the
-  quarantine's. The cut is then forgotten, as in 2.
 - Unapplied writes don't count as live, so more than a checkpoint interval of them would be moved
   round and round.
-- Without direct I/O, what a failed flush left in the page cache may pass for durable at a restart.

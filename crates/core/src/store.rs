@@ -23,6 +23,9 @@ pub trait Store {
     fn save_notes(&mut self, notes: Vec<u8>) -> Position;
     /// Just after opening: the end of what was found on the disk.
     fn flushed(&self) -> Position;
+    /// Whether opening found that the disk can no longer stand by all that it had flushed. It says
+    /// so at every opening until some change has been made durable, so the first must act on it.
+    fn has_lost_writes(&self) -> bool;
     /// Makes every change so far durable by the position returned.
     fn sync(&mut self) -> Position;
 

@@ -114,18 +114,19 @@ impl Driver {
         let disk = store.disk().as_raw_fd();
         self.poll.registry().register(&mut SourceFd(&disk), DISK, Interest::READABLE)?;
         let recovery = *store.recovery();
-        let mut shard = Shard::new(self.id, store, entropy(), now());
-        if recovery.has_lost_writes() {
-            shard.quarantine();
-        }
+        let shard = Shard::new(self.id, store, entropy(), now());
         info!(id = %self.id, took = ?now() - start, ?recovery, "opened the store");
         Ok(shard)
     }
 
     fn open_store(&self, delay: Delay) -> Result<LogStore<FileDisk>, Error> {
         let path = || self.folder.clone();
-        let disk = FileDisk::open(&self.folder, delay)
-            .map_err(|error| Error::File { path: path(), error })?;
+        let disk = FileDisk::open(&self.folder, delay).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => {
+                Error::Store { path: path(), error: OpenError::Damaged("set of files") }
+            }
+            _ => Error::File { path: path(), error },
+        })?;
         let capacity = self.capacity.map_or_else(|| disk.total_bytes(), Ok)?;
         let capacity_bytes = Some(capacity / u64::from(self.shards));
         let config = baton_store::Config { capacity_bytes, ..Default::default() };

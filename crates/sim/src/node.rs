@@ -52,12 +52,7 @@ impl Node {
                 entries.filter(|entry| matches!(entry.record, Record::Members(_))).count();
             require!(OneTarget, changes < 2, "{} is {changes} changes of members behind", self.id);
         }
-        let has_lost_writes = store.recovery().has_lost_writes();
-        let shard = Shard::with_memory(self.id, store, dice.entropy(), local, self.memory);
-        let shard = self.shard.insert(shard);
-        if has_lost_writes {
-            shard.quarantine();
-        }
+        self.shard = Some(Shard::with_memory(self.id, store, dice.entropy(), local, self.memory));
         self.check()
     }
 

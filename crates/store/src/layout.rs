@@ -75,7 +75,7 @@ pub struct Superblock {
     /// Of use if the checkpoint proves damaged, unless its segments have been reused by then.
     pub previous: Checkpoint,
     /// This run found the journal cut short. Opening voids the evidence, so it is kept here, for
-    /// the case that the run ends before it has written anything.
+    /// the case that the run ends before it has made a change.
     pub cut_short: bool,
 }
 

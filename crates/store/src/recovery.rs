@@ -39,14 +39,6 @@ pub struct Recovery {
     pub replayed_bytes: u64,
 }
 
-impl Recovery {
-    /// Whether the disk can no longer stand by all that it has flushed. A damaged entry counts: as
-    /// a target its replica would pass the damage on, in place of a write that is then acknowledged.
-    pub fn has_lost_writes(&self) -> bool {
-        self.cut_short || self.damaged_entries > 0
-    }
-}
-
 pub struct Recovered {
     /// As written for this run.
     pub superblock: Superblock,
@@ -137,6 +129,8 @@ struct Replay {
     tables: Tables,
     head: Head,
     last: Position,
+    /// The last frame that ended a change.
+    last_change: Position,
     /// The segments that replay has been through.
     closed: Vec<(Segment, Status)>,
     /// The parts so far of a long change.
@@ -153,6 +147,7 @@ impl Replay {
             tables: Tables::new(superblock.geometry, config.cached_pages),
             head: Head { segment, first, end, owners: Vec::new() },
             last: Position(first.0.saturating_sub(1)),
+            last_change: Position(0),
             closed: Vec::new(),
             parts: None,
             recovery: Recovery::default(),
@@ -168,7 +163,7 @@ impl Replay {
         while let Some(found) = reader.next()? {
             self.take(found)?;
         }
-        let unheeded = superblock.cut_short && self.last == superblock.inherited;
+        let unheeded = superblock.cut_short && self.last_change <= superblock.inherited;
         self.recovery.cut_short = unheeded || reader.attested() > self.last;
         Ok(())
     }
@@ -203,6 +198,7 @@ impl Replay {
     }
 
     fn make(&mut self, mut changes: &[u8], mut payload: Location) -> Result<(), OpenError> {
+        self.last_change = self.last;
         while !changes.is_empty() {
             let (change, rest) = postcard::take_from_bytes::<Change>(changes)
                 .map_err(|_| OpenError::Damaged("journal"))?;

@@ -22,9 +22,8 @@ pub fn on_the_beat(time: Time) -> Time {
 impl<S: Store + 'static> Shard<S> {
     /// Gives the disk a new identity, because it has lost some of what it once held. Its replicas
     /// cease to be members, and their data is kept for their successors to start from.
-    pub fn quarantine(&mut self) {
-        tracing::error!(shard = %self.cx.id, "the disk has lost writes; it must catch up as new");
-        self.cx.stats.quarantines += 1;
+    fn quarantine(&mut self) {
+        self.report_loss();
         let disk = DiskId(self.cx.rng.random());
         self.cx.identity.renew(&mut self.cx.store, disk);
         for volume in self.cx.store.volumes() {
@@ -32,6 +31,11 @@ impl<S: Store + 'static> Shard<S> {
         }
         self.cx.held.clear();
         self.next_report = self.cx.now;
+    }
+
+    pub(super) fn report_loss(&mut self) {
+        tracing::error!(shard = %self.cx.id, "the disk has lost writes; it must catch up as new");
+        self.cx.stats.quarantines += 1;
     }
 
     pub(super) fn keep_in_touch(&mut self) {

@@ -44,7 +44,7 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Begins a run. `spare` becomes the identity of a disk that has none.
+    /// Begins a run. `spare` becomes the identity of a disk that has none, or has lost writes.
     pub fn start(store: &mut dyn Store, boot: BootId, spare: DiskId) -> Self {
         let found = postcard::from_bytes::<Notes>(store.notes()).ok();
         let fresh = found.is_none();
@@ -58,7 +58,11 @@ impl Identity {
         notes.runs.drain(..notes.runs.len().saturating_sub(RUNS_MAX));
         let vouchers = BTreeSet::new();
         let mut identity = Self { notes, boot, durable_at: Position(0), fresh, vouchers };
-        identity.durable_at = identity.save(store);
+        // One change does both, since the store reports its loss only until it has made one.
+        match store.has_lost_writes() {
+            true => identity.renew(store, spare),
+            false => identity.durable_at = identity.save(store),
+        }
         identity
     }
 

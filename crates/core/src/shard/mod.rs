@@ -91,6 +91,9 @@ impl<S: Store + 'static> Shard<S> {
             slow_since: None,
             cx: Context::new(id, store, seed, now, memory),
         };
+        if shard.cx.store.has_lost_writes() {
+            shard.report_loss();
+        }
         for volume in shard.cx.store.volumes() {
             shard.load(volume);
         }

@@ -44,16 +44,19 @@ impl Delay {
 }
 
 impl FileDisk {
-    /// Creates the folder if need be. Fails with [`io::ErrorKind::WouldBlock`] if it is in use.
+    /// Creates the folder if need be. Fails with [`io::ErrorKind::WouldBlock`] if it is in use, and
+    /// with [`io::ErrorKind::NotFound`] if it has lost a file.
     pub fn open(folder: &Path, delay: Delay) -> io::Result<Self> {
         let mut disk = Self::open_with_threads(folder, delay)?;
-        disk.ring = Ring::new(disk.files.clone(), disk.signal.as_fd())
-            .inspect_err(|error| tracing::warn!(%error, "no io_uring, so threads do the disk I/O"))
-            .ok();
+        if disk.files.are_direct() {
+            let warn =
+                |error: &_| tracing::warn!(%error, "no io_uring, so threads do the disk I/O");
+            disk.ring = Ring::new(disk.files.clone(), disk.signal.as_fd()).inspect_err(warn).ok();
+        }
         Ok(disk)
     }
 
-    /// What [`open`](Self::open) falls back to where io_uring is forbidden.
+    /// What [`open`](Self::open) falls back to where io_uring is forbidden, or I/O is not direct.
     pub fn open_with_threads(folder: &Path, delay: Delay) -> io::Result<Self> {
         let files = Arc::new(Files::open(folder)?);
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);

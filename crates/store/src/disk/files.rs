@@ -4,9 +4,10 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags};
 
 use super::Operation;
 use crate::layout::Geometry;
@@ -18,33 +19,48 @@ const STRIPE_BYTES: u64 = Geometry::SEGMENT_BYTES_MAX;
 /// The kernel holds a killed process's locks until its last write has landed.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
-pub struct Files(Vec<File>);
+pub struct Files {
+    files: Vec<File>,
+    /// Without direct I/O, a write and its flush take turns with others. The kernel tells of a page
+    /// that it failed to write only once, and to whichever flush comes first.
+    turns: Option<Mutex<()>>,
+}
 
 impl Files {
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let paths = (0..FILES).map(|number| folder.join(format!("segments-{number:02}")));
-        let files = paths.map(|path| open_locked(&path)).collect::<io::Result<_>>()?;
+        // All of them are made before any is written to. One made later would read as zeros, which
+        // in the journal look like its end.
+        let is_new = paths.clone().all(|path| !fs::metadata(path).is_ok_and(|file| file.len() > 0));
+        let files: Vec<_> =
+            paths.map(|path| open_locked(&path, is_new)).collect::<Result<_, _>>()?;
+        files.iter().try_for_each(forget_cache)?;
         let folder = fs::canonicalize(folder)?;
         for folder in folder.ancestors().take(2) {
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self(files))
+        let are_direct = rustix::fs::fcntl_getfl(&files[0])?.contains(OFlags::DIRECT);
+        Ok(Self { files, turns: (!are_direct).then(Mutex::default) })
+    }
+
+    pub fn are_direct(&self) -> bool {
+        self.turns.is_none()
     }
 
     /// The file that holds `offset`, and the offset within it.
     pub fn locate(&self, offset: u64) -> (&File, u64) {
         let (stripe, within) = (offset / STRIPE_BYTES, offset % STRIPE_BYTES);
-        (&self.0[(stripe % FILES) as usize], stripe / FILES * STRIPE_BYTES + within)
+        (&self.files[(stripe % FILES) as usize], stripe / FILES * STRIPE_BYTES + within)
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
-        let stats = rustix::fs::fstatvfs(&self.0[0])?;
+        let stats = rustix::fs::fstatvfs(&self.files[0])?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
     pub fn total_bytes(&self) -> io::Result<u64> {
-        let stats = rustix::fs::fstatvfs(&self.0[0])?;
+        let stats = rustix::fs::fstatvfs(&self.files[0])?;
         Ok(stats.f_blocks.saturating_mul(stats.f_frsize))
     }
 
@@ -58,10 +74,11 @@ impl Files {
             }
             Operation::Write { offset, buffer, durable } => {
                 let (file, offset) = self.locate(*offset);
+                let _turn = self.turns.as_ref().map(Mutex::lock);
                 file.write_all_at(buffer, offset)?;
                 if *durable { file.sync_data() } else { Ok(()) }
             }
-            Operation::Flush => self.0.iter().try_for_each(File::sync_data),
+            Operation::Flush => self.files.iter().try_for_each(File::sync_data),
             Operation::Discard { offset, bytes } => {
                 let (file, offset) = self.locate(*offset);
                 let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
@@ -90,9 +107,15 @@ impl Files {
     }
 }
 
-fn open_locked(path: &Path) -> io::Result<File> {
+/// After a failed flush, the page cache shows as written what the device may never have taken.
+fn forget_cache(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+fn open_locked(path: &Path, may_create: bool) -> io::Result<File> {
     let mut options = OpenOptions::new();
-    options.read(true).write(true).create(true).truncate(false).mode(0o600);
+    options.read(true).write(true).create(may_create).truncate(false).mode(0o600);
     let file = match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
         // The file system has no direct I/O.
         Err(error) if error.kind() == ErrorKind::InvalidInput => options.open(path),

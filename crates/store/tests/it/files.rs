@@ -96,3 +96,38 @@ fn a_delayed_operation_finishes_late_and_wakes_the_loop() {
     assert!(done.tag == 7 && done.result.is_ok());
     assert!(started.elapsed() >= Duration::from_millis(50));
 }
+
+#[test]
+fn a_file_that_has_been_deleted_is_not_made_anew() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(filled(FileDisk::open(folder.path(), Delay::default()).unwrap()));
+    for name in ["segments-00", "segments-02"] {
+        let (path, aside) = (folder.path().join(name), folder.path().join("aside"));
+        std::fs::rename(&path, &aside).unwrap();
+        let refused = FileDisk::open(folder.path(), Delay::default());
+        assert_eq!(refused.err().map(|error| error.kind()), Some(ErrorKind::NotFound));
+        assert!(!path.exists());
+        std::fs::rename(&aside, &path).unwrap();
+    }
+}
+
+/// Linux marks a page clean even if it failed to write it. In memory there is no device to differ.
+#[test]
+fn opening_leaves_nothing_in_the_page_cache_that_could_pass_for_durable() {
+    const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+    let on_a_device = |folder: &&str| rustix::fs::statfs(*folder).unwrap().f_type != TMPFS;
+    let folder = [env!("CARGO_TARGET_TMPDIR"), "/var/tmp"].into_iter().find(on_a_device);
+    let folder = tempfile::tempdir_in(folder.expect("there is a folder on a device")).unwrap();
+    drop(FileDisk::open(folder.path(), Delay::default()).unwrap());
+    let path = folder.path().join("segments-00");
+    std::fs::write(&path, [1; 4096]).unwrap();
+
+    drop(FileDisk::open(folder.path(), Delay::default()).unwrap());
+    let blocks_read = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find(|line| line.starts_with("read_bytes")).unwrap().to_owned()
+    };
+    let before = blocks_read();
+    assert_eq!(std::fs::read(&path).unwrap(), [1; 4096]);
+    assert_ne!(blocks_read(), before);
+}
