@@ -62,12 +62,12 @@ fn contents(page: &Page) -> Vec<u8> {
 }
 
 fn pages(offset: u64, bytes: &[u8]) -> Vec<(u64, Page)> {
-    (first_page(offset, bytes.len() as u64)..).zip(bytes.chunks(PAGE_BYTES).map(page)).collect()
+    numbers(offset, bytes.len() as u64).zip(bytes.chunks(PAGE_BYTES).map(page)).collect()
 }
 
-fn first_page(offset: u64, bytes: u64) -> u64 {
+fn numbers(offset: u64, bytes: u64) -> Range<u64> {
     assert!((offset | bytes).is_multiple_of(PAGE_BYTES as u64), "unaligned I/O");
-    offset / PAGE_BYTES as u64
+    offset / PAGE_BYTES as u64..(offset + bytes) / PAGE_BYTES as u64
 }
 
 /// What is wrong with a disk for now.
@@ -82,6 +82,8 @@ pub struct Ailments {
     pub failing_reads_percent: u64,
     /// Of reads that succeed, and have a bit wrong in every page.
     pub garbled_reads_percent: u64,
+    /// A page that is about to be written takes no writes.
+    pub has_dead_sector: bool,
     /// Something else has taken all the free space but this much.
     pub free_bytes: Option<u64>,
 }
@@ -105,6 +107,7 @@ pub struct Device {
     ailments: Ailments,
     /// Pages that can't be read until they are written again.
     unreadable: BTreeSet<u64>,
+    dead_sector: Option<u64>,
     /// Its latest write failed.
     has_failed: bool,
     page_limit: u64,
@@ -129,6 +132,7 @@ impl SimDisk {
             latest: Default::default(),
             ailments: Ailments::default(),
             unreadable: BTreeSet::new(),
+            dead_sector: None,
             has_failed: false,
             page_limit: CAPACITY_BYTES / PAGE_BYTES as u64,
         })))
@@ -157,6 +161,7 @@ impl Device {
         // Even a blank disk that is full has room for the superblocks, or no node could start on it.
         let used_bytes = (self.visible.0.len().max(2) * PAGE_BYTES) as u64;
         let capacity = ailments.free_bytes.map_or(CAPACITY_BYTES, |free| used_bytes + free);
+        self.dead_sector = None;
         (self.ailments, self.page_limit) = (ailments, capacity / PAGE_BYTES as u64);
     }
 
@@ -207,7 +212,8 @@ impl Device {
     }
 
     pub fn make_a_page_unreadable(&mut self) {
-        self.unreadable.extend(self.dice.choose(self.durable.0.keys().copied()));
+        let written = self.durable.0.iter().filter(|(_, page)| page.is_some());
+        self.unreadable.extend(self.dice.choose(written.map(|(&number, _)| number)));
     }
 
     /// Flips a bit in each page that has these contents.
@@ -279,8 +285,7 @@ impl Device {
 
     /// Half the time the old contents stay, which is the harder case for recovery.
     fn discard(&mut self, offset: u64, bytes: u64) {
-        let first = first_page(offset, bytes);
-        let numbers = first..first + bytes / PAGE_BYTES as u64;
+        let numbers = numbers(offset, bytes);
         if self.ailments.free_bytes.is_some() || self.dice.percent(50) {
             self.forget_unflushed(numbers.clone());
             for image in [&mut self.visible, &mut self.durable] {
@@ -289,34 +294,52 @@ impl Device {
         }
     }
 
+    /// It lies in the first write of several pages, and so not in a superblock.
+    fn meets_dead_sector(&mut self, numbers: Range<u64>) -> bool {
+        if self.ailments.has_dead_sector && numbers.end > numbers.start + 1 {
+            self.dead_sector.get_or_insert(numbers.end - 1);
+        }
+        self.dead_sector.is_some_and(|dead| numbers.contains(&dead))
+    }
+
+    fn check_room(&self, numbers: Range<u64>) -> io::Result<()> {
+        let needed = numbers.filter(|number| !self.visible.0.contains_key(number)).count() as u64;
+        let fits = needed == 0 || self.visible.0.len() as u64 + needed <= self.page_limit;
+        if fits { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
     fn perform(&mut self, began: Time, operation: &mut Operation, fails: bool) -> io::Result<()> {
         let failure = || Err(io::Error::other("a simulated fault"));
         match operation {
             Operation::Read { offset, buffer } => {
-                let first = first_page(*offset, buffer.len() as u64);
-                let end = first + (buffer.len() / PAGE_BYTES) as u64;
-                if fails || self.unreadable.range(first..end).next().is_some() {
+                let numbers = numbers(*offset, buffer.len() as u64);
+                if fails || self.unreadable.range(numbers.clone()).next().is_some() {
                     return failure();
                 }
-                for (number, bytes) in (first..).zip(buffer.chunks_mut(PAGE_BYTES)) {
+                for (number, bytes) in numbers.zip(buffer.chunks_mut(PAGE_BYTES)) {
                     match self.visible.0.get(&number) {
                         Some(Some(page)) => bytes.copy_from_slice(page),
                         _ => bytes.fill(0),
                     }
                 }
             }
-            Operation::Write { offset, buffer, .. } if fails => {
+            Operation::Write { offset, buffer, .. }
+                if fails || self.meets_dead_sector(numbers(*offset, buffer.len() as u64)) =>
+            {
                 self.write_part(*offset, buffer);
                 return failure();
             }
             Operation::Write { offset, buffer, durable } => {
-                let pages = pages(*offset, buffer);
-                let new = pages.iter().filter(|(number, _)| !self.visible.0.contains_key(number));
-                let needed = new.count() as u64;
-                if needed > 0 && self.visible.0.len() as u64 + needed > self.page_limit {
-                    return Err(io::ErrorKind::StorageFull.into());
+                self.check_room(numbers(*offset, buffer.len() as u64))?;
+                self.write(pages(*offset, buffer), *durable);
+            }
+            Operation::Allocate { .. } if fails => return failure(),
+            Operation::Allocate { offset, bytes } => {
+                self.check_room(numbers(*offset, *bytes))?;
+                for image in [&mut self.visible, &mut self.durable] {
+                    numbers(*offset, *bytes)
+                        .for_each(|number| _ = image.0.entry(number).or_default());
                 }
-                self.write(pages, *durable);
             }
             // As on Linux, a later flush that succeeds says nothing of what this one dropped.
             Operation::Flush if fails => {

@@ -86,6 +86,8 @@ pub enum Change {
     /// Nothing points into the segment any more.
     Free(Segment),
     Image(Image),
+    /// A free segment has been given back to the device.
+    Discarded(Segment),
 }
 
 /// A piece of a checkpoint: part of the tables, exactly as it is at this point in the journal.

@@ -23,6 +23,7 @@ pub enum Purpose {
     Summary,
     /// This piece of the cleaner's victim.
     Piece(usize),
+    Tail,
     Discard(Segment),
 }
 

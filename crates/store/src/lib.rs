@@ -12,7 +12,8 @@
 //! A block stays where its log entry put it. Applying the entry only points the volume's map at
 //! it. Every call becomes a `Change`, which goes both to the journal and to the `Tables` in
 //! memory; a restart feeds the tables the same changes again. `upkeep` holds what runs in the
-//! background: checkpoints, the cleaner, the scrub, and the pool of free segments.
+//! background: checkpoints, the cleaner, the scrub, and the pool of free segments. Beneath it all,
+//! `stand_ins` moves a segment that takes no writes.
 
 mod change;
 mod config;
@@ -27,6 +28,7 @@ mod map;
 mod recovery;
 mod repair;
 mod segments;
+mod stand_ins;
 mod store;
 mod tables;
 mod upkeep;

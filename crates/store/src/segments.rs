@@ -5,6 +5,7 @@
 //! scrub counts them afresh.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Extent, Position, VolumeId, checksum};
@@ -26,6 +27,8 @@ pub struct Segments {
     /// The journal's closed segments that the cleaner has yet to pass, oldest first.
     pub young: VecDeque<Segment>,
     pub cold: Option<ColdHead>,
+    /// The ends of closed segments that have never been written, and so take no space yet.
+    pub tails: Vec<Range<Location>>,
     /// Blocks that are dead, but still counted.
     pub drift: u64,
     /// The recount has passed every extent before this one.
@@ -41,6 +44,9 @@ pub struct SegmentRow {
     /// Blocks known to be of no more use. Those of unapplied entries are neither live nor dead.
     #[serde(skip)]
     pub dead: u32,
+    /// It has been filled before, and not discarded since.
+    #[serde(skip)]
+    is_reused: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -81,8 +87,13 @@ pub struct Account<'a> {
 }
 
 impl SegmentRow {
-    const HOLLOW: Self =
-        Self { status: Status::Free { written: false }, live: 0, recount: 0, dead: 0 };
+    const HOLLOW: Self = Self {
+        status: Status::Free { written: false },
+        live: 0,
+        recount: 0,
+        dead: 0,
+        is_reused: false,
+    };
 }
 
 impl Summary {
@@ -108,9 +119,9 @@ impl Summary {
 
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
-        let (ready, hollow, young, cold, drift, recounted) = Default::default();
+        let (ready, hollow, young, cold, tails, drift, recounted) = Default::default();
         let rows = vec![SegmentRow::HOLLOW];
-        Self { geometry, rows, ready, hollow, young, cold, drift, recounted }
+        Self { geometry, rows, ready, hollow, young, cold, tails, drift, recounted }
     }
 
     pub fn rows(&self) -> &[SegmentRow] {
@@ -157,6 +168,7 @@ impl Segments {
     /// Puts a free segment in its pool.
     pub fn give_back(&mut self, segment: Segment, written: bool) {
         self.set(segment, Status::Free { written });
+        self.row_mut(segment).is_reused = written;
         if written {
             self.ready.push_front(segment);
         } else {
@@ -166,6 +178,7 @@ impl Segments {
 
     /// Puts a free segment where the journal will take it next.
     pub fn recycle(&mut self, segment: Segment) {
+        self.row_mut(segment).is_reused = true;
         self.ready.push_back(segment);
     }
 
@@ -174,6 +187,15 @@ impl Segments {
         row.status = status;
         if let Status::Free { .. } = status {
             (row.live, row.recount, row.dead) = (0, 0, 0);
+        }
+    }
+
+    /// A segment has been closed with this summary.
+    pub fn note_tail(&mut self, Summary { pointer, blocks }: Summary) {
+        let segment = self.geometry.segment(pointer.location);
+        let tail = pointer.location + u64::from(blocks)..self.geometry.end(segment);
+        if !tail.is_empty() && !self.row_mut(segment).is_reused {
+            self.tails.push(tail);
         }
     }
 

@@ -18,6 +18,7 @@ use crate::journal::{Committer, Journal};
 use crate::layout::{Owner, Superblock, blocks, bytes};
 use crate::map::View;
 use crate::recovery::{Recovered, recover};
+use crate::stand_ins::StandIns;
 use crate::tables::Tables;
 use crate::upkeep::Upkeep;
 use crate::volume::Logged;
@@ -25,7 +26,7 @@ use crate::{Config, OpenError, Recovery};
 
 pub struct LogStore<D> {
     pub(crate) config: Config,
-    pub(crate) io: Io<D>,
+    pub(crate) io: Io<StandIns<D>>,
     pub(crate) superblock: Superblock,
     pub(crate) journal: Journal,
     pub(crate) committer: Committer,
@@ -62,9 +63,11 @@ pub struct Stats {
 impl<D: Disk> LogStore<D> {
     /// Recovers the store on `disk`, or makes one if the disk is blank. This alone blocks. `seed`
     /// must be one that tenants cannot guess.
-    pub fn open(mut disk: D, config: Config, seed: u64) -> Result<Self, OpenError> {
+    pub fn open(disk: D, config: Config, seed: u64) -> Result<Self, OpenError> {
+        let mut disk = StandIns::open(disk)?;
         let Recovered { superblock, mut tables, head, recovery } =
             recover(&mut disk, &config, seed)?;
+        disk.set_geometry(superblock.geometry);
         Ok(Self {
             journal: Journal::new(head, superblock.inherited, &mut tables.segments),
             committer: Committer::new(&superblock, config.commit_bytes_max),
@@ -95,16 +98,16 @@ impl<D: Disk> LogStore<D> {
     }
 
     pub fn disk(&self) -> &D {
-        &self.io.disk
+        &self.io.disk.device
     }
 
     pub fn disk_mut(&mut self) -> &mut D {
-        &mut self.io.disk
+        &mut self.io.disk.device
     }
 
     /// Stops as a crash would: whatever is not flushed may be lost.
     pub fn into_disk(self) -> D {
-        self.io.disk
+        self.io.disk.device
     }
 
     /// The one way in which anything changes.
@@ -141,6 +144,7 @@ impl<D: Disk> LogStore<D> {
             Purpose::Summary => self.take_summary(data(operation)),
             Purpose::Piece(number) => self.upkeep.cleaner.take_piece(number, data(operation)),
             Purpose::Superblock => self.finish_superblock(ok, now),
+            Purpose::Tail => {}
             Purpose::Discard(segment) => self.finish_discard(segment),
         }
     }

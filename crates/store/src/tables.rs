@@ -43,6 +43,9 @@ impl Tables {
         match change {
             Change::Notes(notes) => self.notes = notes,
             Change::Free(segment) => self.segments.set(segment, Status::Free { written: true }),
+            Change::Discarded(segment) => {
+                self.segments.set(segment, Status::Free { written: false });
+            }
             Change::ColdWritten { end, position, owners } => {
                 self.segments.extend_cold(end, position, owners);
             }

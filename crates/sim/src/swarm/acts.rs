@@ -133,6 +133,7 @@ impl Swarm {
             Act::FailingDisk if dice.percent(40) => {
                 ailments.failing_reads_percent = dice.pick(&[50, 100]);
             }
+            Act::FailingDisk if dice.percent(25) => ailments.has_dead_sector = true,
             Act::FailingDisk => ailments.failing_percent = dice.pick(&[5, 50, 100]),
             _ => ailments.free_bytes = Some(dice.pick(&[0, 64 << 10, 1 << 20])),
         }

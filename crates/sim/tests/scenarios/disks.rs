@@ -331,3 +331,15 @@ fn a_read_that_meets_bad_sectors_on_the_target_is_answered_from_another_replica(
         Ok(())
     });
 }
+
+#[test]
+fn a_sector_that_takes_no_writes_on_every_disk_stops_nothing() {
+    let dead = Ailments { has_dead_sector: true, ..Ailments::default() };
+    tell(|world| {
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, dead), FOREVER));
+        world.run_for(ms(5000))?;
+        drain(world, ms(500))?;
+        assert_stall(world, ms(500));
+        Ok(())
+    });
+}

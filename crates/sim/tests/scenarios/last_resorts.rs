@@ -30,6 +30,8 @@ fn forget_unnoticed(idle_for: Duration, once_the_target_is_back: impl Fn(&mut Wo
         world.run_for(ms(400))?;
         world.inflict(Fault::PowerOff(TARGET), ms(6000));
         world.restore_unnoticed(&backup, ms(100));
+        // Or a read at once would race the new target's first entry to the laggard.
+        world.inflict(Fault::Lag { from: 2, to: 1, by: ms(10) }, ms(1500));
         world.run_for(idle_for)?;
 
         let answered = world.answered();

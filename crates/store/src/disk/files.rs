@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 
-use super::Operation;
+use super::{ANNEX, Operation};
 use crate::layout::Geometry;
 
 /// The disk is dealt out over the files in stripes. No operation crosses a segment's end, and so
@@ -29,7 +29,8 @@ pub struct Files {
 impl Files {
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let paths = (0..FILES).map(|number| folder.join(format!("segments-{number:02}")));
+        let names = (0..FILES).map(|number| format!("segments-{number:02}"));
+        let paths = names.chain(["annex".into()]).map(|name| folder.join(name));
         // All of them are made before any is written to. One made later would read as zeros, which
         // in the journal look like its end.
         let is_new = paths.clone().all(|path| !fs::metadata(path).is_ok_and(|file| file.len() > 0));
@@ -50,6 +51,9 @@ impl Files {
 
     /// The file that holds `offset`, and the offset within it.
     pub fn locate(&self, offset: u64) -> (&File, u64) {
+        if let Some(within) = offset.checked_sub(ANNEX) {
+            return (&self.files[FILES as usize], within);
+        }
         let (stripe, within) = (offset / STRIPE_BYTES, offset % STRIPE_BYTES);
         (&self.files[(stripe % FILES) as usize], stripe / FILES * STRIPE_BYTES + within)
     }
@@ -79,6 +83,10 @@ impl Files {
                 if *durable { file.sync_data() } else { Ok(()) }
             }
             Operation::Flush => self.files.iter().try_for_each(File::sync_data),
+            Operation::Allocate { offset, bytes } => {
+                let (file, offset) = self.locate(*offset);
+                Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), offset, *bytes)?)
+            }
             Operation::Discard { offset, bytes } => {
                 let (file, offset) = self.locate(*offset);
                 let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;

@@ -11,6 +11,9 @@ use std::io;
 pub use buffer::Buffer;
 pub use file::{Delay, FileDisk};
 
+/// No segment lies this far out. What follows is kept for stand-ins.
+pub const ANNEX: u64 = 1 << 60;
+
 /// The store's number for an operation under way.
 pub type Tag = u64;
 
@@ -40,6 +43,8 @@ pub enum Operation {
     Write { offset: u64, buffer: Buffer, durable: bool },
     /// Makes durable every write that had finished before this began.
     Flush,
+    /// Takes the space, so that no write to it fails for want of room. Its contents stay.
+    Allocate { offset: u64, bytes: u64 },
     /// Gives the space back. Its contents are then anything at all.
     Discard { offset: u64, bytes: u64 },
 }
@@ -48,7 +53,17 @@ impl Operation {
     pub fn into_buffer(self) -> Option<Buffer> {
         match self {
             Self::Read { buffer, .. } | Self::Write { buffer, .. } => Some(buffer),
-            Self::Flush | Self::Discard { .. } => None,
+            Self::Flush | Self::Allocate { .. } | Self::Discard { .. } => None,
+        }
+    }
+
+    pub fn offset_mut(&mut self) -> Option<&mut u64> {
+        match self {
+            Self::Read { offset, .. }
+            | Self::Write { offset, .. }
+            | Self::Allocate { offset, .. }
+            | Self::Discard { offset, .. } => Some(offset),
+            Self::Flush => None,
         }
     }
 }

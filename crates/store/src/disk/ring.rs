@@ -91,7 +91,7 @@ impl Ring {
                 let write = opcode::Write::new(file, buffer.as_ptr(), buffer.len() as u32);
                 write.offset(offset).rw_flags(flags as _).build()
             }
-            Operation::Flush | Operation::Discard { .. } => unreachable!("those go to the workers"),
+            _ => unreachable!("those go to the workers"),
         };
         assert!(!self.lent.contains_key(&tag), "a tag names one operation at a time");
         self.lent.insert(tag, operation);

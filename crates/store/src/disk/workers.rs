@@ -1,5 +1,5 @@
 //! Threads that do what would block: all of it where there is no io_uring, and otherwise only
-//! flushes and discards.
+//! flushes, allocations and discards.
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;

@@ -151,6 +151,7 @@ impl Journal {
         self.start_frame(Kind::Closing).attach(list.into());
         self.advance(summary.blocks.into());
         let status = Status::Used { first: self.head.first, summary: Some(summary) };
+        segments.note_tail(summary);
         segments.close_head(self.head.segment, status, self.last.0 + 1 - self.head.first.0);
 
         let segment = std::mem::replace(&mut self.next, segments.take());

@@ -98,6 +98,7 @@ impl<D: Disk> LogStore<D> {
         match this.writing.take().filter(|_| ok) {
             Some(Write::Survivors(start, count)) => self.adopt(start, count),
             Some(Write::Summary(summary)) => {
+                self.tables.segments.note_tail(summary);
                 self.record(Change::ColdClosed(summary), None);
             }
             None => self.stats.write_errors += 1,

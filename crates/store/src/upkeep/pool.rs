@@ -10,6 +10,7 @@ use baton_proto::Position;
 
 use super::victim::Age;
 use super::{Pause, Turn};
+use crate::change::Change;
 use crate::disk::{Disk, Operation};
 use crate::io::Purpose;
 use crate::layout::{Segment, bytes};
@@ -59,6 +60,7 @@ impl<D: Disk> LogStore<D> {
                 Age::Old => self.tables.segments.give_back(segment, true),
             }
         }
+        self.allocate_tails();
         match self.upkeep.pool.paused {
             Pause::UnderWay => {}
             Pause::Until(time) if turn.now < time => self.upkeep.wake_by(time),
@@ -72,11 +74,24 @@ impl<D: Disk> LogStore<D> {
         self.tables.segments.take_leaving(if roomy { READY_SEGMENTS } else { 0 })
     }
 
+    /// So that a segment can be used again to its end, even if the device has filled up by then.
+    /// It waits for the journal to have left the segment, whose file it locks.
+    fn allocate_tails(&mut self) {
+        while self.flushed() >= self.journal.head().first
+            && let Some(tail) = self.tables.segments.tails.pop()
+        {
+            let (offset, bytes) = (bytes(tail.start), bytes(tail.end - tail.start));
+            self.io.start(Purpose::Tail, Operation::Allocate { offset, bytes });
+        }
+    }
+
     fn has_surplus(&self) -> bool {
         let segments = &self.tables.segments;
         let (spare, ready) =
             if self.upkeep.room.idle { (0, 0) } else { (SPARE_SEGMENTS, READY_SEGMENTS) };
-        segments.ready() > ready && segments.allocated() > self.goal() + spare
+        segments.ready() > ready
+            && segments.allocated() > self.goal() + spare
+            && self.may_give_back()
     }
 
     fn discard(&mut self) {
@@ -89,6 +104,7 @@ impl<D: Disk> LogStore<D> {
 
     /// A device that cannot discard is not asked again for the same segment.
     pub(crate) fn finish_discard(&mut self, segment: Segment) {
+        self.record(Change::Discarded(segment), None);
         self.tables.segments.give_back(segment, false);
         self.upkeep.pool.paused = Pause::Until(self.upkeep.last_turn + DISCARD_INTERVAL);
     }

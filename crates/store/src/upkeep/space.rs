@@ -17,6 +17,7 @@ use super::{REST, Turn};
 use crate::disk::Disk;
 use crate::layout::blocks;
 use crate::segments::Segments;
+use crate::stand_ins::STOCK_MAX;
 use crate::store::LogStore;
 
 const RESERVE_SEGMENTS: u64 = 16;
@@ -57,16 +58,31 @@ impl<D: Disk> LogStore<D> {
     pub(super) fn measure_room(&mut self, Turn { now, .. }: Turn) {
         // Others may be filling the same device, so the less room there is the more often it is
         // measured.
+        let ample = self.segments_left() > 16 * RESERVE_SEGMENTS;
         let (segments, room) = (&self.tables.segments, &mut self.upkeep.room);
-        let ample = room.device_segments > segments.occupied() + 16 * RESERVE_SEGMENTS;
         if now - room.measured >= if ample { REST } else { REST / 50 } {
             room.device_segments = device_segments(segments, self.io.disk.free_bytes());
             room.measured = now;
+            self.io.disk.keep_in_stock(self.stand_ins_wanted() as usize);
         }
+        let room = &mut self.upkeep.room;
         if room.appended.0 != self.stats.appended_blocks || room.appended.1 == Time(0) {
             room.appended = (self.stats.appended_blocks, now);
         }
         room.idle = now - room.appended.1 >= IDLE_AFTER;
+    }
+
+    /// They make way in good time if the store nears its capacity. One with no data does without, unless room is short.
+    fn stand_ins_wanted(&self) -> u64 {
+        let allocated = self.tables.segments.allocated();
+        let is_short = self.upkeep.room.device_segments < allocated + RESERVE_SEGMENTS;
+        let wanted = if self.tables.size.total() > 0 || is_short { STOCK_MAX } else { 0 };
+        wanted.min(self.capacity().saturating_sub(allocated + STOCK_MAX / 2))
+    }
+
+    /// What a store gives back, another may take at once. So it keeps its reserve in hand.
+    pub(super) fn may_give_back(&self) -> bool {
+        self.upkeep.room.device_segments > self.occupied() + RESERVE_SEGMENTS
     }
 
     pub(crate) fn space(&self) -> Space {
@@ -130,7 +146,10 @@ impl<D: Disk> LogStore<D> {
     }
 
     fn limit(&self) -> u64 {
-        let capacity = self.config.capacity_bytes.unwrap_or(u64::MAX);
-        self.upkeep.room.device_segments.min(blocks(capacity) / self.segment_blocks())
+        self.upkeep.room.device_segments.min(self.capacity())
+    }
+
+    fn capacity(&self) -> u64 {
+        blocks(self.config.capacity_bytes.unwrap_or(u64::MAX)) / self.segment_blocks()
     }
 }

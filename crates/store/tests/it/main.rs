@@ -9,3 +9,4 @@ mod random;
 mod rig;
 mod space;
 mod unreadable;
+mod unwritable;

@@ -1,7 +1,8 @@
 //! A disk that finishes operations in any order, fails some, and tears writes at a power loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use baton_proto::limits::BLOCK_BYTES;
 use baton_store::disk::{Completion, Disk, Operation, Tag};
@@ -12,11 +13,13 @@ const SECTOR_BYTES: usize = 512;
 
 type Block = Box<[u8; BLOCK_BYTES]>;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Platter {
     pub blocks: BTreeMap<u64, Block>,
     /// What blocks held before writes that are not yet durable.
     before: BTreeMap<u64, Block>,
+    /// Blocks that take up space, and have yet to be written.
+    blank: BTreeSet<u64>,
 }
 
 pub struct MemoryDisk {
@@ -30,6 +33,8 @@ pub struct MemoryDisk {
     pub stuck_at: Option<u64>,
     /// Reads that cover this block fail.
     pub unreadable: Option<u64>,
+    /// And writes that cover this one.
+    pub unwritable: Option<u64>,
     under_way: Vec<(Tag, Operation)>,
     random: Pcg64,
 }
@@ -38,28 +43,42 @@ fn zeros() -> Block {
     Box::new([0; BLOCK_BYTES])
 }
 
+fn covered(operation: &Operation) -> Range<u64> {
+    let (offset, bytes) = match operation {
+        Operation::Read { offset, buffer } | Operation::Write { offset, buffer, .. } => {
+            (*offset, buffer.len() as u64)
+        }
+        Operation::Allocate { offset, bytes } | Operation::Discard { offset, bytes } => {
+            (*offset, *bytes)
+        }
+        Operation::Flush => (0, 0),
+    };
+    offset / BLOCK_BYTES as u64..(offset + bytes) / BLOCK_BYTES as u64
+}
+
 impl MemoryDisk {
     pub fn new(seed: u64) -> Self {
         Self {
-            platter: Platter { blocks: BTreeMap::new(), before: BTreeMap::new() },
+            platter: Platter::default(),
             size_bytes: 1 << 40,
             eagerness: 1.0,
             failures: 0.0,
             stuck_at: None,
             unreadable: None,
+            unwritable: None,
             under_way: Vec::new(),
             random: Pcg64::seed_from_u64(seed),
         }
     }
 
     pub fn used_bytes(&self) -> u64 {
-        (self.platter.blocks.len() * BLOCK_BYTES) as u64
+        ((self.platter.blocks.len() + self.platter.blank.len()) * BLOCK_BYTES) as u64
     }
 
     /// Writes under way may land, though not durably.
     pub fn kill_process(&mut self) {
         for (_, mut operation) in std::mem::take(&mut self.under_way) {
-            if self.random.random_bool(0.7) {
+            if self.random.random_bool(0.7) && self.has_room_for(&operation) {
                 self.perform(&mut operation, false);
             }
         }
@@ -88,24 +107,34 @@ impl MemoryDisk {
         found.map(|(number, _)| *number).collect()
     }
 
-    fn is_unreadable(&self, operation: &Operation) -> bool {
-        let Operation::Read { offset, buffer } = operation else { return false };
-        let covered = *offset..offset + buffer.len() as u64;
-        self.unreadable.is_some_and(|block| covered.contains(&(block * BLOCK_BYTES as u64)))
+    fn meets_bad_sector(&self, operation: &Operation) -> bool {
+        let bad = match operation {
+            Operation::Read { .. } => self.unreadable,
+            Operation::Write { .. } => self.unwritable,
+            _ => None,
+        };
+        bad.is_some_and(|block| covered(operation).contains(&block))
+    }
+
+    fn has_room_for(&self, operation: &Operation) -> bool {
+        let Platter { blocks, blank, .. } = &self.platter;
+        let new = covered(operation).filter(|n| !blocks.contains_key(n) && !blank.contains(n));
+        matches!(operation, Operation::Read { .. } | Operation::Discard { .. })
+            || (new.count() * BLOCK_BYTES) as u64 <= self.free_bytes()
     }
 
     fn perform(&mut self, operation: &mut Operation, may_be_durable: bool) {
-        let Platter { blocks, before } = &mut self.platter;
-        let numbers = |offset: u64| offset / BLOCK_BYTES as u64..;
+        let (Platter { blocks, before, blank }, numbers) = (&mut self.platter, covered(operation));
         match operation {
-            Operation::Read { offset, buffer } => {
-                for (number, chunk) in numbers(*offset).zip(buffer.chunks_mut(BLOCK_BYTES)) {
+            Operation::Read { buffer, .. } => {
+                for (number, chunk) in numbers.zip(buffer.chunks_mut(BLOCK_BYTES)) {
                     chunk.copy_from_slice(blocks.get(&number).map_or(&[0; BLOCK_BYTES], |b| &**b));
                 }
             }
-            Operation::Write { offset, buffer, durable } => {
+            Operation::Write { buffer, durable, .. } => {
                 assert!(buffer.as_ptr().addr().is_multiple_of(BLOCK_BYTES));
-                for (number, chunk) in numbers(*offset).zip(buffer.chunks(BLOCK_BYTES)) {
+                for (number, chunk) in numbers.zip(buffer.chunks(BLOCK_BYTES)) {
+                    blank.remove(&number);
                     let old = blocks.insert(number, Box::new(chunk.try_into().unwrap()));
                     if *durable && may_be_durable {
                         before.remove(&number);
@@ -115,8 +144,10 @@ impl MemoryDisk {
                 }
             }
             Operation::Flush => before.clear(),
-            Operation::Discard { offset, bytes } => {
-                for number in numbers(*offset).take(*bytes as usize / BLOCK_BYTES) {
+            Operation::Allocate { .. } => blank.extend(numbers.filter(|n| !blocks.contains_key(n))),
+            Operation::Discard { .. } => {
+                for number in numbers {
+                    blank.remove(&number);
                     blocks.remove(&number);
                 }
             }
@@ -142,9 +173,13 @@ impl Disk for MemoryDisk {
         }
         let chosen = self.random.random_range(0..self.under_way.len());
         let (tag, mut operation) = self.under_way.swap_remove(chosen);
+        if !self.has_room_for(&operation) {
+            let result = Err(io::ErrorKind::StorageFull.into());
+            return Some(Completion { tag, operation, result });
+        }
         let is_write = matches!(operation, Operation::Write { .. });
         let fails =
-            self.is_unreadable(&operation) || is_write && self.random.random_bool(self.failures);
+            self.meets_bad_sector(&operation) || is_write && self.random.random_bool(self.failures);
         if !fails || self.random.random_bool(0.5) {
             self.perform(&mut operation, !fails);
         }
@@ -153,7 +188,7 @@ impl Disk for MemoryDisk {
     }
 
     fn run(&mut self, operation: &mut Operation) -> io::Result<()> {
-        if self.is_unreadable(operation) {
+        if self.meets_bad_sector(operation) {
             return Err(io::Error::other("a bad sector"));
         }
         self.perform(operation, true);

@@ -15,6 +15,8 @@ use crate::rig::{Rig, block, payload, write_entry};
 
 const VOLUME: VolumeId = VolumeId(1);
 const MIB: u64 = 1 << 20;
+/// Eight tiny segments.
+const STAND_IN_BYTES: u64 = 4 * MIB;
 const RUN_BLOCKS: u32 = 8;
 
 fn run(number: u32) -> Blocks {
@@ -84,7 +86,8 @@ impl Filled {
 #[test]
 fn overwriting_for_ever_takes_bounded_space_and_bounded_replay() {
     let mut filled = Filled::with(32 * MIB);
-    filled.overwrite(8, 1, |rig| assert!(rig.store.disk().used_bytes() < 48 * MIB));
+    let most_bytes = 48 * MIB + STAND_IN_BYTES;
+    filled.overwrite(8, 1, |rig| assert!(rig.store.disk().used_bytes() < most_bytes));
     filled.restart_and_verify();
 }
 

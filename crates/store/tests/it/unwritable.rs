@@ -1,0 +1,126 @@
+//! Commits go on when the device has no room left, or has a sector that takes no writes.
+
+use std::time::Duration;
+
+use baton_core::store::Store;
+use baton_proto::peer::Space;
+use baton_proto::{Blocks, ReplicaId};
+use baton_store::Config;
+
+use crate::damage::{FIRST, SECOND, VOLUME, with_two_writes};
+use crate::memory_disk::MemoryDisk;
+use crate::rig::{Rig, block, payload};
+
+const RUNS: u32 = 128;
+
+fn run(number: u32) -> Blocks {
+    Blocks { first: 32 * number, count: 32 }
+}
+
+fn fill_of(number: u32) -> u64 {
+    1000 * u64::from(1 + number)
+}
+
+/// A neighbour takes every byte that is free, at every turn.
+fn turn_beside_a_glutton(rig: &mut Rig) {
+    let disk = rig.store.disk_mut();
+    disk.size_bytes = disk.used_bytes();
+    rig.turn(Duration::from_millis(5));
+}
+
+fn rest(rig: &mut Rig, turn: impl Fn(&mut Rig)) {
+    (0..3000).for_each(|_| turn(rig));
+}
+
+fn turn(rig: &mut Rig) {
+    rig.turn(Duration::from_millis(5));
+}
+
+#[track_caller]
+fn flush_within_a_second(rig: &mut Rig, turn: impl Fn(&mut Rig)) {
+    let (position, deadline) = (rig.store.sync(), rig.now + Duration::from_secs(1));
+    while rig.store.flushed() < position {
+        assert!(rig.now < deadline, "the commit is stuck");
+        turn(rig);
+    }
+}
+
+fn on_a_full_device() -> Rig {
+    let mut rig = Rig::open(MemoryDisk::new(1), Config::tiny()).unwrap();
+    rig.create(VOLUME);
+    for number in 0..RUNS {
+        rig.write(VOLUME, run(number), fill_of(number));
+        rig.flush();
+    }
+    rest(&mut rig, turn);
+    rest(&mut rig, turn_beside_a_glutton);
+    assert_ne!(space(&rig), Space::Ample);
+    rig
+}
+
+fn space(rig: &Rig) -> Space {
+    rig.store.health(rig.now).space
+}
+
+#[test]
+fn a_device_that_another_keeps_full_takes_trims_without_end_and_through_restarts() {
+    let mut rig = on_a_full_device();
+    // Each is a commit of its own, so they fill many times the room that the store had in hand.
+    for trim in 0..8000 {
+        rig.zero(VOLUME, run(2 * (trim / 125)));
+        flush_within_a_second(&mut rig, turn_beside_a_glutton);
+        if trim % 1000 == 999 {
+            rig = rig.lose_power();
+        }
+    }
+    for number in 0..RUNS {
+        let read = rig.read(VOLUME, run(number)).unwrap();
+        match number % 2 {
+            0 => assert!(read.data.iter().all(|byte| *byte == 0)),
+            _ => assert_eq!(read, payload(fill_of(number), 32)),
+        }
+    }
+}
+
+#[test]
+fn a_full_device_takes_the_writes_under_way_and_all_others_once_room_returns() {
+    let mut rig = on_a_full_device();
+    for number in RUNS..RUNS + 8 {
+        assert_ne!(space(&rig), Space::Exhausted);
+        rig.write(VOLUME, run(number), fill_of(number));
+        flush_within_a_second(&mut rig, turn_beside_a_glutton);
+    }
+    rig.store.disk_mut().size_bytes = 1 << 40;
+    rest(&mut rig, turn);
+    assert_eq!(space(&rig), Space::Ample);
+    let mut rig = rig.lose_power();
+    for number in 0..RUNS + 8 {
+        assert_eq!(rig.read(VOLUME, run(number)), Ok(payload(fill_of(number), 32)));
+    }
+
+    rig.store.remove(VOLUME, ReplicaId(1));
+    rest(&mut rig, turn);
+    let used_bytes = rig.store.disk().used_bytes();
+    assert!(used_bytes < 3 << 20, "an empty store takes {used_bytes} bytes");
+}
+
+#[test]
+fn the_journal_goes_round_a_sector_that_takes_no_writes_whenever_the_power_fails() {
+    for turns in 0..40 {
+        let mut rig = with_two_writes();
+        rest(&mut rig, turn);
+        let disk = rig.store.disk_mut();
+        (disk.unwritable, disk.eagerness) = (Some(disk.find(&block(23))[0] + 3), 0.5);
+        rig.write(VOLUME, FIRST, 30);
+        (0..turns).for_each(|_| turn(&mut rig));
+        let mut rig = rig.lose_power();
+        assert!(!rig.store.has_lost_writes());
+
+        rest(&mut rig, turn);
+        rig.write(VOLUME, FIRST, 40);
+        flush_within_a_second(&mut rig, turn);
+        let mut rig = rig.lose_power();
+        assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(40, 4)));
+        assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+    }
+}
