@@ -300,7 +300,8 @@ impl Endpoint {
     }
 
     /// Closes the connection, which whoever wants it will dial again.
-    pub fn disconnect(&mut self, party: Party) {
+    #[cfg(test)]
+    pub(crate) fn disconnect(&mut self, party: Party) {
         if let Some(&token) = self.parties.get(&party) {
             self.close(token, Fault::Unwanted);
         }
@@ -324,7 +325,8 @@ impl Endpoint {
         self.lines[self.parties.get(&party)?].identity()
     }
 
-    pub fn local_address(&self) -> Option<SocketAddr> {
+    #[cfg(test)]
+    pub(crate) fn local_address(&self) -> Option<SocketAddr> {
         self.listener.as_ref()?.local_addr().ok()
     }
 

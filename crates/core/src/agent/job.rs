@@ -1,6 +1,6 @@
 //! Clients' requests, from when they are submitted until each of their pieces is answered.
 
-use std::ops::Range;
+use std::ops::{Index, IndexMut, Range};
 
 use baton_proto::{Blocks, Time};
 use bytes::{Bytes, BytesMut};
@@ -79,13 +79,9 @@ impl Jobs {
         JobKey(self.open.insert(job))
     }
 
-    pub fn get(&mut self, key: JobKey) -> &mut Job {
-        &mut self.open[key.0]
-    }
-
     /// Even a job that has failed waits for all of its pieces, so that none lands after it ends.
     pub fn finish_piece(&mut self, cx: &mut Context, key: JobKey, part: Result<Part, IoError>) {
-        let job = self.get(key);
+        let job = &mut self[key];
         job.gather(part);
         job.pieces -= 1;
         if job.pieces > 0 {
@@ -131,6 +127,20 @@ impl Jobs {
         self.window_bytes -= REQUEST_BYTES + job.data_bytes;
         cx.stats.window_bytes -= REQUEST_BYTES + job.data_bytes;
         cx.events.push_back(Event::Done { id: job.id, result: job.gathered.map(Gathered::finish) });
+    }
+}
+
+impl Index<JobKey> for Jobs {
+    type Output = Job;
+
+    fn index(&self, key: JobKey) -> &Job {
+        &self.open[key.0]
+    }
+}
+
+impl IndexMut<JobKey> for Jobs {
+    fn index_mut(&mut self, key: JobKey) -> &mut Job {
+        &mut self.open[key.0]
     }
 }
 

@@ -16,7 +16,7 @@ use self::reads::Purpose;
 use self::session::Session;
 use self::writes::Write;
 use super::courier::Courier;
-use super::job::{JobKey, Jobs};
+use super::job::{Job, JobKey, Jobs};
 use super::limits::{FLIGHTS_MIN, IO_BYTES_MAX, PATIENCE, SECTOR_BYTES};
 use super::limits::{WINDOWS_TAKEN_MAX, urge_after};
 use super::piece;
@@ -142,18 +142,20 @@ impl Disk {
             && self.jobs.count() >= FLIGHTS_MIN
     }
 
-    /// Since when a request may have waited. One that is still in the VM can't be seen, but it is
-    /// no older than the spell that has kept it there.
-    fn waiting_since(&mut self, now: Time, oldest: JobKey) -> Time {
-        let (taken_at, Range { start, end }) = (self.jobs.get(oldest).issued_at, &self.full_during);
-        if now - *end < PATIENCE { taken_at.min(*start) } else { taken_at }
+    /// Whether the VM has waited so long behind this write that the target must not pause for it.
+    /// Requests that are still in the VM can't be seen from here, but none of them is older than
+    /// the spell of being full that has kept it there.
+    fn is_urgent(&self, now: Time, write: &Job) -> bool {
+        let Range { start, end } = self.full_during;
+        let since = if now - end < PATIENCE { write.issued_at.min(start) } else { write.issued_at };
+        now - since >= urge_after(write.data_bytes)
     }
 
     /// Cuts up the jobs that the throttle allows, and says when it will allow the next.
     pub fn admit(&mut self, cx: &Context) -> Option<Time> {
         while self.throttle.ready_at() <= cx.now {
             let (job, io) = self.throttled.pop_front()?;
-            self.throttle.charge(cx.now, self.jobs.get(job).data_bytes);
+            self.throttle.charge(cx.now, self.jobs[job].data_bytes);
             self.cut(job, &io);
         }
         self.throttled.front().map(|_| self.throttle.ready_at())
@@ -181,7 +183,7 @@ impl Disk {
         }
         let oldest = self.courier.flights().next().map(|flight| &flight.errand);
         if let Some(&Errand::Write(job)) = oldest
-            && cx.now - self.waiting_since(cx.now, job) >= urge_after(self.jobs.get(job).data_bytes)
+            && self.is_urgent(cx.now, &self.jobs[job])
         {
             self.courier.urge(cx);
         }
@@ -218,7 +220,7 @@ impl Disk {
         let Some(flight) = flight else { return Some(reply) };
         if let Errand::Read(job, _) | Errand::Write(job) = flight.errand {
             let key = (reply.volume, reply.epoch, reply.target.unwrap_or(from));
-            cx.targets.record(key, &self.name, self.jobs.get(job).issued_at, cx.now);
+            cx.targets.record(key, &self.name, self.jobs[job].issued_at, cx.now);
         }
         match flight.errand {
             Errand::Open => self.opened(cx, &reply.answer),
@@ -270,7 +272,7 @@ impl Disk {
     }
 
     fn cut(&mut self, job: JobKey, io: &Io) {
-        let (grant, bytes) = (self.grant, self.jobs.get(job).bytes.clone());
+        let (grant, bytes) = (self.grant, self.jobs[job].bytes.clone());
         let before = self.reads.len() + self.writes.len();
         let write = |blocks, change| self.writes.push_back(Write { job, blocks, change });
         match io {
@@ -286,7 +288,7 @@ impl Disk {
             Io::Zero { .. } => piece::changes(&bytes, None, write),
             Io::Flush => unreachable!("a flush is answered when it is submitted"),
         }
-        self.jobs.get(job).pieces = (self.reads.len() + self.writes.len() - before) as u32;
+        self.jobs[job].pieces = (self.reads.len() + self.writes.len() - before) as u32;
     }
 
     fn start_piece(&mut self, cx: &mut Context) -> bool {

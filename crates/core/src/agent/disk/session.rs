@@ -136,7 +136,7 @@ impl Disk {
             let was_refused = writes.is_empty();
             let is_overlapped = failed.iter().any(|&later| overlap(later, write.blocks));
             if matches!(write.change, Change::Zero) && !was_refused && !is_overlapped {
-                self.jobs.get(write.job).retried_after = Some(error);
+                self.jobs[write.job].retried_after = Some(error);
                 self.writes.push_front(write);
             } else {
                 failed.push(write.blocks);
