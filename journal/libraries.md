@@ -35,7 +35,9 @@ comparison with its rivals.
 | `prometheus-client` | Metrics |
 | `socket2`, `libc` | Socket options; `libc` for the few that `socket2` lacks, such as `TCP_INFO` |
 | `rustls-webpki` | Reading the names in a certificate |
-| `tokio`, `futures-util`, `async-trait`, `parking_lot`, `scopeguard` | The controller and the API's clients. No I/O request passes through async code |
-| `rayon`, `strum`, `cap` | The simulator: seeds on all cores, the list of its acts, and counting memory |
+| `tokio`, `futures-util`, `async-trait`, `scopeguard` | The controller and the API's clients. No I/O request passes through async code |
+| `parking_lot` | Locks with no poisoning to handle, in the controller, local clusters and the benchmark |
+| `strum` | The names and lists of an enum's variants: a workload's events, the planted bugs, the simulator's acts |
+| `rayon`, `cap` | The simulator: seeds on all cores, and counting memory |
 | `serde-reflection` | The layout of every message, so that a test can demand a new protocol version when it changes |
 | `tempfile` | Scratch folders |

@@ -108,7 +108,7 @@ impl Bench {
     fn site(&self) -> Result<Site, Error> {
         let Running { listen, api, token, ca } = &self.running;
         match (*listen, token) {
-            (None, _) => Ok(Site::Local { dir: self.dir.clone(), keep: self.keep }),
+            (None, _) => Ok(Site::local(self.dir.clone(), self.keep)),
             (Some(listen), Some(token)) if !api.is_empty() => {
                 Ok(Site::Running { api: remote::client(api, token, ca.as_deref())?, listen })
             }

@@ -80,8 +80,8 @@ fn load_config<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
 #[cfg(feature = "planted-bugs")]
 fn plant_bug() -> Result<(), Error> {
     let Ok(name) = std::env::var("BATON_PLANTED_BUG") else { return Ok(()) };
-    let known = baton_proto::planted::Bug::ALL.into_iter().find(|(_, known)| *known == name);
-    let (bug, _) = known.ok_or_else(|| Error::Usage(format!("no planted bug is named {name}")))?;
+    let bug: baton_proto::planted::Bug =
+        name.parse().map_err(|_| Error::Usage(format!("no planted bug is named {name}")))?;
     tracing::warn!(name, "this process has a planted bug, and will give wrong answers");
     bug.plant_in_process();
     Ok(())

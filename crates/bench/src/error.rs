@@ -1,3 +1,5 @@
+//! What can keep a run from being carried out.
+
 use std::io;
 use std::path::PathBuf;
 

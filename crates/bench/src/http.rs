@@ -1,27 +1,23 @@
-//! Calls to a process's metrics port.
+//! Calls to a process's metrics port. The client blocks, so each is made on a thread of its own.
 
 use std::io;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns the body of a successful answer. HTTP/1.0 ends it by closing, so it needs no parsing.
-pub async fn call(method: &str, url: &str) -> io::Result<String> {
-    let parts = url.strip_prefix("http://").and_then(|rest| rest.split_once('/'));
-    let (address, path) = parts.ok_or(io::ErrorKind::InvalidInput)?;
-    let mut answer = String::new();
-    let exchange = async {
-        let mut stream = TcpStream::connect(address).await?;
-        let request = format!("{method} /{path} HTTP/1.0\r\nContent-Length: 0\r\n\r\n");
-        stream.write_all(request.as_bytes()).await?;
-        stream.read_to_string(&mut answer).await
-    };
-    tokio::time::timeout(TIMEOUT, exchange).await??;
-    match answer.split_once("\r\n\r\n") {
-        Some((head, body)) if head.get(8..10) == Some(" 2") => Ok(body.into()),
-        _ => Err(io::Error::other(answer.lines().next().unwrap_or("no answer"))),
-    }
+/// The body of a successful answer.
+pub async fn get(url: String) -> io::Result<String> {
+    let get = || client().get(url).call()?.body_mut().read_to_string();
+    spawn_blocking(get).await?.map_err(ureq::Error::into_io)
+}
+
+pub async fn post(url: String) -> io::Result<()> {
+    let post = || client().post(url).send_empty().map(drop);
+    spawn_blocking(post).await?.map_err(ureq::Error::into_io)
+}
+
+fn client() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().new_agent()
 }

@@ -26,6 +26,6 @@ mod workload;
 pub use check::{Promise, Violation};
 pub use error::Error;
 pub use report::Report;
-pub use run::{Options, Site, run};
+pub use run::{LocalSite, Options, Site, run};
 pub use worker::work;
 pub use workload::Workload;

@@ -68,7 +68,7 @@ pub enum Order {
     },
     Host {
         hosts: Vec<usize>,
-        state: HostState,
+        state: ProcessState,
     },
     /// These three are answered at once, and done when nothing is pending.
     Fill,
@@ -104,7 +104,7 @@ pub struct Place {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum HostState {
+pub enum ProcessState {
     #[default]
     Up,
     Stopped,

@@ -1,9 +1,11 @@
+//! Starting and stopping all of a local cluster's processes.
+
 use std::fs::{self, File, TryLockError};
 use std::path::{self, Path};
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use baton_api::{NodeMode, Status};
+use parking_lot::Mutex;
 
 use crate::error::{At, Error};
 use crate::layout::Layout;
@@ -63,7 +65,7 @@ impl Cluster {
         for roles in [&[Role::Control][..], &[Role::Node, Role::Host]] {
             let wave = || self.processes.iter().filter(|process| roles.contains(&process.role()));
             for process in wave() {
-                let stopped = self.stopped.lock().unwrap_or_else(PoisonError::into_inner);
+                let stopped = self.stopped.lock();
                 if *stopped {
                     return Err(Error::Stopped(process.name().into()));
                 }
@@ -90,7 +92,7 @@ impl Cluster {
 
     /// Asks every process to end, paused ones too, and kills those that don't.
     pub fn stop(&self) {
-        *self.stopped.lock().unwrap_or_else(PoisonError::into_inner) = true;
+        *self.stopped.lock() = true;
         for process in &self.processes {
             let _ = process.ask_to_stop();
         }

@@ -1,3 +1,5 @@
+//! Why a local cluster can't be started or steered, with what to do about it.
+
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};

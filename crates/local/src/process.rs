@@ -5,10 +5,11 @@ use std::net::SocketAddrV4;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
+use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::error::{At, Error};
@@ -79,7 +80,7 @@ impl Process {
     }
 
     pub fn entry(&self) -> Entry {
-        Entry { pid: self.life.lock().pid, ..self.entry.clone() }
+        Entry { pid: self.life.run.lock().pid, ..self.entry.clone() }
     }
 
     pub fn name(&self) -> &str {
@@ -104,17 +105,17 @@ impl Process {
     }
 
     pub fn is_running(&self) -> bool {
-        self.life.lock().alive
+        self.life.run.lock().alive
     }
 
     pub fn usage(&self) -> Usage {
-        let run = self.life.lock();
+        let run = self.life.run.lock();
         run.earlier.followed_by(run.usage())
     }
 
     /// Starts it, without waiting until it is ready.
     pub fn start(&self) -> Result<(), Error> {
-        let mut run = self.life.lock();
+        let mut run = self.life.run.lock();
         if run.alive {
             return Err(Error::Started(self.name().into()));
         }
@@ -188,7 +189,7 @@ impl Process {
     }
 
     pub fn signal(&self, signal: Signal) -> Result<(), Error> {
-        let mut run = self.life.lock();
+        let mut run = self.life.run.lock();
         if !run.alive {
             return Err(Error::Stopped(self.name().into()));
         }
@@ -232,13 +233,12 @@ impl Process {
 
     /// Waits for its end until the deadline, and then kills it.
     pub(crate) fn end_by(&self, deadline: Instant) {
-        let patience = deadline.saturating_duration_since(Instant::now());
-        drop(self.life.ended.wait_timeout_while(self.life.lock(), patience, |run| run.alive));
+        self.life.ended.wait_while_until(&mut self.life.run.lock(), |run| run.alive, deadline);
         let _ = self.kill();
     }
 
     pub fn wait_gone(&self) {
-        drop(self.life.ended.wait_while(self.life.lock(), |run| run.alive));
+        self.life.ended.wait_while(&mut self.life.run.lock(), |run| run.alive);
     }
 
     /// Replaces its disk with an empty one.
@@ -252,16 +252,11 @@ impl Process {
 }
 
 impl Life {
-    /// Cleaning up must work during a panic, so a poisoned lock is taken all the same.
-    fn lock(&self) -> MutexGuard<'_, Run> {
-        self.run.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn reap(&self, mut child: Child, name: &str) {
         let (pid, unreaped) =
             (Pid::from_child(&child), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
         let _ = rustix::io::retry_on_intr(|| rustix::process::waitid(WaitId::Pid(pid), unreaped));
-        let mut run = self.lock();
+        let mut run = self.run.lock();
         run.earlier = run.earlier.followed_by(run.usage());
         run.alive = false;
         if let (Ok(status), false) = (child.wait(), run.dismissed) {

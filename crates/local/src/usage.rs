@@ -1,3 +1,5 @@
+//! The CPU time, memory and disk writes of a process, from `/proc`.
+
 use std::time::Duration;
 
 /// What a process has used, over all its runs.

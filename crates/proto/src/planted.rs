@@ -2,7 +2,9 @@
 //!
 //! Without the `planted-bugs` feature none can be planted, and each test of one compiles away.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Each is selected by its name in kebab case, such as `no-fence`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::VariantNames)]
+#[strum(serialize_all = "kebab-case")]
 pub enum Bug {
     NoFence,
     AckBeforeMajority,
@@ -12,18 +14,8 @@ pub enum Bug {
     AbortSwitchesOneDisk,
 }
 
+#[cfg(not(feature = "planted-bugs"))]
 impl Bug {
-    /// Each bug, with the name that selects it.
-    pub const ALL: [(Bug, &str); 6] = [
-        (Bug::NoFence, "no-fence"),
-        (Bug::AckBeforeMajority, "ack-before-majority"),
-        (Bug::DeposedRead, "deposed-read"),
-        (Bug::ResendAppliedTwice, "resend-applied-twice"),
-        (Bug::DroppedRequest, "dropped-request"),
-        (Bug::AbortSwitchesOneDisk, "abort-switches-one-disk"),
-    ];
-
-    #[cfg(not(feature = "planted-bugs"))]
     pub const fn is_planted(self) -> bool {
         false
     }

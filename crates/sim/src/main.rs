@@ -9,6 +9,7 @@ use baton_sim::Trace;
 use baton_sim::swarm::{self, Tally};
 use clap::Parser;
 use rayon::prelude::*;
+use strum::VariantNames;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,8 +36,7 @@ enum Command {
 }
 
 fn parse_bug(name: &str) -> Result<Bug, String> {
-    let bug = Bug::ALL.into_iter().find(|(_, its)| *its == name);
-    bug.map(|(bug, _)| bug).ok_or_else(|| format!("the bugs are {:?}", Bug::ALL.map(|(_, n)| n)))
+    name.parse().map_err(|_| format!("the bugs are {:?}", Bug::VARIANTS))
 }
 
 fn main() -> ExitCode {

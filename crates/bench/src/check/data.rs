@@ -6,7 +6,7 @@
 //! history has a valid order unless two values each had to be in place before the other last was.
 
 use super::fence::Fence;
-use super::{Findings, Promise};
+use super::{Case, Promise};
 use crate::clock::Micros;
 use crate::history::{Kind, Outcome, Path, Purpose, Seen};
 
@@ -30,23 +30,23 @@ struct Reign {
     last_witness: usize,
 }
 
-pub fn check(fence: &Fence, findings: &mut Findings) {
+pub fn check(fence: &Fence, case: &mut Case) {
     let mut reigns = Vec::new();
-    for unit in touches(findings).chunk_by(|a, b| a.unit == b.unit) {
-        let offset = unit[0].unit * findings.disk.unit;
+    for unit in touches(case).chunk_by(|a, b| a.unit == b.unit) {
+        let offset = unit[0].unit * case.disk.unit;
         let values = unit.chunk_by(|a, b| a.value == b.value);
         reigns.clear();
-        reigns.extend(values.filter_map(|value| reign(value, offset, fence, findings)));
+        reigns.extend(values.filter_map(|value| reign(value, offset, fence, case)));
         if let Some(rivals) = rivals(&mut reigns) {
-            accuse(rivals, offset, fence, findings);
+            accuse(rivals, offset, fence, case);
         } else if let Some(rivals) = out_of_turn(&mut reigns) {
-            accuse(rivals, offset, fence, findings);
+            accuse(rivals, offset, fence, case);
         }
     }
 }
 
-fn touches(findings: &Findings) -> Vec<Touch> {
-    let (disk, mut touches) = (findings.disk, Vec::new());
+fn touches(case: &Case) -> Vec<Touch> {
+    let (disk, mut touches) = (case.disk, Vec::new());
     for (op, index) in disk.ops.iter().zip(0..) {
         let touch = |(unit, value)| Touch { unit, value, op: index };
         match op.access.kind {
@@ -61,18 +61,17 @@ fn touches(findings: &Findings) -> Vec<Touch> {
 
 /// From all the touches of one value in one unit. A value that need never have been in place, or
 /// that is a violation by itself, has no reign.
-fn reign(touches: &[Touch], offset: u64, fence: &Fence, findings: &mut Findings) -> Option<Reign> {
-    let (ops, first) = (&findings.disk.ops, touches[0].op as usize);
+fn reign(touches: &[Touch], offset: u64, fence: &Fence, case: &mut Case) -> Option<Reign> {
+    let (ops, first) = (&case.disk.ops, touches[0].op as usize);
     let last_witness = touches.last()?.op as usize;
     let lasted_until = ops[last_witness].sent;
     let write = match touches[0].value {
         Seen::Zeros => {
-            let (path, began_after, began_by) = Default::default();
             return Some(Reign {
                 write: None,
-                path,
-                began_after,
-                began_by,
+                path: Path::default(),
+                began_after: 0,
+                began_by: 0,
                 lasted_until,
                 last_witness,
             });
@@ -80,14 +79,14 @@ fn reign(touches: &[Touch], offset: u64, fence: &Fence, findings: &mut Findings)
         Seen::Write(write) if touches.iter().any(|touch| touch.op == write) => write as usize,
         wrong => {
             let what = format!("a read found data at {offset} that was never written: {wrong:?}");
-            findings.add(Promise::P7, what, &[findings.exhibit(first)]);
+            case.add(Promise::P7, what, &[case.exhibit(first)]);
             return None;
         }
     };
     let reads = || touches.iter().map(|touch| touch.op as usize).filter(|op| *op != write);
     if let Some((promise, closer)) = fence.forbids(&ops[write]) {
-        let exhibits = [closer, findings.exhibit(write), findings.exhibit(reads().next()?)];
-        findings.add(promise, "an earlier owner's write landed after the switch".into(), &exhibits);
+        let exhibits = [closer, case.exhibit(write), case.exhibit(reads().next()?)];
+        case.add(promise, "an earlier owner's write landed after the switch".into(), &exhibits);
         return None;
     }
     let began_by =
@@ -140,8 +139,8 @@ fn out_of_turn(reigns: &mut [Reign]) -> Option<(&Reign, &Reign)> {
     None
 }
 
-fn accuse((stale, newer): (&Reign, &Reign), offset: u64, fence: &Fence, findings: &mut Findings) {
-    let ops = &findings.disk.ops;
+fn accuse((stale, newer): (&Reign, &Reign), offset: u64, fence: &Fence, case: &mut Case) {
+    let ops = &case.disk.ops;
     let landed_late = stale.write.zip(newer.write).is_some_and(|(stale, newer)| {
         let (stale, newer) = (&ops[stale], &ops[newer]);
         let was_open = stale.outcome != Outcome::Done || fence.deadline(stale) < stale.answered;
@@ -157,8 +156,8 @@ fn accuse((stale, newer): (&Reign, &Reign), offset: u64, fence: &Fence, findings
     let witnesses = [newer.last_witness, stale.last_witness];
     let mut indexes: Vec<_> = stale.write.into_iter().chain(newer.write).chain(witnesses).collect();
     indexes.dedup();
-    let exhibits: Vec<_> = indexes.into_iter().map(|index| findings.exhibit(index)).collect();
+    let exhibits: Vec<_> = indexes.into_iter().map(|index| case.exhibit(index)).collect();
     let [stale, newer] =
         [stale, newer].map(|it| it.write.map_or("zeros".into(), |op| format!("#{op}")));
-    findings.add(promise, format!("{what}: offset {offset} held {stale} after {newer}"), &exhibits);
+    case.add(promise, format!("{what}: offset {offset} held {stale} after {newer}"), &exhibits);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Exhibit, Findings, Promise};
+use super::{Case, Exhibit, Promise};
 use crate::clock::Micros;
 use crate::history::{DiskHistory, History, Op, Outcome, Path};
 
@@ -83,19 +83,19 @@ impl<'a> Fence<'a> {
         }
     }
 
-    pub(super) fn check(&self, findings: &mut Findings) {
-        for (index, op) in findings.disk.ops.iter().enumerate() {
+    pub(super) fn check(&self, case: &mut Case) {
+        for (index, op) in case.disk.ops.iter().enumerate() {
             let (exhibit, tenure) =
-                (findings.exhibit(index), &findings.history.tenures[op.path.tenure as usize]);
+                (case.exhibit(index), &case.history.tenures[op.path.tenure as usize]);
             if op.is_acknowledged_write()
                 && let Some((promise, closer)) = self.forbids(op)
             {
                 let what = "an earlier owner's write was acknowledged after the switch";
-                findings.add(promise, what.into(), &[closer, exhibit]);
+                case.add(promise, what.into(), &[closer, exhibit]);
             }
             if op.outcome == Outcome::Fenced && op.answered < tenure.left {
                 let promise = if tenure.outlived_a_move { Promise::P5 } else { Promise::P2 };
-                findings.add(promise, "the rightful owner was refused".into(), &[exhibit]);
+                case.add(promise, "the rightful owner was refused".into(), &[exhibit]);
             }
         }
     }

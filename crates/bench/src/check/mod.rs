@@ -58,18 +58,18 @@ pub struct Context {
 pub fn check(history: &History, context: &Context) -> Vec<Violation> {
     let switches = fence::Switches::of(history);
     let check_disk = |disk| {
-        let mut findings = Findings { history, disk, context, violations: Vec::new() };
+        let mut case = Case { history, disk, context, violations: Vec::new() };
         let fence = fence::Fence::of(disk, &switches);
-        fence.check(&mut findings);
-        data::check(&fence, &mut findings);
-        stalls::check(&mut findings);
-        findings.violations
+        fence.check(&mut case);
+        data::check(&fence, &mut case);
+        stalls::check(&mut case);
+        case.violations
     };
     history.disks.iter().flat_map(check_disk).collect()
 }
 
-/// One disk under examination.
-struct Findings<'a> {
+/// One disk under examination, and what has been found against it.
+struct Case<'a> {
     history: &'a History,
     disk: &'a DiskHistory,
     context: &'a Context,
@@ -89,7 +89,7 @@ impl<'a> Exhibit<'a> {
     }
 }
 
-impl<'a> Findings<'a> {
+impl<'a> Case<'a> {
     fn exhibit(&self, index: usize) -> Exhibit<'a> {
         Exhibit { disk: self.disk, index }
     }

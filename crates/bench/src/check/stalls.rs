@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Findings, Promise};
+use super::{Case, Promise};
 use crate::clock::{Micros, SECOND, seconds};
 use crate::history::Outcome;
 
@@ -32,21 +32,21 @@ pub enum Effect {
     Harmless,
 }
 
-pub(super) fn check(findings: &mut Findings) {
-    let context = findings.context;
-    let replicas = context.replicas.get(&findings.disk.volume);
-    for (index, op) in findings.disk.ops.iter().enumerate() {
+pub(super) fn check(case: &mut Case) {
+    let context = case.context;
+    let replicas = context.replicas.get(&case.disk.volume);
+    for (index, op) in case.disk.ops.iter().enumerate() {
         let span = op.sent..op.answered.min(context.ended);
         let is_unanswered = op.outcome == Outcome::Unanswered;
         if span.end.saturating_sub(span.start) <= STALL_MAX {
             continue;
         }
-        let host = findings.history.tenures[op.path.tenure as usize].host;
+        let host = case.history.tenures[op.path.tenure as usize].host;
         let stall = longest_unexcused(span, host, replicas.map_or(&[], |it| it), &context.outages);
         if stall > STALL_MAX {
             let fate = if is_unanswered { "was never answered, in" } else { "stalled for" };
             let what = format!("a request {fate} {:.1} s with a majority in reach", seconds(stall));
-            findings.add(Promise::P4, what, &[findings.exhibit(index)]);
+            case.add(Promise::P4, what, &[case.exhibit(index)]);
         }
     }
 }

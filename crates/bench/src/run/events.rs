@@ -1,4 +1,5 @@
-//! The workload's events: whom each one befalls, and the three that only move VMs or make calls.
+//! Playing the workload's events: choosing the hosts and nodes of each, and carrying out drains,
+//! churn and pileups. The other events are in `faults` and `maintenance`.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -97,7 +98,8 @@ impl Run {
         Ok(())
     }
 
-    /// By the seed; but an event that befell an empty or absent host would be no event at all.
+    /// Draws hosts by the seed, preferring those that are up and have loaded VMs: an event on any
+    /// other would test nothing.
     fn draw_hosts(&self, count: usize, rng: &mut Rng) -> Vec<usize> {
         let mut is_used = vec![(false, false); self.stage.hosts.len()];
         for vm in &self.fleet.vms {
@@ -106,16 +108,17 @@ impl Run {
         }
         let mut hosts: Vec<_> = (0..is_used.len()).collect();
         hosts.shuffle(rng);
-        hosts.sort_by_key(|&host| Reverse((self.faults.is_host_up(host), is_used[host])));
+        hosts.sort_by_key(|&host| Reverse((self.holds.is_host_up(host), is_used[host])));
         hosts.truncate(count);
         hosts
     }
 
-    /// By the seed, first from those that other faults have spared. `served` is an earlier count, against which the busiest node is found.
+    /// Draws an event's nodes by the seed, preferring those that other faults have spared. The
+    /// busiest node is the one that has served most since the counts in `served`.
     pub async fn draw_nodes(&self, event: usize, served: &[u64]) -> Result<Vec<usize>, Error> {
         let mut nodes: Vec<_> = (0..self.stage.nodes.len()).collect();
         nodes.shuffle(&mut traffic::stream(self.workload.seed, "nodes", event));
-        nodes.sort_by_key(|&node| (!self.faults.is_node_up(node), self.faults.on_node(node)));
+        nodes.sort_by_key(|&node| (!self.holds.is_node_up(node), self.faults.on_node(node)));
         match self.workload.events[event].action.nodes() {
             (count, None) => nodes.truncate(count.unwrap_or(0)),
             (_, Some(Pick::Rack)) => {
@@ -143,11 +146,8 @@ impl Run {
     pub async fn requests_served(&self) -> Vec<u64> {
         let ask = async |node| {
             let url = self.stage.local().process(Role::Node, node).url("/metrics");
-            let metrics = if self.faults.is_node_up(node) {
-                http::call("GET", &url).await.ok()
-            } else {
-                None
-            };
+            let metrics =
+                if self.holds.is_node_up(node) { http::get(url).await.ok() } else { None };
             let lines = metrics.iter().flat_map(|metrics| metrics.lines());
             let counts = lines.filter(|line| line.starts_with("baton_node_requests_total"));
             counts.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()

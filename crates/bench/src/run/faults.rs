@@ -1,94 +1,41 @@
-//! Faults: signals, lost packets, and slow, empty and old disks.
-//!
-//! Events may overlap on one process, so each takes a hold on it: a process is dead while any event
-//! holds it killed, and otherwise stopped while any holds it stopped.
+//! Playing a fault from its start to its end, and keeping the list of outages by which the checker
+//! excuses a stall. `holds`, `network` and `old_disks` do the actual harm.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
-use std::fs;
-use std::path::PathBuf;
-use std::process::Command;
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use baton_local::{Process, Role, Signal};
-use futures_util::future::{join_all, try_join_all};
+use baton_local::Role;
+use futures_util::future::join_all;
 use rand::SeedableRng;
-use tokio::sync::Mutex;
 
 use super::Run;
 use super::events::Scene;
+use super::holds::Hold;
 use super::moves::Manner;
 use super::network::{Bottleneck, Filter};
-use super::scratch::execute;
-use super::stage::{Local, blocking};
+use super::stage::blocking;
+use crate::Error;
 use crate::check::stalls::{Effect, Outage};
 use crate::clock::{Micros, NEVER, micros};
-use crate::error::Doing;
-use crate::protocol::{HostState, Order};
 use crate::traffic::Rng;
 use crate::workload::{Action, Disk, Event};
-use crate::{Error, http};
 
 /// A disk this slow is as good as gone, as far as the 10 s promise goes.
 const DELAY_MS_HARMLESS: u64 = 1000;
-/// Time for a stopped node's last writes to reach its disk.
-const DISK_SETTLES: Duration = Duration::from_millis(200);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Faults {
-    holds: RefCell<HashMap<(Role, usize), Holds>>,
-    /// One change of holds at a time reaches the processes.
-    signalling: Mutex<()>,
     /// Each outage, and whether it is left in place when the timed part ends.
     outages: RefCell<Vec<(Outage, bool)>>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Holds {
-    kills: i32,
-    stops: i32,
-    delay_ms: i64,
-}
-
-impl Holds {
-    fn state(self) -> HostState {
-        match self {
-            Self { kills: 1.., .. } => HostState::Killed,
-            Self { stops: 1.., .. } => HostState::Stopped,
-            _ => HostState::Up,
-        }
-    }
-}
-
 impl Faults {
-    pub fn state(&self, role: Role, index: usize) -> HostState {
-        self.holds(role, index).state()
-    }
-
-    fn holds(&self, role: Role, index: usize) -> Holds {
-        self.holds.borrow().get(&(role, index)).copied().unwrap_or_default()
-    }
-
-    pub fn is_host_up(&self, host: usize) -> bool {
-        self.state(Role::Host, host) == HostState::Up
-    }
-
-    pub fn is_node_up(&self, node: usize) -> bool {
-        self.state(Role::Node, node) == HostState::Up
-    }
-
     /// How many faults a node is suffering now.
     pub fn on_node(&self, node: usize) -> usize {
         let is_on = |it: &Outage| {
             it.span.end == NEVER && it.effect != Effect::Amnesia && it.nodes.contains(&node)
         };
         self.outages.borrow().iter().filter(|(outage, _)| is_on(outage)).count()
-    }
-
-    /// Whether processes are being killed or started just now.
-    pub fn is_changing(&self) -> bool {
-        self.signalling.try_lock().is_err()
     }
 
     pub fn outages(&self) -> Vec<Outage> {
@@ -177,19 +124,15 @@ impl Run {
         lasts: bool,
         begun: impl FnOnce(),
     ) -> Result<(), Error> {
-        let (kill, stop) =
-            (Holds { kills: 1, ..Holds::default() }, Holds { stops: 1, ..Holds::default() });
         let (role, indexes, hold) = match scene.event.action {
-            Action::Zombie { .. } => (Role::Host, &scene.hosts[..], stop),
-            Action::KillAgent { .. } => (Role::Host, &scene.hosts[..], kill),
-            Action::KillControl {} => (Role::Control, &[0][..], kill),
-            Action::Kill { .. } => (Role::Node, &scene.nodes[..], kill),
-            Action::Pause { .. } => (Role::Node, &scene.nodes[..], stop),
-            Action::SlowDisk { delay_ms, .. } => (
-                Role::Node,
-                &scene.nodes[..],
-                Holds { delay_ms: delay_ms as i64, ..Holds::default() },
-            ),
+            Action::Zombie { .. } => (Role::Host, &scene.hosts[..], Hold::Stop),
+            Action::KillAgent { .. } => (Role::Host, &scene.hosts[..], Hold::Kill),
+            Action::KillControl {} => (Role::Control, &[0][..], Hold::Kill),
+            Action::Kill { .. } => (Role::Node, &scene.nodes[..], Hold::Kill),
+            Action::Pause { .. } => (Role::Node, &scene.nodes[..], Hold::Stop),
+            Action::SlowDisk { delay_ms, .. } => {
+                (Role::Node, &scene.nodes[..], Hold::SlowDisk { delay_ms })
+            }
             Action::SlowLink { mbit_s, .. } => {
                 let bottleneck = self.narrow_links(scene, mbit_s.get()).await?;
                 self.clock.sleep_until(self.end_of(scene.event)).await;
@@ -208,22 +151,19 @@ impl Run {
             self.gather_services(indexes.iter().copied()).await;
         }
         let end = self.end_of(scene.event);
-        self.hold(role, indexes, hold, 1).await?;
+        self.hold(role, indexes, hold).await?;
         begun();
         if lasts {
             return Ok(());
         }
         if let Action::Kill { disk: disk @ (Disk::Empty | Disk::Old), .. } = scene.event.action {
+            let (span, hosts, nodes) = (self.clock.now()..NEVER, Vec::new(), scene.nodes.clone());
+            let amnesia = Outage { span, effect: Effect::Amnesia, hosts, nodes };
+            self.faults.outages.borrow_mut().push((amnesia, true));
             self.replace_disks(scene, disk).await?;
         }
         self.clock.sleep_until(end).await;
-        self.hold(role, indexes, hold, -1).await
-    }
-
-    pub async fn restart_node(&self, node: usize) -> Result<(), Error> {
-        let kill = Holds { kills: 1, ..Holds::default() };
-        self.hold(Role::Node, &[node], kill, 1).await?;
-        self.hold(Role::Node, &[node], kill, -1).await
+        self.release(role, indexes, hold).await
     }
 
     /// When a fault that begins now ends.
@@ -252,149 +192,4 @@ impl Run {
         let (event, nodes): (_, Vec<_>) = (scene.index, scene.nodes.iter().map(address).collect());
         blocking(move || Bottleneck::install(event, &nodes, mbit_s)).await
     }
-
-    /// Takes a hold on each process, or with `times` = -1 lets go of it.
-    async fn hold(
-        &self,
-        role: Role,
-        indexes: &[usize],
-        hold: Holds,
-        times: i32,
-    ) -> Result<(), Error> {
-        let turn = self.faults.signalling.lock().await;
-        let mut changes = Vec::new();
-        for &index in indexes {
-            let mut holds = self.faults.holds.borrow_mut();
-            let holds = holds.entry((role, index)).or_default();
-            let before = holds.state();
-            holds.kills += times * hold.kills;
-            holds.stops += times * hold.stops;
-            holds.delay_ms += i64::from(times) * hold.delay_ms;
-            changes.extend((holds.state() != before).then_some((index, before, holds.state())));
-        }
-        // VMs must expect a closed connection before it closes, but send their last writes to an
-        // agent that has already stopped. A stall counts from before the agent's start.
-        self.tell_workers(role, &changes, &[HostState::Killed, HostState::Up]).await?;
-        let (local, signals) = (self.stage.local().clone(), changes.clone());
-        blocking(move || signal(&local, role, &signals)).await?;
-        self.tell_workers(role, &changes, &[HostState::Stopped]).await?;
-        drop(turn);
-
-        let is_slow =
-            |index: &&usize| hold.delay_ms != 0 || self.faults.holds(role, **index).delay_ms != 0;
-        let delays = indexes.iter().filter(is_slow).map(|node| self.delay_disk(*node));
-        try_join_all(delays).await.map(drop)
-    }
-
-    async fn tell_workers(
-        &self,
-        role: Role,
-        changes: &[Change],
-        states: &[HostState],
-    ) -> Result<(), Error> {
-        for &state in states {
-            let hosts: Vec<_> = changes.iter().filter(|it| it.2 == state).map(|it| it.0).collect();
-            if role == Role::Host && !hosts.is_empty() {
-                self.workers.order_all(Order::Host { hosts, state }).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A node that is down is told when it returns, and may then need a moment to listen.
-    async fn delay_disk(&self, node: usize) -> Result<(), Error> {
-        let (process, began) = (self.stage.local().process(Role::Node, node), self.clock.now());
-        while self.faults.is_node_up(node) {
-            let delay_ms = self.faults.holds(Role::Node, node).delay_ms;
-            match http::call("POST", &process.url(&format!("/faults/disk-delay?ms={delay_ms}")))
-                .await
-            {
-                Err(_) if self.clock.now() < began + super::PATIENCE => {
-                    tokio::time::sleep(RETRY_PAUSE).await
-                }
-                told => return told.map(drop).doing(format!("slow {}'s disk", process.name())),
-            }
-        }
-        Ok(())
-    }
-
-    async fn replace_disks(&self, scene: &Scene<'_>, disk: Disk) -> Result<(), Error> {
-        let (local, event, nodes) = (self.stage.local().clone(), scene.index, scene.nodes.clone());
-        let (span, hosts) = (self.clock.now()..NEVER, Vec::new());
-        let amnesia = Outage { span, effect: Effect::Amnesia, hosts, nodes: nodes.clone() };
-        self.faults.outages.borrow_mut().push((amnesia, true));
-        let replace = move |node| {
-            let process = local.process(Role::Node, node);
-            process.empty_data()?;
-            if disk == Disk::Old {
-                let copy = old_disk(&local, event, node);
-                fs::rename(copy, process.entry().data).doing("put an old disk back")?;
-            }
-            Ok(())
-        };
-        blocking(move || nodes.into_iter().try_for_each(replace)).await
-    }
-
-    fn old_disk_events(&self) -> impl Iterator<Item = usize> {
-        let is_old = |event: &Event| matches!(event.action, Action::Kill { disk: Disk::Old, .. });
-        self.workload.events.iter().enumerate().filter(move |it| is_old(it.1)).map(|it| it.0)
-    }
-
-    pub fn wants_old_disks(&self) -> bool {
-        self.old_disk_events().next().is_some()
-    }
-
-    /// Draws the nodes of each event that brings old disks back, and copies their disks as a power
-    /// cut would leave them. Every node is stopped meanwhile, so that none takes another for lost.
-    pub async fn copy_old_disks(
-        &self,
-        served: &[u64],
-    ) -> Result<HashMap<usize, Vec<usize>>, Error> {
-        let mut chosen = HashMap::new();
-        for event in self.old_disk_events() {
-            chosen.insert(event, self.draw_nodes(event, served).await?);
-        }
-        let local = self.stage.local().clone();
-        blocking(move || {
-            let all = || local.cluster.with_role(Role::Node);
-            all().try_for_each(Process::pause)?;
-            std::thread::sleep(DISK_SETTLES);
-            for (&event, &node) in
-                chosen.iter().flat_map(|(event, nodes)| nodes.iter().map(move |node| (event, node)))
-            {
-                let (data, copy) =
-                    (local.process(Role::Node, node).entry().data, old_disk(&local, event, node));
-                execute(Command::new("cp").args(["-a", "--reflink=auto"]).args([&data, &copy]))?;
-                execute(Command::new("sync").arg("--file-system").arg(&copy))?;
-            }
-            all().try_for_each(Process::resume)?;
-            Ok(chosen)
-        })
-        .await
-    }
-}
-
-/// A process, the state that it was in, and the one that it is to be in.
-type Change = (usize, HostState, HostState);
-
-fn signal(local: &Local, role: Role, changes: &[Change]) -> Result<(), Error> {
-    for &(index, before, after) in changes {
-        let process = local.process(role, index);
-        if before == HostState::Killed {
-            process.start()?;
-        }
-        process.signal(match after {
-            HostState::Up => Signal::CONT,
-            HostState::Stopped => Signal::STOP,
-            HostState::Killed => Signal::KILL,
-        })?;
-    }
-    // Only now, so that a rack dies all at once.
-    let killed = changes.iter().filter(|change| change.2 == HostState::Killed);
-    killed.for_each(|change| local.process(role, change.0).wait_gone());
-    Ok(())
-}
-
-fn old_disk(local: &Local, event: usize, node: usize) -> PathBuf {
-    local.scratch.path().join(format!("old-disk-{event}-{node}"))
 }

@@ -24,6 +24,7 @@ pub struct Fleet {
     pub draining: RefCell<Vec<usize>>,
 }
 
+#[derive(Default)]
 pub struct Vm {
     pub id: usize,
     pub name: String,
@@ -34,13 +35,14 @@ pub struct Vm {
     pub host: Cell<usize>,
     /// The destination of the move under way.
     pub bound_for: Cell<Option<usize>>,
-    /// Held through each move. It holds whether one has failed, after which none is tried.
+    /// Locked through each move. Its value is true once a move has failed; no other is then tried.
     pub turn: Mutex<bool>,
     /// Moves that wait for their turn.
     pub queued: Cell<usize>,
     pub moves: Cell<usize>,
 }
 
+#[derive(Default)]
 pub struct Volume {
     pub name: String,
     size: u64,
@@ -88,13 +90,12 @@ impl Fleet {
                 burdens[worker].1 += spec.volumes_gib.len();
 
                 let name = format!("{prefix}vm{id}");
-                let volume = |(disk, size)| {
-                    let (epoch, target, replicas) = Default::default();
-                    Volume { name: format!("{name}-d{disk}"), size, epoch, target, replicas }
+                let volume = |(disk, size)| Volume {
+                    name: format!("{name}-d{disk}"),
+                    size,
+                    ..Volume::default()
                 };
-                let (volumes, host) =
-                    (spec.volumes().enumerate().map(volume).collect(), host.into());
-                let (bound_for, turn, queued, moves) = Default::default();
+                let volumes = spec.volumes().enumerate().map(volume).collect();
                 vms.push(Vm {
                     id,
                     name,
@@ -102,11 +103,8 @@ impl Fleet {
                     per_s,
                     worker,
                     volumes,
-                    host,
-                    bound_for,
-                    turn,
-                    queued,
-                    moves,
+                    host: host.into(),
+                    ..Vm::default()
                 });
             }
         }

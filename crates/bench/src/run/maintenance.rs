@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use baton_api::Status;
+use baton_local::Role;
 
 use super::Run;
+use super::holds::Hold;
 use crate::Error;
 
 const POLL: Duration = Duration::from_millis(200);
@@ -18,7 +20,8 @@ impl Run {
                 status.nodes.iter().any(|node| node.name == *name && node.targets == 0)
             };
             self.await_status("a node's drain", is_drained).await?;
-            self.restart_node(node).await?;
+            self.hold(Role::Node, &[node], Hold::Kill).await?;
+            self.release(Role::Node, &[node], Hold::Kill).await?;
             self.call("the end of a node's drain", api.undrain_node(name)).await?;
             self.await_status("a node's catching up", is_whole).await?;
         }

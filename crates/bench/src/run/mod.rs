@@ -10,9 +10,11 @@ mod cpus;
 mod events;
 mod faults;
 mod fleet;
+mod holds;
 mod maintenance;
 mod moves;
 mod network;
+mod old_disks;
 mod scratch;
 mod stage;
 mod targets;
@@ -43,6 +45,7 @@ use crate::{Error, Workload};
 
 use faults::Faults;
 use fleet::Fleet;
+use holds::Holds;
 use stage::Stage;
 use watch::Watch;
 use workers::Workers;
@@ -52,7 +55,7 @@ const PATIENCE: Micros = 25 * SECOND;
 /// Time for every worker to hear when the load begins.
 const NOTICE: Micros = SECOND / 5;
 
-/// As they happen. The report has them all.
+/// How many failures are printed as they happen. The report has them all.
 const FAILURES_TOLD_MAX: usize = 10;
 
 pub struct Options {
@@ -62,10 +65,25 @@ pub struct Options {
 }
 
 pub enum Site {
-    /// A cluster of the run's own, in a new folder under `dir`.
-    Local { dir: Option<PathBuf>, keep: bool },
+    /// A cluster of the run's own.
+    Local(LocalSite),
     /// A running cluster, whose machines' workers will dial `listen`.
     Running { api: Client, listen: SocketAddr },
+}
+
+pub struct LocalSite {
+    /// The cluster's folder is made in here.
+    dir: Option<PathBuf>,
+    /// Leave that folder behind.
+    keep: bool,
+    /// The CPU of each shard. Empty unless [`run`] finds enough to set some aside.
+    cpus: Vec<usize>,
+}
+
+impl Site {
+    pub fn local(dir: Option<PathBuf>, keep: bool) -> Self {
+        Self::Local(LocalSite { dir, keep, cpus: Vec::new() })
+    }
 }
 
 struct Run {
@@ -75,6 +93,7 @@ struct Run {
     workers: Workers,
     fleet: Fleet,
     faults: Faults,
+    holds: Holds,
     watch: Watch,
     /// Each call to the API holds a descriptor.
     calls: Semaphore,
@@ -84,8 +103,8 @@ struct Run {
 }
 
 /// Call it while the process has only one thread: it may move into a network namespace.
-pub fn run(workload: Workload, options: Options) -> Result<Report, Error> {
-    let is_local = matches!(options.site, Site::Local { .. });
+pub fn run(workload: Workload, mut options: Options) -> Result<Report, Error> {
+    let is_local = matches!(options.site, Site::Local(_));
     let mut actions = workload.events.iter().map(|event| &event.action);
     if let Some(fault) = actions.clone().find(|action| action.is_fault() && !is_local) {
         let name = fault.name();
@@ -94,18 +113,19 @@ pub fn run(workload: Workload, options: Options) -> Result<Report, Error> {
     if actions.any(|action| action.drops_packets()) {
         network::isolate()?;
     }
-    let shards = workload.cluster.nodes * workload.cluster.cores_per_node;
-    // Counted before this process gives up any cores.
-    let workers = options.workers.or(is_local.then(|| workers::needed(&workload)));
-    let cpus = if is_local { cpus::set_aside(shards).doing("share out CPUs")? } else { Vec::new() };
-    let options = Options { workers, ..options };
+    if let Site::Local(site) = &mut options.site {
+        // Counted before this process gives up any cores.
+        options.workers.get_or_insert_with(|| workers::needed(&workload));
+        let shards = workload.cluster.nodes * workload.cluster.cores_per_node;
+        site.cpus = cpus::set_aside(shards).doing("share out CPUs")?;
+    }
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(4).enable_all().build().doing("start threads")?;
     runtime.block_on(async {
         let [mut interrupt, mut terminate] = [SignalKind::interrupt(), SignalKind::terminate()]
             .map(|kind| signal(kind).expect("these signals can be caught"));
         tokio::select! {
-            report = async { Run::start(workload, options, cpus).await?.conduct().await } => report,
+            report = async { Run::start(workload, options).await?.conduct().await } => report,
             _ = interrupt.recv() => Err(Error::Interrupted),
             _ = terminate.recv() => Err(Error::Interrupted),
         }
@@ -113,25 +133,25 @@ pub fn run(workload: Workload, options: Options) -> Result<Report, Error> {
 }
 
 impl Run {
-    async fn start(workload: Workload, options: Options, cpus: Vec<usize>) -> Result<Self, Error> {
+    async fn start(workload: Workload, options: Options) -> Result<Self, Error> {
         let (clock, watch) = (Clock::start(), Watch::new());
         watch.phase("starting");
-        let (stage, workers) = Stage::set(&workload, options, cpus).await?;
+        let (stage, workers) = Stage::set(&workload, options).await?;
         workers.plan(clock, &workload).await?;
         let fleet = Fleet::new(&workload, &stage, &workers);
         let calls = Semaphore::new(workers::descriptors() / 2);
-        let (faults, services, findings) = Default::default();
         Ok(Self {
             workload,
             clock,
             stage,
             workers,
             fleet,
-            faults,
+            faults: Faults::default(),
+            holds: Holds::default(),
             watch,
             calls,
-            services,
-            findings,
+            services: RefCell::default(),
+            findings: RefCell::default(),
         })
     }
 
@@ -234,7 +254,7 @@ impl Run {
 
     /// An agent's record of targets ends with its process, so this comes before every kill too.
     async fn gather_services(&self, hosts: impl IntoIterator<Item = usize>) {
-        let awake = hosts.into_iter().filter(|host| self.faults.is_host_up(*host));
+        let awake = hosts.into_iter().filter(|host| self.holds.is_host_up(*host));
         let fetches = awake.map(|host| self.workers.services(&self.stage.hosts[host]));
         let gathered =
             self.note_failure("fetching an agent's targets", try_join_all(fetches).await);

@@ -99,7 +99,7 @@ impl Run {
         }
         loop {
             let hosts = (0..self.stage.hosts.len()).filter(|&host| {
-                let is_elsewhere = host != vm.host.get() && self.faults.is_host_up(host);
+                let is_elsewhere = host != vm.host.get() && self.holds.is_host_up(host);
                 is_elsewhere && in_reach.contains(&self.stage.hosts[host])
             });
             let staying = hosts.clone().filter(|host| self.fleet.draining.borrow()[*host] == 0);
@@ -133,10 +133,10 @@ impl Attempt<'_> {
         let is_ready = tokio::select! {
             biased;
             prepared = self.step(Step::Prepare(place)) => prepared.map(|()| true)?,
-            () = until(|| !run.faults.is_host_up(to)) => false,
+            () = until(|| !run.holds.is_host_up(to)) => false,
         };
         overlap.await;
-        if rng.random_bool(abort_share) || !is_ready || !run.faults.is_host_up(to) {
+        if rng.random_bool(abort_share) || !is_ready || !run.holds.is_host_up(to) {
             self.step(Step::TurnBack).await?;
             self.call("abort", api.abort_migration(&id)).await?;
             self.step(Step::Stay).await?;
@@ -151,7 +151,7 @@ impl Attempt<'_> {
         vm.host.set(to);
         if let Manner::Forced = manner {
             let zombie = async {
-                until(|| run.faults.is_host_up(from)).await;
+                until(|| run.holds.is_host_up(from)).await;
                 tokio::time::sleep(ZOMBIE_LIFE).await;
             };
             tokio::select! {

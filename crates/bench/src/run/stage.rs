@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use baton_local::{Cluster, Process, Program, Role, Shape};
 
 use super::scratch::Scratch;
 use super::workers::Workers;
-use super::{Options, Site};
+use super::{LocalSite, Options, Site};
 use crate::{Error, Workload};
 
 pub struct Stage {
@@ -38,24 +37,18 @@ impl Local {
 }
 
 impl Stage {
-    pub async fn set(
-        workload: &Workload,
-        options: Options,
-        cpus: Vec<usize>,
-    ) -> Result<(Self, Workers), Error> {
+    pub async fn set(workload: &Workload, options: Options) -> Result<(Self, Workers), Error> {
         let workers = options.workers.unwrap_or(1);
         match options.site {
-            Site::Local { dir, keep } => Self::start(workload, dir, keep, workers, cpus).await,
+            Site::Local(site) => Self::start(workload, site, workers).await,
             Site::Running { api, listen } => Self::join(workload, api, listen, workers).await,
         }
     }
 
     async fn start(
         workload: &Workload,
-        dir: Option<PathBuf>,
-        keep: bool,
+        LocalSite { dir, keep, cpus }: LocalSite,
         workers: usize,
-        cpus: Vec<usize>,
     ) -> Result<(Self, Workers), Error> {
         let crate::workload::Shape { nodes, racks, cores_per_node, hosts } = workload.cluster;
         let shape = Shape { nodes, racks, hosts, cores_per_node, cpus, ..Shape::default() };

@@ -20,7 +20,7 @@ pub struct Target {
 }
 
 impl Run {
-    /// Each volume's, as its replicas last told it.
+    /// Each volume's target, as its replicas last told it.
     pub fn targets(&self) -> Vec<Target> {
         let of = |it: &Volume| Target { epoch: it.epoch.get(), node: it.target.borrow().clone() };
         self.fleet.volumes().map(of).collect()

@@ -12,7 +12,7 @@ use super::stage::blocking;
 use crate::Error;
 use crate::check::stalls::STALL_MAX;
 use crate::clock::{Micros, SECOND, seconds};
-use crate::protocol::{Answer, HostState, Order, Progress};
+use crate::protocol::{Answer, Order, ProcessState, Progress};
 use crate::report::{Roles, Usages, milliseconds};
 
 const SETTLE_POLL: Duration = Duration::from_millis(100);
@@ -104,7 +104,7 @@ impl Run {
         Ok(())
     }
 
-    /// Waits until nothing is pending, or nothing more is answered. Returns which.
+    /// Waits until nothing is pending. Returns false if the answers stop before that.
     pub async fn settle(&self) -> Result<bool, Error> {
         let (mut heard, mut most) = (self.clock.now(), 0);
         loop {
@@ -140,12 +140,12 @@ impl Run {
 
     /// A process that ends by itself fails the run, even if the others cover for it.
     pub fn check_processes(&self) {
-        let Some(local) = self.stage.cluster.as_ref().filter(|_| !self.faults.is_changing()) else {
+        let Some(local) = self.stage.cluster.as_ref().filter(|_| !self.holds.is_changing()) else {
             return;
         };
         for role in [Role::Control, Role::Node, Role::Host] {
             for (index, process) in local.cluster.with_role(role).enumerate() {
-                if !process.is_running() && self.faults.state(role, index) != HostState::Killed {
+                if !process.is_running() && self.holds.state(role, index) != ProcessState::Killed {
                     let (name, tail) = (process.name(), process.log_tail());
                     self.fail(format!("{name} ended by itself; its log ends with:\n{tail}"));
                 }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{env, thread};
 
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::process::{Resource, getrlimit};
 use tokio::io::BufReader;
@@ -26,7 +27,8 @@ use crate::{Error, Workload};
 /// Far below what one can do, so that a request seldom finds its worker busy with another.
 const IOPS_PER_WORKER: f64 = 5000.0;
 const CORES_PER_WORKER: usize = 4;
-/// At home, at a destination, and on a host that the VM was forced off; and one to spare.
+/// A disk may be connected on its VM's host, at a destination, and on a host that the VM was forced
+/// off. The fourth is to spare.
 const DESCRIPTORS_PER_DISK: usize = 4;
 const GATHER_TIMEOUT: Duration = Duration::from_secs(120);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -122,7 +124,7 @@ impl Workers {
         self.all.iter().flat_map(|worker| &worker.hosts)
     }
 
-    /// Of those that this process started.
+    /// The ids of the workers that this process started.
     pub fn pids(&self) -> impl Iterator<Item = u32> {
         self.children.iter().filter_map(Child::id)
     }
@@ -155,12 +157,12 @@ impl Worker {
         let (mut reader, waiting) = (BufReader::new(reader), open.clone());
         tokio::spawn(async move {
             while let Ok((call, answer)) = protocol::receive::<(Call, Answer)>(&mut reader).await {
-                let mut waiting = waiting.lock().expect("no holder panics");
+                let mut waiting = waiting.lock();
                 if let Some(caller) = waiting.as_mut().and_then(|calls| calls.remove(&call)) {
                     let _ = caller.send(answer);
                 }
             }
-            waiting.lock().expect("no holder panics").take();
+            waiting.lock().take();
         });
         let (hosts, outbox) = (hello.hosts.into_iter().collect(), protocol::outbox(writer));
         Some(Self { hosts, outbox, open, calls: AtomicU64::new(0) })
@@ -171,14 +173,9 @@ impl Worker {
     }
 
     async fn call(&self, instruction: Instruction) -> Result<Answer, Error> {
-        let (call, (caller, answer)) =
-            (self.calls.fetch_add(1, Ordering::Relaxed), oneshot::channel());
-        self.open
-            .lock()
-            .expect("no holder panics")
-            .as_mut()
-            .ok_or(Error::WorkerLost)?
-            .insert(call, caller);
+        let call = self.calls.fetch_add(1, Ordering::Relaxed);
+        let (caller, answer) = oneshot::channel();
+        self.open.lock().as_mut().ok_or(Error::WorkerLost)?.insert(call, caller);
         self.outbox.send((call, instruction)).map_err(|_| Error::WorkerLost)?;
         match answer.await.map_err(|_| Error::WorkerLost)? {
             Answer::Failed(why) => Err(Error::Impossible(why)),

@@ -38,17 +38,16 @@ impl Connection {
     ) -> Self {
         let source = &mut SourceFd(&stream.as_raw_fd());
         registry.register(source, token, Interest::READABLE).expect("a socket can be polled");
-        let (in_flight, unsent, partial) = Default::default();
         Self {
             stream,
             token,
             vm,
             disk,
             path,
-            in_flight,
-            unsent,
+            in_flight: Vec::new(),
+            unsent: VecDeque::new(),
             sent: 0,
-            partial,
+            partial: Vec::new(),
             is_doomed: false,
         }
     }

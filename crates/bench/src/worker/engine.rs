@@ -20,7 +20,7 @@ use super::wires::Wires;
 use crate::check::{self, Context};
 use crate::clock::{Micros, SECOND};
 use crate::history::{Kind, Purpose};
-use crate::protocol::{Answer, Call, HostState, Order, Plan, Progress};
+use crate::protocol::{Answer, Call, Order, Plan, ProcessState, Progress};
 use crate::stamp::Stamper;
 use crate::tally::Tally;
 use crate::traffic::{self, Access, Mix};
@@ -83,8 +83,17 @@ pub fn start(plan: Plan, answers: Answers) -> io::Result<Handle> {
         runtime: tokio::runtime::Handle::current(),
     };
     let mixes = plan.classes.iter().cloned().map(Mix::new).map(Arc::new).collect();
-    let (vms, due, load, timed, sweep, tally) = Default::default();
-    let engine = Engine { plan, mixes, vms, wires, due, load, timed, sweep, tally };
+    let engine = Engine {
+        plan,
+        mixes,
+        vms: FxHashMap::default(),
+        wires,
+        due: BinaryHeap::new(),
+        load: 0..0,
+        timed: 0..0,
+        sweep: VecDeque::new(),
+        tally: Tally::default(),
+    };
     thread::Builder::new().name("engine".into()).spawn(move || {
         let _ = panic::catch_unwind(panic::AssertUnwindSafe(|| engine.run(poll, &timer, &inputs)));
         // It ends only by a panic. The coordinator must not be left waiting.
@@ -217,11 +226,11 @@ impl Engine {
         Some(Answer::Done)
     }
 
-    fn change_hosts(&mut self, hosts: &[usize], state: HostState) {
+    fn change_hosts(&mut self, hosts: &[usize], state: ProcessState) {
         let now = self.wires.clock.now();
         for &host in hosts {
             match state {
-                HostState::Up => self.wires.away.remove(&host),
+                ProcessState::Up => self.wires.away.remove(&host),
                 _ => self.wires.away.insert(host, (state, now)),
             };
         }

@@ -84,7 +84,7 @@ async fn serve(coordinator: &str, agents: HashMap<String, String>) -> io::Result
 }
 
 async fn services(address: String, clock: Clock) -> io::Result<Vec<Service>> {
-    let body = http::call("GET", &format!("http://{address}/targets")).await?;
+    let body = http::get(format!("http://{address}/targets")).await?;
     let mut services: Vec<Service> = serde_json::from_str(&body)?;
     for service in &mut services {
         for time in [&mut service.first_answered_us, &mut service.last_issued_us] {

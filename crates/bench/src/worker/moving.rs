@@ -10,7 +10,7 @@ use super::vm::Vm;
 use super::wires::Wires;
 use crate::clock::{Micros, NEVER};
 use crate::history::{Kind, Op, Purpose};
-use crate::protocol::{Answer, Call, HostState, Step};
+use crate::protocol::{Answer, Call, ProcessState, Step};
 use crate::traffic::Access;
 
 /// The writes that a woken zombie tries on each disk.
@@ -95,7 +95,7 @@ impl Vm {
     fn quieten(&mut self, call: Call, last_answer: Option<Micros>, wires: &mut Wires) {
         let (source, now) = (self.current, wires.clock.now());
         let seat = self.seat(source);
-        if self.has_left(source) || wires.state(seat.host) == HostState::Stopped {
+        if self.has_left(source) || wires.state(seat.host) == ProcessState::Stopped {
             let stopped = wires.away.get(&seat.host).map_or(NEVER, |(_, since)| *since);
             let tenure = self.tenure(source);
             tenure.left = tenure.left.min(now);
@@ -128,23 +128,23 @@ impl Vm {
     }
 
     /// Some hosts have stopped, died or returned.
-    pub fn hosts_change(&mut self, hosts: &[usize], state: HostState, wires: &mut Wires) {
+    pub fn hosts_change(&mut self, hosts: &[usize], state: ProcessState, wires: &mut Wires) {
         let seat = self.seat(self.current);
         match state {
             _ if !hosts.contains(&seat.host) => {}
-            HostState::Up => {
+            ProcessState::Up => {
                 self.history.resumed.push(wires.clock.now());
                 (0..self.disks.len()).for_each(|disk| self.pump(disk, wires));
             }
-            HostState::Killed => {
+            ProcessState::Killed => {
                 seat.links
                     .iter()
                     .flatten()
                     .for_each(|link| wires.connections[*link].is_doomed = true);
             }
-            HostState::Stopped if self.arrivals.is_idle() => {}
+            ProcessState::Stopped if self.arrivals.is_idle() => {}
             // A stop that caught no write in flight would test nothing.
-            HostState::Stopped => {
+            ProcessState::Stopped => {
                 for disk in 0..self.disks.len() {
                     let access = self.probe(disk);
                     self.send_now(self.current, disk, access, Purpose::Zombie, wires);
@@ -158,7 +158,7 @@ impl Vm {
     /// VM that was left behind reads and overwrites what its successor wrote last. Then it quits.
     fn haunt(&mut self, wires: &mut Wires) {
         let is_switching = matches!(self.goal, Some((_, Goal::Written { .. })));
-        let awake = self.seats.iter().filter(|seat| wires.state(seat.host) == HostState::Up);
+        let awake = self.seats.iter().filter(|seat| wires.state(seat.host) == ProcessState::Up);
         let ghosts: Vec<_> =
             awake.map(|seat| seat.tenure).filter(|it| *it < self.current).collect();
         for ghost in ghosts {

@@ -12,7 +12,7 @@ use super::moving::Goal;
 use super::wires::{Request, Wires};
 use crate::clock::{Micros, NEVER};
 use crate::history::{DiskHistory, History, Kind, Outcome, Path, Purpose, Tenure};
-use crate::protocol::{Call, HostState, Place};
+use crate::protocol::{Call, Place, ProcessState};
 use crate::traffic::{Access, Arrivals, Mix, Pattern, Rng};
 
 pub struct Vm {
@@ -69,7 +69,6 @@ impl Vm {
         let disks = mix.class.volumes().zip(0..).map(disk).collect();
         let arrivals = Arrivals::new(per_s, mix.class.burst, &mut rng);
         let probe_rng = rand::SeedableRng::from_rng(&mut rng);
-        let (history, seats, current, goal, dials) = Default::default();
         Self {
             id,
             class,
@@ -78,11 +77,11 @@ impl Vm {
             probe_rng,
             arrivals,
             disks,
-            history,
-            seats,
-            current,
-            goal,
-            dials,
+            history: History::default(),
+            seats: Vec::new(),
+            current: 0,
+            goal: None,
+            dials: 0,
         }
     }
 
@@ -128,7 +127,8 @@ impl Vm {
 
     /// Whether it runs. A VM that doesn't is due nothing.
     pub fn is_running(&self, wires: &Wires) -> bool {
-        !self.has_left(self.current) && wires.state(self.seat(self.current).host) == HostState::Up
+        !self.has_left(self.current)
+            && wires.state(self.seat(self.current).host) == ProcessState::Up
     }
 
     /// Draws the request that was due at `due`. Returns whether the VM was there to make it.
@@ -243,7 +243,7 @@ impl Vm {
         if !self.has_left(tenure) {
             let seat = self.seat(tenure);
             wires.dial(&seat.exports[disk], self.id, disk, tenure);
-            let was_killed = is_doomed || wires.state(seat.host) == HostState::Killed;
+            let was_killed = is_doomed || wires.state(seat.host) == ProcessState::Killed;
             self.history.hangups += u64::from(tenure == self.current && !was_killed);
         }
     }

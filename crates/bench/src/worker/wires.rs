@@ -16,7 +16,7 @@ use super::engine::{Handle, Input};
 use super::{Answers, REDIAL_PAUSE};
 use crate::clock::{Clock, Micros, NEVER};
 use crate::history::{DiskHistory, Kind, Op, Outcome, Path, Purpose};
-use crate::protocol::{Answer, Call, HostState, Progress};
+use crate::protocol::{Answer, Call, ProcessState, Progress};
 use crate::stamp::{Author, Stamper};
 use crate::traffic::Access;
 
@@ -49,7 +49,7 @@ pub struct Wires {
     pub stamper: Stamper,
     pub progress: Progress,
     /// Each host that is stopped or killed, and since when.
-    pub away: FxHashMap<usize, (HostState, Micros)>,
+    pub away: FxHashMap<usize, (ProcessState, Micros)>,
     /// Pending requests of a fill or a read-back.
     pub sweeping: usize,
     pub outgoing: Vec<u8>,
@@ -59,8 +59,8 @@ pub struct Wires {
 }
 
 impl Wires {
-    pub fn state(&self, host: usize) -> HostState {
-        self.away.get(&host).map_or(HostState::Up, |(state, _)| *state)
+    pub fn state(&self, host: usize) -> ProcessState {
+        self.away.get(&host).map_or(ProcessState::Up, |(state, _)| *state)
     }
 
     pub fn answer(&self, call: Call, answer: Answer) {

@@ -1,12 +1,14 @@
 //! A workload's file. `docs/BENCHMARK.md` says what each key means.
 
+mod event;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::num::NonZeroU32;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::event::{Action, Disk, Event, Pick};
 use crate::Error;
 
 pub const SECTOR: u64 = 512;
@@ -79,108 +81,8 @@ pub struct Burst {
     pub times: f64,
 }
 
-#[derive(Clone, Debug, Deserialize)]
-pub struct Event {
-    pub at_s: f64,
-    /// Without it, the event lasts for good.
-    pub for_s: Option<f64>,
-    #[serde(flatten)]
-    pub action: Action,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Action {
-    Drain {
-        hosts: usize,
-        #[serde(default)]
-        over_s: f64,
-        #[serde(default = "usual_overlap_s")]
-        overlap_s: f64,
-        #[serde(default)]
-        abort_share: f64,
-    },
-    Churn {
-        per_s: f64,
-        #[serde(default = "usual_overlap_s")]
-        overlap_s: f64,
-        #[serde(default)]
-        abort_share: f64,
-    },
-    Zombie {
-        hosts: usize,
-    },
-    Glitch {
-        #[serde(default)]
-        hosts: usize,
-        nodes: Option<usize>,
-        pick: Option<Pick>,
-    },
-    Cut {
-        #[serde(default)]
-        hosts: usize,
-        nodes: Option<usize>,
-        pick: Option<Pick>,
-    },
-    Kill {
-        nodes: Option<usize>,
-        pick: Option<Pick>,
-        #[serde(default)]
-        disk: Disk,
-    },
-    Pause {
-        nodes: Option<usize>,
-        pick: Option<Pick>,
-    },
-    SlowDisk {
-        nodes: Option<usize>,
-        pick: Option<Pick>,
-        delay_ms: u64,
-    },
-    Restart {
-        nodes: Option<usize>,
-        pick: Option<Pick>,
-    },
-    SlowLink {
-        nodes: Option<usize>,
-        pick: Option<Pick>,
-        mbit_s: NonZeroU32,
-    },
-    KillAgent {
-        hosts: usize,
-    },
-    KillControl {},
-    Pileup {
-        #[serde(default)]
-        republish: usize,
-        #[serde(default)]
-        ownership: usize,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Pick {
-    Busiest,
-    Rack,
-}
-
-/// What a killed node finds when it returns.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Disk {
-    #[default]
-    Kept,
-    Empty,
-    Old,
-}
-
 fn number<const N: usize>() -> usize {
     N
-}
-
-fn usual_overlap_s() -> f64 {
-    2.0
 }
 
 fn all_4_kib() -> BTreeMap<String, f64> {
@@ -282,100 +184,6 @@ impl Class {
     }
 }
 
-impl Event {
-    fn check(&self, workload: &Workload) -> Result<(), String> {
-        let (cluster, action) = (&workload.cluster, &self.action);
-        require((0.0..=workload.duration_s).contains(&self.at_s), "it is outside the timed part")?;
-        amount("for_s", self.for_s.unwrap_or(0.0))?;
-        let (hosts, (nodes, pick)) = (action.hosts(), action.nodes());
-        require(hosts <= cluster.hosts, "the cluster has fewer hosts")?;
-        require(nodes.unwrap_or(0) <= cluster.nodes, "the cluster has fewer nodes")?;
-        require(nodes.is_none() || pick.is_none(), "give nodes or pick, not both")?;
-        let nodes = match pick {
-            None => nodes.unwrap_or(0),
-            Some(Pick::Busiest) => 1,
-            Some(Pick::Rack) => cluster.nodes.div_ceil(cluster.racks.max(1)),
-        };
-        let may_move = || require(cluster.hosts > 1, "a move needs a second host");
-        let moves = |overlap_s, abort_share| {
-            may_move().and(amount("overlap_s", overlap_s)).and(share("abort_share", abort_share))
-        };
-        let has_no_length = require(self.for_s.is_none(), "for_s is not one of its keys");
-        let touches = |any| require(any, "it would touch nothing");
-        match *action {
-            Action::Drain { over_s, overlap_s, abort_share, .. } => has_no_length
-                .and(touches(hosts > 0))
-                .and(amount("over_s", over_s))
-                .and(moves(overlap_s, abort_share)),
-            Action::Churn { per_s, overlap_s, abort_share } => {
-                amount("per_s", per_s).and(touches(per_s > 0.0)).and(moves(overlap_s, abort_share))
-            }
-            Action::Zombie { .. } => touches(hosts > 0).and(may_move()),
-            Action::Cut { .. } => touches(nodes > usize::from(hosts == 0)),
-            Action::Restart { .. } => has_no_length.and(touches(nodes > 0)),
-            Action::KillControl {} => Ok(()),
-            Action::Pileup { republish, ownership: 0 } => has_no_length.and(touches(republish > 0)),
-            Action::Pileup { .. } => has_no_length.and(may_move()),
-            _ => touches(hosts + nodes > 0),
-        }
-    }
-}
-
-impl Action {
-    pub fn name(&self) -> &'static str {
-        match self {
-            Self::Drain { .. } => "drain",
-            Self::Churn { .. } => "churn",
-            Self::Zombie { .. } => "zombie",
-            Self::Glitch { .. } => "glitch",
-            Self::Cut { .. } => "cut",
-            Self::Kill { .. } => "kill",
-            Self::Pause { .. } => "pause",
-            Self::SlowDisk { .. } => "slow_disk",
-            Self::Restart { .. } => "restart",
-            Self::SlowLink { .. } => "slow_link",
-            Self::KillAgent { .. } => "kill_agent",
-            Self::KillControl {} => "kill_control",
-            Self::Pileup { .. } => "pileup",
-        }
-    }
-
-    /// How many hosts it draws.
-    pub fn hosts(&self) -> usize {
-        match *self {
-            Self::Drain { hosts, .. }
-            | Self::Zombie { hosts }
-            | Self::Glitch { hosts, .. }
-            | Self::Cut { hosts, .. }
-            | Self::KillAgent { hosts } => hosts,
-            _ => 0,
-        }
-    }
-
-    /// How many nodes it draws, or which it picks.
-    pub fn nodes(&self) -> (Option<usize>, Option<Pick>) {
-        match *self {
-            Self::Glitch { nodes, pick, .. }
-            | Self::Cut { nodes, pick, .. }
-            | Self::Kill { nodes, pick, .. }
-            | Self::Pause { nodes, pick }
-            | Self::Restart { nodes, pick }
-            | Self::SlowDisk { nodes, pick, .. }
-            | Self::SlowLink { nodes, pick, .. } => (nodes, pick),
-            _ => (None, None),
-        }
-    }
-
-    /// Whether it needs power over the cluster's processes, and not just its API.
-    pub fn is_fault(&self) -> bool {
-        !matches!(self, Self::Drain { .. } | Self::Churn { .. } | Self::Pileup { .. })
-    }
-
-    pub fn drops_packets(&self) -> bool {
-        matches!(self, Self::Glitch { .. } | Self::Cut { .. } | Self::SlowLink { .. })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -387,12 +195,17 @@ mod tests {
         Workload::parse(&format!("{BASE}{rest}")).unwrap_err()
     }
 
+    fn files_under(path: &Path) -> Vec<std::path::PathBuf> {
+        let Ok(entries) = fs::read_dir(path) else { return vec![path.to_owned()] };
+        entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect()
+    }
+
     #[test]
     fn every_workload_in_the_repository_is_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-        let files: Vec<_> = paths.filter(|path| path.is_file()).collect();
-        assert!(files.len() >= 7);
+        let files = files_under(&folder);
+        assert!(files.contains(&folder.join("drain.toml")));
+        assert!(files.contains(&folder.join("storms/idle.toml")));
         files.iter().for_each(|path| drop(Workload::read(path).unwrap()));
     }
 

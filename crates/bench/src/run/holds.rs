@@ -1,0 +1,170 @@
+//! Killing and stopping processes, and slowing their disks.
+//!
+//! Events may overlap on one process, so each takes a hold on it. A process is dead while any event
+//! holds it killed, and otherwise stopped while any holds it stopped. Disk delays add up.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::time::Duration;
+
+use baton_local::{Role, Signal};
+use futures_util::future::try_join_all;
+use tokio::sync::Mutex;
+
+use super::Run;
+use super::stage::{Local, blocking};
+use crate::error::Doing;
+use crate::protocol::{Order, ProcessState};
+use crate::{Error, http};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Hold {
+    Kill,
+    Stop,
+    SlowDisk { delay_ms: u64 },
+}
+
+#[derive(Default)]
+pub struct Holds {
+    on: RefCell<HashMap<(Role, usize), Vec<Hold>>>,
+    /// One change of holds at a time reaches the processes.
+    signalling: Mutex<()>,
+}
+
+/// A process that must be signalled.
+#[derive(Clone, Copy)]
+struct Change {
+    index: usize,
+    before: ProcessState,
+    after: ProcessState,
+}
+
+impl Holds {
+    pub fn state(&self, role: Role, index: usize) -> ProcessState {
+        match self.on.borrow().get(&(role, index)) {
+            Some(holds) if holds.contains(&Hold::Kill) => ProcessState::Killed,
+            Some(holds) if holds.contains(&Hold::Stop) => ProcessState::Stopped,
+            _ => ProcessState::Up,
+        }
+    }
+
+    pub fn is_host_up(&self, host: usize) -> bool {
+        self.state(Role::Host, host) == ProcessState::Up
+    }
+
+    pub fn is_node_up(&self, node: usize) -> bool {
+        self.state(Role::Node, node) == ProcessState::Up
+    }
+
+    /// Whether processes are being killed or started just now.
+    pub fn is_changing(&self) -> bool {
+        self.signalling.try_lock().is_err()
+    }
+
+    fn delay_ms(&self, role: Role, index: usize) -> u64 {
+        let on = self.on.borrow();
+        on.get(&(role, index)).into_iter().flatten().map(|hold| hold.delay_ms()).sum()
+    }
+}
+
+impl Hold {
+    fn delay_ms(self) -> u64 {
+        if let Self::SlowDisk { delay_ms } = self { delay_ms } else { 0 }
+    }
+}
+
+impl Run {
+    pub async fn hold(&self, role: Role, indexes: &[usize], hold: Hold) -> Result<(), Error> {
+        self.change_holds(role, indexes, |holds| holds.push(hold)).await?;
+        self.delay_disks(role, indexes, hold).await
+    }
+
+    pub async fn release(&self, role: Role, indexes: &[usize], hold: Hold) -> Result<(), Error> {
+        let release = |holds: &mut Vec<Hold>| {
+            holds.remove(holds.iter().position(|held| *held == hold).expect("it was held"));
+        };
+        self.change_holds(role, indexes, release).await?;
+        self.delay_disks(role, indexes, hold).await
+    }
+
+    async fn change_holds(
+        &self,
+        role: Role,
+        indexes: &[usize],
+        change: impl Fn(&mut Vec<Hold>),
+    ) -> Result<(), Error> {
+        let _turn = self.holds.signalling.lock().await;
+        let mut changes = Vec::new();
+        for &index in indexes {
+            let before = self.holds.state(role, index);
+            change(self.holds.on.borrow_mut().entry((role, index)).or_default());
+            let after = self.holds.state(role, index);
+            changes.extend((after != before).then_some(Change { index, before, after }));
+        }
+        // VMs must expect a closed connection before it closes, but send their last writes to an
+        // agent that has already stopped. A stall counts from before the agent's start.
+        self.tell_workers(role, &changes, &[ProcessState::Killed, ProcessState::Up]).await?;
+        let (local, signals) = (self.stage.local().clone(), changes.clone());
+        blocking(move || signal(&local, role, &signals)).await?;
+        self.tell_workers(role, &changes, &[ProcessState::Stopped]).await
+    }
+
+    async fn tell_workers(
+        &self,
+        role: Role,
+        changes: &[Change],
+        states: &[ProcessState],
+    ) -> Result<(), Error> {
+        for &state in states {
+            let hosts: Vec<_> =
+                changes.iter().filter(|it| it.after == state).map(|it| it.index).collect();
+            if role == Role::Host && !hosts.is_empty() {
+                self.workers.order_all(Order::Host { hosts, state }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells nodes their disks' delays: because `changed` is one, or because a restart forgets them.
+    async fn delay_disks(&self, role: Role, indexes: &[usize], changed: Hold) -> Result<(), Error> {
+        let is_slow =
+            |index: &&usize| changed.delay_ms() != 0 || self.holds.delay_ms(role, **index) != 0;
+        let delays = indexes.iter().filter(is_slow).map(|node| self.delay_disk(*node));
+        try_join_all(delays).await.map(drop)
+    }
+
+    /// A node that is down is told when it returns, and may then need a moment to listen.
+    async fn delay_disk(&self, node: usize) -> Result<(), Error> {
+        let (process, began) = (self.stage.local().process(Role::Node, node), self.clock.now());
+        while self.holds.is_node_up(node) {
+            let delay_ms = self.holds.delay_ms(Role::Node, node);
+            match http::post(process.url(&format!("/faults/disk-delay?ms={delay_ms}"))).await {
+                Err(_) if self.clock.now() < began + super::PATIENCE => {
+                    tokio::time::sleep(RETRY_PAUSE).await
+                }
+                told => return told.doing(format!("slow {}'s disk", process.name())),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn signal(local: &Local, role: Role, changes: &[Change]) -> Result<(), Error> {
+    for &Change { index, before, after } in changes {
+        let process = local.process(role, index);
+        if before == ProcessState::Killed {
+            process.start()?;
+        }
+        process.signal(match after {
+            ProcessState::Up => Signal::CONT,
+            ProcessState::Stopped => Signal::STOP,
+            ProcessState::Killed => Signal::KILL,
+        })?;
+    }
+    // Only now, so that a rack dies all at once.
+    let killed = changes.iter().filter(|change| change.after == ProcessState::Killed);
+    killed.for_each(|change| local.process(role, change.index).wait_gone());
+    Ok(())
+}
