@@ -1,4 +1,5 @@
-//! The allocator is frugal by default, for the sake of host agents. A node wants it otherwise.
+//! The allocator's settings. By default it keeps a process small, which suits host agents. A node
+//! trades memory for speed.
 
 use std::env;
 use std::os::unix::process::CommandExt;

@@ -105,8 +105,9 @@ impl Op {
     }
 }
 
-/// One connection. A write acknowledged on a greater path fences those of every lesser one: across
-/// tenures by the generation, and within one by the restarted agent's new session.
+/// One connection, in the order in which a VM made them. Once a write is acknowledged on one, no
+/// write from an earlier one may land: a later tenure has a higher generation, and a later dial in
+/// the same tenure is to a restarted agent, which has a new session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Path {
     pub tenure: u32,

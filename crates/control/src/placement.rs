@@ -1,8 +1,9 @@
 //! Where replicas go. No I/O or clock, and one seed, so that a simulation can run it.
 //!
-//! A volume's replicas are on an anchor, the least loaded shard, and two of its neighbours: a few
-//! nodes in the next racks, and on those the shards in the anchor's lane. So a shard has a bounded
-//! number of peers however large the cluster, and yet a failed node's load spreads over many.
+//! A volume's first replica goes on the least loaded shard, its anchor, and the other two on that
+//! shard's neighbours. Those are on a few nodes in the next racks: on each, the shard with the same
+//! index as the anchor. So a shard has a bounded number of peers however large the cluster is, and
+//! yet a failed node's load spreads over many.
 
 use std::collections::HashMap;
 
@@ -211,8 +212,8 @@ impl Placer {
         for nodes in (1..=racks).map(|step| &self.racks[(rack + step) % self.racks.len()]) {
             for step in 0..nodes.len().min(NEIGHBOURS / racks) {
                 let node = nodes[(rank + step) % nodes.len()].clone();
-                let lanes = own_shards.min(node.len());
-                neighbours.extend(node.skip(usize::from(shard.index) % lanes).step_by(lanes));
+                let stride = own_shards.min(node.len());
+                neighbours.extend(node.skip(usize::from(shard.index) % stride).step_by(stride));
             }
         }
         neighbours

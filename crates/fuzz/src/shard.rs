@@ -1,7 +1,7 @@
 //! Messages that decode, given to three live shards.
 //!
-//! A host is not trusted: nothing that it sends may reach the Raft library's assertions, or change a
-//! volume that it doesn't hold. Another node is trusted to tell the truth, but even its nonsense
+//! A host is not trusted: nothing that it sends may reach the Raft library's assertions, or change
+//! a volume that it doesn't hold. Another node is trusted to tell the truth, but even its nonsense
 //! must not bring a shard down.
 
 use baton_core::store::Store;

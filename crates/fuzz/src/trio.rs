@@ -1,4 +1,4 @@
-//! Three shards that share two volumes, with next to nothing between them, since a fuzzer makes
+//! Three shards that share two volumes. Their network is as simple as can be, since a fuzzer builds
 //! them afresh for every input.
 
 #[cfg(test)]

@@ -134,8 +134,8 @@ impl Driver {
             .map_err(|error| Error::Store { path: path(), error })
     }
 
-    /// A store that can't be read is as good as a replaced disk, and its replicas are rebuilt. It is
-    /// not erased, in case it turns out to hold the last copy of something.
+    /// A store that can't be read is as good as a replaced disk, and its replicas are rebuilt. It
+    /// is not erased, in case it turns out to hold the last copy of something.
     fn set_aside(&self) -> Result<PathBuf, Error> {
         let kept = self.folder.with_extension(format!("damaged-{:08x}", entropy() as u32));
         fs::rename(&self.folder, &kept)

@@ -29,7 +29,8 @@ pub enum AdminMessage {
     Revoked(Vec<Identity>),
     /// From a shard, every second.
     Report(Box<Report>),
-    /// The answer to a report that has no mark: the catalog's testimony on that disk.
+    /// The answer to a report that has no mark: the highest that the catalog remembers for that
+    /// disk, for the shard to check its disk against.
     Witness {
         boot: BootId,
         disk: DiskId,
@@ -133,12 +134,13 @@ impl Sample {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// To a shard: found its replica of a new volume. Every copy of this command must carry the
-    /// same state, so the catalog keeps the founders. A majority is enough: either of the two
-    /// sets up the third replica when it can.
+    /// To a shard: create its replica of a new volume. Every copy of this command must carry the
+    /// same state, so the catalog remembers the volume's first members, its founders. It is enough
+    /// for two of them to obey, since either can then set up the third.
     Create { volume: VolumeId, state: Box<State> },
-    /// To a shard: erase the volume, which has been deleted or is whole elsewhere as of this
-    /// version of its placement. A replica that a later one has put here stays.
+    /// To a shard: erase the volume, which has been deleted or has all its replicas elsewhere.
+    /// `as_of` is the version of the placement that says so. If a later placement has put a replica
+    /// here again, the command is stale and does nothing.
     Remove { volume: VolumeId, as_of: u64 },
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },

@@ -34,7 +34,7 @@ ids! {
     /// A controller: the hash of the name in its certificate.
     ControlId = "control-{:x}";
     /// The identity of a shard's disk. An empty disk draws a new one, as does a disk found to be
-    /// old, so nothing that the former identity promised is ever expected of it.
+    /// old, so that nobody counts on the votes and writes that it has forgotten.
     DiskId = "disk-{:x}";
     /// One run of a shard, drawn at random.
     BootId = "boot-{:x}";
@@ -93,7 +93,7 @@ pub enum Party {
     Control(ControlId),
 }
 
-/// Names one entry for good: two logs that share a stamp agree up to it.
+/// Identifies one entry of a volume's log. Two logs with the same stamp are the same up to it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -102,11 +102,19 @@ pub struct Stamp {
     pub index: Index,
 }
 
-/// How far a disk was once seen to have flushed. A disk that lacks one of its marks is old.
+/// How far a disk was once seen to have flushed. A disk that turns out to hold less than one of its
+/// marks has gone back in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// Counts the disk's runs, from 1.
+    /// Counts the times that a shard has started on this disk, from 1.
     pub run: u64,
     pub boot: BootId,
     pub position: Position,
+}
+
+impl Mark {
+    /// Of two marks of one disk, the later has the greater height.
+    pub fn height(&self) -> impl Ord + use<> {
+        (self.run, self.position)
+    }
 }

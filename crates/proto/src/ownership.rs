@@ -8,15 +8,17 @@
 //!     └────────────▶ fenced for good
 //! ```
 //!
-//! These rules run as committed entries are applied, on every replica alike. So each answer that
-//! they give, a refusal included, is as durable as a write and has the same place in the order.
+//! Every replica runs these rules as it applies the committed entries of the volume's log. So all
+//! replicas reach the same answers, and a refusal is as final as an acknowledgement: no crash or
+//! failover can take either back.
 
 use serde::{Deserialize, Serialize};
 
 use crate::planted::Bug;
 use crate::{Generation, HostId, Outcome, SessionId, Writer};
 
-/// How many former owners are remembered, to tell a late resend from a late write.
+/// How many former owners are remembered. A former owner may resend a write that landed before it
+/// was fenced, and must then be told that it landed.
 const FORMER_MAX: usize = 4;
 
 /// A generation, and the one host that it is bound to.
@@ -26,7 +28,7 @@ pub struct Grant {
     pub host: HostId,
 }
 
-/// A grant, and how far its writes have come.
+/// A grant, its current session, and the number that the next write in that session must have.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Holder {
     pub grant: Grant,
@@ -79,7 +81,7 @@ impl Ownership {
         self.holders().any(|holder| holder.grant == grant && !holder.released)
     }
 
-    /// Any record in the name of another grant would be fenced.
+    /// Whether the grant is offered, owns, or is remembered. A record from any other is fenced.
     pub fn knows(&self, grant: Grant) -> bool {
         self.holders().any(|holder| holder.grant == grant)
     }
@@ -94,6 +96,8 @@ impl Ownership {
         self.owner.iter().chain(&self.former).any(|h| h.grant.generation == generation)
     }
 
+    /// Starts a session, which shuts out the writes of the one before. The sender must name that
+    /// one, so that a delayed `Open` from an agent's earlier run can't displace a later run's.
     pub fn open(&mut self, grant: Grant, previous: Option<SessionId>, new: SessionId) -> Outcome {
         let mut current = self.owner.iter_mut().chain(&mut self.offered);
         match current.find(|holder| holder.grant == grant) {
@@ -107,6 +111,7 @@ impl Ownership {
         }
     }
 
+    /// Lets a host read, and claim. It takes the place of any earlier offer.
     pub fn offer(&mut self, grant: Grant) -> Outcome {
         if grant.generation > self.highest {
             self.highest = grant.generation;
@@ -119,6 +124,7 @@ impl Ownership {
         }
     }
 
+    /// The switch: the offered grant becomes the owner.
     pub fn claim(&mut self, grant: Grant) -> Outcome {
         if let Some(successor) = self.offered.take_if(|holder| holder.grant == grant) {
             self.retire_owner();
@@ -131,6 +137,7 @@ impl Ownership {
         }
     }
 
+    /// Takes an offer back, unless it has been claimed. An offer that arrives later is fenced.
     pub fn withdraw(&mut self, generation: Generation) -> Outcome {
         if self.has_owned(generation) {
             return Outcome::TooLate;
@@ -140,6 +147,7 @@ impl Ownership {
         Outcome::Applied
     }
 
+    /// Ends all access for an owner or a former owner, reads included.
     pub fn release(&mut self, generation: Generation) -> Outcome {
         if self.owner.as_ref().is_some_and(|holder| holder.grant.generation == generation) {
             self.retire_owner();

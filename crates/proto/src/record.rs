@@ -16,7 +16,7 @@ pub struct Entry {
 pub struct Writer {
     pub grant: Grant,
     pub session: SessionId,
-    /// Dense, from 0 in each session.
+    /// Counts from 0 in each session, with no number left out.
     pub sequence: u64,
 }
 
@@ -64,7 +64,8 @@ pub enum Outcome {
     Early,
     /// It lies past the volume's end. A write's sequence number is not used up.
     OutOfRange,
-    /// A write that is fenced, from so many owners ago that an earlier copy may have landed. Final.
+    /// A write from an owner that is no longer remembered. This copy is fenced, but nobody can say
+    /// whether an earlier copy landed. Final.
     Forgotten,
 }
 

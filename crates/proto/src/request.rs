@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
 use crate::{State, VolumeId};
 
-/// A host's tag ends in this many bits that count its rounds of sending. Two tags that differ only
-/// there belong to copies of one request.
+/// The low bits of a host's tag change each time that it resends its requests. So two tags that
+/// differ only in this many low bits belong to copies of one request.
 pub const ROUND_BITS: u32 = u8::BITS;
 
 /// A request may be lost with its connection or its target, so the sender repeats it until it
@@ -16,9 +16,10 @@ pub struct Request {
     /// The sender's own number for it, returned in the reply.
     pub tag: u64,
     pub volume: VolumeId,
-    /// The latest entry acknowledged to the sender. A target that lacks it stops serving.
+    /// The latest entry acknowledged to the sender. A target whose log lacks it has lost an
+    /// acknowledged write, and stops serving.
     pub seen: Stamp,
-    /// The sender can't reach the target: pass this on, in place of redirecting it.
+    /// The sender can't reach the target, so a follower must pass this on and not redirect it.
     pub relay: bool,
     pub op: Op,
 }

@@ -46,7 +46,8 @@ pub struct State {
     pub members: Vec<Member>,
     /// The highest id that any member has had.
     pub last_member: ReplicaId,
-    /// Where the history last began anew. A copy from before that is no base to catch up from.
+    /// The index at which the volume was last salvaged, or 0. A copy of the data from before that
+    /// may hold writes that were given up, so no replica may catch up from it.
     pub salvaged_at: Index,
     /// The first entry of each recent epoch, oldest first.
     epochs: Vec<Stamp>,
@@ -70,8 +71,8 @@ impl State {
 
     /// The state of a volume that goes on from one replica alone, with no owner.
     ///
-    /// The lost members may have got further than this one, and may yet return. So each counter
-    /// leaps past anything that they can have reached.
+    /// The lost members may have got further than this one, and may yet return. So the epoch, the
+    /// index and the member's id each leap far past anything that those can have reached.
     pub fn salvaged(&self, epoch: Epoch, shard: ShardId, disk: DiskId) -> Self {
         let mut ownership = Ownership::default();
         ownership.withdraw(self.ownership.highest);

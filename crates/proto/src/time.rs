@@ -1,4 +1,5 @@
-//! The time that drivers hand to the protocol. It decides when to try, never what is true.
+//! The time that drivers hand to the protocol. It decides only when to act, as when to resend or
+//! to hold an election. No answer is right or wrong because of a clock.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;

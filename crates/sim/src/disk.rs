@@ -1,4 +1,5 @@
-//! A disk that does the worst that [`Disk`] allows, and on request worse.
+//! A simulated disk. It reorders, tears and loses whatever [`Disk`] allows it to, and on request it
+//! also fails, fills up or flips bits.
 
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};

@@ -104,8 +104,17 @@ pub struct Guest {
 
 impl Guest {
     pub fn new(vm: usize, volumes: Vec<VolumeId>, author: Author, resumes_at: Time) -> Self {
-        let (sizes, burst_at, pending, errands) = Default::default();
-        Self { vm, volumes, sizes, author, resumes_at, burst_at, pending, refusals: 0, errands }
+        Self {
+            vm,
+            volumes,
+            sizes: BTreeMap::new(),
+            author,
+            resumes_at,
+            burst_at: Time(0),
+            pending: BTreeMap::new(),
+            refusals: 0,
+            errands: Vec::new(),
+        }
     }
 
     /// What would go past the end of the volume is moved back, to end there.

@@ -29,8 +29,16 @@ pub struct Host {
 
 impl Host {
     pub fn new(id: HostId, dice: Dice) -> Self {
-        let (exports, guests, exporting, done) = Default::default();
-        Self { id, dice, agent: None, run: 0, exports, guests, exporting, done }
+        Self {
+            id,
+            dice,
+            agent: None,
+            run: 0,
+            exports: BTreeMap::new(),
+            guests: BTreeMap::new(),
+            exporting: Vec::new(),
+            done: Vec::new(),
+        }
     }
 
     pub fn start(&mut self, now: Time, local: Time) {

@@ -31,8 +31,16 @@ pub struct Node {
 impl Node {
     pub fn new(id: ShardId, dice: Dice, memory: Memory, config: Config) -> Self {
         let disk = SimDisk::new(dice, Image::default());
-        let (shard, is_damaged, has_forgotten, may_halt) = Default::default();
-        Self { id, disk, memory, config, shard, is_damaged, has_forgotten, may_halt }
+        Self {
+            id,
+            disk,
+            memory,
+            config,
+            shard: None,
+            is_damaged: false,
+            has_forgotten: false,
+            may_halt: false,
+        }
     }
 
     pub fn start(&mut self, local: Time, dice: &mut Dice) -> Verdict {
@@ -45,7 +53,8 @@ impl Node {
                 return self.start(local, dice);
             }
         };
-        // A replica that starts two changes behind counts a majority that need not meet the true one.
+        // A replica that starts two changes behind counts a majority that need not meet the true
+        // one.
         for volume in store.volumes() {
             let entries = store.unapplied(volume).into_iter();
             let changes =

@@ -66,7 +66,8 @@ impl<'a> Fence<'a> {
             .reduce(earlier)
     }
 
-    /// The promise that `op` breaks by taking effect, if it was sent when that was already too late.
+    /// The promise that `op` breaks by taking effect, if it was sent when that was already too
+    /// late.
     pub(super) fn forbids(&self, op: &Op) -> Option<(Promise, Exhibit<'a>)> {
         let before = |closer: &Exhibit| closer.op().answered < op.sent;
         let on_this_disk = self.paths.after(op.path).filter(before);

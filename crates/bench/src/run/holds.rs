@@ -127,7 +127,8 @@ impl Run {
         Ok(())
     }
 
-    /// Tells nodes their disks' delays: because `changed` is one, or because a restart forgets them.
+    /// Tells nodes their disks' delays: because `changed` is one, or because a restart forgets
+    /// them.
     async fn delay_disks(&self, role: Role, indexes: &[usize], changed: Hold) -> Result<(), Error> {
         let is_slow =
             |index: &&usize| changed.delay_ms() != 0 || self.holds.delay_ms(role, **index) != 0;

@@ -21,8 +21,9 @@ pub struct Connection {
     pub is_doomed: bool,
     /// Each request's cookie, which is its op's index, and the data that its success brings.
     in_flight: Vec<(usize, usize)>,
-    /// What the socket had no room for, and how much of the first has since gone. One buffer for all
-    /// would have to be moved, and a deep queue's many MiB would hold up every VM on this thread.
+    /// What the socket had no room for, and how much of the first has since gone. One buffer for
+    /// all would have to be moved, and a deep queue's many MiB would hold up every VM on this
+    /// thread.
     unsent: VecDeque<Vec<u8>>,
     sent: usize,
     /// The start of a reply whose rest has yet to arrive.

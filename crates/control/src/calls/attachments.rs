@@ -1,5 +1,6 @@
-//! Attachments. A call marks disks as joining or leaving, and `settle` makes it so: joining is
-//! Offer and Claim, leaving is Withdraw and Release.
+//! Attaching and detaching. A call first marks disks in the catalog as joining or leaving. Then
+//! `settle` commits an Offer and a Claim on each joining volume, and a Withdraw and a Release on
+//! each leaving one, and tells the host.
 
 use std::collections::BTreeSet;
 
@@ -139,7 +140,8 @@ impl Controller {
         }
     }
 
-    /// A catalog from a backup knows nothing of the latest ones, so the shards' word counts too.
+    /// It is above all that the shards have reported too, since a catalog that was restored from a
+    /// backup doesn't know the latest generations.
     pub(super) async fn new_generation(&self, above: Generation) -> Result<Generation> {
         let floor = above.max(self.fleet.last_generation());
         Ok(Generation(self.generations.next_above(floor.0).await?))

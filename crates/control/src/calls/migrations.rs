@@ -7,9 +7,11 @@
 //!     └───────────────────────▶ aborted
 //! ```
 //!
-//! The lead volume's log alone decides which of those two comes first. A call asks it for that
-//! verdict, carries the verdict to the other volumes, and only then tells the catalog. What a late
-//! caller sends concerns generations that are over, and its commit finds the migration changed.
+//! If a switch races with an abort, the order in the lead volume's log decides which wins. So each
+//! call first gets that verdict from the lead volume, then repeats it on the other volumes, and
+//! only then records it in the catalog. A call that runs late does no harm: its records name
+//! generations that are over, and its commit to the catalog fails because the migration's row has
+//! changed.
 
 use std::time::Duration;
 

@@ -48,7 +48,8 @@ impl Controller {
         size_blocks: u64,
     ) -> Result<Volume> {
         let shards = self.fleet.placer().place()?;
-        // A catalog from a backup lacks the latest volumes, and an id of theirs would bring its data.
+        // A catalog from a backup lacks the latest volumes, and an id of theirs would bring its
+        // data.
         let id = VolumeId(self.volume_ids.next_above(self.fleet.last_volume().0).await?);
         // Guards against a copy of this commit that arrives after the volume's deletion.
         transaction.get::<VolumeName>(&id.to_string()).await?;
@@ -288,7 +289,8 @@ impl Controller {
         let mut transaction = self.catalog.transaction();
         let Some(volume) = transaction.get::<Volume>(name).await? else { return Ok(()) };
         if let Some(attachment) = volume.attachment.clone() {
-            // A volume with no majority never completes its detachment, and must still be deletable.
+            // A volume with no majority never completes its detachment, and must still be
+            // deletable.
             let disks = transaction.get::<Attachment>(&attachment).await?.ok_or(CONTENDED)?.disks;
             if disks.iter().any(|disk| disk.id == volume.id && disk.stage != DiskStage::Leaving) {
                 return Err(Failure::Attached { volume: volume.name, attachment });

@@ -1,4 +1,4 @@
-//! What members say unasked: that they join, and their reports.
+//! Messages that members send unasked: that they have joined, and their reports.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;

@@ -19,10 +19,6 @@ struct Seen {
     is_saved: bool,
 }
 
-fn height(mark: &Mark) -> impl Ord + use<> {
-    (mark.run, mark.position)
-}
-
 impl Marks {
     pub fn new(catalog: Catalog) -> Self {
         Self { catalog, seen: Mutex::default() }
@@ -30,7 +26,7 @@ impl Marks {
 
     pub fn note(&self, disk: DiskId, mark: Mark) {
         let mut seen = self.seen.lock();
-        if seen.get(&disk).is_none_or(|last| height(&last.mark) < height(&mark)) {
+        if seen.get(&disk).is_none_or(|last| last.mark.height() < mark.height()) {
             seen.insert(disk, Seen { mark, is_saved: false });
         }
     }
@@ -39,7 +35,7 @@ impl Marks {
     pub async fn highest(&self, disk: DiskId) -> Result<Option<Mark>, CatalogError> {
         let saved = self.catalog.get::<Witnessed>(&disk.to_string()).await?.map(|row| row.mark);
         let seen = self.seen.lock().get(&disk).map(|seen| seen.mark);
-        Ok(seen.into_iter().chain(saved).max_by_key(height))
+        Ok(seen.into_iter().chain(saved).max_by_key(Mark::height))
     }
 
     /// Saves the marks that have risen. Those that it can't are left for the next time.
@@ -54,7 +50,7 @@ impl Marks {
         let keys: Vec<_> = marks.iter().map(|(disk, _)| disk.to_string()).collect();
         let saved = transaction.get_each::<Witnessed>(&keys).await?;
         for (&(disk, mark), saved) in marks.iter().zip(saved) {
-            if saved.is_none_or(|saved| height(&saved.mark) < height(&mark)) {
+            if saved.is_none_or(|saved| saved.mark.height() < mark.height()) {
                 transaction.put(&Witnessed { disk, mark });
             }
         }

@@ -1,5 +1,5 @@
-//! When balancing is worth its cost. No move may make its receiver worse off than its giver is
-//! left, so the reverse move is never worth making, and nothing flaps.
+//! When balancing is worth its cost. A move is made only if it leaves the receiver no more loaded
+//! than the giver. So the reverse move is never worth making, and nothing moves back and forth.
 
 use std::collections::HashMap;
 

@@ -7,7 +7,8 @@
 //!                                └──── refused ──────────┴──▶ no disk takes a write, for good
 //! ```
 //!
-//! An abort withdraws the lead volume first, so the lead's log picks the one winner.
+//! An abort also goes to the lead volume first. So if it races with the switch, the order in that
+//! one log decides which of them wins, and the VM's disks never end up on different hosts.
 
 use baton_proto::admin::{CommandError, Export};
 use baton_proto::limits::VOLUME_BLOCKS_MAX;
@@ -19,7 +20,8 @@ use super::{Context, Standing, earliest};
 pub struct Attachment {
     name: String,
     grant: Grant,
-    /// On a controller's word. What we have claimed ourselves is confirmed again after a restart.
+    /// A controller has said that every claim is committed. Only that is saved: after a restart the
+    /// agent repeats any claims that it had made itself.
     claimed: bool,
     /// The switch is over, one way or the other.
     settled: bool,

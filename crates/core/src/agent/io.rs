@@ -45,7 +45,8 @@ pub enum Completion {
     Allocated(Vec<Range<u64>>),
 }
 
-/// What waiting can't mend. A write that fails may have landed in part, but never lands later.
+/// A failure that no retry or failover would cure. A write that fails may have landed in part, but
+/// never lands after its error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IoError {
     #[error("this generation no longer owns the volume")]
@@ -66,7 +67,8 @@ pub enum Event {
         id: u64,
         result: Result<Completion, IoError>,
     },
-    /// One of this generation's volumes has other replicas now, which a restart must know.
+    /// A volume of this generation has moved to other shards. Save its export again, so that a
+    /// restarted agent can find it.
     Moved(Generation),
 }
 

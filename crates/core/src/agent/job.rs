@@ -104,8 +104,8 @@ impl Jobs {
         }
     }
 
-    /// To acknowledge would promise that the source is fenced on every disk, and to refuse would
-    /// promise that the write never landed. Neither is known.
+    /// The switch has failed, so writes that have landed end as `Unconfirmed`. Success would say
+    /// that the source is fenced on every disk, and `Fenced` that the write never landed.
     pub fn void_acknowledgements(&mut self, cx: &mut Context) {
         for job in self.stop_holding(Acknowledgements::Void) {
             self.answer(cx, Job { gathered: Err(IoError::Unconfirmed), ..job });

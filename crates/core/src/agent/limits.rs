@@ -58,8 +58,8 @@ pub fn urge_after(data_bytes: u64) -> Duration {
     Duration::from_secs(if is_one_piece { 4 } else { 1 })
 }
 
-/// A read that takes longer is in no queue that sending less would shorten. It waits for the replica
-/// that has its block, and the rest of the disk need not.
+/// A read that takes longer is in no queue that sending less would shorten. It waits for the
+/// replica that has its block, and the rest of the disk need not.
 pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);
 
 /// How often a read whose data fails its checksums is tried.

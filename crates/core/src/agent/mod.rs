@@ -44,10 +44,11 @@ pub struct Agent {
     attachments: BTreeMap<Generation, Attachment>,
     /// A volume is exported twice while its VM returns to a host that has yet to let it go.
     generations: FxHashMap<VolumeId, Vec<Generation>>,
-    /// Only a courtesy to late commands: the fence is what makes them harmless.
+    /// Generations that were closed lately, so that a delayed command doesn't export one again.
+    /// Safety doesn't rest on this: the replicas would fence it.
     unexported: BTreeSet<Generation>,
     /// The attachments that have had input since the last turn.
-    stirred: Vec<Generation>,
+    touched: Vec<Generation>,
     /// Those with something outstanding. No timer runs for the rest.
     waiting: BTreeSet<Generation>,
     wake_at: Option<Time>,
@@ -74,7 +75,7 @@ impl Agent {
             attachments: BTreeMap::new(),
             generations: FxHashMap::default(),
             unexported: BTreeSet::new(),
-            stirred: Vec::new(),
+            touched: Vec::new(),
             waiting: BTreeSet::new(),
             wake_at: None,
             tidied_at: now,
@@ -100,7 +101,7 @@ impl Agent {
         Attachment::check(&export, self.attachments.get(&generation))?;
         let attachment = self.attachments.entry(generation);
         attachment.or_insert_with(|| Attachment::new(&export)).update(&mut self.cx, export);
-        self.stirred.push(generation);
+        self.touched.push(generation);
         self.index_volumes();
         Ok(())
     }
@@ -132,9 +133,9 @@ impl Agent {
 
     /// Whether the disk has room for another request. If not, stop reading from its clients.
     ///
-    /// A disk may fill half of what the agent's window has free, as in a switch's shared buffer.
-    /// So busy disks get equal shares, and those that are stuck always leave room for the rest.
-    /// Nor may it take much more than its target is answering promptly.
+    /// A disk may hold at most half as much as the agent's window still has free. So busy disks get
+    /// equal shares, and those that are stuck always leave room for the rest. Nor may a disk take
+    /// much more than its target is answering promptly.
     pub fn accepts(&self, key: DiskKey) -> bool {
         let free_bytes = AGENT_WINDOW_BYTES.saturating_sub(self.cx.stats.window_bytes);
         self.disk(key)
@@ -152,7 +153,7 @@ impl Agent {
             return self.cx.events.push_back(Event::Done { id, result: Err(IoError::Fenced) });
         };
         disk.submit(&mut self.cx, id, io);
-        self.stirred.push(key.generation);
+        self.touched.push(key.generation);
     }
 
     pub fn handle_message(&mut self, now: Time, from: Party, message: Message) {
@@ -188,7 +189,7 @@ impl Agent {
             self.cx.paths.keep_only(now, &shards);
         }
         if self.wake_at.is_some_and(|at| now - at > STALL) {
-            // The silence was ours, and says nothing of anyone else.
+            // This process was not running, so it could not have heard from any shard.
             self.cx.paths.restart_timers(now);
             self.disks_mut().for_each(|disk| disk.courier.restart_timer(now));
         }
@@ -200,7 +201,7 @@ impl Agent {
         if !changed.is_empty() || self.wake_at.is_some_and(|at| at <= now) {
             self.advance_waiting();
         } else {
-            self.advance_stirred();
+            self.advance_touched();
             if self.waiting.is_empty() && self.wake_at.is_some() {
                 self.advance_waiting();
             }
@@ -219,7 +220,7 @@ impl Agent {
         self.cx.events.pop_front()
     }
 
-    /// `None` while nothing is outstanding.
+    /// When to call [`turn`](Self::turn) again. `None` while nothing is outstanding.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.wake_at
     }
@@ -235,18 +236,18 @@ impl Agent {
 
     fn advance_waiting(&mut self) {
         self.wake_at = None;
-        self.stirred.extend(&self.waiting);
+        self.touched.extend(&self.waiting);
         self.cx.paths.unwatch_all();
-        self.advance_stirred();
+        self.advance_touched();
         if self.cx.paths.check_watched(self.cx.now) {
             self.wake_at = Some(self.cx.now);
         }
     }
 
-    fn advance_stirred(&mut self) {
-        self.stirred.sort_unstable();
-        self.stirred.dedup();
-        for generation in self.stirred.drain(..) {
+    fn advance_touched(&mut self) {
+        self.touched.sort_unstable();
+        self.touched.dedup();
+        for generation in self.touched.drain(..) {
             let attachment = self.attachments.get_mut(&generation);
             let due = attachment.and_then(|attachment| attachment.advance(&mut self.cx));
             self.wake_at = earliest(self.wake_at, due);
@@ -262,7 +263,7 @@ impl Agent {
             let attachment = self.attachments.get_mut(generation);
             let disk = attachment.and_then(|attachment| attachment.disk_mut(volume));
             visit(disk.expect("the index names only disks that exist"), &mut self.cx);
-            self.stirred.push(*generation);
+            self.touched.push(*generation);
         }
     }
 

@@ -33,7 +33,7 @@ struct Path {
 
 #[derive(Default)]
 pub struct Paths {
-    /// Never pruned, since a connection outlives our wish for it.
+    /// Never pruned: a connection may stay up after we have stopped wanting it.
     paths: FxHashMap<ShardId, Path>,
     wanted: BTreeSet<ShardId>,
     /// The shards that have been lost or regained.

@@ -10,8 +10,9 @@
 //!                               the target is within reach again
 //! ```
 //!
-//! While the way is unknown no payload is sent. A new target says so with `Serving`; in case that
-//! is missed, the replicas are asked with `Locate`.
+//! A doubt is any answer that turns a request away. While the way is unknown no read or write is
+//! sent. A new target announces itself with `Serving`, and in case that is lost, the agent keeps
+//! asking the replicas with `Locate`.
 
 use std::time::Duration;
 
@@ -91,7 +92,8 @@ impl Route {
         } else if is_new {
             Way::Direct
         } else {
-            // The target has turned us away in this epoch, and can speak for itself.
+            // The target has turned us away in this epoch. We can reach it, so we wait to hear from
+            // it directly, and don't take a follower's word that it is serving again.
             Way::Unknown
         };
     }
@@ -154,7 +156,8 @@ impl Route {
             if !target_is_quiet {
                 return (leg, None);
             }
-            // It is far more often busy, or beyond a glitch, than replaced.
+            // A quiet target is far more often busy or briefly cut off than replaced, so ask
+            // seldom.
             self.locate_pause = LOCATE_PAUSE_MAX;
         }
         // With nobody to ask there is no timer to set: a path that comes back will hurry us.

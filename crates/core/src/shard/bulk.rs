@@ -1,9 +1,10 @@
 //! When the disks can't quite keep up, bulk writers wait so that nobody else has to.
 //!
-//! All that a shard writes shares its commits. A disk that is short by a tenth makes those grow until
-//! every volume waits for seconds. But a few volumes with large writes, logs and copies, make a large
-//! share of the bytes. So while flushes are long, each such volume must pause between its writes, for
-//! as long as it takes to make them short again. With no small request to protect, nobody pauses.
+//! All that a shard writes shares its commits. A disk that is short by a tenth makes those grow
+//! until every volume waits for seconds. But a few volumes with large writes, logs and copies, make
+//! a large share of the bytes. So while flushes are long, each such volume must pause between its
+//! writes, for as long as it takes to make them short again. With no small request to protect,
+//! nobody pauses.
 
 use std::time::Duration;
 
@@ -73,8 +74,9 @@ impl BulkPace {
         self.small_request_at.is_some_and(|at| now - at < SMALL_REQUESTS_COUNT_FOR)
     }
 
-    /// Short pauses touch only a flood, and are worth it to spare the others a few milliseconds. Long
-    /// ones hold up ordinary logs for seconds, and must be reserved for flushes that are running away.
+    /// Short pauses touch only a flood, and are worth it to spare the others a few milliseconds.
+    /// Long ones hold up ordinary logs for seconds, and must be reserved for flushes that are
+    /// running away.
     fn bearable_flush_us(&self) -> u32 {
         let by_pause = LONG_FLUSH_US + self.pause.as_micros() as u32 / 3;
         by_pause.min(RUNAWAY_FLUSH_US).max(self.unavoidable_us / 2 * 3)

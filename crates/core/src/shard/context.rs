@@ -1,4 +1,5 @@
-//! All that a shard's replicas share: the store, the peers, the clock, budgets and the way out.
+//! All that a shard's replicas share: the store, the peers, the clock, budgets and outgoing
+//! messages.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -51,9 +52,9 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub disk_is_slow: bool,
     pub stats: Stats,
     pub outputs: VecDeque<Output>,
-    /// In order of position.
+    /// What waits for the store to flush, in order of position.
     pub held: VecDeque<(Position, Held)>,
-    /// The latest last words, oldest first.
+    /// The latest messages to or from removed replicas, oldest first. See `send_farewell`.
     farewells: VecDeque<(ShardId, Envelope)>,
     pub alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
     /// Targets with something to send at the end of this turn.

@@ -1,12 +1,14 @@
-//! No amnesia: a disk can't tell that it is old, so others witness it.
+//! How a shard finds out that its disk has gone back in time (P7).
 //!
-//! Peers and the catalog remember the highest [`Mark`] that they have seen on each disk. After a
-//! restart the shard holds each of those against the history of its own runs. If the history lacks
-//! one, the disk has gone back in time, and takes a new identity. To its volumes it is then a new
-//! member with some data to start from, and none of its old promises is asked of it.
+//! A disk that was restored from a backup, or that lied about a flush, looks sound from the inside.
+//! So others witness it: its peers and the catalog each remember the highest [`Mark`] that they
+//! have seen on it. After a restart the shard checks those marks against its own list of runs, and
+//! of how far each run got. If it has lost something that a witness saw, the disk takes a new
+//! identity. Its replicas then rejoin their volumes as new members, and nobody relies on their old
+//! votes or writes.
 //!
-//! Keeping every run's end, and not just the latest position, means that an old disk can't write
-//! its way past a mark before that witness is heard.
+//! The list has the end of every run, and not just the latest position. Otherwise an old disk could
+//! write its way past a mark before that witness had been heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +25,7 @@ struct Notes {
     disk: DiskId,
     /// Where each run ended, oldest first. The last is this run, which has no end yet.
     runs: Vec<Mark>,
-    /// Our testimony on other disks.
+    /// The highest mark that we have seen on each other disk.
     witnessed: BTreeMap<DiskId, Mark>,
 }
 
@@ -40,6 +42,7 @@ pub struct Identity {
     durable_at: Position,
     /// The identity dates from this run, so there is no past to forget.
     fresh: bool,
+    /// The witnesses whose marks the disk has been found to bear, in this run.
     vouchers: BTreeSet<Witness>,
 }
 
@@ -97,9 +100,9 @@ impl Identity {
         self.vouchers.insert(witness)
     }
 
-    /// Whether a replica whose fellow voters have these disks may vote and answer: all of them
-    /// must have vouched for this one, or one of them and the catalog. That one may be a `caller`
-    /// who became a voter while the replica was away.
+    /// Whether a replica may vote and answer, given the disks of its volume's other voters. Either
+    /// all of those must have vouched for our disk, or one of them and the catalog. The sender of a
+    /// message, `caller`, counts as one of them: it may have become a voter while we were away.
     pub fn is_vouched_for(
         &self,
         fellows: impl Iterator<Item = DiskId> + Clone,
@@ -111,7 +114,8 @@ impl Identity {
             || (self.vouchers.contains(&Witness::Catalog) && fellows.chain(caller).any(vouched))
     }
 
-    /// Our present mark, which a witness gets only once we have passed its old one.
+    /// Our present mark. A witness gets it only once we have checked the mark that it holds, or an
+    /// old disk could overwrite the evidence against it.
     pub fn mark_for(&self, witness: Witness, flushed: Position) -> Option<Mark> {
         let run = self.notes.runs.last().filter(|_| self.vouchers.contains(&witness))?;
         Some(Mark { position: flushed, ..*run })
@@ -119,7 +123,7 @@ impl Identity {
 
     pub fn witness(&mut self, disk: DiskId, mark: Mark) {
         let highest = self.notes.witnessed.entry(disk).or_insert(mark);
-        if (mark.run, mark.position) > (highest.run, highest.position) {
+        if mark.height() > highest.height() {
             *highest = mark;
         }
     }

@@ -106,7 +106,8 @@ impl Wiretap {
             Op::Commit(Record::Withdraw(generation) | Record::Release(generation)) => {
                 volume.ends_sent.insert(generation);
             }
-            // It borrows the tag of the request that it asks about, which is the one to be answered.
+            // It borrows the tag of the request that it asks about, which is the one to be
+            // answered.
             Op::Inquire => return,
             _ => {}
         }

@@ -38,8 +38,14 @@ pub struct Calls {
 
 impl Calls {
     pub fn new(shards: Vec<ShardId>) -> Self {
-        let (pending, responses, targets) = Default::default();
-        Self { shards, last_tag: 0, pending, responses, targets, past: Vec::new() }
+        Self {
+            shards,
+            last_tag: 0,
+            pending: BTreeMap::new(),
+            responses: BTreeMap::new(),
+            targets: BTreeMap::new(),
+            past: Vec::new(),
+        }
     }
 
     pub fn make(&mut self, call: Call) -> u64 {

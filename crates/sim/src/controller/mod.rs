@@ -1,4 +1,5 @@
-//! A scripted stand-in for the controllers. It makes the calls that they make, at its worst.
+//! A scripted stand-in for the controllers. It makes the same calls as they do, but it also dies at
+//! any step, and repeats old calls long after their time.
 
 mod calls;
 mod catalog;
@@ -45,8 +46,14 @@ pub struct Controller {
 
 impl Controller {
     pub fn new(dice: Dice, shards: Vec<ShardId>) -> Self {
-        let (now, catalog, alarms, aborted) = Default::default();
-        let desk = Desk { now, dice, catalog, calls: Calls::new(shards), alarms, aborted };
+        let desk = Desk {
+            now: Time(0),
+            dice,
+            catalog: Catalog::default(),
+            calls: Calls::new(shards),
+            alarms: BTreeSet::new(),
+            aborted: Vec::new(),
+        };
         Self { desk: Rc::new(RefCell::new(desk)), scripts: Vec::new(), sent: Vec::new() }
     }
 
@@ -208,9 +215,7 @@ impl Controller {
                 let witness = AdminMessage::Witness { boot, disk, mark: known };
                 self.sent.push((Party::Shard(shard), Message::Admin(witness)));
             }
-            Some(new)
-                if known.is_none_or(|old| (old.run, old.position) < (new.run, new.position)) =>
-            {
+            Some(new) if known.is_none_or(|old| old.height() < new.height()) => {
                 catalog.marks.insert(disk, new);
             }
             Some(_) => {}

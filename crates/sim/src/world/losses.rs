@@ -133,8 +133,8 @@ impl World {
         self.losses.impostor = Some((backup.node, backup.disk));
     }
 
-    /// The same, outside the envelope: no witness in reach may be able to tell. The replicas may then
-    /// vote again, and only an owner's word keeps their target from serving old data.
+    /// The same, outside the envelope: no witness in reach may be able to tell. The replicas may
+    /// then vote again, and only an owner's word keeps their target from serving old data.
     pub fn restore_unnoticed(&mut self, backup: &Backup, span: Duration) {
         self.losses.replicas.retain(|&(node, ..)| node != backup.node);
         self.nodes.iter_mut().for_each(|node| node.may_halt = true);

@@ -85,7 +85,8 @@ impl<D: Disk> LogStore<D> {
         }
     }
 
-    /// Counts an extent, unless a new one has come to lie before it. Without its page it has nothing.
+    /// Counts an extent, unless a new one has come to lie before it. Without its page it has
+    /// nothing.
     pub(crate) fn count(&mut self, owner: Owner) {
         if self.tables.next_extent(self.tables.segments.recounted, first_extent) == Some(owner) {
             let view = self.tables.view(owner);

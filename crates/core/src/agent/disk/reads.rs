@@ -1,4 +1,5 @@
-//! Reads need no order among themselves, and no claim: a destination reads before the switch.
+//! A disk's reads. They need no order among themselves, and no claim: a migration's destination
+//! reads before the switch.
 
 use baton_proto::{Answer, Op};
 
@@ -17,8 +18,8 @@ pub struct Purpose {
 }
 
 impl Disk {
-    /// Until the session is open, writes of the agent's last run may still land. A fenced disk
-    /// has none that can, and whether it may read is for the target to say.
+    /// Reads wait until the session is open, since until then writes from the agent's last run may
+    /// still land. A fenced disk need not wait: the target decides whether it may still read.
     pub(super) fn start_read(&mut self) -> bool {
         if self.session.standing() == Standing::Opening {
             return false;

@@ -81,7 +81,8 @@ impl Disk {
                 }
                 self.session.phase = Phase::Open { next_sequence: 0 };
             }
-            // That is an earlier run's. Once we have been open, any other session is a later run's.
+            // That session is from an earlier run of this agent, so we replace it. If ours had been
+            // open already, the other would be from a later run, and we would be the one fenced.
             (Phase::Opening, Answer::Committed { outcome: Outcome::SessionIs(current), .. }) => {
                 self.send_open(*current);
             }

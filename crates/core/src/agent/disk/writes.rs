@@ -1,8 +1,9 @@
 //! Numbers a disk's writes, and widens those that cover only part of a block.
 //!
-//! Writes land in the order of their numbers. So a partial write is right if its base is what
-//! its block holds just before its number: the latest write in flight that covers the block, or,
-//! if there is none, a read during which no other write to the block is given a number.
+//! Nodes take only whole blocks, so the rest of such a block must be filled in with what the block
+//! holds just before the write. Writes land in the order of their numbers. So if a write in flight
+//! covers the block, the latest such write has those contents. Otherwise the block is read, and no
+//! other write to it is given a number until the read is done.
 
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Answer, Blocks, Op, Outcome, Record, Refusal};
@@ -78,9 +79,9 @@ impl Disk {
         }
     }
 
-    /// Numbers are dense. So a write that landed vouches for all before it, and one that is
-    /// refused stops all after it. Those before a refusal need answers of their own: they may have
-    /// landed in time.
+    /// Writes land strictly in order. So if this one has landed, all before it have too, and if it
+    /// is refused, none after it can land. Those before a refused one still wait for answers of
+    /// their own, since they may have landed.
     pub(super) fn finish_write(
         &mut self,
         cx: &mut Context,
@@ -140,7 +141,7 @@ impl Disk {
         self.courier.post(Op::Read { grant: self.grant, blocks }, Errand::Read(job, purpose));
     }
 
-    /// What the writes in flight will leave in the block, if any covers it. `None` is zeros.
+    /// What the writes in flight will leave in the block, if any covers it. `Some(None)` is zeros.
     fn base_in_flight(&self, block: u32) -> Option<Option<&[u8]>> {
         let covers = |blocks: &Blocks| blocks.range().contains(&block.into());
         self.courier.flights().rev().find_map(|flight| match &flight.op {

@@ -1,8 +1,9 @@
 //! How a replica that has fallen behind the target's log, or a new one, rejoins it.
 //!
-//! A snapshot carries no data: only the state, and which extents have changed. The replica marks
-//! those as having a gap and follows the log at once, so it counts toward a majority for new writes
-//! within one round trip. `repair` then fills the gaps.
+//! The target sends it a snapshot, which carries no data: only the volume's state, and a list of
+//! the extents that have changed. The replica notes that those have a gap, and follows the log at
+//! once. So after one round trip it counts toward a majority for new writes. `repair` then fills
+//! the gaps.
 
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope, Snapshot};
@@ -57,8 +58,9 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
 
 /// Whether this may be a founder that has yet to be set up, and so has promised nothing.
 ///
-/// A disk that has lost the replica looks the same. But an empty one is not the disk that the members
-/// name, and an old one is caught by its witnesses, whom the new replica waits for like any other.
+/// A disk that has lost the replica looks the same. But an empty one is not the disk that the
+/// members name, and an old one is caught by its witnesses, whom the new replica waits for like any
+/// other.
 fn is_latecomer(cx: &Context, volume: VolumeId, me: ReplicaId) -> bool {
     me <= ReplicaId(REPLICAS as u64)
         && me > cx.store.tombstone(volume)

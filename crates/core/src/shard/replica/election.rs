@@ -1,8 +1,8 @@
-//! Failover: when a replica stands, and when another agrees.
+//! Failover: when a replica stands for target, and when another agrees to vote for it.
 //!
-//! Both must have lost the target themselves, and have heard each other steadily meanwhile. So no
-//! host's report moves a target, nor does one broken link, nor a glitch of everything at once.
-//! Raft keeps any election safe; these rules keep them rare and quick.
+//! Both must have lost the target themselves, and have heard each other without a break meanwhile.
+//! So a target is not replaced because a host complains, or one link breaks, or the whole network
+//! stops for a moment. Raft keeps any election safe; these rules keep elections rare and quick.
 
 use std::hash::BuildHasher;
 use std::time::Duration;

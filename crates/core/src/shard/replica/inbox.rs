@@ -1,4 +1,5 @@
-//! Where each message from another replica goes.
+//! Hands each message from another replica to the part that deals with it: the Raft group, the
+//! election, repair, catch-up or the target.
 
 use baton_proto::peer::{Body, Canvass, Envelope, Round, Space};
 use baton_proto::{Record, ShardId};

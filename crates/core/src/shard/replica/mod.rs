@@ -218,7 +218,7 @@ impl Replica {
         if !group.whole {
             report.flawed_extents += cx.store.flawed_extents(group.volume);
         }
-        // Every creation and handover leaves a moment with no target, which is no cause for alarm.
+        // Every creation and hand-over leaves a moment with no target, which is no cause for alarm.
         let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
         let was_leaderless = std::mem::replace(&mut self.was_leaderless, is_leaderless);
         let is_calm = match &mut self.target {
@@ -308,7 +308,8 @@ impl Replica {
         }
     }
 
-    /// The last defence against amnesia that no witness could see.
+    /// The owner has been acknowledged a write that this target lacks, so some disk has gone back
+    /// in time unnoticed by its witnesses. To serve on would be to serve stale data.
     fn halt(&mut self, cx: &mut Context, caller: Caller, seen: Stamp) {
         tracing::error!(
             volume = %self.group.volume, ?seen,

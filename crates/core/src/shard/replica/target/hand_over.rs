@@ -69,11 +69,11 @@ impl Target {
                 && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))
         });
         let candidates: Vec<_> = candidates.map(|follower| follower.member.id).collect();
-        let Some(&to) = candidates
-            .get((group.volume.0 as usize + self.failed_hand_overs) % candidates.len().max(1))
-        else {
+        if candidates.is_empty() {
             return false;
-        };
+        }
+        // Spreads the shard's volumes over the candidates, and tries another after each failure.
+        let to = candidates[(group.volume.0 as usize + self.failed_hand_overs) % candidates.len()];
         let until = cx.now + HAND_OVER_TIME;
         self.hand_over = Some(HandOver { to, until, told: false, caller });
         group.wake_by(cx, until);

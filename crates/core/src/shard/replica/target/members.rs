@@ -29,7 +29,8 @@ enum Step {
 }
 
 impl Target {
-    /// A replica that canvasses has lost us, or has been removed and doesn't know.
+    /// A replica has asked for votes though we are its target. Either it has lost touch with us, or
+    /// it has been removed and doesn't know.
     pub fn handle_stray(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
         if group.member(from).is_some() {
             self.followers.remind(cx, group, Some(from));
@@ -75,7 +76,8 @@ impl Target {
         self.mark_dirty(cx, group);
     }
 
-    /// A sound copy is given up only once the placement has three others.
+    /// A replica that is no longer placed is removed only once the three that are placed are
+    /// current.
     fn next_step(&self, cx: &Context, group: &Group) -> Option<Step> {
         let state = group.state(cx);
         let placed = group.placed;

@@ -1,7 +1,8 @@
-//! A volume that makes no progress must not stop the others on its shard.
+//! Keeps a volume that makes no progress from holding up the others on its shard.
 //!
-//! Its followers may answer beats and nothing else, or a read may wait for a replica that is away.
-//! A few such volumes would take all the memory that the shard has for requests.
+//! A volume can be stuck for long: its followers may answer beats and nothing else, or a read may
+//! wait for a replica that is away. A few such volumes would take all the memory that the shard has
+//! for requests. So when memory is short their requests are dropped, for the hosts to send again.
 
 use super::Target;
 use crate::shard::context::Context;
