@@ -8,6 +8,7 @@ mod grpc;
 pub mod rows;
 #[cfg(test)]
 mod scale;
+mod signposts;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,8 @@ const PAGE_ROWS: usize = 1000;
 /// A value that is kept, as JSON and a stamp, under `TABLE/key`.
 pub trait Row: Serialize + DeserializeOwned {
     const TABLE: &str;
+    /// Whether the table grows with the fleet and is listed, so that it needs [`signposts`].
+    const IS_LONG: bool = false;
     fn key(&self) -> String;
 }
 
@@ -57,12 +60,15 @@ impl Catalog {
     ) -> Result<Vec<R>, CatalogError> {
         // Keys are printable ASCII, so these two bytes sort before and after all of them.
         let first = after.map_or_else(|| path::<R>(prefix), |after| path::<R>(after) + "\0");
-        let values = self.0.range(first..path::<R>(prefix) + "\x7f", limit).await?;
+        let keys = first..path::<R>(prefix) + "\x7f";
+        let values = match R::IS_LONG {
+            true => signposts::range(&*self.0, keys, limit).await?,
+            false => self.0.range(keys, limit).await?,
+        };
         values.iter().map(decode).collect()
     }
 
-    /// The first rows whose keys come before `end`. etcd walks a whole range whatever the limit,
-    /// so this is far cheaper than a page of a long table.
+    /// The first rows whose keys come before `end`. etcd walks no further than that.
     pub async fn before<R: Row>(&self, end: &str, limit: usize) -> Result<Vec<R>, CatalogError> {
         self.0.range(path::<R>("")..path::<R>(end), limit).await?.iter().map(decode).collect()
     }
@@ -118,11 +124,20 @@ impl Transaction {
     pub fn put<R: Row>(&mut self, row: &R) {
         let mut value = serde_json::to_vec(row).expect("rows have plain keys");
         value.extend(format!(" #{:x}", rand::random::<u64>()).bytes());
-        self.writes.insert(path::<R>(&row.key()), Some(value));
+        let path = path::<R>(&row.key());
+        let is_new = self.seen.get(&path) == Some(&None);
+        if let Some((key, value)) = signposts::of(&path).filter(|_| R::IS_LONG && is_new) {
+            self.writes.insert(key, Some(value));
+        }
+        self.writes.insert(path, Some(value));
     }
 
     pub fn delete<R: Row>(&mut self, row: &R) {
-        self.writes.insert(path::<R>(&row.key()), None);
+        let path = path::<R>(&row.key());
+        if let Some((key, _)) = signposts::of(&path).filter(|_| R::IS_LONG) {
+            self.writes.insert(key, None);
+        }
+        self.writes.insert(path, None);
     }
 
     pub fn has_writes(&self) -> bool {

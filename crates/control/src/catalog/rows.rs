@@ -22,9 +22,10 @@ pub const DELETED: u64 = u64::MAX;
 const HISTORY_SLOTS: u64 = 16;
 
 macro_rules! tables {
-    ($($row:ty: $table:literal, |$this:pat_param| $key:expr;)*) => {$(
+    ($($row:ty: $table:literal, $(long = $is_long:literal,)? |$this:pat_param| $key:expr;)*) => {$(
         impl Row for $row {
             const TABLE: &str = $table;
+            $(const IS_LONG: bool = $is_long;)?
 
             fn key(&self) -> String {
                 let $this = self;
@@ -35,18 +36,18 @@ macro_rules! tables {
 }
 
 tables! {
-    Volume: "volumes", |volume| volume.name.clone();
+    Volume: "volumes", long = true, |volume| volume.name.clone();
     VolumeName: "volume-names", |row| row.id.to_string();
     Placed: "placed", |row| format!("{}/{}", row.shard, row.id);
     Move: "moves", |row| row.id.to_string();
     Happening: "history", |row| format!("{}/{}/{}", row.id, row.event.change, row.slot);
-    Attachment: "attachments", |attachment| attachment.name.clone();
+    Attachment: "attachments", long = true, |attachment| attachment.name.clone();
     Exported: "exported", |row| format!("{}/{}", row.grant.host, row.grant.generation);
-    Migration: "migrations", |migration| migration.id.clone();
+    Migration: "migrations", long = true, |migration| migration.id.clone();
     Ended: "ended", |row| format!("{:016}/{}", row.at_ms, row.migration);
     Unfinished: "unfinished", |row| format!("{:?}/{}", row.work, row.name);
     Node: "nodes", |node| node.name.clone();
-    Host: "hosts", |host| host.name.clone();
+    Host: "hosts", long = true, |host| host.name.clone();
     Identity: "revoked", |member| format!("{}.{}", member.role, member.name);
     RosterVersion: "roster", |_| String::new();
     Witnessed: "marks", |row| row.disk.to_string();

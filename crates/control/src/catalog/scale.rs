@@ -43,6 +43,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             highest: Generation(0),
             owner_changes: 0,
         };
+        transaction.get::<Volume>(&volume.name).await?;
         transaction.put(&volume);
         transaction.put(&VolumeName { id, name: volume.name.clone(), deleted: false });
         volume.placed().iter().for_each(|placed| transaction.put(placed));
@@ -104,6 +105,14 @@ async fn etcd_holds_400_000_volumes() {
     })
     .await;
     time("the unfinished work", 20, 1, async |_| catalog.all::<Unfinished>("").await).await;
-    time("the first page of volumes", 5, 1, async |_| catalog.page::<Volume>("", None, 100).await)
+    time("the first page of volumes", 20, 1, async |_| catalog.page::<Volume>("", None, 100).await)
         .await;
+    time("any page of volumes", 200, 1, async |i| {
+        catalog.page::<Volume>("", Some(&format!("vm{}", spread(i))), 100).await
+    })
+    .await;
+    time("the first page, without signposts", 5, 1, async |_| {
+        catalog.before::<Volume>("~", 100).await
+    })
+    .await;
 }

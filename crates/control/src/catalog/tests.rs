@@ -28,6 +28,18 @@ impl Row for Count {
     }
 }
 
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Listed(String);
+
+impl Row for Listed {
+    const TABLE: &str = "listed";
+    const IS_LONG: bool = true;
+
+    fn key(&self) -> String {
+        self.0.clone()
+    }
+}
+
 fn count(name: impl ToString, count: u64) -> Count {
     Count { name: name.to_string(), count }
 }
@@ -123,6 +135,7 @@ on_both! {
     a_late_commit_fails_although_its_row_has_been_changed_back,
     racing_increments_are_each_counted_once,
     pages_keep_to_their_prefix_and_order,
+    a_long_table_is_listed_whole_by_short_ranges_and_leaves_no_signposts,
     many_of_the_largest_transactions_fit_at_once,
     counters_never_repeat_and_always_clear_their_floor,
     a_saved_mark_is_never_lowered,
@@ -188,6 +201,32 @@ async fn pages_keep_to_their_prefix_and_order(a: &Catalog, b: &Catalog) {
     assert_eq!(b.page::<Count>("b/", Some("b/9999"), 3).await.unwrap(), []);
     assert_eq!(b.before::<Count>("b/0000", 3).await.unwrap(), outside[..2]);
     assert_eq!(b.page::<Count>("", Some("~~"), 3).await.unwrap(), []);
+}
+
+async fn a_long_table_is_listed_whole_by_short_ranges_and_leaves_no_signposts(
+    a: &Catalog,
+    b: &Catalog,
+) {
+    let rows: Vec<_> = (0..40_000).map(|i| Listed(format!("{i:05}"))).collect();
+    let change = async |rows: &[Listed], change: fn(&mut Transaction, &Listed)| {
+        let mut transaction = a.transaction();
+        transaction.get_each::<Listed>(&Vec::from_iter(rows.iter().map(Row::key))).await.unwrap();
+        rows.iter().for_each(|row| change(&mut transaction, row));
+        transaction.commit().await.unwrap();
+    };
+    join_all(rows.chunks(80).map(|rows| change(rows, Transaction::put))).await;
+    assert_eq!(b.all::<Listed>("").await.unwrap(), rows);
+
+    for first in (0..rows.len() - 101).step_by(997) {
+        let after = &rows[first].0;
+        assert_eq!(b.page::<Listed>("", Some(after), 100).await.unwrap(), rows[first + 1..][..100]);
+        let rest = path::<Listed>(after)..path::<Listed>("~");
+        let stretch = signposts::stretch(&*b.0, rest, 100).await.unwrap();
+        assert!(b.0.range(stretch, rows.len()).await.unwrap().len() < 1500);
+    }
+
+    join_all(rows.chunks(80).map(|rows| change(rows, Transaction::delete))).await;
+    assert_eq!(b.0.range("a".into().."~".into(), 1).await, Ok(vec![]));
 }
 
 async fn many_of_the_largest_transactions_fit_at_once(a: &Catalog, b: &Catalog) {

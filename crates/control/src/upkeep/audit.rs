@@ -129,7 +129,8 @@ impl Controller {
     async fn forget_old_migrations(&self) -> Result<()> {
         let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
         let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
-        let old = self.catalog.before::<Ended>(&horizon, WRITES_MAX / 2).await?;
+        // Each has two rows, and perhaps a signpost.
+        let old = self.catalog.before::<Ended>(&horizon, WRITES_MAX / 3).await?;
         if old.is_empty() {
             return Ok(());
         }
