@@ -100,6 +100,10 @@ impl Connection {
         self.tls.peer()
     }
 
+    pub fn is_resumed(&self) -> bool {
+        self.tls.is_resumed()
+    }
+
     pub fn delivery(&self) -> io::Result<Delivery> {
         socket::delivery(&self.stream)
     }

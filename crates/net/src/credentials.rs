@@ -13,13 +13,15 @@ use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring as provider};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::server::{ServerSessionMemoryCache, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
 pub(crate) const KEY_FILE: &str = "key.pem";
+/// The sessions that a process can resume: one for each of its connections, and some that are over.
+const SESSIONS_MAX: usize = 32 * 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PkiError {
@@ -147,8 +149,9 @@ fn configure(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(vec![certificate], key)?;
-    accepting.session_storage = Arc::new(NoServerSessionStorage {});
-    accepting.send_tls13_tickets = 0;
+    // Not in sealed tickets, whose keys expire: a connection may last for months before a glitch.
+    accepting.session_storage = ServerSessionMemoryCache::new(SESSIONS_MAX);
+    accepting.send_tls13_tickets = 1;
     Ok((dialling, accepting))
 }
 

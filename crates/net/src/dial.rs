@@ -12,14 +12,15 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use baton_proto::{ShardId, Time};
+use baton_proto::{Role, ShardId, Time};
 use mio::Token;
 use mio::net::TcpStream;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
 
-use crate::{NEVER, entropy};
+use crate::tls::Ticket;
+use crate::{Credentials, NEVER, entropy};
 
 /// TCP would repeat a lost SYN only after a second, and then ever more rarely.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
@@ -42,6 +43,15 @@ pub(crate) enum Goal {
     Controller(SocketAddr),
 }
 
+impl Goal {
+    pub fn role(self) -> Role {
+        match self {
+            Goal::Shard(_) => Role::Node,
+            Goal::Controller(_) => Role::Control,
+        }
+    }
+}
+
 enum State {
     Waiting { until: Time },
     Connecting { token: Token, stream: TcpStream, until: Time },
@@ -56,6 +66,7 @@ struct Dial {
     flaps: u32,
     /// Its last connect had no answer.
     silent: bool,
+    ticket: Option<Ticket>,
 }
 
 pub(crate) struct Dials {
@@ -93,7 +104,8 @@ impl Dials {
         let is_new = !self.dials.contains_key(&goal);
         if is_new {
             let state = State::Waiting { until: Time(0) };
-            self.dials.insert(goal, Dial { state, failures: 0, flaps: 0, silent: false });
+            self.dials
+                .insert(goal, Dial { state, failures: 0, flaps: 0, silent: false, ticket: None });
             self.next = Time(0);
         }
         is_new
@@ -110,6 +122,11 @@ impl Dials {
             State::Open(token) => Some(token),
             _ => None,
         }
+    }
+
+    pub fn ticket(&mut self, goal: Goal, credentials: &Credentials) -> &Ticket {
+        let dial = self.dials.get_mut(&goal).expect("only a goal is dialled");
+        dial.ticket.get_or_insert_with(|| Ticket::blank(credentials))
     }
 
     /// The goals to dial now. Each then waits, as for an unknown address, unless it is

@@ -62,6 +62,8 @@ pub struct Stats {
     pub bytes_sent: u64,
     /// Connections that came up.
     pub opened: u64,
+    /// Those of them that resumed an earlier TLS session.
+    pub resumed: u64,
     /// Connections ended by a bad certificate, another protocol version, or garbage.
     pub rejected: u64,
     /// Connections given up because their packets were being lost.

@@ -1,14 +1,32 @@
 //! One end of a TLS session, on rustls's unbuffered API: the bytes live in buffers that all of a
 //! thread's connections share, so an idle connection holds none.
 
+use std::sync::Arc;
+
 use baton_proto::{Identity, Role};
-use rustls::client::UnbufferedClientConnection;
+use rustls::ClientConfig;
+use rustls::client::{Resumption, UnbufferedClientConnection};
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 
 use crate::Credentials;
 use crate::credentials::{identity_in, server_name};
 use crate::fault::Fault;
+
+/// What a dialler keeps from one connection to the next with the same peer, to resume its session.
+///
+/// That spares both ends their signatures, which are most of what a glitch costs afterwards. The
+/// session remembers each end's certificate, so a revoked member is refused just the same.
+pub(crate) struct Ticket(Arc<ClientConfig>);
+
+impl Ticket {
+    pub fn blank(credentials: &Credentials) -> Self {
+        let mut config = ClientConfig::clone(&credentials.dialling);
+        // rustls files sessions under the server's name, which all of a role's members share.
+        config.resumption = Resumption::in_memory_sessions(1);
+        Self(Arc::new(config))
+    }
+}
 
 pub(crate) enum Tls {
     Dialler(UnbufferedClientConnection),
@@ -26,13 +44,17 @@ macro_rules! either {
 }
 
 impl Tls {
-    pub fn dialler(credentials: &Credentials, to: Role) -> Result<Self, Fault> {
+    pub fn dialler(ticket: &Ticket, to: Role) -> Result<Self, Fault> {
         let name = server_name(to).try_into().expect("a role's name is a valid DNS name");
-        Ok(Self::Dialler(UnbufferedClientConnection::new(credentials.dialling.clone(), name)?))
+        Ok(Self::Dialler(UnbufferedClientConnection::new(ticket.0.clone(), name)?))
     }
 
     pub fn acceptor(credentials: &Credentials) -> Result<Self, Fault> {
         Ok(Self::Acceptor(UnbufferedServerConnection::new(credentials.accepting.clone())?))
+    }
+
+    pub fn is_resumed(&self) -> bool {
+        either!(self, end => end.handshake_kind()) == Some(rustls::HandshakeKind::Resumed)
     }
 
     /// Who the other end has proved to be. `None` until the handshake is over.

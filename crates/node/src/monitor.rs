@@ -118,6 +118,7 @@ const COUNTERS: &[Metric] = &[
     ("received_bytes", "Bytes read from the network", |r| r.net.bytes_received as f64),
     ("sent_bytes", "Bytes written to the network", |r| r.net.bytes_sent as f64),
     ("opened_connections", "Connections that came up", |r| r.net.opened as f64),
+    ("resumed_connections", "Those that resumed a TLS session", |r| r.net.resumed as f64),
     ("rejected_connections", "Bad certificates, versions and frames", |r| r.net.rejected as f64),
     ("lossy_connections", "Connections given up for lost packets", |r| r.net.lossy as f64),
     ("overflowed_connections", "Connections closed for not being read", |r| r.net.overflowed as f64),

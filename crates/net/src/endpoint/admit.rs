@@ -108,8 +108,7 @@ impl Endpoint {
 
     fn open(&mut self, token: Token, stream: TcpStream, address: SocketAddr, goal: Option<Goal>) {
         let tls = match goal {
-            Some(Goal::Shard(_)) => Tls::dialler(&self.credentials, Role::Node),
-            Some(Goal::Controller(_)) => Tls::dialler(&self.credentials, Role::Control),
+            Some(goal) => Tls::dialler(self.dials.ticket(goal, &self.credentials), goal.role()),
             None => Tls::acceptor(&self.credentials),
         };
         let is_node = |known: &Directory| known.has_node_at(address.ip());
@@ -212,9 +211,10 @@ impl Endpoint {
             self.close(rival, Fault::Replaced);
         }
         let now = self.now;
-        let line = self.line(token);
+        let line = self.lines.get_mut(&token).expect("the line is being read");
         debug!(peer = %identity, address = %line.address, "connected");
         (line.stage, line.since) = (Stage::Up { identity, party, hello }, now);
+        self.stats.resumed += u64::from(line.connection.is_resumed());
         self.parties.insert(party, token);
         self.controllers += usize::from(matches!(party, Party::Control(_)));
         self.stats.opened += 1;

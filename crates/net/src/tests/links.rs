@@ -24,6 +24,23 @@ fn a_dead_process_is_reported_as_refusing_and_is_reached_again_when_it_returns()
 }
 
 #[test]
+fn a_host_resumes_its_session_with_each_shard_every_time() {
+    let cluster = Cluster::new();
+    let (mut host, mut first) = host_and_node(&cluster);
+    let mut second = cluster.start(Role::Node, "n2");
+    connect(&mut host, &mut second);
+    for round in 1..=3 {
+        first.endpoint.disconnect(host.party);
+        second.endpoint.disconnect(host.party);
+        let opened = 2 + 2 * round;
+        run_until([&mut host, &mut first, &mut second], |[host, ..]| {
+            host.endpoint.stats().opened == opened
+        });
+        assert_eq!(host.endpoint.stats().resumed, 2 * round);
+    }
+}
+
+#[test]
 fn a_forgotten_shard_is_not_dialled_again() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);

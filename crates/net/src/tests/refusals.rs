@@ -147,6 +147,23 @@ fn a_revoked_member_is_cut_off_and_stays_out_after_a_restart() {
 }
 
 #[test]
+fn a_session_from_before_a_revocation_lets_neither_end_back_in() {
+    for (role, name) in [(Role::Host, "h1"), (Role::Node, "n1")] {
+        let cluster = Cluster::new();
+        let (mut host, mut node) = host_and_node(&cluster);
+        node.endpoint.disconnect(host.party);
+        run_until([&mut host, &mut node], |[host, _]| host.endpoint.stats().resumed == 1);
+
+        let (judge, revoked) =
+            if role == Role::Host { (&mut node, &mut host) } else { (&mut host, &mut node) };
+        judge.endpoint.revoke(Identity::new(role, name));
+        let rejected = judge.rejected();
+        run_until([judge, revoked], |[judge, _]| judge.rejected() > rejected);
+        assert_eq!(judge.links, [Link::Up, Link::Down, Link::Up, Link::Down]);
+    }
+}
+
+#[test]
 fn only_a_controller_can_revoke_or_list() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);
