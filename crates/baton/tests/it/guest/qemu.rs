@@ -99,7 +99,9 @@ impl Qemu {
 
     /// Ends it in an orderly way, which flushes the disks once more.
     pub fn quit(mut self) {
-        writeln!(self.monitor.get_ref(), "{}", json!({ "execute": "quit" })).unwrap();
+        // In one write, since QEMU may be gone as soon as it has the closing brace.
+        let command = format!("{}\n", json!({ "execute": "quit" }));
+        self.monitor.get_ref().write_all(command.as_bytes()).unwrap();
         self.process.wait_for_success();
     }
 
