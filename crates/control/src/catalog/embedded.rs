@@ -13,8 +13,10 @@ use super::backend::{Backend, CatalogError, Queued, Swap, Value, answer_all, enq
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
 const CACHE_BYTES: usize = 256 << 20;
 const BATCH_MAX: usize = 1024;
-/// The disk may be a node's too, so under load swaps wait this long to share a flush.
-const COMMIT_INTERVAL_MIN: Duration = Duration::from_millis(3);
+/// The disk may be a node's too. So under load a commit is followed by a rest of this many times its
+/// length, in which swaps gather to share pages and a flush. That also paces the calls behind them.
+const REST_RATIO: u32 = 4;
+const REST_MAX: Duration = Duration::from_millis(30);
 
 pub struct Embedded {
     database: Arc<Database>,
@@ -72,7 +74,7 @@ fn commit_in_groups(database: &Database, mut queue: mpsc::Receiver<Queued<Swap, 
         let was_shared = batch.len() > 1;
         answer_all(std::mem::take(&mut batch), outcomes);
         if was_shared {
-            std::thread::sleep(COMMIT_INTERVAL_MIN.saturating_sub(start.elapsed()));
+            std::thread::sleep(REST_MAX.min(REST_RATIO * start.elapsed()));
         }
     }
 }
