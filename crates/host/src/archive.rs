@@ -1,103 +1,168 @@
-//! The exports on the host's own disk, so that a restart needs no controller. They are saved on a
-//! thread of their own, and no I/O waits for it.
+//! What an export has on the host's own disk: its socket, its line in the log, and its saved copy,
+//! so that a restart needs no controller.
+//!
+//! Any call to a file system may wait for a busy disk. So they are all made on a thread of their
+//! own, and no I/O waits for it.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::{io, thread};
+use std::time::{Duration, Instant};
+use std::{io, iter, thread};
 
 use baton_net::Directory;
 use baton_proto::Generation;
 use baton_proto::admin::Export;
+use mio::net::UnixListener;
+use tracing::info;
 
 use crate::slots::Slots;
+use crate::sockets::Sockets;
 
-/// Counts the changes handed to the archive.
+/// How long a change that nobody awaits may wait to share a flush. The disk may be a node's too.
+const SAVE_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// Counts the changes that are awaited.
 pub type Revision = u64;
 
-/// All changes up to this one have been saved, or could not be.
-pub type Saved = (Revision, io::Result<()>);
+pub enum News {
+    /// It comes before the `Saved` of the change that made the export.
+    Listening(Generation, UnixListener),
+    /// All changes up to this one have been saved, or could not be.
+    Saved(Revision, io::Result<()>),
+}
 
-type Change = (Revision, Generation, Option<Export>);
+struct Change {
+    generation: Generation,
+    /// `None` removes the generation.
+    export: Option<Export>,
+    awaited: Option<Revision>,
+}
 
 pub struct Archive {
     changes: Sender<Change>,
-    saved: Receiver<Saved>,
+    news: Receiver<News>,
     revision: Revision,
 }
 
 impl Archive {
-    /// Returns what the file holds. `wake` is called whenever there is news for
-    /// [`poll_saved`](Self::poll_saved).
+    /// Returns what the file holds, whose sockets are the first news. From then on, `wake` is called
+    /// whenever there is more for [`poll_news`](Self::poll_news).
     pub fn open(
         path: &Path,
+        sockets: Sockets,
         directory: Directory,
         wake: impl Fn() + Send + 'static,
     ) -> io::Result<(Self, Vec<Export>)> {
         let (slots, text) = Slots::open(path)?;
-        let exports: Vec<Export> =
-            text.map_or(Ok(Vec::new()), |text| serde_json::from_slice(&text))?;
-        let mut writer = Writer {
-            slots,
-            exports: exports
-                .iter()
-                .map(|export| (export.grant.generation, export.clone()))
-                .collect(),
-            is_saved: true,
-            directory,
-        };
-        let (changes, to_save) = mpsc::channel();
-        let (report, saved) = mpsc::channel();
-        thread::Builder::new().name("archive".to_owned()).spawn(move || {
-            while let Ok(first) = to_save.recv() {
-                // All that came during the last flush shares the next.
-                report.send(writer.save([first].into_iter().chain(to_save.try_iter()))).ok();
-                wake();
-            }
-        })?;
-        Ok((Self { changes, saved, revision: 0 }, exports))
+        let saved: Vec<Export> = text.map_or(Ok(Vec::new()), |it| serde_json::from_slice(&it))?;
+        let ((changes, inbox), (outbox, news)) = (mpsc::channel(), mpsc::channel());
+        let exports = BTreeMap::new();
+        let mut writer = Writer { slots, sockets, exports, unsaved_since: None, directory, outbox };
+        for export in &saved {
+            writer.listen(export.grant.generation)?;
+            writer.exports.insert(export.grant.generation, export.clone());
+        }
+        thread::Builder::new()
+            .name("archive".to_owned())
+            .spawn(move || writer.run(&inbox, wake))?;
+        Ok((Self { changes, news, revision: 0 }, saved))
     }
 
-    /// `None` removes the generation.
-    pub fn set(&mut self, generation: Generation, export: Option<Export>) -> Revision {
+    /// Saves the export at once. A new one gets its socket first.
+    pub fn save(&mut self, export: Export) -> Revision {
         self.revision += 1;
-        let change = (self.revision, generation, export);
-        self.changes.send(change).expect("the archive's thread runs as long as the archive");
+        let generation = export.grant.generation;
+        self.send(Change { generation, export: Some(export), awaited: Some(self.revision) });
         self.revision
     }
 
-    pub fn poll_saved(&self) -> Option<Saved> {
-        self.saved.try_recv().ok()
+    /// Saves a change soon. `None` removes the generation, and its socket.
+    pub fn note(&self, generation: Generation, export: Option<Export>) {
+        self.send(Change { generation, export, awaited: None });
+    }
+
+    pub fn poll_news(&self) -> Option<News> {
+        self.news.try_recv().ok()
+    }
+
+    fn send(&self, change: Change) {
+        self.changes.send(change).expect("the archive's thread runs as long as the archive");
     }
 }
 
 struct Writer {
     slots: Slots,
+    sockets: Sockets,
     exports: BTreeMap<Generation, Export>,
-    is_saved: bool,
+    unsaved_since: Option<Instant>,
     /// Where the exports' shards listen, without which they would be of no use.
     directory: Directory,
+    outbox: Sender<News>,
 }
 
 impl Writer {
-    fn save(&mut self, changes: impl Iterator<Item = Change>) -> Saved {
+    fn run(mut self, inbox: &Receiver<Change>, wake: impl Fn()) {
         let mut last = 0;
-        for (revision, generation, export) in changes {
-            last = revision;
-            self.is_saved &= self.exports.get(&generation) == export.as_ref();
-            match export {
-                Some(export) => self.exports.insert(generation, export),
-                None => self.exports.remove(&generation),
+        loop {
+            let first = match inbox.recv_timeout(self.save_due_in()) {
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
             };
+            // All that came during the last flush shares the next.
+            let (mut awaited, mut result) = (None, Ok(()));
+            for change in iter::chain(first, inbox.try_iter()) {
+                awaited = change.awaited.or(awaited);
+                result = result.and(self.apply(change));
+            }
+            if awaited.is_some() || result.is_err() || self.save_due_in().is_zero() {
+                last = awaited.unwrap_or(last);
+                let result = result.and(self.write());
+                self.outbox.send(News::Saved(last, result)).ok();
+                wake();
+            }
         }
-        (last, self.write())
+    }
+
+    fn save_due_in(&self) -> Duration {
+        let left = |since: Instant| SAVE_DELAY_MAX.saturating_sub(since.elapsed());
+        self.unsaved_since.map_or(Duration::MAX, left)
+    }
+
+    fn apply(&mut self, Change { generation, export, .. }: Change) -> io::Result<()> {
+        if self.exports.get(&generation) == export.as_ref() {
+            return Ok(());
+        }
+        if let Some(export) = export {
+            if !self.exports.contains_key(&generation) {
+                self.listen(generation)?;
+                info!(%generation, attachment = export.attachment, "exporting");
+            }
+            self.exports.insert(generation, export);
+        } else {
+            self.sockets.unlink(generation);
+            info!(%generation, "no longer exporting");
+            self.exports.remove(&generation);
+        }
+        self.unsaved_since.get_or_insert_with(Instant::now);
+        Ok(())
+    }
+
+    fn listen(&self, generation: Generation) -> io::Result<()> {
+        let listener = self.sockets.bind(generation).map_err(|error| {
+            let socket = self.sockets.path(generation);
+            io::Error::new(error.kind(), format!("can't listen on {}: {error}", socket.display()))
+        })?;
+        self.outbox.send(News::Listening(generation, listener)).ok();
+        Ok(())
     }
 
     fn write(&mut self) -> io::Result<()> {
-        if !self.is_saved {
-            let text = serde_json::to_vec(&self.exports.values().collect::<Vec<_>>())?;
-            self.slots.save(&text)?;
-            self.is_saved = true;
+        if self.unsaved_since.is_some() {
+            // If it fails, it is tried again after the same delay.
+            self.unsaved_since = Some(Instant::now());
+            self.slots.save(&serde_json::to_vec(&self.exports.values().collect::<Vec<_>>())?)?;
+            self.unsaved_since = None;
         }
         self.directory.save()
     }
@@ -105,32 +170,78 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::net::UnixStream;
+
     use baton_proto::{Grant, HostId};
 
     use super::*;
 
-    #[test]
-    fn a_restart_finds_what_was_reported_saved() {
-        let folder = tempfile::tempdir().unwrap();
-        let (wake, woken) = mpsc::channel();
-        let open = || {
-            let (wake, directory) =
-                (wake.clone(), Directory::open(folder.path().join("directory")));
-            Archive::open(&folder.path().join("exports"), directory, move || _ = wake.send(()))
-                .unwrap()
-        };
-        let export = |generation| Export {
+    fn open(folder: &Path) -> (Archive, Vec<Export>) {
+        let sockets = Sockets::prepare(&folder.join("sockets"), None).unwrap();
+        let directory = Directory::open(folder.join("directory"));
+        Archive::open(&folder.join("exports"), sockets, directory, || ()).unwrap()
+    }
+
+    fn export(generation: u64) -> Export {
+        Export {
             attachment: "vm".into(),
             grant: Grant { generation: Generation(generation), host: HostId(u64::MAX) },
             claimed: true,
             volumes: Vec::new(),
-        };
+        }
+    }
 
-        let (mut archive, _) = open();
-        archive.set(Generation(1), Some(export(1)));
-        archive.set(Generation(2), Some(export(2)));
-        let last = archive.set(Generation(1), None);
-        woken.iter().find(|()| archive.poll_saved().unwrap().0 == last);
-        assert_eq!(open().1, [export(2)]);
+    /// The sockets that came before the save, and its result.
+    fn await_save(archive: &Archive, revision: Revision) -> (Vec<UnixListener>, io::Result<()>) {
+        let mut listeners = Vec::new();
+        loop {
+            match archive.news.recv_timeout(Duration::from_secs(30)).unwrap() {
+                News::Listening(_, listener) => listeners.push(listener),
+                News::Saved(saved, result) if saved == revision => return (listeners, result),
+                News::Saved(..) => {}
+            }
+        }
+    }
+
+    #[test]
+    fn a_restart_finds_what_was_reported_saved() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut archive, _) = open(folder.path());
+        archive.save(export(1));
+        archive.note(Generation(1), None);
+        let last = archive.save(export(2));
+        await_save(&archive, last).1.unwrap();
+
+        let (archive, saved) = open(folder.path());
+        assert_eq!(saved, [export(2)]);
+        assert!(matches!(archive.poll_news(), Some(News::Listening(Generation(2), _))));
+    }
+
+    #[test]
+    fn a_change_that_nobody_awaits_is_saved_all_the_same() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut archive, _) = open(folder.path());
+        let revision = archive.save(export(1));
+        await_save(&archive, revision).1.unwrap();
+        archive.note(Generation(1), None);
+        await_save(&archive, revision).1.unwrap();
+        assert!(!folder.path().join("sockets/g1.sock").exists());
+        assert_eq!(open(folder.path()).1, []);
+    }
+
+    #[test]
+    fn an_export_that_gets_no_socket_fails_and_can_be_asked_for_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut archive, _) = open(folder.path());
+        let socket = folder.path().join("sockets/g1.sock");
+        std::fs::create_dir(&socket).unwrap();
+        let first = archive.save(export(1));
+        assert!(await_save(&archive, first).1.is_err());
+
+        std::fs::remove_dir(&socket).unwrap();
+        let second = archive.save(export(1));
+        let (_listeners, result) = await_save(&archive, second);
+        result.unwrap();
+        UnixStream::connect(socket).unwrap();
     }
 }

@@ -6,9 +6,9 @@ use std::io;
 use baton_core::agent::{Agent, Standing};
 use baton_proto::admin::{Command, CommandError, Done, Export};
 use baton_proto::{Generation, HostId, Party, Time};
-use tracing::{error, info};
+use tracing::error;
 
-use crate::archive::{Archive, Revision};
+use crate::archive::{Archive, News, Revision};
 use crate::frontend::Frontend;
 
 /// A controller repeats its command for as long as a volume is unavailable.
@@ -41,13 +41,14 @@ impl Exports {
 
     /// Serves again what an earlier run saved.
     pub fn restore(
-        &self,
+        &mut self,
         saved: Vec<Export>,
         agent: &mut Agent,
         frontend: &mut Frontend,
     ) -> io::Result<()> {
-        let serve = |export| self.serve(baton_net::now(), export, agent, frontend);
-        saved.into_iter().try_for_each(serve).map_err(io::Error::other)
+        let serve = |export| self.serve(baton_net::now(), export, agent, frontend).map(drop);
+        saved.into_iter().try_for_each(serve).map_err(io::Error::other)?;
+        self.take_in_news(frontend)
     }
 
     pub fn handle_command(
@@ -62,12 +63,9 @@ impl Exports {
             Command::Export(export) => {
                 let generation = export.grant.generation;
                 let is_new = agent.standing(generation).is_none();
-                if is_new {
-                    info!(%generation, attachment = export.attachment, "exporting");
-                }
                 match self.serve(now, *export, agent, frontend) {
-                    Ok(()) => {
-                        let revision = self.save(generation, agent);
+                    Ok(export) => {
+                        let revision = self.archive.save(export);
                         return self.wait(Waiting { caller, generation, revision, is_new });
                     }
                     Err(error) => Err(error),
@@ -83,19 +81,19 @@ impl Exports {
         self.answers.push_back((caller, result));
     }
 
-    pub fn save(&mut self, generation: Generation, agent: &Agent) -> Revision {
-        self.archive.set(generation, agent.exported(generation))
+    /// The generation's placement has changed.
+    pub fn note_moved(&self, generation: Generation, agent: &Agent) {
+        self.archive.note(generation, agent.exported(generation));
     }
 
-    pub fn take_in_saves(&mut self) {
-        while let Some((revision, result)) = self.archive.poll_saved() {
-            self.saved = revision;
-            let Err(error) = result else { continue };
-            error!(%error, "can't save the exports");
-            let error = CommandError::Failed(format!("the host can't save its exports: {error}"));
-            let failed = self.waiting.extract_if(.., |waiting| waiting.revision <= revision);
-            self.answers.extend(failed.map(|waiting| (waiting.caller, Err(error.clone()))));
+    pub fn take_in_news(&mut self, frontend: &mut Frontend) -> io::Result<()> {
+        while let Some(news) = self.archive.poll_news() {
+            match news {
+                News::Listening(generation, listener) => frontend.listen(generation, listener)?,
+                News::Saved(revision, result) => self.handle_saved(revision, result),
+            }
         }
+        Ok(())
     }
 
     /// The controller's connection has closed, and it will ask again.
@@ -137,17 +135,24 @@ impl Exports {
         export: Export,
         agent: &mut Agent,
         frontend: &mut Frontend,
-    ) -> Result<(), CommandError> {
+    ) -> Result<Export, CommandError> {
         let generation = export.grant.generation;
         if export.grant.host != self.host {
             return Err(CommandError::Failed(format!("{generation} is another host's")));
         }
         agent.export(now, export)?;
         let export = agent.exported(generation).expect("it was just exported");
-        frontend.open(&export).map_err(|error| {
-            let socket = frontend.socket(generation);
-            CommandError::Failed(format!("can't listen on {}: {error}", socket.display()))
-        })
+        frontend.open(&export);
+        Ok(export)
+    }
+
+    fn handle_saved(&mut self, revision: Revision, result: io::Result<()>) {
+        self.saved = revision;
+        let Err(error) = result else { return };
+        error!(%error, "can't set up the exports");
+        let error = CommandError::Failed(format!("the host can't set up its exports: {error}"));
+        let failed = self.waiting.extract_if(.., |waiting| waiting.revision <= revision);
+        self.answers.extend(failed.map(|waiting| (waiting.caller, Err(error.clone()))));
     }
 
     fn wait(&mut self, new: Waiting) {
@@ -164,11 +169,8 @@ impl Exports {
     /// Nobody waits for this to be saved. If a restart undoes it, the fence still stands, and the
     /// controllers are told of the export again.
     fn remove(&mut self, generation: Generation, agent: &mut Agent, frontend: &mut Frontend) {
-        if agent.standing(generation).is_some() {
-            info!(%generation, "no longer exporting");
-        }
         agent.unexport(generation);
         frontend.close(generation);
-        self.save(generation, agent);
+        self.archive.note(generation, None);
     }
 }

@@ -27,7 +27,8 @@ const CLIENTS_PER_GENERATION_MAX: usize = 256;
 
 struct Door {
     token: Token,
-    listener: UnixListener,
+    /// `None` until the archive has made it.
+    listener: Option<UnixListener>,
     disks: Vec<Offered>,
 }
 
@@ -84,8 +85,8 @@ impl Frontend {
         self.sockets.path(generation)
     }
 
-    /// Listens for this export's clients, or takes in its new disks and sizes.
-    pub fn open(&mut self, export: &Export) -> io::Result<()> {
+    /// Takes in an export, or its new disks and sizes.
+    pub fn open(&mut self, export: &Export) {
         let generation = export.grant.generation;
         let disks = export.volumes.iter().map(|volume| Offered {
             name: volume.name.clone(),
@@ -96,18 +97,21 @@ impl Frontend {
         self.keep_clients_of(generation, &disks);
         if let Some(door) = self.doors.get_mut(&generation) {
             door.disks = disks;
-            return Ok(());
+        } else {
+            let token = self.next_token();
+            self.doors.insert(generation, Door { token, listener: None, disks });
         }
-        let (token, mut listener) = (self.next_token(), self.sockets.bind(generation)?);
-        self.registry.register(&mut listener, token, Interest::READABLE)?;
-        self.doors.insert(generation, Door { token, listener, disks });
-        Ok(())
+    }
+
+    /// Listens for the generation's clients, unless it has been closed meanwhile.
+    pub fn listen(&mut self, generation: Generation, listener: UnixListener) -> io::Result<()> {
+        let Some(door) = self.doors.get_mut(&generation) else { return Ok(()) };
+        self.registry.register(door.listener.insert(listener), door.token, Interest::READABLE)
     }
 
     /// Closes the generation's socket and connections, and answers nothing more on them.
     pub fn close(&mut self, generation: Generation) {
         if self.doors.remove(&generation).is_some() {
-            self.sockets.unlink(generation);
             self.clients.retain(|_, client| client.generation != generation);
             self.keep_clients_of(generation, &[]);
         }
@@ -201,8 +205,8 @@ impl Frontend {
     fn accept(&mut self, token: Token) {
         let door = self.doors.iter().find(|(_, door)| door.token == token);
         let Some((&generation, _)) = door else { return };
-        loop {
-            match self.doors[&generation].listener.accept() {
+        while let Some(listener) = &self.doors[&generation].listener {
+            match listener.accept() {
                 Ok((stream, _)) => self.welcome(generation, stream),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 Err(error) => return warn!(%generation, %error, "can't accept a client"),

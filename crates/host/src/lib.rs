@@ -2,7 +2,7 @@
 //!
 //! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
 //! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). Two more threads sleep
-//! most of the time: one saves the exports (`archive`), and one serves metrics.
+//! most of the time: one does all that touches a file (`archive`), and one serves metrics.
 
 mod archive;
 mod client;
@@ -65,6 +65,8 @@ pub fn run(config: Config) -> Result<(), Error> {
     let cluster = credentials.cluster().to_string();
     let _claimed = DataFolder::claim(&config.data, &cluster, &config.name, FORMAT_VERSION)?;
     let mut server = Server::new(&config, &credentials)?;
+    // This thread alone, and only if it may. Each wait for a core is in some VM's latency.
+    let _ = rustix::process::nice(-10);
     baton_daemon::announce_start();
     loop {
         server.turn()?;

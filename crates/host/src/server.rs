@@ -51,13 +51,13 @@ impl Server {
         let sockets = Sockets::prepare(&folder, config.socket_group_id()?)
             .map_err(|source| Error::Sockets { folder, source })?;
         let mut frontend =
-            Frontend::new(poll.registry().try_clone()?, WAKER, sockets, metrics.clone());
+            Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
 
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
         let path = config.data.join("exports");
-        let exports = Archive::open(&path, directory.clone(), wake.clone())
+        let exports = Archive::open(&path, sockets, directory.clone(), wake.clone())
             .and_then(|(archive, saved)| {
-                let exports = Exports::new(HostId::named(&config.name), archive);
+                let mut exports = Exports::new(HostId::named(&config.name), archive);
                 exports.restore(saved, &mut agent, &mut frontend).map(|()| exports)
             })
             .map_err(|source| Error::Exports { path, source })?;
@@ -88,7 +88,7 @@ impl Server {
         while let Some(event) = self.agent.poll_event() {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
-                agent::Event::Moved(generation) => _ = self.exports.save(generation, &self.agent),
+                agent::Event::Moved(generation) => self.exports.note_moved(generation, &self.agent),
             }
         }
         self.send(now);
@@ -111,7 +111,7 @@ impl Server {
         }
         for event in &self.events {
             if event.token() == WAKER {
-                self.exports.take_in_saves();
+                self.exports.take_in_news(&mut self.frontend)?;
                 self.monitor.answer_questions(&self.agent);
             } else if !self.endpoint.handle_ready(event) {
                 self.frontend.handle_ready(event);

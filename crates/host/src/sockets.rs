@@ -13,6 +13,7 @@ use nix::unistd::geteuid;
 /// What `sockaddr_un` has room for, less the longest name that we give a socket.
 const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.sock".len();
 
+#[derive(Clone)]
 pub struct Sockets {
     folder: PathBuf,
     group: Option<u32>,
