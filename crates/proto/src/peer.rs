@@ -61,8 +61,10 @@ pub struct Health {
 pub enum Space {
     #[default]
     Ample,
-    /// New writes are refused. Those under way still fit.
+    /// It counts toward no majority for a new write, but still takes those that the others accept.
     Low,
+    /// What is left is kept for writes under way that can't be committed without it.
+    Scarce,
     /// Only records without a payload fit.
     Exhausted,
 }

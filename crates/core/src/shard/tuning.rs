@@ -195,6 +195,8 @@ pub const HAND_OVERS_PER_BEAT: u32 = 64;
 /// A disk is slow when its flushes take this long, and this many times as long as another's.
 pub const SLOW_FLUSH_US: u32 = 25_000;
 pub const SLOW_RATIO: u32 = 8;
+/// Beside a disk whose flush has taken this long, even a full one must take the writes under way.
+pub const STALLED_FLUSH_US: u32 = 1_000_000;
 /// A target hands over only when its disk has been so for this long.
 pub const SLOW_FOR: Duration = ms(1500);
 

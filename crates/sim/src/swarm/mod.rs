@@ -124,7 +124,8 @@ impl Swarm {
         }
         if self.dice.percent(60) {
             let node = self.victim() % self.world.node_pids().end;
-            self.world.demand_progress_without(node)?;
+            let filled = self.dice.percent(30).then(|| self.dice.index(self.world.node_pids().end));
+            self.world.demand_progress_without(node, filled)?;
         }
         let mut world = self.world.finish()?;
         let traffic = world.take_traffic();

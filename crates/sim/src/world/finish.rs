@@ -9,6 +9,7 @@ use baton_proto::{Blocks, VolumeId};
 use super::{Fault, World, pid_of};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
 use crate::dice::ms;
+use crate::disk::Ailments;
 use crate::guest::{BLOCK_SECTORS, Load, VOLUME_BLOCKS, Verb};
 use crate::network::Pid;
 
@@ -46,15 +47,31 @@ impl World {
     }
 
     /// Heals all but one node, which is switched off, and demands progress of the rest. That is
-    /// promised only if each volume has been created, and no disk has lost anything.
-    pub fn demand_progress_without(&mut self, node: Pid) -> Verdict {
+    /// promised only if each volume has been created, and no disk has lost anything. A disk
+    /// that is `filled` beforehand may have writes refused, but none held.
+    pub fn demand_progress_without(&mut self, node: Pid, filled: Option<Pid>) -> Verdict {
         let are_created = self.controller.catalog().volumes.values().all(|v| v.is_created);
         if !are_created || self.nodes.iter().any(|node| node.has_forgotten) {
             return Ok(());
         }
         self.heal()?;
+        if let Some(filled) = filled {
+            self.fill_up(filled)?;
+        }
         self.inflict(Fault::PowerOff(node), 2 * PROGRESS);
         self.demand_progress()
+    }
+
+    /// A store needs data before it takes stand-ins, and a moment to do so.
+    fn fill_up(&mut self, node: Pid) -> Verdict {
+        if self.nodes[node].store().is_some_and(|store| store.usage().used_bytes > 0) {
+            self.run_for(ms(1500))?;
+            let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+            self.inflict(Fault::Disk(node, full), 3 * PROGRESS);
+            let span = self.dice.span(ms(1), ms(1000));
+            self.run_for(span)?;
+        }
+        Ok(())
     }
 
     /// Every move ends, every request is answered, and each volume takes a new write.

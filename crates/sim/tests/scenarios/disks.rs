@@ -1,7 +1,7 @@
 //! Disks that are old, empty, slow, full or rotten.
 
 use baton_core::store::Store;
-use baton_sim::{Ailments, Fault, Kind, Verb};
+use baton_sim::{Ailments, Fault, Kind, Plan, Verb};
 
 use super::*;
 
@@ -340,6 +340,76 @@ fn a_sector_that_takes_no_writes_on_every_disk_stops_nothing() {
         world.run_for(ms(5000))?;
         drain(world, ms(500))?;
         assert_stall(world, ms(500));
+        Ok(())
+    });
+}
+
+/// The lost node is a follower of some volumes, and the target of others.
+#[test]
+fn one_full_disk_gives_a_clear_error_once_another_node_stays_away() {
+    for (free_bytes, away) in [(1 << 20, 2), (1 << 20, TARGET), (0, 2), (0, TARGET)] {
+        let full = Ailments { free_bytes: Some(free_bytes), ..Ailments::default() };
+        tell(|world| {
+            world.inflict(Fault::Disk(1, full), FOREVER);
+            world.run_for(ms(2000))?;
+            // The other two take far more than it has room for.
+            for volume in world.volumes() {
+                world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
+            }
+            world.run_for(ms(3000))?;
+            assert_eq!(world.refused_for_space(), 0);
+            world.inflict(Fault::Pause(away), FOREVER);
+            world.run_for(ms(20_000))?;
+            assert!(world.refused_for_space() > 0);
+            drain(world, ms(10_000))?;
+            assert_stall(world, ms(10_000));
+
+            rest(world)?;
+            let refused = world.refused_for_space();
+            world.request(Verb::Trim, LEAD, 0..64);
+            world.request(Verb::Read, LEAD, 0..128);
+            drain(world, STALL_MAX)?;
+            assert_eq!(world.refused_for_space(), refused);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_vm_moves_and_its_replicas_leave_while_a_device_has_no_byte_free() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell(|world| {
+        [1, 2].into_iter().for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(5000))?;
+        assert!(world.refused_for_space() > 0);
+        let former = owner(world);
+        world.begin(0, DESTINATION, Plan::Migrate { finish_after: ms(100), abort_after: None });
+        wait(world, STALL_MAX, "the VM moves", |world| owner(world) != former)?;
+
+        world.inflict(Fault::Disk(2, Ailments::default()), ms(0));
+        for volume in world.volumes() {
+            world.place(volume, [0, SPARE, 2]);
+        }
+        let has_left = |w: &World| w.shard(1).is_some_and(|s| s.store().volumes().is_empty());
+        wait(world, ms(10_000), "the replicas leave", |world| is_whole(world) && has_left(world))
+    });
+}
+
+#[test]
+fn one_full_disk_gives_a_clear_error_once_another_takes_no_writes() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    let failed = Ailments { failing_percent: 100, ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::Disk(2, failed), FOREVER);
+        world.run_for(ms(10_000))?;
+        for volume in world.volumes() {
+            world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
+        }
+        drain(world, ms(10_000))?;
+        assert!(world.refused_for_space() > 0);
+        assert_stall(world, ms(10_000));
         Ok(())
     });
 }

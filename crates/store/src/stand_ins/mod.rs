@@ -99,6 +99,11 @@ impl<D: Disk> StandIns<D> {
         self.start_chore();
     }
 
+    /// Whether the latest write to some segment has failed.
+    pub fn is_failing(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
     fn must_hold(&self, operation: &Operation) -> bool {
         let (Operation::Write { offset, .. } | Operation::Discard { offset, .. }) = operation
         else {

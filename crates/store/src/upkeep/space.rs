@@ -1,11 +1,11 @@
 //! How much of the disk the store may take, and when it counts as full.
 //!
 //! ```text
-//!  0 ──────────────────────────── ceiling ─ pressed ─ Low ─ Exhausted ─── limit
-//!    the cleaner's goal lies here         └───────────── reserve ─────────────┘
+//!  0 ──────────────────────────── ceiling ─ pressed ─ Scarce ─ Exhausted ─── limit
+//!    the cleaner's goal lies here         └────────────── reserve ───────────────┘
 //! ```
 //!
-//! Live data may fill only part of what lies below the ceiling, so the cleaner always has
+//! Space is `Low` once live data fills most of what lies below the ceiling, so the cleaner always has
 //! something to gain. The reserve leaves room for it, and for trims and votes, to make progress.
 
 use std::time::Duration;
@@ -15,17 +15,19 @@ use baton_proto::peer::Space;
 
 use super::{REST, Turn};
 use crate::disk::Disk;
-use crate::layout::blocks;
+use crate::layout::{blocks, bytes};
 use crate::segments::Segments;
 use crate::stand_ins::STOCK_MAX;
 use crate::store::LogStore;
 
 const RESERVE_SEGMENTS: u64 = 16;
-const PRESSED_SEGMENTS: u64 = 10;
-const LOW_SEGMENTS: u64 = 6;
+const PRESSED_SEGMENTS: u64 = 12;
+/// So a store that has only its stand-ins left takes no write that it need not.
+const SCARCE_SEGMENTS: u64 = STOCK_MAX;
 const EXHAUSTED_SEGMENTS: u64 = 3;
 /// Of the space below the ceiling. Beyond it the cleaner would move six blocks for each one freed.
 const LIVE_PERCENT_MAX: u64 = 85;
+const SCARCE_LIVE_PERCENT: u64 = 90;
 /// What a store tries to leave free on its device, which others may share. To that end it lets
 /// its spread fall as low as this.
 const LEFT_FREE_SEGMENTS: u64 = 512;
@@ -58,10 +60,12 @@ impl<D: Disk> LogStore<D> {
     pub(super) fn measure_room(&mut self, Turn { now, .. }: Turn) {
         // Others may be filling the same device, so the less room there is the more often it is
         // measured.
-        let ample = self.segments_left() > 16 * RESERVE_SEGMENTS;
+        let ample = self.segments_left() > 16 * RESERVE_SEGMENTS && !self.io.disk.is_failing();
         let (segments, room) = (&self.tables.segments, &mut self.upkeep.room);
         if now - room.measured >= if ample { REST } else { REST / 50 } {
-            room.device_segments = device_segments(segments, self.io.disk.free_bytes());
+            let unwritten = bytes(self.journal.backlog_blocks());
+            let free_bytes = self.io.disk.free_bytes().saturating_sub(unwritten);
+            room.device_segments = device_segments(segments, free_bytes);
             room.measured = now;
             self.io.disk.keep_in_stock(self.stand_ins_wanted() as usize);
         }
@@ -86,10 +90,12 @@ impl<D: Disk> LogStore<D> {
     }
 
     pub(crate) fn space(&self) -> Space {
-        let left = self.segments_left();
+        let (left, live) = (self.segments_left(), self.tables.size.total());
         if left <= EXHAUSTED_SEGMENTS {
             Space::Exhausted
-        } else if left <= LOW_SEGMENTS || self.tables.size.total() >= self.usable_blocks() {
+        } else if left <= SCARCE_SEGMENTS || live >= self.share_of_ceiling(SCARCE_LIVE_PERCENT) {
+            Space::Scarce
+        } else if live >= self.usable_blocks() {
             Space::Low
         } else {
             Space::Ample
@@ -103,7 +109,11 @@ impl<D: Disk> LogStore<D> {
 
     /// How much live data fits.
     pub(crate) fn usable_blocks(&self) -> u64 {
-        self.ceiling().saturating_mul(self.segment_blocks()) / 100 * LIVE_PERCENT_MAX
+        self.share_of_ceiling(LIVE_PERCENT_MAX)
+    }
+
+    fn share_of_ceiling(&self, percent: u64) -> u64 {
+        self.ceiling().saturating_mul(self.segment_blocks()) / 100 * percent
     }
 
     /// How many segments may be occupied before the cleaner sets to work.

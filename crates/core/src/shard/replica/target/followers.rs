@@ -1,7 +1,7 @@
 //! Keeping the other replicas up with the target's log, and falling silent once they are.
 
 use baton_proto::limits::{APPEND_BYTES_MAX, SILENCE};
-use baton_proto::peer::{Body, Envelope, Snapshot, Space};
+use baton_proto::peer::{Body, Envelope, Health, Snapshot, Space};
 use baton_proto::{Condition, Index, Member, ReplicaId, ShardId, Time};
 use raft::{Progress, ProgressState};
 
@@ -10,7 +10,7 @@ use crate::shard::context::Context;
 use crate::shard::lane::{Lane, Place};
 use crate::shard::peers::{Life, Peer, is_far_slower};
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER, SETTLE_AFTER};
+use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER, SETTLE_AFTER, STALLED_FLUSH_US};
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
@@ -34,6 +34,8 @@ pub struct Follower {
     /// How far behind it may be while that lane sets the pace. It begins as what the majority had
     /// gained by then, and shrinks by half of all that is sent, so that no write waits for it all.
     lag_bytes: usize,
+    /// The voters with room make no majority, so it is sent writes even if it is short of room.
+    is_needed: bool,
     prodded_at: Time,
     prods: u32,
 }
@@ -202,8 +204,13 @@ impl Followers {
     /// Once all know all that we know, there is no alarm.
     pub fn prod(&mut self, cx: &mut Context, group: &mut Group) {
         group.floor = self.floor(cx, group);
+        let all_are_needed = !self.have_majority_with_room(cx, group);
         for follower in &mut self.all {
-            if follower.next_prod(cx, group, self.sent_at).is_some_and(|at| at <= cx.now) {
+            let was_spared = follower.is_spared(cx);
+            follower.is_needed = all_are_needed && follower.member.voter;
+            if (was_spared && follower.is_needed)
+                || follower.next_prod(cx, group, self.sent_at).is_some_and(|at| at <= cx.now)
+            {
                 follower.prod(cx, group);
             }
             if let Some(at) = follower.next_prod(cx, group, self.sent_at) {
@@ -213,15 +220,37 @@ impl Followers {
     }
 
     /// How much of the log no follower needs. One that is lost gets a snapshot when it returns. So
-    /// does one that lags, once the shard is short of memory. The others set the volume's pace.
+    /// does one that is short of room, and one that lags once the shard is short of memory. The others
+    /// set the volume's pace.
     pub fn floor(&self, cx: &Context, group: &Group) -> Index {
         let has_memory = cx.budget.has_laggard_room();
         let needs = self.all.iter().filter_map(|follower| {
             let (peer, progress) = (cx.peers.reach(&follower.member)?, follower.progress(group));
-            let waits = has_memory || follower.keeps_up(cx, group, peer);
+            let has_room = peer.health.space < Space::Scarce;
+            let waits = (has_memory && has_room) || follower.keeps_up(cx, group, peer);
             waits.then_some(progress.matched.max(progress.pending_snapshot))
         });
         needs.fold(group.committed(), Index::min)
+    }
+
+    /// Whether a write could be committed only by a follower that is short of room.
+    pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group) -> bool {
+        self.iter().any(|follower| follower.is_needed && follower.is_short_of_room(cx))
+            && !self.have_majority_with_room(cx, group)
+    }
+
+    fn have_majority_with_room(&self, cx: &Context, group: &Group) -> bool {
+        let is_stalled = |follower: &Follower| {
+            follower.progress(group).matched < group.log().last().index
+                && cx.now - follower.waited_since >= LINE_PATIENCE
+        };
+        let has_room = |health: Health| health.space < Space::Scarce && is_flushing(health);
+        let fellows = group.fellows().filter(|fellow| {
+            cx.peers.reach(fellow).is_some_and(|peer| has_room(peer.health))
+                && !self.get(fellow.id).is_some_and(is_stalled)
+        });
+        // The target's own disk has made room for its log already.
+        2 * (usize::from(is_flushing(cx.health)) + fellows.count()) > 1 + group.fellows().count()
     }
 
     fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
@@ -244,6 +273,7 @@ impl Follower {
             waited_since: now,
             place: Place::default(),
             lag_bytes: 0,
+            is_needed: false,
             prodded_at: now,
             prods: 0,
         }
@@ -275,8 +305,18 @@ impl Follower {
         let patience = if self.has_strained_lane(cx) { LINE_PATIENCE } else { SILENCE };
         self.progress(group).state == ProgressState::Replicate
             && cx.now - self.waited_since < patience
-            && peer.health.space != Space::Exhausted
+            && peer.health.space < Space::Scarce
             && !is_far_slower(peer.health, cx.health)
+    }
+
+    /// It is sent no write and no snapshot. If it spent its last room while the others could do
+    /// without it, the loss of one of them would leave writes that can be neither finished nor refused.
+    fn is_spared(&self, cx: &Context) -> bool {
+        !self.is_needed && self.is_short_of_room(cx)
+    }
+
+    fn is_short_of_room(&self, cx: &Context) -> bool {
+        cx.peers.reach(&self.member).is_some_and(|peer| peer.health.space >= Space::Scarce)
     }
 
     fn has_strained_lane(&self, cx: &Context) -> bool {
@@ -346,7 +386,11 @@ impl Follower {
         if progress.is_paused() || progress.next_idx > log.last().index {
             return false;
         }
-        if progress.next_idx <= log.base() {
+        let is_behind_log = progress.next_idx <= log.base();
+        if (is_behind_log || log.is_write(progress.next_idx)) && self.is_spared(cx) {
+            return false;
+        }
+        if is_behind_log {
             self.prod(cx, group);
             return false;
         }
@@ -377,7 +421,7 @@ impl Follower {
             ProgressState::Snapshot => self.applied < self.snapshot_since,
             _ => progress.next_idx <= base,
         };
-        if needs_snapshot {
+        if needs_snapshot && !self.is_spared(cx) {
             self.send_snapshot(cx, group);
         }
     }
@@ -392,4 +436,8 @@ impl Follower {
         group.tell(cx, self.member.id, Body::Snapshot(Snapshot { state, since, changed }));
         group.wake_after(cx, RESEND_AFTER.first);
     }
+}
+
+fn is_flushing(health: Health) -> bool {
+    health.flush_us < STALLED_FLUSH_US
 }

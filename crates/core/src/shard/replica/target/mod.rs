@@ -205,6 +205,7 @@ impl Target {
         }
         self.reshaping.due = true;
         self.watch_hand_over(cx, group);
+        self.shed_if_cramped(cx, group);
         self.followers.prod(cx, group);
         self.retry_queries(cx, group);
     }

@@ -19,10 +19,7 @@ impl Target {
     ) {
         self.count_request(cx, group);
         cx.stats.writes += 1;
-        // Without a majority in touch, a write waits or is turned away, whatever the room.
-        let has_room = cx.health.space == Space::Ample
-            && (group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
-                || !group.is_in_touch(cx));
+        let has_room = self.has_room(cx, group);
         if has_room {
             self.cramped_since = None;
         }
@@ -30,6 +27,24 @@ impl Target {
             self.enqueue(cx, caller, record);
         } else if !self.may_find_room(cx, group) {
             self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
+        }
+    }
+
+    /// Without a majority in touch, a write waits or is turned away, whatever the room.
+    fn has_room(&self, cx: &Context, group: &Group) -> bool {
+        let others_have = group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
+            && !self.followers.lean_on_a_full_disk(cx, group);
+        cx.health.space == Space::Ample && (others_have || !group.is_in_touch(cx))
+    }
+
+    /// A full disk has room only for what is in the log. The rest is refused when it is repeated.
+    pub(super) fn shed_if_cramped(&mut self, cx: &mut Context, group: &Group) {
+        if !self.waiting.is_empty() && self.hand_over.is_none() && !self.has_room(cx, group) {
+            self.waiting.retain(|(_, record)| {
+                let is_write = matches!(record, Record::Write { .. });
+                cx.budget.pending_bytes -= if is_write { record.weight() } else { 0 };
+                !is_write
+            });
         }
     }
 
