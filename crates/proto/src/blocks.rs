@@ -37,6 +37,20 @@ impl Blocks {
     }
 }
 
+/// The same numbers, as sorted spans that neither overlap nor touch.
+pub fn union(mut spans: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    spans.retain(|span| !span.is_empty());
+    spans.sort_by_key(|span| span.start);
+    spans.dedup_by(|later, earlier| {
+        let joins = later.start <= earlier.end;
+        if joins {
+            earlier.end = earlier.end.max(later.end);
+        }
+        joins
+    });
+    spans
+}
+
 /// CRC-32C, the checksum of each block from the agent to the disk and back.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)

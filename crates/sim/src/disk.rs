@@ -159,7 +159,8 @@ impl Device {
     }
 
     pub fn afflict(&mut self, ailments: Ailments) {
-        // Even a blank disk that is full has room for the superblocks, or no node could start on it.
+        // Even a blank disk that is full has room for the superblocks, or no node could start on
+        // it.
         let used_bytes = (self.visible.0.len().max(2) * PAGE_BYTES) as u64;
         let capacity = ailments.free_bytes.map_or(CAPACITY_BYTES, |free| used_bytes + free);
         self.dead_sector = None;

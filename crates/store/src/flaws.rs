@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use baton_proto::peer::Gaps;
-use baton_proto::{Extent, Index};
+use baton_proto::{Extent, Index, union};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -79,20 +79,6 @@ impl Flaws {
             self.extents.remove(extent);
         }
     }
-}
-
-/// The same indexes, as sorted spans that neither overlap nor touch.
-pub fn union(mut spans: Vec<Range<Index>>) -> Gaps {
-    spans.retain(|span| !span.is_empty());
-    spans.sort_by_key(|span| span.start);
-    spans.dedup_by(|later, earlier| {
-        let joins = later.start <= earlier.end;
-        if joins {
-            earlier.end = earlier.end.max(later.end);
-        }
-        joins
-    });
-    spans
 }
 
 pub fn difference(gaps: Gaps, less: &[Range<Index>]) -> Gaps {

@@ -14,6 +14,15 @@
 //! memory; a restart feeds the tables the same changes again. `upkeep` holds what runs in the
 //! background: checkpoints, the cleaner, the scrub, and the pool of free segments. Beneath it all,
 //! `stand_ins` moves a segment that takes no writes.
+//!
+//! | Word | Meaning |
+//! | --- | --- |
+//! | commit | One durable write to the journal, of all the frames that have gathered since the last. |
+//! | owner | The volume and extent that a block belongs to. It has nothing to do with hosts. |
+//! | slot, page | Where one of a volume's blocks is, and its version; and all the slots of one extent. |
+//! | delta | A slot that has changed since its page was written. A checkpoint folds these into pages. |
+//! | victim | The segment that the cleaner is emptying, so that it can be used again. |
+//! | cold head | The segment outside the journal to which the cleaner moves the victim's live blocks. |
 
 mod change;
 mod config;

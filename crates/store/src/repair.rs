@@ -2,11 +2,11 @@
 
 use baton_core::store::{Store, StoreEvent, Ticket};
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
-use baton_proto::{Index, Payload};
+use baton_proto::{Index, Payload, union};
 
 use crate::change::Change;
 use crate::disk::Disk;
-use crate::flaws::{difference, union};
+use crate::flaws::difference;
 use crate::jobs::{Block, Task};
 use crate::layout::Owner;
 use crate::map::{Place, Slot};

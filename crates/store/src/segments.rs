@@ -53,8 +53,9 @@ pub struct SegmentRow {
 pub enum Status {
     /// It holds nothing that is needed. It is in one of the pools, unless it has been taken.
     Free { written: bool },
-    /// `first` is its first frame, or for a cold segment the last that replay could do without
-    /// back then. A head has no summary yet.
+    /// `first` is the position of its first frame. A cold segment has no frames: it is dated
+    /// just before the part of the journal that replay needs, so that it never waits for a
+    /// checkpoint. A head has no summary yet.
     Used { first: Position, summary: Option<Summary> },
 }
 

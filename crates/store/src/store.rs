@@ -164,8 +164,8 @@ impl<D: Disk> Store for LogStore<D> {
         self.committer.flushed()
     }
 
-    /// A damaged entry counts: as a target its replica would pass the damage on, in place of a write
-    /// that is then acknowledged.
+    /// A damaged entry counts: as a target its replica would pass the damage on, in place of a
+    /// write that is then acknowledged.
     fn has_lost_writes(&self) -> bool {
         self.recovery.cut_short || self.recovery.damaged_entries > 0
     }

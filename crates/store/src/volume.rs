@@ -6,12 +6,12 @@ use std::ops::Range;
 use baton_core::store::Vote;
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::Gaps;
-use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, State};
+use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, State, union};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::flaws::{Flaws, union};
+use crate::flaws::Flaws;
 use crate::layout::Location;
 use crate::map::{Base, Cache, Map, Place, Row, Slot};
 use crate::segments::{Account, Ledger};

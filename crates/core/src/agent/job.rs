@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut, Range};
 
-use baton_proto::{Blocks, Time};
+use baton_proto::{Blocks, Time, union};
 use bytes::{Bytes, BytesMut};
 use slab::Slab;
 
@@ -182,17 +182,7 @@ impl Gathered {
             Self::Nothing => Completion::Ok,
             Self::Whole(data) => Completion::Data(data),
             Self::Parts(buffer) => Completion::Data(buffer.freeze()),
-            Self::Runs(mut runs) => {
-                runs.sort_unstable_by_key(|run| run.start);
-                runs.dedup_by(|next, run| {
-                    let joins = next.start <= run.end;
-                    if joins {
-                        run.end = run.end.max(next.end);
-                    }
-                    joins
-                });
-                Completion::Allocated(runs)
-            }
+            Self::Runs(runs) => Completion::Allocated(union(runs)),
         }
     }
 }

@@ -1,4 +1,5 @@
-//! How lines open and close: dialling, accepting, greetings, and keeping one line for each party.
+//! How an endpoint's connections, its lines, open and close: dialling, accepting, greetings, and
+//! keeping one line for each party.
 
 use std::io::{self, ErrorKind};
 use std::mem;

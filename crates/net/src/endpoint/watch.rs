@@ -1,9 +1,10 @@
 //! Gives up lines that aren't getting anywhere. Only those in a handshake, or with bytes that may
 //! not have arrived, are looked at.
 //!
-//! Silence alone proves nothing, as the other process may be stopped or busy, and a new connection
-//! would not help then. But its kernel acknowledges even so. If that stops, packets are being
-//! lost, and TCP will back off until a 3 s glitch lasts 6 s; a new connection is quicker.
+//! Silence alone proves nothing: the other process may be stopped or busy, and a new connection
+//! would not help then. But its kernel still acknowledges what we send. If even that stops, packets
+//! are being lost. TCP then waits ever longer between its tries, which can turn a 3 s glitch into a
+//! 6 s stall, so it is quicker to dial again.
 
 use std::mem;
 use std::time::Duration;

@@ -1,8 +1,9 @@
 //! Where a volume's blocks are.
 //!
 //! Each extent that was ever written has a small row in memory. The row points to a page on the
-//! disk, which may be in the cache. Changes since that page was written are deltas, and need no
-//! page: of two slots for one block the higher version wins, and at a tie the later change.
+//! disk, which may be in the cache. Changes since that page was written are kept in memory as
+//! deltas, so a write never waits for a page to be read. When a delta and its page do meet, the
+//! slot with the higher version wins, and at a tie the delta.
 
 mod page;
 
@@ -133,7 +134,7 @@ impl Map {
         self.rows.get(&extent).unwrap_or(&Row::NEW)
     }
 
-    /// The highest of the extent's blocks'.
+    /// The highest version of any of the extent's blocks.
     pub fn version(&self, extent: Extent) -> Index {
         let deltas = self.deltas.get(&extent).into_iter().flatten();
         deltas.map(|delta| delta.slot.version).fold(self.row(extent).version, Index::max)
@@ -155,7 +156,7 @@ impl Map {
         self.deltas.len()
     }
 
-    /// Or else the page that must be loaded first.
+    /// All of the extent's slots, or else the page that must be loaded first.
     pub fn view<'a>(&'a self, extent: Extent, cache: &'a Cache) -> Result<View<'a>, Pointer> {
         let deltas = self.deltas.get(&extent).map_or(&[][..], Vec::as_slice);
         View::new(self.row(extent).base, deltas, cache)

@@ -1,5 +1,5 @@
-//! The layer's own operations, of which one is under way at a time. It has no clock: after a failure
-//! it waits for the store to try again.
+//! The layer's own operations, of which one is under way at a time. It has no clock: after a
+//! failure it waits for the store to try again.
 
 use std::io;
 
