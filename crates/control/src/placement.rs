@@ -53,9 +53,9 @@ impl Load {
         !self.cramped && self.fullness() < FULL
     }
 
-    /// Volumes are thin, so their sizes say little: it is their number that counts, the more the
-    /// less room is left. Use and load count in coarse steps, so that noise in the reports does
-    /// not send a run of volumes to one shard.
+    /// Volumes are thin, so their sizes say little. It is their number that counts, and each counts
+    /// for more as the shard fills up. Use and load count in coarse steps, so that noise in the
+    /// reports does not send a run of volumes to one shard.
     fn replica_cost(&self) -> u64 {
         let free_eighths = 8 - (self.fullness().min(FULL) * 8.0) as u64;
         self.weigh(self.replicas) * 4096 / free_eighths.pow(2)
@@ -130,7 +130,7 @@ impl Placer {
         Ok(shards)
     }
 
-    /// A shard that is up, to join those that a volume keeps, and is on none of the `avoided`.
+    /// A new shard for a volume that stays on the `kept` ones. It is up, and is not `avoided`.
     pub fn replacement(&mut self, kept: &[ShardId], avoided: &[ShardId]) -> Option<ShardId> {
         let known: Vec<_> = kept.iter().filter_map(|s| self.slot_of.get(s).copied()).collect();
         let near = known.iter().flat_map(|&at| self.neighbours(at)).collect();

@@ -46,8 +46,8 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Returns what the file holds, whose sockets are the first news. From then on, `wake` is called
-    /// whenever there is more for [`poll_news`](Self::poll_news).
+    /// Returns what the file holds, whose sockets are the first news. From then on, `wake` is
+    /// called whenever there is more for [`poll_news`](Self::poll_news).
     pub fn open(
         path: &Path,
         sockets: Sockets,

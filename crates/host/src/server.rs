@@ -78,7 +78,8 @@ impl Server {
     pub fn turn(&mut self) -> io::Result<()> {
         self.wait()?;
         self.endpoint.receive(baton_net::now());
-        // Read after the answers, and before the requests, so that `/targets` errs on the safe side.
+        // Read after the answers, and before the requests, so that `/targets` errs on the safe
+        // side.
         let now = baton_net::now();
         while let Some(event) = self.endpoint.poll_event() {
             self.handle_network(now, event);

@@ -78,10 +78,10 @@ pub struct Ailments {
     pub delay: Duration,
     /// The most that it writes. Writes then wait for each other.
     pub bytes_per_s: Option<u64>,
-    /// Of writes and flushes.
+    /// The share of writes and flushes that fail.
     pub failing_percent: u64,
     pub failing_reads_percent: u64,
-    /// Of reads that succeed, and have a bit wrong in every page.
+    /// The share of reads that seem to succeed, but have a bit wrong in every page.
     pub garbled_reads_percent: u64,
     /// A page that is about to be written takes no writes.
     pub has_dead_sector: bool,
@@ -98,7 +98,7 @@ pub struct Device {
     /// Finished writes that no flush has covered, with the time at which each finished.
     unflushed: Vec<(Time, Vec<(u64, Page)>)>,
     queued: Vec<(Tag, Operation)>,
-    /// By when each will finish, with when it began.
+    /// Keyed by when each operation will finish. The value has when it began.
     under_way: BTreeMap<(Time, u64), (Time, Tag, Operation)>,
     operations: u64,
     /// When it will have written all that it has been given, if its pace is limited.
@@ -153,14 +153,13 @@ impl Device {
         self.under_way.keys().next().map(|&(time, _)| time)
     }
 
-    /// It has taken all that it has been given.
+    /// Whether nothing is under way, and the latest write succeeded.
     pub fn is_at_rest(&self) -> bool {
         self.under_way.is_empty() && !self.has_failed
     }
 
     pub fn afflict(&mut self, ailments: Ailments) {
-        // Even a blank disk that is full has room for the superblocks, or no node could start on
-        // it.
+        // Even a full disk has room for the superblocks, or no node could start on a blank one.
         let used_bytes = (self.visible.0.len().max(2) * PAGE_BYTES) as u64;
         let capacity = ailments.free_bytes.map_or(CAPACITY_BYTES, |free| used_bytes + free);
         self.dead_sector = None;
@@ -296,7 +295,8 @@ impl Device {
         }
     }
 
-    /// It lies in the first write of several pages, and so not in a superblock.
+    /// The sector that dies is one of the first write that has several pages, so it is never in a
+    /// superblock.
     fn meets_dead_sector(&mut self, numbers: Range<u64>) -> bool {
         if self.ailments.has_dead_sector && numbers.end > numbers.start + 1 {
             self.dead_sector.get_or_insert(numbers.end - 1);

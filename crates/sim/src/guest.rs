@@ -32,10 +32,10 @@ pub struct Load {
     /// The most requests in a burst, and in flight.
     pub depth: u64,
     pub read_percent: u64,
-    /// Of writes.
+    /// The share of writes that are trims.
     pub trim_percent: u64,
-    /// Of all requests: those that don't keep to whole blocks, and those that may be long and fall
-    /// anywhere.
+    /// Two shares of all requests: those that don't keep to whole blocks, and those that may be
+    /// long and fall anywhere.
     pub partial_percent: u64,
     pub large_percent: u64,
     /// All other requests fall in the first block or two.

@@ -7,7 +7,7 @@ use tokio::sync::Mutex;
 
 use super::{Catalog, CatalogError, Row};
 
-/// Taken from the catalog at a time, so that the counter's key is not in every transaction.
+/// How many numbers a controller reserves at a time, so that transactions seldom touch the counter.
 const BLOCK: u64 = 1024;
 
 pub struct Counter {

@@ -13,8 +13,9 @@ use super::backend::{Backend, CatalogError, Queued, Swap, Value, answer_all, enq
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
 const CACHE_BYTES: usize = 256 << 20;
 const BATCH_MAX: usize = 1024;
-/// The disk may be a node's too. So under load a commit is followed by a rest of this many times its
-/// length, in which swaps gather to share pages and a flush. That also paces the calls behind them.
+/// The disk may be a node's too. So under load a commit is followed by a rest of this many times
+/// its length, in which swaps gather to share pages and a flush. That also paces the calls behind
+/// them.
 const REST_RATIO: u32 = 4;
 const REST_MAX: Duration = Duration::from_millis(30);
 

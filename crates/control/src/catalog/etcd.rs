@@ -1,8 +1,8 @@
 //! The catalog on etcd, for a cluster with several controllers.
 //!
 //! Concurrent gets share one etcd transaction, and so do concurrent swaps, each nested in it. A
-//! swap may reach etcd twice, the first copy at any later time. But whichever takes effect changes
-//! for good what the other expects.
+//! swap that is sent again may reach etcd twice, and its first copy may turn up much later. That is
+//! safe: whichever copy takes effect changes for good the values that the other expects.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! The catalog: typed rows over a key-value store with compare-and-swap. No I/O waits for it.
+//! The catalog: typed rows over a key-value store with compare-and-swap. No VM's I/O waits
+//! for it.
 
 mod backend;
 mod counter;
@@ -164,7 +165,7 @@ fn path<R: Row>(key: &str) -> String {
 }
 
 fn decode<R: Row>(value: &Value) -> Result<R, CatalogError> {
-    // It stops short of the stamp.
+    // Unlike `serde_json::from_slice`, this ignores what follows the JSON: the stamp.
     R::deserialize(&mut serde_json::Deserializer::from_slice(value))
         .map_err(|error| CatalogError::Unreadable { table: R::TABLE, why: error.to_string() })
 }

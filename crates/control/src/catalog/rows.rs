@@ -16,7 +16,7 @@ use super::Row;
 pub const DISKS_MAX: usize = 32;
 /// The most rows that one transaction reads, or writes.
 pub const WRITES_MAX: usize = 3 * DISKS_MAX + 8;
-/// In place of a placement's version: later than any.
+/// Stands for the version of a deleted volume's placement, and so is later than any real one.
 pub const DELETED: u64 = u64::MAX;
 /// How many changes of each kind a volume's history keeps.
 const HISTORY_SLOTS: u64 = 16;
@@ -65,14 +65,15 @@ pub struct Volume {
     pub founders: Option<[(ShardId, DiskId); REPLICAS]>,
     pub limits: Limits,
     pub attachment: Option<String>,
-    /// As of its last detachment. While it is attached the attachment counts on, so that a
-    /// migration need not write to each of its volumes.
+    /// The highest generation that it had seen when it was last detached. While it is attached,
+    /// this and `owner_changes` are kept in the attachment's row instead, so that a migration need
+    /// not write a row for each volume.
     pub highest: Generation,
     pub owner_changes: u64,
 }
 
-/// It outlives its volume: replicas are erased on the strength of `deleted`, never because the
-/// catalog knows nothing of them.
+/// The index from a volume's id to its name. The row outlives its volume: replicas are erased only
+/// because it says `deleted`, never because the catalog knows nothing of them.
 #[derive(Serialize, Deserialize)]
 pub struct VolumeName {
     pub id: VolumeId,
@@ -105,7 +106,8 @@ pub struct Move {
     pub to: Vec<ShardId>,
 }
 
-/// An event of a volume's history. Slots are reused in turn, which bounds it with no reading.
+/// An event of a volume's history. Each overwrites the oldest of a few slots, so the history stays
+/// short without ever being read and pruned.
 #[derive(Serialize, Deserialize)]
 pub struct Happening {
     pub id: VolumeId,
@@ -133,11 +135,11 @@ pub fn now_ms() -> u64 {
 pub struct Attachment {
     pub name: String,
     pub host: String,
-    /// The first is the lead.
+    /// The first is the lead volume.
     pub disks: Vec<Disk>,
     /// No generation above this one has been offered to any of the disks.
     pub highest: Generation,
-    /// From its beginning until it is finished or aborted.
+    /// The id of the migration that has been begun, and is not yet finished or aborted.
     pub migration: Option<String>,
 }
 
@@ -173,13 +175,13 @@ pub struct Migration {
     pub attachment: String,
     pub from: String,
     pub to: String,
-    /// The destination's.
+    /// The generation that is offered to the destination.
     pub generation: Generation,
-    /// The destination's, once it is ready.
+    /// The destination's NBD socket, once it is ready.
     pub socket: Option<String>,
-    /// As the source has them.
+    /// The attachment's disks, with the source's generations.
     pub disks: Vec<Disk>,
-    /// What the lead volume's log is known to have decided, which may be less than it has.
+    /// What the lead volume's log was last seen to have decided. The log may be further on.
     pub state: baton_api::MigrationState,
     pub begun_ms: u64,
 }
@@ -254,7 +256,8 @@ impl Host {
     }
 }
 
-/// Drawn anew with each change to the nodes, hosts or revocations. Controllers poll this alone.
+/// A random number that changes whenever the nodes, hosts or revocations do, so that controllers
+/// need poll only this row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterVersion(pub u64);
 

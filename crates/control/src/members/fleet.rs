@@ -12,6 +12,7 @@ use baton_proto::{Generation, Identity, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::Roster;
+use crate::catalog::rows::Node;
 use crate::failure::Failure;
 use crate::placement::{Load, Placer, Site};
 
@@ -165,13 +166,13 @@ impl Fleet {
         inner.sightings.iter().filter(|(_, s)| s.up).map(|(&shard, s)| (shard, s.clone())).collect()
     }
 
-    /// The highest id that any shard was last heard to hold.
+    /// The highest volume id in any shard's latest report.
     pub fn last_volume(&self) -> VolumeId {
         let inner = self.0.lock();
         inner.sightings.values().map(|last| last.report.last_volume).max().unwrap_or_default()
     }
 
-    /// The highest that any shard has been heard to know.
+    /// The highest generation that any shard has reported.
     pub fn last_generation(&self) -> Generation {
         self.0.lock().last_generation
     }
@@ -217,10 +218,7 @@ fn sites(roster: &Roster) -> Vec<Site> {
     nodes.retain(|node| matches!(node.mode, NodeMode::Active | NodeMode::Draining));
     nodes.retain(|node| (0..node.shard_count).all(|index| node.shards.contains_key(&index)));
     nodes.sort_by_key(|node| (node.joined_ms, &node.name));
-    let site = |node: &crate::catalog::rows::Node| Site {
-        node: node.id(),
-        rack: node.rack.clone(),
-        shards: node.shard_count,
-    };
+    let site =
+        |node: &Node| Site { node: node.id(), rack: node.rack.clone(), shards: node.shard_count };
     nodes.into_iter().map(site).collect()
 }

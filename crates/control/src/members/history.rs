@@ -1,4 +1,4 @@
-//! Changes of target, from the shards' reports into the volumes' histories.
+//! Copies each change of target that a shard reports into its volume's history.
 
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ impl Controller {
         let placed = transaction.get_each::<Placed>(&keys).await?;
         let mut happenings = Vec::new();
         for (takeover, placed) in takeovers.iter().zip(placed) {
-            // Otherwise it has been deleted, or this replica is on its way out.
+            // There is no row if the volume has been deleted, or this replica is on its way out.
             let Some(placed) = placed else { continue };
             let (node, Epoch(epoch)) = (roster.node_name(shard), takeover.epoch);
             let event =

@@ -115,6 +115,7 @@ impl Controller {
         });
     }
 
+    /// Tells a shard that has just started how far its disk was last known to have flushed.
     async fn testify(self: Arc<Self>, shard: ShardId, report: Arc<Report>) {
         if let Ok(mark) = self.marks.highest(report.disk).await {
             let witness = AdminMessage::Witness { boot: report.boot, disk: report.disk, mark };
@@ -132,7 +133,8 @@ impl Controller {
         }
         let mut transaction = self.catalog.transaction();
         let known = transaction.get::<Node>(&identity.name).await?;
-        // Its volumes' ids would be given out again, and their data shown to new owners.
+        // The catalog has forgotten this node, and so its volumes. If it were let in, their ids
+        // would be given out again, and their data shown to new owners.
         if known.is_none() && report.replicas > 0 {
             return Err(Failure::Stranger(identity.clone()));
         }
@@ -145,7 +147,8 @@ impl Controller {
         Ok(())
     }
 
-    /// Takes only a host's latest join, and at a pace, so that it can't keep the catalog busy.
+    /// Acts only on a host's latest join, and rests in between, so that no host can keep the
+    /// catalog busy by joining again and again.
     async fn follow_joins(
         self: Arc<Self>,
         host: HostId,
@@ -184,11 +187,12 @@ impl Controller {
         match self.refresh_roster().await?.hosts.get(&host) {
             Some(name) if *name == identity.name => Ok(()),
             Some(other) => Err(Failure::Collision(identity.clone(), other.clone())),
-            // Reconciling would close them all, under running VMs.
+            // The catalog knows none of its exports, and would close them all under running VMs.
             None if !exports.is_empty() => Err(Failure::Stranger(identity.clone())),
             None => {
                 let mut transaction = self.catalog.transaction();
-                // Or a late copy of this commit would put back an old version of the roster.
+                // This read makes the commit conditional. Without it, a late copy of the commit
+                // could put back an old version of the roster.
                 transaction.get::<Host>(&identity.name).await?;
                 transaction.put(&Host { name: identity.name.clone() });
                 self.commit_roster(transaction).await.map(drop)

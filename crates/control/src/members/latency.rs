@@ -9,9 +9,9 @@ use baton_proto::admin::Latencies;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 
-/// A busy host's next report comes sooner than this, and an idle one's never.
+/// A report counts for this long. A busy host sends another before then, and an idle one none.
 const FRESH_FOR: Duration = Duration::from_secs(2);
-/// More times than an agent tells apart.
+/// An honest agent's histogram has fewer buckets than this.
 const TIMES_MAX: usize = 1024;
 const DIGITS: u8 = 2;
 

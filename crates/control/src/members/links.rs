@@ -42,7 +42,7 @@ pub struct Links {
 
 struct Calls {
     waiting: HashMap<u64, oneshot::Sender<Message>>,
-    /// When the member was first called, of the calls since it was last heard.
+    /// When the first call was made since the member last said anything.
     unheard_since: Option<Instant>,
     pinged: Instant,
 }
@@ -152,7 +152,7 @@ impl Links {
         }
     }
 
-    /// Makes sure that a live shard has something to answer at once.
+    /// Pings a shard that owes an answer, to tell one that is slow from one that is gone.
     fn probe(&self, party: Party) {
         if let Some(calls) = self.up.lock().get_mut(&party)
             && matches!(party, Party::Shard(_))

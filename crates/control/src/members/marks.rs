@@ -31,7 +31,8 @@ impl Marks {
         }
     }
 
-    /// No lower than any mark that any controller has saved, so it fails if the catalog does.
+    /// The answer must be no lower than any mark that any controller has saved. So without the
+    /// catalog there is no answer.
     pub async fn highest(&self, disk: DiskId) -> Result<Option<Mark>, CatalogError> {
         let saved = self.catalog.get::<Witnessed>(&disk.to_string()).await?.map(|row| row.mark);
         let seen = self.seen.lock().get(&disk).map(|seen| seen.mark);
@@ -54,7 +55,7 @@ impl Marks {
                 transaction.put(&Witnessed { disk, mark });
             }
         }
-        // Every controller hears of each mark, and saved ones only rise.
+        // Every controller hears of each mark, so another may have saved them all already.
         if transaction.has_writes() {
             transaction.commit().await?;
         }

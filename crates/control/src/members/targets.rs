@@ -74,7 +74,8 @@ impl Targets {
         }
     }
 
-    /// The route that the replicas know. Calls for one volume share one search.
+    /// The target and its epoch, as the replicas know them. `seen` is the latest epoch that the
+    /// caller has heard of. Calls for one volume share one search.
     pub async fn locate(&self, volume: &Volume, seen: Epoch) -> Result<(ShardId, Epoch)> {
         let search = {
             let mut locating = self.locating.lock();
@@ -112,7 +113,8 @@ impl Targets {
                 let reply = self.links.request(shard, volume.id, Op::Locate, false).await;
                 let route = reply.and_then(|reply| Some((reply.target?, reply.epoch)));
                 latest = latest.into_iter().chain(route).max_by_key(|&(_, epoch)| epoch);
-                // Either this replica is behind the host, or the host's report is false.
+                // If its epoch is lower, either this replica is behind the host that asked, or the
+                // host's report is false. So the other replicas are asked too.
                 if latest.is_some_and(|(_, epoch)| epoch >= seen) {
                     break;
                 }

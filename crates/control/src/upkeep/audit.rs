@@ -91,7 +91,8 @@ impl Controller {
         Ok(is_clean)
     }
 
-    /// If the volume has been deleted, or is whole without this shard: under which placement.
+    /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
+    /// returns the version of the placement that shows it.
     async fn leftover_as_of(&self, id: VolumeId, shard: ShardId) -> Result<Option<u64>> {
         let name = match self.catalog.get::<VolumeName>(&id.to_string()).await? {
             Some(VolumeName { deleted: false, name, .. }) => name,

@@ -15,9 +15,9 @@ use crate::failure::Result;
 use crate::placement::Load;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
-/// Each costs the shard an election, so a few at a time keep its other volumes' I/O flowing.
+/// Each hand-over costs an election. With only a few at a time, the shard's other I/O flows on.
 const HANDOVERS_AT_ONCE: usize = 16;
-/// Long enough for the last handover to show in the smoothed loads.
+/// Long enough for the last hand-over to show in the smoothed loads.
 const BALANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// A target that was moved for balance stays for this long, whatever the loads do.
 const COOL_DOWN: Duration = Duration::from_secs(30 * 60);
@@ -35,7 +35,7 @@ impl Controller {
         }
     }
 
-    /// A replica that is not the target just answers with the route.
+    /// Asks each of the shard's replicas to hand over. Those that aren't targets just say so.
     async fn drain(&self, shard: ShardId) -> Result<()> {
         let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
         for some in placed.chunks(HANDOVERS_AT_ONCE) {
@@ -88,7 +88,7 @@ impl Controller {
         Ok(())
     }
 
-    /// Of the shards that are up, on nodes that are active.
+    /// The load of each shard that is up, on a node that is active.
     pub(super) fn loads(&self) -> HashMap<ShardId, Load> {
         let roster = self.fleet.roster();
         let active =

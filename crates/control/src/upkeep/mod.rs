@@ -1,7 +1,7 @@
 //! What controllers do unasked.
 //!
-//! Every controller sweeps up unfinished work. One at a time, the steward, also repairs, drains,
-//! balances and audits. That only keeps the pace: two stewards at once would do no harm.
+//! Every controller sweeps up unfinished work. One of them, the steward, also repairs, drains,
+//! balances and audits. Having only one merely limits the pace: two at once would do no harm.
 
 mod audit;
 mod balance;

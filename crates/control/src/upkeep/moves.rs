@@ -55,12 +55,30 @@ impl Controller {
     /// Returns how many moves are under way. `cursors` holds how far each shard's volumes have
     /// been looked through, so that those which can't move do not hold up the rest.
     async fn move_round(&self, cursors: &mut HashMap<ShardId, String>) -> Result<usize> {
+        let moves = self.advance_moves().await?;
+        let plans = self.plan_moves(&moves, cursors).await?;
+        let starts: Vec<_> = plans.iter().map(|plan| self.start_move(plan)).collect();
+        let started =
+            join_all(starts).await.into_iter().filter(|started| *started == Ok(true)).count();
+        self.complete_removals().await?;
+        Ok(moves.len() + started)
+    }
+
+    /// Returns the moves that are still under way.
+    async fn advance_moves(&self) -> Result<Vec<Move>> {
         let moves = self.catalog.all::<Move>("").await?;
         let advances: Vec<_> = moves.iter().map(|one| self.advance_move(one)).collect();
         let done = join_all(advances).await;
-        let moves = moves.into_iter().zip(done).filter(|(_, done)| *done != Ok(true));
-        let moves: Vec<_> = moves.map(|(one, _)| one).collect();
+        let unfinished = moves.into_iter().zip(done).filter(|(_, done)| *done != Ok(true));
+        Ok(unfinished.map(|(one, _)| one).collect())
+    }
 
+    /// Picks the moves to start, beside the `moves` that are under way.
+    async fn plan_moves(
+        &self,
+        moves: &[Move],
+        cursors: &mut HashMap<ShardId, String>,
+    ) -> Result<Vec<Plan>> {
         let mut arriving = HashMap::<ShardId, usize>::new();
         moves.iter().flat_map(|one| &one.to).for_each(|&to| *arriving.entry(to).or_default() += 1);
         let mut plans: Vec<Plan> = Vec::new();
@@ -73,11 +91,7 @@ impl Controller {
                 }
             }
         }
-        let starts: Vec<_> = plans.iter().map(|plan| self.start_move(plan)).collect();
-        let started =
-            join_all(starts).await.into_iter().filter(|started| *started == Ok(true)).count();
-        self.complete_removals().await?;
-        Ok(moves.len() + started)
+        Ok(plans)
     }
 
     async fn next_candidates(
@@ -167,7 +181,7 @@ impl Controller {
         let described = self.targets.describe(&volume).await?;
         let description = &described.description;
         let is_due = match cause {
-            // It may be only this controller that has lost it.
+            // Perhaps only this controller has lost touch with the shard, so the target must agree.
             Cause::Lost => description.replicas.iter().all(|(member, condition)| {
                 member.shard != placed.shard || *condition == Condition::Unreachable
             }),
@@ -210,7 +224,7 @@ impl Controller {
         Ok(true)
     }
 
-    /// Whether the move is over.
+    /// Takes the move a step further, and says whether it is over.
     async fn advance_move(&self, one: &Move) -> Result<bool> {
         let mut transaction = self.catalog.transaction();
         let volume =

@@ -14,7 +14,7 @@ const BEAT_INTERVAL: Duration = Duration::from_secs(2);
 const TERM: Duration = Duration::from_secs(8);
 
 impl Controller {
-    /// For a controller that is the only one.
+    /// Does the steward's rounds for ever. A lone controller calls this without standing first.
     pub async fn act_as_steward(self: Arc<Self>) {
         self.metrics.steward.set(1);
         tokio::join!(

@@ -11,6 +11,7 @@ pub use history::{Author, Fate, History, Operation};
 pub use sectors::{SECTOR_BYTES, origin, stamped};
 pub use wiretap::{Wiretap, is_promise};
 
+/// P1 to P7 are as in `docs/PROMISES.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// P1 and P3. A guest can't tell a lost write from a stale read.

@@ -27,7 +27,7 @@ pub enum Response {
 pub struct Calls {
     shards: Vec<ShardId>,
     last_tag: u64,
-    /// Each with when to send it next.
+    /// The unanswered calls, each with when to send it next.
     pending: BTreeMap<u64, (Call, Time)>,
     responses: BTreeMap<u64, Response>,
     /// Each volume's likeliest target.

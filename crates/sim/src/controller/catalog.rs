@@ -21,7 +21,7 @@ pub struct Catalog {
 
 pub struct Volume {
     pub size_blocks: u64,
-    /// It is larger while the replicas have yet to hear of it.
+    /// The size asked for, which the replicas may have yet to hear of.
     pub wanted_blocks: u64,
     pub limits: Limits,
     pub placement: Placement,
@@ -36,7 +36,7 @@ pub struct Vm {
     pub volumes: Vec<VolumeId>,
     pub home: Option<Grant>,
     pub moving: Option<Move>,
-    /// All that it has been given. A late call may have had a host export any of them again.
+    /// Every grant that the VM has had. A late call may have had a host export any of them again.
     pub grants: Vec<Grant>,
     /// Its volumes are to be deleted.
     pub is_doomed: bool,

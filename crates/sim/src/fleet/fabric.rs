@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::dice::{Dice, ms};
 use crate::network::{Input, Pid};
 
-/// The lower one first.
+/// The two ends of a connection, the lower one first.
 type Pair = (Pid, Pid);
 
 pub struct Fabric {

@@ -59,7 +59,7 @@ pub struct World {
     network: Network,
     next_tick: Time,
     load: Load,
-    /// Each with when it ends.
+    /// The faults in force, each with when it ends.
     faults: Vec<(Time, Fault)>,
     losses: Losses,
     logbook: Logbook,

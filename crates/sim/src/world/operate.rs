@@ -189,7 +189,7 @@ impl World {
         self.wiretap.targets(volume).into_iter().map(|(_, shard)| pid_of(shard)).collect()
     }
 
-    /// The latest that any running node has.
+    /// The volume's state, from whichever running node has the latest.
     pub fn state(&self, volume: VolumeId) -> Option<&State> {
         let states = self.nodes.iter().filter_map(|node| node.store()?.state(volume));
         states.max_by_key(|state| state.applied.index)
@@ -206,7 +206,7 @@ impl World {
         std::mem::take(&mut self.logbook.longest_stall).max(waiting)
     }
 
-    /// Of the requests answered since this was last asked.
+    /// What each request took, of those answered since the last call.
     pub fn take_latencies(&mut self) -> Vec<(VolumeId, Duration)> {
         self.logbook.latencies.replace(Vec::new()).unwrap_or_default()
     }
