@@ -20,6 +20,7 @@ code was written.
 
 - [The store's layout](store-layout.md): one journal, and data written once.
 - [Write once, or write back](write-once-or-write-back.md): the other side, built to check that choice.
+- [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
 - [The cleaner](store-cleaner.md): what taking space back costs.
 - [Stocking room](stocking-room.md): where the time goes in a drain, and what was done about it.
 - [Young segments](young-segments.md): what the disk does under a long load, and a journal that goes round a ring.

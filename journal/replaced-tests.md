@@ -49,6 +49,7 @@ its faults, and demands every answer within 2 s of the node's return. The other 
 demands ENOSPC within 10 s. Both are sound, but **together they are not as strict**. Run again, the old
 story had no answer of any kind for 30 s, under all eight seeds. Nor is its demand impossible: a disk
 could keep room for such writes. So the promise was narrowed, in PROMISES.md, and the system not mended.
+It has been [since](bad-disks.md), and the test is back under its name, with more cases.
 
 The rest are as strict as before:
 

@@ -96,14 +96,13 @@ whole, and putting a recycled segment at the far end of the pool.
 
 ### Seen in the store, and left
 
-Only the first was seen in a run; the rest come from reading.
+Only the first was seen in a run; the rest come from reading. [bad-disks.md](bad-disks.md) has those that
+were mended since.
 
 - The unwritten parts of the journal's head, its next segment and the cold head count both as the
   store's and as free on the device. Where the device is the limit, capacity wobbles by a segment or
-  two. That is most of the margin behind `Exhausted`, and shards that share a device each count on the
-  same free space. After a restart, segments discarded since the checkpoint count twice too.
-- A write that fails is retried in the same place for ever. So a device that is truly full, or has a
-  sector that takes no writes, stops the shard's commits, and with them the freeing of segments.
+  two. That is the margin behind `Exhausted`. Shards that share a device each count on the same free
+  space, but each has its own stand-ins.
 - An unreadable header, last commit or unapplied write fails opening with an I/O error, and the operator
   must set the folder aside. Going on without it would give up writes for an error that may pass.
 - Unapplied writes don't count as live, so more than a checkpoint interval of them would be moved

@@ -12,7 +12,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Patch, Want};
 use baton_proto::{Blocks, Payload, VolumeId, checksum};
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::change::Change;
 use crate::disk::Disk;
@@ -33,6 +33,8 @@ pub type FetchId = u64;
 pub struct Jobs {
     /// By the page that they wait for.
     waiting: FxHashMap<Pointer, Vec<Job>>,
+    /// Those pages that have failed their checksum once, and are being read again.
+    suspect: FxHashSet<Pointer>,
     fetches: FxHashMap<FetchId, Fetch>,
     next_fetch: FetchId,
 }
@@ -96,11 +98,12 @@ pub struct Block {
     pub slot: Slot,
     pub data: Option<Bytes>,
     pub is_unreadable: bool,
+    pub is_read_again: bool,
 }
 
 impl Block {
     pub fn new((number, slot): (u8, Slot)) -> Self {
-        Self { number, slot, data: None, is_unreadable: false }
+        Self { number, slot, data: None, is_unreadable: false, is_read_again: false }
     }
 
     /// What marks it as damaged, if what was read of it fails its checksum.
@@ -163,20 +166,27 @@ impl<D: Disk> LogStore<D> {
         if waiting.len() == 1 {
             match self.journal.unwritten(pointer.location) {
                 Some(data) => self.take_page(pointer, Some(data)),
-                None => {
-                    self.io.read(Purpose::Page(pointer), Urgency::Foreground, pointer.location, 1)
-                }
+                None => self.read_page(pointer),
             }
         }
     }
 
+    fn read_page(&mut self, pointer: Pointer) {
+        self.io.read(Purpose::Page(pointer), Urgency::Foreground, pointer.location, 1);
+    }
+
     pub(crate) fn take_page(&mut self, pointer: Pointer, data: Option<Bytes>) {
+        let is_wrong = data.as_ref().is_some_and(|data| checksum(data) != pointer.sum);
+        if !self.jobs.suspect.remove(&pointer) && is_wrong {
+            self.jobs.suspect.insert(pointer);
+            return self.read_page(pointer);
+        }
         let jobs = self.jobs.waiting.remove(&pointer).expect("a page is read for a job");
         let owner = jobs[0].owner;
         if self.tables.page_of(owner) == Some(pointer) {
             match data {
                 // Copied, because a read's buffer is twice the size.
-                Some(data) if checksum(&data) == pointer.sum => {
+                Some(data) if !is_wrong => {
                     self.tables.admit(owner, pointer, Page(data.to_vec().into()));
                 }
                 Some(_) => {
@@ -229,7 +239,11 @@ impl<D: Disk> LogStore<D> {
                 .cleaner
                 .copy_of(location)
                 .filter(|_| matches!(task, Task::Evacuate(..)));
-            if let Some(data) = copied.or_else(|| self.journal.unwritten(location)) {
+            copied.into_iter().for_each(|data| block.fill(data));
+            if block.data.is_some() {
+                continue;
+            }
+            if let Some(data) = self.journal.unwritten(location) {
                 block.fill(data);
             } else if let Some((first, start, count)) = runs.last_mut()
                 && (*first + *count, *start + *count as u64) == (at, location)
@@ -260,21 +274,17 @@ impl<D: Disk> LogStore<D> {
 
     pub(crate) fn take_blocks(&mut self, id: FetchId, run: Range<usize>, data: Option<Bytes>) {
         let mut fetch = self.jobs.fetches.remove(&id).expect("blocks are read for a fetch");
-        match data {
-            Some(data) => {
-                for (block, chunk) in fetch.blocks[run].iter_mut().zip(data.chunks(BLOCK_BYTES)) {
-                    block.fill(data.slice_ref(chunk));
-                }
-            }
-            None if run.len() == 1 => fetch.blocks[run.start].is_unreadable = true,
-            // One bad sector fails the whole read, so each block is tried by itself.
-            None => {
-                fetch.reads += run.len();
-                for at in run {
-                    let pointer = fetch.blocks[at].slot.pointer().expect("it has been read from");
-                    let purpose = Purpose::Blocks(id, at, at + 1);
-                    self.io.read(purpose, fetch.task.urgency(), pointer.location, 1);
-                }
+        let mut chunks =
+            data.iter().flat_map(|data| data.chunks(BLOCK_BYTES).map(|c| data.slice_ref(c)));
+        for at in run {
+            let block = &mut fetch.blocks[at];
+            chunks.next().into_iter().for_each(|chunk| block.fill(chunk));
+            block.is_unreadable = data.is_none();
+            // One bad sector fails a whole read, and bits can flip on their way from the disk.
+            if block.data.is_none() && !std::mem::replace(&mut block.is_read_again, true) {
+                let location = block.slot.pointer().expect("it has been read from").location;
+                self.io.read(Purpose::Blocks(id, at, at + 1), fetch.task.urgency(), location, 1);
+                fetch.reads += 1;
             }
         }
         fetch.reads -= 1;

@@ -35,6 +35,8 @@ pub struct MemoryDisk {
     pub unreadable: Option<u64>,
     /// And writes that cover this one.
     pub unwritable: Option<u64>,
+    /// The next read of this block has a bit wrong.
+    pub misread: Option<u64>,
     under_way: Vec<(Tag, Operation)>,
     random: Pcg64,
 }
@@ -66,6 +68,7 @@ impl MemoryDisk {
             stuck_at: None,
             unreadable: None,
             unwritable: None,
+            misread: None,
             under_way: Vec::new(),
             random: Pcg64::seed_from_u64(seed),
         }
@@ -129,6 +132,7 @@ impl MemoryDisk {
             Operation::Read { buffer, .. } => {
                 for (number, chunk) in numbers.zip(buffer.chunks_mut(BLOCK_BYTES)) {
                     chunk.copy_from_slice(blocks.get(&number).map_or(&[0; BLOCK_BYTES], |b| &**b));
+                    chunk[0] ^= u8::from(self.misread.take_if(|bad| *bad == number).is_some());
                 }
             }
             Operation::Write { buffer, durable, .. } => {

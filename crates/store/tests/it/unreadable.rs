@@ -8,6 +8,7 @@ use baton_proto::peer::{Content, Want};
 
 use crate::damage::{FIRST, SECOND, VOLUME};
 use crate::damage::{find_page, pass_a_checkpoint, repair, with_two_writes};
+use crate::memory_disk::MemoryDisk;
 use crate::rig::{Rig, block, payload};
 
 fn with_unreadable_block() -> Rig {
@@ -83,4 +84,20 @@ fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unread
     assert_eq!((patch.applied, patch.blocks.len()), (0, 0));
     rig.turn(Duration::from_secs(31));
     assert_eq!(rig.gather(VOLUME, want).blocks[0].content, Content::Damaged);
+}
+
+#[test]
+fn one_read_that_comes_back_wrong_costs_no_copy() {
+    let data = |disk: &MemoryDisk| disk.find(&block(11))[0];
+    for place in [data, |disk: &MemoryDisk| find_page(disk, 10)] {
+        for meet_it in [churn, |rig: &mut Rig| drop(rig.read(VOLUME, FIRST))] {
+            let mut rig = with_two_writes();
+            pass_a_checkpoint(&mut rig);
+            let mut rig = rig.lose_power();
+            rig.store.disk_mut().misread = Some(place(rig.store.disk()));
+            meet_it(&mut rig);
+            assert_eq!(rig.store.disk().misread, None);
+            assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+        }
+    }
 }
