@@ -65,8 +65,6 @@ pub fn run(config: Config) -> Result<(), Error> {
     let cluster = credentials.cluster().to_string();
     let _claimed = DataFolder::claim(&config.data, &cluster, &config.name, FORMAT_VERSION)?;
     let mut server = Server::new(&config, &credentials)?;
-    // This thread alone, and only if it may. Each wait for a core is in some VM's latency.
-    let _ = rustix::process::nice(-10);
     baton_daemon::announce_start();
     loop {
         server.turn()?;
