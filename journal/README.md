@@ -27,6 +27,7 @@ code was written.
 - [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.
+- [One link that is too small](narrow-links.md): third copies make way, and a slow peer is given longer.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.

@@ -35,3 +35,18 @@ A follower applies an entry only when it hears that it is committed. One that ha
 entry, and then gets a snapshot, would drop that entry with the rest of its log: one of only two
 copies. So the state remembers where each recent epoch began, and the follower first applies every
 entry that the snapshot shows to be committed.
+
+## Under hot writes
+
+The independent check saw catch-ups of 40 to 87 s. Repair's pace of 32 MiB/s was divided by up to six
+once flushes took over half a millisecond, which under load they nearly always do. So it was slowest
+just when there was most to fetch. That rule dated from before lanes and the pauses for bulk writers,
+which now keep a busy disk from tipping over. A catch-up now has a rebuild's pace, and slows only while the
+link from its source has a queue. In the simulator, on disks that flush in 3 ms, 120 MiB was not fetched
+within 6 s before, and is now. What this costs the other volumes was not measured; a rebuild at the same
+pace costs them 1.4 times their p99.
+
+The check also saw `baton status` list nothing as degraded for 16 s, at the end of which a volume was.
+We could not tell from its record what had happened, but found a way for it to: a follower counted as
+current however far behind it was, for as long as the target's memory held what it lacked. Now one that
+takes over 3 s to get an entry does not.

@@ -96,7 +96,7 @@ stalls are still theirs.
 **Catching up is slow under hot writes.** After 11 s away, a node's volumes of 48 MiB took up to 40 s to
 be current. On separate machines one was still catching up 87 s after its node was back, and for part
 of that time `baton status` listed nothing as degraded. No promise sets a time, but a second fault
-meanwhile finds one copy fewer. This is not fixed.
+meanwhile finds one copy fewer. [Both have been worked on since](catch-up-by-version.md#under-hot-writes).
 
 **Not covered:** scale, overload that lasts, full disks, a drive's volatile cache, etcd, and the rest of
 the list in the check's README. The judge also still fails the EIO that the promises now allow for a

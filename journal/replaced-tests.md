@@ -84,3 +84,14 @@ answered the write that the inquiry asked about, which has the same tag and was 
 epoch served anyone. The wiretap had let the inquiry take the write's place, and so also skipped its
 checks of that write's entry. It now ignores inquiries. The seed is kept.
 Someone who did not write it checked the trace and the change, and agreed.
+
+**A third replica's small link.** `a_third_replicas_small_link_sets_the_pace_and_degrades_nothing` demanded
+what [is no longer wanted](narrow-links.md). `a_third_replicas_small_link_does_not_set_the_pace` has its fault,
+load and limits on waits, resends and targets. It demands 150 and 375% of the link where that demanded 90,
+and a catch-up within 10 s where that demanded no snapshot. `links_that_are_all_too_small_set_the_pace_and_degrade_nothing`
+keeps every old assertion, with all three links small. The unit test of late echoes now waits out the
+leeway that they earn before it demands a loss.
+
+**A flood of claims.** `a_flood_of_claims_is_pushed_back` demanded that a stranger's flood make the shard stop
+reading its hosts, which was [a bug](review.md). The same flood must now take less memory than that, and leave it
+reading. The old demand is kept for a flood from the volume's owner.

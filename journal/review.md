@@ -66,12 +66,15 @@ was seen to fail without its fix.
 4. **Writes of 1 MiB got one answer a second** while bulk writers paused, not the promised four. See
    [saturation.md](saturation.md).
 
-Seen by reading, and left:
+Three more were left at first. Each now has a test that failed before its fix.
 
-- Held reads still take room in their disk's window, so 512 KiB of them stop it, or less if it was narrow.
-- A copy that is dropped for its original leaves that with an old tag. If the answer is then not final,
-  the host ignores it, and finds out only by its next `Inquire`, a second later.
-- A stranger's queries still count against the shard's memory until they are confirmed.
+5. **Held reads took room in their disk's window,** so 512 KiB of them stopped it. After 4 s they take none.
+6. **A copy that was dropped for its original left that with an old tag.** If the answer was then not
+   final, the host ignored it, and found out only by its next `Inquire`, a second later. The target now
+   turns away the last such copy too.
+7. **A stranger's reads counted against the shard's memory** at their full size until they were confirmed,
+   so 128 of them shut out every host for a round trip. They now count only as refusals, and a flood of
+   those is dropped once half of the memory is taken.
 
 ## The store
 

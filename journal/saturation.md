@@ -31,7 +31,7 @@ payload to send by itself, so resent appends count too. Snapshots carry no data.
 a lane; they keep their own pace.
 
 A majority goes ahead of a third replica for half a second, and then its volumes slow to that replica's
-pace. A disk eight times slower than the rest is still left behind.
+pace ([no longer always](narrow-links.md)). A disk eight times slower than the rest is still left behind.
 
 | Simulated, 10 MB/s | Before, at 2 × | 2 × | 5 × |
 | --- | --- | --- | --- |
@@ -120,11 +120,11 @@ against 143, though each pair finished its backlog in the same time.
 
 ## Left
 
-- **A full link is shared by connection, not by volume.** So the busiest connection takes all of the
-  shortfall. By our reading that is the one volume above, at 10.5 s. The receiver would have to deal out
-  the link.
-- **A third replica's bad link now slows its volumes,** where it used to be left behind and repaired.
-  `baton_node_jammed_lanes` shows it. Draining that node is the cure.
+- **A full link** was shared by connection, and a third replica's slowed its volumes. Both are taken up in
+  [narrow-links.md](narrow-links.md).
+- **Deep queues of large writes** wait 4 s before they are urged on, and up to 6.8 s in all. We tried 2 s
+  for every write. The small writes' median on disks that are just too slow went from 27 to 37 ms, and
+  their p99 from 78 to 104, so it stays.
 - **Rebuilds.** Patches are now spread out, at most one in 8 ms, but each is still a whole extent. Our one
   pair of runs was too noisy to show a gain (38 ms after, 26 before, 18 calm).
 - **CPU.** The simulator has no scenario of twice the load that a core can carry. With the whole of

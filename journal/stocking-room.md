@@ -69,7 +69,8 @@ busy disk over. The first version did that to rebuilds too. On a loaded machine 
 `a_node_that_returns_with_an_empty_disk_can_stand_in_for_another` then failed: five seconds were no
 longer enough, and the second node was lost before the first could vote. A replica that only catches
 up already counts toward a majority; one that is being rebuilt doesn't, so its delay is a risk.
-Rebuilds now keep their full pace, and get their first second of it at once.
+Rebuilds now keep their full pace, and get their first second of it at once. (So does every repair
+[since](catch-up-by-version.md#under-hot-writes).)
 
 That was half of it. With every disk 20 ms slow, two volumes of 32 were still late: the reads that
 gather a patch counted as background, four at a time, and a scattered extent needs dozens. They no

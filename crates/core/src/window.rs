@@ -39,6 +39,10 @@ impl Window {
         self.bytes = self.bounds.resting_bytes;
     }
 
+    pub fn widen_to(&mut self, bytes: usize) {
+        self.bytes = bytes.clamp(self.bytes, self.bounds.most_bytes);
+    }
+
     /// Takes in the answer to `bytes`, which were among the `unanswered_bytes`.
     pub fn hear(&mut self, now: Time, sent_at: Time, bytes: usize, unanswered_bytes: usize) {
         let Bounds { least_bytes, resting_bytes, most_bytes, late_after } = self.bounds;

@@ -140,7 +140,7 @@ const GAUGES: &[Metric] = &[
     ("out_of_space", "1 while writes are refused", |r| (r.health.space != Space::Ample).into()),
     ("flush_seconds", "What a flush has lately taken", |r| f64::from(r.health.flush_us) / 1e6),
     ("pushing_back", "1 while hosts' requests are left unread", |r| r.pushes_back.into()),
-    ("jammed_lanes", "Peers whose link or disk is setting the pace", |r| r.jammed_lanes as f64),
+    ("jammed_lanes", "Peers whose link or disk can't keep up", |r| r.jammed_lanes as f64),
     ("bulk_pause_seconds", "What bulk writers wait between writes", |r| r.bulk_pause.as_secs_f64()),
     ("connections", "Connections that are up", |r| r.connections as f64),
     ("controller_connected", "1 while a controller is in touch", |r| r.has_controller.into()),

@@ -45,6 +45,8 @@ pub struct Echo {
     pub boot: BootId,
     pub disk: DiskId,
     pub sent: Time,
+    /// When that beat arrived, on the clock of the one who echoes it.
+    pub arrived: Time,
     /// The highest mark witnessed on that disk.
     pub mark: Option<Mark>,
 }

@@ -40,6 +40,8 @@ pub struct Courier<T> {
     /// In order of their numbers.
     flights: VecDeque<Flight<T>>,
     flight_bytes: usize,
+    /// Of those, the reads that wait for a replica, and so take no room in the window.
+    held_bytes: usize,
     window: Window,
     is_overdue: bool,
     next_number: u64,
@@ -64,6 +66,7 @@ impl<T> Courier<T> {
             route,
             flights: VecDeque::new(),
             flight_bytes: 0,
+            held_bytes: 0,
             window: Window::new(FLIGHT_WINDOW),
             is_overdue: false,
             next_number: first,
@@ -79,7 +82,12 @@ impl<T> Courier<T> {
     }
 
     pub fn has_room(&self) -> bool {
-        self.flights.len() < FLIGHTS_MIN || (self.flight_bytes as u64) < self.window_bytes()
+        self.flights.len() < FLIGHTS_MIN
+            || (self.flight_bytes as u64) < self.window_bytes() + self.held_bytes()
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes as u64
     }
 
     /// It closes as soon as an answer is overdue, since that answer may be seconds in coming.
@@ -112,7 +120,7 @@ impl<T> Courier<T> {
         }
         if let Some(leg) = leg {
             self.send_unsent(cx, leg);
-            self.is_overdue = self.front_is_overdue(cx.now);
+            self.weigh_waits(cx.now);
             if cx.now - self.oldest.1.max(self.round_began_at) >= PATIENCE {
                 self.oldest.1 = cx.now;
                 self.inquire(cx, leg);
@@ -147,7 +155,7 @@ impl<T> Courier<T> {
         let Flight { op, sent_at, .. } = &self.flights[position];
         self.window.hear(now, self.round_began_at.max(*sent_at), weight(op), self.flight_bytes);
         let flight = self.remove(position);
-        self.is_overdue = self.front_is_overdue(now);
+        self.weigh_waits(now);
         Some(flight)
     }
 
@@ -174,12 +182,16 @@ impl<T> Courier<T> {
         self.flights.shrink_to_fit();
     }
 
-    fn front_is_overdue(&self, now: Time) -> bool {
-        let sent = self.flights.front().filter(|flight| flight.number < self.unsent);
-        sent.is_some_and(|flight| {
+    fn weigh_waits(&mut self, now: Time) {
+        (self.held_bytes, self.is_overdue) = (0, false);
+        for flight in self.flights.iter().take_while(|flight| flight.number < self.unsent) {
             let waited = now - flight.sent_at;
-            waited > FLIGHT_WINDOW.late_after && (flight.is_record() || waited < READ_QUEUES_FOR)
-        })
+            if flight.is_record() || waited < READ_QUEUES_FOR {
+                self.is_overdue = waited > FLIGHT_WINDOW.late_after;
+                break;
+            }
+            self.held_bytes += weight(&flight.op);
+        }
     }
 
     /// A read may be held for as long as a replica is away, and must not hide a loss behind it.

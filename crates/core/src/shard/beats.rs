@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::Shard;
 use super::identity::Witness;
+use super::peers::Heard;
 use super::replica::Replica;
 use super::tuning::{HAND_OVERS_PER_BEAT, SLOW_FLUSH_US, SLOW_FOR};
 use crate::store::Store;
@@ -79,9 +80,9 @@ impl<S: Store + 'static> Shard<S> {
             boot: cx.identity.boot,
             disk: cx.disk(),
             sent: cx.now,
-            echo: peer.to_echo.map(|(life, sent)| {
+            echo: peer.to_echo.map(|Heard { life, sent, arrived }| {
                 let mark = cx.identity.testimony(life.disk);
-                Echo { boot: life.boot, disk: life.disk, sent, mark }
+                Echo { boot: life.boot, disk: life.disk, sent, arrived, mark }
             }),
             mark: peer
                 .life
@@ -98,7 +99,7 @@ impl<S: Store + 'static> Shard<S> {
             cx.identity.witness(beat.disk, mark);
         }
         let echo = beat.echo.as_ref().filter(|e| (e.boot, e.disk) == (cx.identity.boot, cx.disk()));
-        let wants_echo = cx.peers.hear(cx.now, from, beat, echo.map(|echo| echo.sent));
+        let wants_echo = cx.peers.hear(cx.now, from, beat, echo);
         if let Some(echo) = echo {
             self.hear_witness(Witness::Peer(beat.disk), echo.mark);
         }

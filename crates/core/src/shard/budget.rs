@@ -7,12 +7,12 @@ use baton_proto::peer::Health;
 use baton_proto::{Position, ShardId, Time, VolumeId};
 
 use super::bulk::BulkPace;
-use super::lane::Lane;
+use super::lane::{Lane, Need};
 use super::lanes::Lanes;
 use super::peers::{Peers, is_far_slower};
 use super::tuning::{
-    EASY_FLUSH_US, Memory, PATCH_OVERHEAD_BYTES, REBUILD_HEAD_START, REPAIR_BYTES_PER_S,
-    REPAIR_PEAK_BYTES_PER_S, REPAIRS_AT_ONCE, SHARED_FOR, STRAIN_MAX,
+    Memory, PATCH_OVERHEAD_BYTES, REPAIR_BYTES_PER_S, REPAIR_HEAD_START, REPAIR_PEAK_BYTES_PER_S,
+    REPAIRS_AT_ONCE, SHARED_FOR,
 };
 
 pub struct Budget {
@@ -29,6 +29,8 @@ pub struct Budget {
     pub bulk: BulkPace,
     /// Some lane is, as of the last beat.
     pub is_strained: bool,
+    /// Some peer has a jammed lane or a crowded link, as of the last beat.
+    pub has_narrow_peer: bool,
     /// How many more targets may hand over of their own accord before the next beat.
     pub hand_overs: u32,
     last_written: VolumeId,
@@ -48,6 +50,7 @@ impl Budget {
             lanes: Lanes::new(memory.peer_window()),
             bulk: BulkPace::default(),
             is_strained: false,
+            has_narrow_peer: false,
             hand_overs: 0,
             last_written: VolumeId::default(),
             written_at: Time(0),
@@ -62,12 +65,13 @@ impl Budget {
         self.own_lane.tick(now);
         self.lanes.tick(now, peers);
         self.is_strained = self.own_lane.is_strained() || self.lanes.iter().any(Lane::is_strained);
+        self.has_narrow_peer = self.lanes.iter().any(Lane::is_jammed) || peers.is_any_crowded();
         self.bulk.tick(now, usual.flush_us, self.is_strained);
     }
 
     pub fn has_log_room(&self) -> bool {
         self.log_bytes < self.memory.target_log_bytes
-            && (self.own_lane.has_room() || self.is_outrun)
+            && (self.own_lane.has_room(Need::Pressing) || self.is_outrun)
     }
 
     /// Whether the shard can keep entries for followers that lag.
@@ -131,19 +135,12 @@ impl RepairPace {
         self.started_at = if is_idle { Time(0) } else { now };
     }
 
-    /// A disk that is already struggling gets longer pauses, or a node's return could tip it over.
-    pub fn charge(&mut self, now: Time, bytes: usize, flush_us: u32) {
-        let strain = u64::from(flush_us).clamp(EASY_FLUSH_US, STRAIN_MAX * EASY_FLUSH_US);
+    /// Until a repair ends, its volume is short of a copy. So a small one goes through at once, and
+    /// a busy disk doesn't slow it: that is when there is most to catch up on.
+    pub fn charge(&mut self, now: Time, bytes: usize) {
         let micros = (bytes + PATCH_OVERHEAD_BYTES) as u64 * 1_000_000 / REPAIR_BYTES_PER_S;
         self.spacing = Duration::from_micros(bytes as u64 * 1_000_000 / REPAIR_PEAK_BYTES_PER_S);
-        let micros = micros * strain / EASY_FLUSH_US;
-        self.next_at = self.next_at.max(now) + Duration::from_micros(micros);
-    }
-
-    /// Until a rebuild ends, its volume can't lose another replica. So strain doesn't slow it, and
-    /// a small one goes through at once.
-    pub fn charge_rebuild(&mut self, now: Time, bytes: usize) {
-        let saved_since = Time(now.0.saturating_sub(REBUILD_HEAD_START.as_micros() as u64));
-        self.charge(saved_since, bytes, 0);
+        let saved_since = now.saturating_sub(REPAIR_HEAD_START);
+        self.next_at = self.next_at.max(saved_since) + Duration::from_micros(micros);
     }
 }

@@ -3,14 +3,17 @@
 //! A connection and a journal are first come, first served, so whatever is put into them delays
 //! all that follows, beats included. A lane lets in only a window's worth. The rest stays with its
 //! volume, and the volumes stand in line. The line is start-time fair queueing: whichever volume has
-//! sent least lately goes next, so the heaviest wait and a light one hardly does.
+//! sent least lately goes next, so the heaviest wait and a light one hardly does. Behind them all
+//! stand the copies that no write is waiting for.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use baton_proto::{Time, VolumeId};
 
-use super::tuning::{ENTRY_CHARGE_MAX, JAMMED_AFTER_BEATS, LANE_RESTS_AFTER};
+use super::tuning::{
+    ENTRY_CHARGE_MAX, JAMMED_AFTER_BEATS, LANE_RESTS_AFTER, LINE_FITTED_MAX, SURPLUS_SHARE,
+};
 use crate::window::{Bounds, Window};
 
 /// `K` is what an answer names.
@@ -20,13 +23,15 @@ pub struct Lane<K> {
     unanswered: VecDeque<Parcel<K>>,
     unanswered_bytes: usize,
     sent_at: Time,
-    /// By their `Place::start`, and then by arrival.
-    line: BinaryHeap<Reverse<(u64, u64, VolumeId)>>,
+    /// By their need, then by their `Place::start`, and then by arrival.
+    line: BinaryHeap<Reverse<(Need, u64, u64, VolumeId)>>,
     arrivals: u64,
     /// The start of the last volume called: how many bytes one that never paused would have sent.
     pub clock: u64,
     /// Rises with each beat that finds a line, and falls with each that finds none.
     strain: u32,
+    /// The link to the disk had a queue at the last beat, whoever's it was.
+    pub is_queued: bool,
 }
 
 struct Parcel<K> {
@@ -35,9 +40,19 @@ struct Parcel<K> {
     bytes: usize,
 }
 
+/// How much a volume depends on a lane.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    #[default]
+    Pressing,
+    /// It has a majority without this lane, and so gets only the room that is left over.
+    Surplus,
+}
+
 /// One volume's standing in a lane.
 #[derive(Default)]
 pub struct Place {
+    pub need: Need,
     /// Where the lane's clock must be for it to have had no more than its share.
     start: u64,
     stage: Stage,
@@ -47,13 +62,13 @@ pub struct Place {
 enum Stage {
     #[default]
     Outside,
-    InLine,
+    InLine(Need),
     Called,
 }
 
 impl Place {
     pub fn is_in_line(&self) -> bool {
-        self.stage == Stage::InLine
+        matches!(self.stage, Stage::InLine(_))
     }
 
     /// The lane has called this volume. It may send once, if it does so before it leaves.
@@ -79,11 +94,23 @@ impl<K> Lane<K> {
             arrivals: 0,
             clock: 0,
             strain: 0,
+            is_queued: false,
         }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.unanswered_bytes < self.window.bytes()
+    /// The link is shared with other connections, which may need it. So surplus fills little of it.
+    pub fn has_room(&self, need: Need) -> bool {
+        match need {
+            Need::Pressing => self.unanswered_bytes < self.window.bytes(),
+            Need::Surplus => {
+                !self.is_queued && self.unanswered_bytes < self.window.bytes() / SURPLUS_SHARE
+            }
+        }
+    }
+
+    /// That of whoever is first in line.
+    pub fn next_need(&self) -> Option<Need> {
+        self.line.peek().map(|&Reverse((need, ..))| need)
     }
 
     pub fn has_line(&self) -> bool {
@@ -102,27 +129,29 @@ impl<K> Lane<K> {
 
     /// Whether the volume may send now. If not, it is in line, and will be called.
     pub fn ask(&mut self, volume: VolumeId, place: &mut Place, has_room: bool) -> bool {
+        let is_first = self.next_need().is_none_or(|need| place.need < need);
         match place.stage {
             Stage::Called => return true,
-            Stage::Outside if has_room && !self.has_line() => return true,
-            Stage::InLine => return false,
-            Stage::Outside => {}
+            // One that is no longer surplus leaves its old place, and the call to that is ignored.
+            Stage::InLine(need) if need <= place.need => return false,
+            _ if has_room && is_first => return true,
+            _ => {}
         }
         self.arrivals += 1;
-        self.line.push(Reverse((place.start.max(self.clock), self.arrivals, volume)));
-        place.stage = Stage::InLine;
+        self.line.push(Reverse((place.need, place.start.max(self.clock), self.arrivals, volume)));
+        place.stage = Stage::InLine(place.need);
         false
     }
 
     pub fn call_next(&mut self) -> Option<VolumeId> {
-        let Reverse((start, _, volume)) = self.line.pop()?;
-        self.clock = start;
+        let Reverse((_, start, _, volume)) = self.line.pop()?;
+        self.clock = self.clock.max(start);
         Some(volume)
     }
 
     pub fn note_sent(&mut self, now: Time, place: &mut Place, key: K, bytes: usize, entries: u64) {
         let charge = (bytes as u64).min(entries * ENTRY_CHARGE_MAX);
-        *place = Place { start: self.clock + charge, stage: Stage::Outside };
+        (place.start, place.stage) = (self.clock + charge, Stage::Outside);
         self.unanswered.push_back(Parcel { key, sent_at: now, bytes });
         self.unanswered_bytes += bytes;
         self.sent_at = now;
@@ -143,6 +172,13 @@ impl<K> Lane<K> {
         if let Some(last) = self.unanswered.iter().position(|parcel| parcel.key == *key) {
             (0..=last).for_each(|_| self.hear_oldest(now));
         }
+    }
+
+    /// Windows that all shrank alike would share a link by connection, however many volumes each
+    /// carries. So there is room for a write from each that waits, in every round trip.
+    pub fn fit_line(&mut self) {
+        let waiting = self.line.iter().filter(|Reverse((need, ..))| *need == Need::Pressing);
+        self.window.widen_to(waiting.take(LINE_FITTED_MAX).count() * ENTRY_CHARGE_MAX as usize);
     }
 
     /// What is unanswered has been lost with its connection.

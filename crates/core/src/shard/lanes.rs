@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use baton_proto::{Index, ShardId, Time, VolumeId};
 
 use super::lane::Lane;
-use super::peers::Peers;
+use super::peers::{Peers, Touch};
 use super::tuning::ANSWER_TIME;
 use crate::window::Bounds;
 
@@ -58,7 +58,9 @@ impl Lanes {
     /// The next volume whose turn has come, and where. The lanes take turns too.
     pub fn call_next(&mut self) -> Option<(ShardId, VolumeId)> {
         while let Some(shard) = self.moving.pop() {
-            let lane = self.all.get_mut(&shard).filter(|lane| lane.has_room());
+            let may_call =
+                |lane: &&mut PeerLane| lane.next_need().is_some_and(|it| lane.has_room(it));
+            let lane = self.all.get_mut(&shard).filter(may_call);
             if let Some(volume) = lane.and_then(Lane::call_next) {
                 self.moving.insert(0, shard);
                 return Some((shard, volume));
@@ -73,9 +75,14 @@ impl Lanes {
         self.clock = self.iter().map(|lane| lane.clock).fold(self.clock, u64::max);
         self.all.retain(|_, lane| lane.tick(now));
         for shard in self.all.keys().copied().collect::<Vec<_>>() {
-            self.make_room(shard, |lane| match peers.echoed(shard) {
-                Some(echoed) => lane.hear_while(now, |_, at| at < echoed && now - at > ANSWER_TIME),
-                None => lane.forget(),
+            self.make_room(shard, |lane| {
+                let Some(peer) = peers.get(shard).filter(|peer| peer.touch > Touch::Lost) else {
+                    lane.is_queued = false;
+                    return lane.forget();
+                };
+                lane.is_queued = peer.transit.outbound.is_queued();
+                lane.fit_line();
+                lane.hear_while(now, |_, at| at < peer.echoed && now - at > ANSWER_TIME);
             });
         }
     }

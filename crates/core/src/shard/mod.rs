@@ -15,6 +15,7 @@ mod lane;
 mod lanes;
 mod peers;
 mod replica;
+mod transit;
 mod tuning;
 
 use std::cmp::Reverse;
@@ -173,7 +174,7 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.budget.pending_bytes < self.cx.budget.memory.pending_bytes
     }
 
-    /// How many peers, for want of link or disk, are setting the pace of their volumes here.
+    /// How many peers, for want of link or disk, are being left behind or are setting the pace.
     pub fn jammed_lanes(&self) -> usize {
         self.cx.budget.lanes.iter().filter(|lane| lane.is_jammed()).count()
     }
@@ -274,6 +275,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn handle_envelope(&mut self, sender: ShardId, envelope: Envelope) {
+        self.cx.peers.hear_replica(self.cx.now, sender);
         let volume = envelope.volume;
         match self.replicas.get(&volume).map(|replica| replica.id()) {
             Some(id) if id == envelope.to => {}

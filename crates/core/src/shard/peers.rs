@@ -5,15 +5,20 @@
 //!
 //! A shard that is short of CPU is a poor judge of silence, and whatever starves it is likely to
 //! starve its peers too. So the later its own beats have been, the longer it waits for theirs.
+//! Likewise for a peer whose echoes have been slow: a link that is full also loses packets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_proto::limits::{BEAT_INTERVAL, HICCUP, SILENCE};
-use baton_proto::peer::{Beat, Health};
+use baton_proto::peer::{Beat, Echo, Health};
 use baton_proto::{BootId, DiskId, Member, ShardId, Time};
 
-use super::tuning::{LATENESS_IGNORED, SLACK_MAX, SLACK_PER_LATENESS, SLOW_FLUSH_US, SLOW_RATIO};
+use super::transit::Transit;
+use super::tuning::{
+    LATENESS_IGNORED, LEEWAY_MAX, ROUND_TRIP_IGNORED, SLACK_MAX, SLACK_PER_LATENESS, SLOW_FLUSH_US,
+    SLOW_RATIO,
+};
 
 /// An echo dates from when its beat was sent, but counts as no older than this. Under overload
 /// beats queue behind data both ways, and a link that is slow but flowing is not lost.
@@ -24,6 +29,14 @@ const ECHO_AGE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 pub struct Life {
     pub boot: BootId,
     pub disk: DiskId,
+}
+
+/// A peer's beat, with when it left by that clock and came by ours.
+#[derive(Clone, Copy)]
+pub struct Heard {
+    pub life: Life,
+    pub sent: Time,
+    pub arrived: Time,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,25 +57,39 @@ pub struct Peer {
     /// When it last ceased to be lost.
     pub found_at: Time,
     pub health: Health,
+    pub transit: Transit,
     /// The longest of its flushes, fading by half in under a second.
     pub worst_flush_us: u32,
     /// Its last beat, to be echoed.
-    pub to_echo: Option<(Life, Time)>,
+    pub to_echo: Option<Heard>,
     /// When a replica here last had it as a member, and when it last asked for beats.
     pub needed_at: Option<Time>,
     asked_at: Option<Time>,
     /// When we sent the latest beat that has come back.
-    echoed: Time,
+    pub echoed: Time,
     heard_at: Time,
     unbroken_since: Time,
+    /// What its slow round trips add to the silence that it is allowed.
+    leeway: Duration,
+    /// When any of its replicas last spoke. While they do, a beat may be stuck among their messages.
+    spoke_at: Time,
 }
 
 impl Peer {
+    /// The way to it has a standing queue.
+    pub fn is_crowded(&self) -> bool {
+        self.touch > Touch::Lost && self.transit.outbound.is_crowded()
+    }
+
     fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time, slack: Duration) {
         let was_broken = self.touch == Touch::Lost || now - self.heard_at > HICCUP;
         if was_broken || self.life != Some(life) {
             self.unbroken_since = now;
         }
+        // One late echo may be the end of a glitch, so the leeway is earned a little at a time.
+        let earned =
+            ((now - sent).saturating_sub(ROUND_TRIP_IGNORED) * SLACK_PER_LATENESS).min(LEEWAY_MAX);
+        self.leeway = (self.leeway * 49 / 50).max(earned.min(self.leeway + BEAT_INTERVAL * 2));
         (self.life, self.echoed) = (Some(life), sent);
         self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ECHO_AGE_MAX));
         self.touch = self.judge(now, slack);
@@ -70,7 +97,8 @@ impl Peer {
 
     fn judge(&self, now: Time, slack: Duration) -> Touch {
         let silence = now - self.heard_at;
-        if silence >= SILENCE + slack {
+        let leeway = if now - self.spoke_at < HICCUP { LEEWAY_MAX } else { self.leeway };
+        if silence >= SILENCE + slack.max(leeway) {
             Touch::Lost
         } else if silence < HICCUP && now - self.unbroken_since >= SILENCE + slack {
             Touch::Steady
@@ -108,9 +136,8 @@ impl Peers {
         self.get(shard).map_or(Touch::Lost, |peer| peer.touch)
     }
 
-    /// When we sent the latest beat that it has echoed, if it is in touch.
-    pub fn echoed(&self, shard: ShardId) -> Option<Time> {
-        self.get(shard).filter(|peer| peer.touch > Touch::Lost).map(|peer| peer.echoed)
+    pub fn is_any_crowded(&self) -> bool {
+        self.peers.values().any(Peer::is_crowded)
     }
 
     /// That of the median disk, among ours and those in touch. Of two, it is the slower.
@@ -148,17 +175,21 @@ impl Peers {
         unneeded
     }
 
-    /// Takes in a beat, with the time at which we sent the one that it echoes. Returns whether the
+    /// Takes in a beat, and its echo if that is of this run. Returns whether the
     /// peer's run is new to us, in which case it waits for an echo of its own.
-    pub fn hear(&mut self, now: Time, shard: ShardId, beat: &Beat, echoed: Option<Time>) -> bool {
+    pub fn hear(&mut self, now: Time, shard: ShardId, beat: &Beat, echo: Option<&Echo>) -> bool {
         let life = Life { boot: beat.boot, disk: beat.disk };
         let peer = self.peers.entry(shard).or_default();
         let (old_life, old_touch) = (peer.life, peer.touch);
-        let is_new = peer.to_echo.replace((life, beat.sent)).is_none_or(|(old, _)| old != life);
+        let heard = Heard { life, sent: beat.sent, arrived: now };
+        let is_new = peer.to_echo.replace(heard).is_none_or(|old| old.life != life);
         if beat.needed {
             peer.asked_at = Some(now);
         }
-        if let Some(sent) = echoed.filter(|&sent| sent > peer.echoed && sent <= now) {
+        if let Some(&Echo { sent, arrived, .. }) =
+            echo.filter(|e| e.sent > peer.echoed && e.sent <= now)
+        {
+            peer.transit.hear(now, beat.sent, (now - sent).saturating_sub(beat.sent - arrived));
             peer.health = beat.health;
             let faded = peer.worst_flush_us - peer.worst_flush_us / 20;
             peer.worst_flush_us = faded.max(beat.health.flush_us);
@@ -174,6 +205,10 @@ impl Peers {
             self.changed.push(shard);
         }
         is_new || is_found
+    }
+
+    pub fn hear_replica(&mut self, now: Time, shard: ShardId) {
+        self.peers.entry(shard).and_modify(|peer| peer.spoke_at = now);
     }
 
     /// Its process is gone, so there is no need to wait out the silence.
@@ -227,10 +262,11 @@ mod tests {
         let mut now = Time(0);
         for sent in (1..40).map(|beats| Time(0) + beats * BEAT_INTERVAL) {
             now = sent + 2 * SILENCE;
-            peers.hear(now, shard, &beat, Some(sent));
+            let echo = Echo { boot, disk, sent, arrived: beat.sent, mark: None };
+            peers.hear(now, shard, &beat, Some(&echo));
             assert_ne!(peers.touch(shard), Touch::Lost);
         }
-        peers.tick(now + SILENCE, Duration::ZERO);
+        peers.tick(now + SILENCE + LEEWAY_MAX, Duration::ZERO);
         assert_eq!(peers.touch(shard), Touch::Lost);
     }
 }

@@ -119,6 +119,8 @@ impl Memory {
 pub const SHARED_FOR: Duration = ms(100);
 /// An entry or a read that has waited this long no longer has a claim on the shard's memory.
 pub const STUCK_AFTER: Duration = ms(3000);
+/// When memory is short, a refusal is dropped if its volume has this many queries already.
+pub const REFUSALS_KEPT: usize = 64;
 
 // Lanes.
 
@@ -129,8 +131,14 @@ pub const ANSWER_TIME: Duration = ms(400);
 /// The most that one write counts for in a line. By bytes alone, a volume of large writes would get
 /// so few turns that its VM's queue would wait for longer than P4 allows.
 pub const ENTRY_CHARGE_MAX: u64 = 16 * KIB as u64;
+/// Copies that no write waits for may fill one part in this many of a lane.
+pub const SURPLUS_SHARE: usize = 4;
+/// A beat that takes longer than this, one way, has stood in a queue.
+pub const QUEUED_AFTER: Duration = ms(20);
+/// For how many volumes a peer's lane makes room even when it is late. Beats wait behind all that.
+pub const LINE_FITTED_MAX: usize = 128;
 pub const LANE_RESTS_AFTER: Duration = ms(1000);
-/// After a line has stood this long, its volumes slow to the pace of the lane.
+/// After a line has stood this long, its volumes either do without the lane or slow to its pace.
 pub const JAMMED_AFTER_BEATS: u32 = 10;
 /// How long a volume waits for a follower on a strained lane, before it may leave that behind.
 pub const LINE_PATIENCE: Duration = ms(3000);
@@ -159,6 +167,8 @@ pub const FUTILE_AFTER: Duration = ms(2000);
 
 /// How long a target waits on a follower before it asks again.
 pub const RESEND_AFTER: Backoff = Backoff { first: ms(100), longest: ms(1600) };
+/// A follower that takes longer than this to get an entry is not current.
+pub const LAG_MAX: Duration = ms(3000);
 /// How long a read waits for one follower to confirm the epoch before all are asked.
 pub const HEDGE_AFTER: Duration = ms(5);
 /// How long after its last entry a target tells its followers the commit index, and falls silent.
@@ -174,6 +184,9 @@ pub const FAREWELLS_MAX: usize = 1024;
 pub const LATENESS_IGNORED: Duration = ms(20);
 pub const SLACK_PER_LATENESS: u32 = 8;
 pub const SLACK_MAX: Duration = ms(2000);
+/// The same for a peer whose round trips, with the wait for its next beat, take longer than this.
+pub const ROUND_TRIP_IGNORED: Duration = ms(100);
+pub const LEEWAY_MAX: Duration = ms(1000);
 /// The wait before a pre-vote is tried again.
 pub const CANVASS_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
 /// How long two replicas with no target wait for their link to be steady, before they elect one
@@ -203,14 +216,15 @@ pub const SLOW_FOR: Duration = ms(1500);
 // Repair.
 
 pub const FETCH_TIME: Duration = ms(500);
+/// A patch that comes after its time is thrown away, which a crowded link can least afford.
+pub const CROWDED_FETCH_TIME: Duration = ms(2000);
 pub const REPAIRS_AT_ONCE: usize = 4;
 /// The pace of repair on a shard that is also serving I/O. An idle one is not paced.
 pub const REPAIR_BYTES_PER_S: u64 = 32 * MIB as u64;
-/// Flushes longer than this slow that pace in proportion, by up to this many times.
-pub const EASY_FLUSH_US: u64 = 500;
-pub const STRAIN_MAX: u64 = 6;
-/// How much of that pace a rebuild may use up at its start.
-pub const REBUILD_HEAD_START: Duration = ms(1000);
+/// Over a crowded link, a replica that has its vote already goes this many times slower.
+pub const CROWDED_REPAIR_COST: usize = 32;
+/// How much of that pace a repair may use up at its start.
+pub const REPAIR_HEAD_START: Duration = ms(1000);
 /// However much has been saved up, patches are spread out to this pace, so that a commit of a busy
 /// shard has no more than one.
 pub const REPAIR_PEAK_BYTES_PER_S: u64 = 128 * MIB as u64;

@@ -35,18 +35,30 @@ fn a_relayed_request_never_outgrows_a_frame() {
     assert_eq!(trio.shards[1].stats().relayed, 1);
 }
 
-#[test]
-fn a_flood_of_claims_is_pushed_back() {
+/// Sends more claims than the shard has memory for, until it pushes back.
+fn flood_with_claims(volume: VolumeId) -> Trio {
     let mut trio = Trio::new();
     let Memory { pending_bytes, target_log_bytes, .. } = Memory::DEFAULT;
     let claim = Record::Claim(GRANT);
+    let (op, seen) = (Op::Commit(claim.clone()), Stamp::default());
+    let request = Request { tag: 1, volume, seen, relay: false, op };
     for _ in 0..(pending_bytes + target_log_bytes) / claim.weight() {
-        if !trio.shards[0].accepts_host_input() {
-            return;
+        if trio.shards[0].accepts_host_input() {
+            trio.deliver(HOST, 0, Message::Request(request.clone()));
         }
-        trio.deliver(HOST, 0, request(false, claim.clone()));
     }
-    panic!("the shard holds {} bytes, and takes more", trio.shards[0].buffered_bytes());
+    trio
+}
+
+#[test]
+fn an_owners_flood_of_claims_is_pushed_back() {
+    assert!(!flood_with_claims(VOLUME).shards[0].accepts_host_input());
+}
+
+#[test]
+fn a_strangers_flood_of_claims_is_dropped_and_shuts_nobody_out() {
+    let shard = &flood_with_claims(NEIGHBOUR).shards[0];
+    assert!(shard.buffered_bytes() < Memory::DEFAULT.pending_bytes && shard.accepts_host_input());
 }
 
 #[test]

@@ -286,6 +286,23 @@ fn reads_that_wait_for_a_replica_do_not_stop_the_rest_of_their_disk() {
 }
 
 #[test]
+fn reads_that_wait_for_a_replica_give_up_their_room_in_the_window() {
+    tell(|world| {
+        world.request(Verb::Write, LEAD, 512..1024);
+        rest(world)?;
+        world.inflict(Fault::Kill(2), ms(15_000));
+        world.spoil(&[TARGET, 1], LEAD, 800);
+        let answered = world.answered();
+        (0..5).for_each(|_| world.request(Verb::Read, LEAD, 512..1024));
+        world.run_for(ms(9000))?;
+        world.offer(Verb::Write, LEAD, 0..8);
+        world.run_for(ms(100))?;
+        assert_eq!(world.answered(), answered + 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_block_with_no_good_copy_is_refused_until_it_is_written_again() {
     tell(|world| {
         world.request(Verb::Write, LEAD, 800..816);

@@ -1,6 +1,7 @@
 //! More than the cluster can serve.
 
 use baton_core::store::Store;
+use baton_proto::HostId;
 use baton_sim::{Ailments, Fault, Verb};
 
 use super::*;
@@ -125,5 +126,40 @@ fn a_follower_that_had_no_room_for_a_write_is_sent_it_again_as_soon_as_it_has() 
         drain(world, ms(10_000))?;
         assert_stall(world, ms(1000));
         Ok(())
+    });
+}
+
+#[test]
+fn a_strangers_questions_never_keep_a_shard_from_reading_its_hosts() {
+    tell_in(&Shape { memory: Memory::TINY, ..shape() }, |world| {
+        rest(world)?;
+        [1, 2].into_iter().for_each(|node| world.inflict(Fault::Pause(node), ms(300)));
+        let grant = Grant { host: HostId(DESTINATION as u64), ..owner(world) };
+        for tag in 1..2000 {
+            let op = Op::Read { grant, blocks: Blocks { first: 0, count: 64 } };
+            world.forge(
+                DESTINATION,
+                TARGET,
+                Request { op, ..question(tag, grant, Stamp::default()) },
+            )?;
+        }
+        let is_deaf = |world: &World| world.shard(TARGET).is_some_and(|s| !s.accepts_host_input());
+        assert!(!world.run_until(ms(300), is_deaf)?);
+        Ok(())
+    });
+}
+
+/// The host sends them again on a new connection, and the target keeps only the first copies.
+#[test]
+fn a_host_hears_at_once_that_writes_which_it_sent_twice_were_turned_away() {
+    tell_in(&Shape { memory: Memory::TINY, ..shape() }, |world| {
+        rest(world)?;
+        let nodes = [TARGET, 1, 2];
+        world.cut(&nodes, &nodes, ms(700));
+        (0..6).for_each(|write| world.request(Verb::Write, LEAD, 16 * write..16 * (write + 1)));
+        world.run_for(ms(20))?;
+        world.inflict(Fault::Reset { at: SOURCE, peer: TARGET }, ms(0));
+        world.run_for(ms(680))?;
+        drain(world, ms(600))
     });
 }

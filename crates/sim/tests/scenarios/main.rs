@@ -7,6 +7,7 @@ mod founders;
 mod last_resorts;
 mod load;
 mod migrations;
+mod narrow_links;
 mod quiet;
 mod races;
 mod saturation;
@@ -88,6 +89,15 @@ fn drain(world: &mut World, limit: Duration) -> Verdict {
 
 fn is_whole(world: &World) -> bool {
     world.volumes().into_iter().all(|volume| world.is_whole(volume))
+}
+
+/// How many volumes the latest reports call degraded.
+fn degraded(world: &World) -> u32 {
+    world.node_pids().filter_map(|node| Some(world.shard(node)?.report().degraded.count)).sum()
+}
+
+fn is_current(world: &World) -> bool {
+    is_whole(world) && degraded(world) == 0
 }
 
 /// Runs until the condition holds, which is tried a hundred times a second.

@@ -27,14 +27,21 @@ fn cluster() -> Verdict<World> {
     Ok(world)
 }
 
-/// Offers `times` the `capacity`, evenly over the volumes, and then nothing.
 fn saturate(mut world: World, capacity: u64, times: u64, goodput_percent: u64) -> Verdict {
+    let snapshots = overload(&mut world, capacity, times, goodput_percent)?;
+    assert_eq!(snapshots, 0, "replicas were left behind");
+    world.finish().map(drop)
+}
+
+/// Offers `times` the `capacity`, evenly over the volumes, and then nothing. Returns how many
+/// snapshots that took.
+fn overload(world: &mut World, capacity: u64, times: u64, goodput_percent: u64) -> Verdict<u64> {
     let (volumes, began) = (world.volumes(), world.now());
-    let (targets, answered) = (changes(&world), world.answered());
+    let (targets, answered) = (changes(world), world.answered());
     let snapshots = |w: &World| -> u64 {
         w.node_pids().filter_map(|n| w.shard(n)).map(|s| s.stats().snapshots_installed).sum()
     };
-    let snapshots_before = snapshots(&world);
+    let snapshots_before = snapshots(world);
     world.take_longest_stall();
     world.take_traffic();
     let mut writes = 0;
@@ -51,11 +58,11 @@ fn saturate(mut world: World, capacity: u64, times: u64, goodput_percent: u64) -
     let served = (world.answered() - answered) * WRITE_BYTES;
     let percent = 100 * served / (capacity * LOAD_LASTS.as_secs());
     let (ended, stall) = (world.now(), world.take_longest_stall());
-    drain(&mut world, FOREVER)?;
+    drain(world, FOREVER)?;
     let (recovery, traffic) = (world.now() - ended, world.take_traffic());
     let copies = traffic.data_bytes(Kind::Request) as f64
         / ((world.answered() - answered) * WRITE_BYTES) as f64;
-    let snapshots = snapshots(&world) - snapshots_before;
+    let snapshots = snapshots(world) - snapshots_before;
     println!(
         "{times} times: {percent}% of capacity, longest stall {stall:?}, drained in {recovery:?}"
     );
@@ -65,9 +72,8 @@ fn saturate(mut world: World, capacity: u64, times: u64, goodput_percent: u64) -
     assert!(stall.max(world.take_longest_stall()) < ms(5000), "a request waited too long");
     assert!(recovery < ms(3000), "the backlog lasted {recovery:?} after the load");
     assert!(copies == 1.0, "hosts sent writes again");
-    assert!(changes(&world) == targets, "a target changed");
-    assert_eq!(snapshots, 0, "replicas were left behind");
-    world.finish().map(drop)
+    assert!(changes(world) == targets, "a target changed");
+    Ok(snapshots)
 }
 
 fn at_each_overload(story: impl Fn(u64) -> Verdict) {
@@ -91,10 +97,23 @@ fn a_link_that_every_majority_needs_is_kept_full_of_useful_work() {
 }
 
 #[test]
-fn a_third_replicas_small_link_sets_the_pace_and_degrades_nothing() {
+fn a_third_replicas_small_link_does_not_set_the_pace() {
     at_each_overload(|times| {
         let mut world = cluster()?;
         world.inflict(Fault::Bottleneck { to: NARROW, bytes_per_s: 10 * MB }, FOREVER);
+        overload(&mut world, 10 * MB, times, 75 * times)?;
+        wait(&mut world, ms(10_000), "it catches up over that link", is_current)?;
+        world.finish().map(drop)
+    });
+}
+
+#[test]
+fn links_that_are_all_too_small_set_the_pace_and_degrade_nothing() {
+    at_each_overload(|times| {
+        let mut world = cluster()?;
+        for to in world.node_pids() {
+            world.inflict(Fault::Bottleneck { to, bytes_per_s: 10 * MB }, FOREVER);
+        }
         saturate(world, 10 * MB, times, 90)
     });
 }
@@ -281,5 +300,28 @@ fn large_writes_are_not_starved_on_a_link_that_is_full_of_small_ones() -> Verdic
         println!("writes a second, at least: {log:?} large and {database:?} small");
         assert!(log.min(database) >= Some(4));
     }
+    Ok(())
+}
+
+/// Flushes of 3 ms are long for a disk, but leave it room for far more than this load.
+#[test]
+fn a_returning_node_catches_up_under_hot_writes_and_is_reported_until_it_has() -> Verdict {
+    let mut world = cluster()?;
+    let ailments = Ailments { delay: ms(3), ..Ailments::default() };
+    world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
+    world.inflict(Fault::Kill(OTHER), ms(4000));
+    for volume in world.volumes() {
+        world.request(Verb::Write, volume, 0..4096);
+        world.run_for(ms(50))?;
+    }
+    write_beside_logs(&mut world, ms(2000))?;
+    let deadline = world.now() + ms(6000);
+    while !is_whole(&world) {
+        assert!(degraded(&world) > 0, "nobody is told");
+        assert!(world.now() < deadline, "it is still catching up");
+        write_beside_logs(&mut world, ms(100))?;
+    }
+    write_beside_logs(&mut world, ms(1200))?;
+    assert!(is_current(&world));
     Ok(())
 }

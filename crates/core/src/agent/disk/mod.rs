@@ -138,8 +138,8 @@ impl Disk {
 
     /// Whether it has taken all that it could answer in time.
     pub fn is_full(&self) -> bool {
-        self.jobs.window_bytes() > WINDOWS_TAKEN_MAX * self.courier.window_bytes()
-            && self.jobs.count() >= FLIGHTS_MIN
+        let room = WINDOWS_TAKEN_MAX * self.courier.window_bytes() + self.courier.held_bytes();
+        self.jobs.window_bytes() > room && self.jobs.count() >= FLIGHTS_MIN
     }
 
     /// Whether the VM has waited so long behind this write that the target must not pause for it.

@@ -10,7 +10,8 @@ use baton_proto::{Extent, Index, ReplicaId, Time};
 use super::group::Group;
 use crate::shard::context::Context;
 use crate::shard::tuning::{
-    FETCH_TIME, RETRY_HOPELESS_AFTER, RETRY_POSTPONED_AFTER, SLOW_FLUSH_US,
+    CROWDED_FETCH_TIME, CROWDED_REPAIR_COST, FETCH_TIME, RETRY_HOPELESS_AFTER,
+    RETRY_POSTPONED_AFTER, SLOW_FLUSH_US,
 };
 use crate::store::Ticket;
 
@@ -135,10 +136,11 @@ impl Repair {
         });
         cx.stats.repaired_blocks += data.clone().count() as u64;
         if job.paced && !cx.budget.is_idle(cx.now) {
-            match group.member(group.me).is_some_and(|me| me.voter) {
-                true => cx.repairs.charge(cx.now, data.sum(), cx.health.flush_us),
-                false => cx.repairs.charge_rebuild(cx.now, data.sum()),
-            }
+            let source = group.member(from).and_then(|member| cx.peers.reach(member));
+            let gives_way = source.is_some_and(|peer| peer.transit.inbound.is_crowded())
+                && group.member(group.me).is_some_and(|me| me.voter);
+            let cost = if gives_way { CROWDED_REPAIR_COST } else { 1 };
+            cx.repairs.charge(cx.now, cost * data.sum::<usize>());
         }
         let ticket = cx.ticket();
         job.step = Step::Merging(ticket);
@@ -209,8 +211,9 @@ impl Repair {
             (peer.health.flush_us >= SLOW_FLUSH_US, id.0 != group.raft.leader_id)
         });
         match best {
-            Some((from, _)) => {
-                let until = cx.now + FETCH_TIME;
+            Some((from, peer)) => {
+                let is_crowded = peer.transit.inbound.is_crowded();
+                let until = cx.now + if is_crowded { CROWDED_FETCH_TIME } else { FETCH_TIME };
                 job.asked.push(from);
                 job.step = Step::Fetching { from, until };
                 group.tell(cx, from, Body::Fetch(job.want.clone()));

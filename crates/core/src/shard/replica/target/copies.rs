@@ -1,9 +1,10 @@
 //! Knowing a request that the target already holds, so that a wait makes no more work.
 
-use baton_proto::{Party, ROUND_BITS};
+use baton_proto::{Party, ROUND_BITS, ShardId};
 
 use super::Target;
-use crate::shard::context::Caller;
+use crate::shard::context::{Caller, Context};
+use crate::shard::replica::group::Group;
 use crate::shard::tuning::COPIES_SOUGHT_AMONG;
 
 impl Target {
@@ -21,6 +22,14 @@ impl Target {
         let not_earlier = |held: &Caller| held.tag >> ROUND_BITS >= caller.tag >> ROUND_BITS;
         let latest = self.records().rev().take(COPIES_SOUGHT_AMONG);
         latest.take_while(not_earlier).any(|held| is_copy(held, caller))
+    }
+
+    /// A host heeds no call for a resend that bears the tag of an earlier round. So when the first
+    /// copies get one, the last copy does too.
+    pub(super) fn turn_away_copy(&mut self, cx: &mut Context, group: &Group, to: Option<ShardId>) {
+        if let Some(caller) = self.dropped_copy.take() {
+            group.route(cx, caller, to);
+        }
     }
 
     fn records(&self) -> impl DoubleEndedIterator<Item = Caller> {

@@ -42,6 +42,8 @@ pub struct Target {
     waiting: VecDeque<(Caller, Record)>,
     /// Records in the log, not yet applied.
     proposed: VecDeque<(Index, Caller)>,
+    /// The last copy of one of these that was dropped.
+    dropped_copy: Option<Caller>,
     /// The entry that is next to be committed, and since when it has been seen to wait.
     awaited: Option<(Index, Time)>,
     /// Since when writes have found no room.
@@ -77,6 +79,7 @@ impl Target {
             first: group.log().last().index,
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
+            dropped_copy: None,
             awaited: None,
             cramped_since: None,
             followers: Followers::new(cx.now, group),
@@ -136,11 +139,19 @@ impl Target {
                 };
                 self.ask(cx, group, caller, Question::Refuse(refusal));
             }
-            Op::Commit(Record::Write { .. }) if self.holds_record_of(caller) => {}
+            Op::Commit(Record::Write { .. }) if self.holds_record_of(caller) => {
+                self.dropped_copy = Some(caller)
+            }
             Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
                 self.take_write(cx, group, caller, record);
             }
             Op::Commit(record) => self.take_change(cx, group, caller, record),
+            // No memory is set aside for data that will never be read.
+            Op::Read { grant, .. } | Op::Allocation { grant, .. }
+                if self.is_ready(group) && !group.state(cx).ownership.may_read(grant) =>
+            {
+                self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
+            }
             Op::Read { grant, blocks } => {
                 self.count_request(cx, group);
                 cx.stats.reads += 1;
@@ -218,6 +229,7 @@ impl Target {
         self.reshape(cx, group);
         group.send_messages(cx);
 
+        self.followers.weigh_needs(cx, group);
         group.floor = self.followers.floor(cx, group);
         group.trim_log();
         self.charge(cx, group);
@@ -299,6 +311,7 @@ impl Target {
         for caller in proposed.chain(waiting).chain(self.queries.abandon(cx)).chain(hand_over) {
             group.route(cx, caller, successor);
         }
+        self.turn_away_copy(cx, group, successor);
     }
 }
 

@@ -15,7 +15,7 @@ use super::followers::Follower;
 use crate::shard::context::{Caller, Context};
 use crate::shard::replica::group::Group;
 use crate::shard::replica::repair::Verdict;
-use crate::shard::tuning::{HEDGE_AFTER, STUCK_AFTER};
+use crate::shard::tuning::{HEDGE_AFTER, REFUSALS_KEPT, STUCK_AFTER};
 use crate::store::{Flawed, Ticket};
 
 #[derive(Clone, Copy)]
@@ -116,6 +116,11 @@ impl Target {
         caller: Caller,
         question: Question,
     ) {
+        // Any host can earn refusals as fast as it likes. An honest one asks again.
+        let is_flood = self.queries.pending.len() >= REFUSALS_KEPT && !cx.budget.can_spare(0);
+        if is_flood && matches!(question, Question::Refuse(_)) {
+            return;
+        }
         let weight = match self.queries.are_stuck && !cx.budget.can_spare(question.weight()) {
             false => question.weight(),
             // One is kept at no charge, to find out when the wait is over.

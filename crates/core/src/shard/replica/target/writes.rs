@@ -97,6 +97,10 @@ impl Target {
         if let Some((_, caller)) = self.proposed.pop_front_if(|(at, _)| *at == index) {
             group.answer(cx, caller, Answer::Committed { index, outcome });
         }
+        if matches!(outcome, Outcome::Early | Outcome::OutOfRange) {
+            let here = cx.id;
+            self.turn_away_copy(cx, group, Some(here));
+        }
     }
 
     /// A target that can't drain its log must not hold up those that can.

@@ -1,16 +1,21 @@
 //! Keeping the other replicas up with the target's log, and falling silent once they are.
 
-use baton_proto::limits::{APPEND_BYTES_MAX, SILENCE};
-use baton_proto::peer::{Body, Envelope, Health, Snapshot, Space};
+mod lag;
+mod sending;
+
+use baton_proto::limits::SILENCE;
+use baton_proto::peer::{Body, Envelope, Health, Space};
 use baton_proto::{Condition, Index, Member, ReplicaId, ShardId, Time};
 use raft::{Progress, ProgressState};
 
+use self::lag::Lag;
 use crate::shard::beats::on_the_beat;
 use crate::shard::context::Context;
-use crate::shard::lane::{Lane, Place};
+use crate::shard::lane::{Lane, Need, Place};
+use crate::shard::lanes::PeerLane;
 use crate::shard::peers::{Life, Peer, is_far_slower};
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER, SETTLE_AFTER, STALLED_FLUSH_US};
+use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER, STALLED_FLUSH_US};
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
@@ -29,6 +34,7 @@ pub struct Follower {
     snapshot_up_to: Index,
     /// Since when we have waited for it to take in more.
     waited_since: Time,
+    lag: Lag,
     /// In the lane to its shard.
     place: Place,
     /// How far behind it may be while that lane sets the pace. It begins as what the majority had
@@ -103,9 +109,11 @@ impl Followers {
             return;
         }
         for follower in &mut self.all {
-            if follower.progress(group).matched >= self.sent_up_to {
+            let matched = follower.progress(group).matched;
+            if matched >= self.sent_up_to {
                 follower.waited_since = cx.now;
             }
+            follower.lag.note(cx.now, matched, last);
             follower.send_entries(cx, group);
         }
         (self.sent_up_to, self.sent_at) = (last, cx.now);
@@ -122,13 +130,33 @@ impl Followers {
         }
     }
 
+    /// A follower with a jammed lane or a crowded link is surplus if a majority has no such
+    /// trouble. Where all are short, leaving one behind would gain nothing, and three copies are kept.
+    pub fn weigh_needs(&mut self, cx: &Context, group: &Group) {
+        let is_at_ease = |follower: &Follower| {
+            let is_idle =
+                follower.reached(group) >= self.sent_up_to && follower.is_sent_to(cx, group);
+            (is_idle || follower.keeps_up(cx, group))
+                && !follower.has_strained_lane(cx)
+                && !follower.is_narrow(cx)
+                && !follower.is_short_of_room(cx)
+        };
+        let has_enough = cx.budget.has_narrow_peer
+            && !cx.budget.own_lane.is_strained()
+            && group.has_majority(|member| self.get(member.id).is_some_and(is_at_ease));
+        for follower in &mut self.all {
+            let is_surplus = has_enough && follower.is_narrow(cx);
+            follower.place.need = if is_surplus { Need::Surplus } else { Need::Pressing };
+        }
+    }
+
     /// Whether the volume must wait for a follower that its lane can't carry any more to. Short of
     /// that, a majority goes on ahead, and a third replica's hiccup delays nothing.
     pub fn hold_back(&self, cx: &Context, group: &Group) -> bool {
         self.all.iter().any(|follower| {
             follower.unsent_bytes(group) >= follower.lag_bytes.max(cx.budget.memory.ration_bytes())
-                && cx.budget.is_paced_by(follower.member.shard)
-                && cx.peers.reach(&follower.member).is_some_and(|p| follower.keeps_up(cx, group, p))
+                && follower.sets_the_pace(cx)
+                && follower.keeps_up(cx, group)
         })
     }
 
@@ -144,7 +172,7 @@ impl Followers {
         let before = follower.progress(group).state;
         match &envelope.body {
             Body::Appended(answer) if answer.index <= group.log().last().index => {
-                let was = (follower.whole, follower.life);
+                let was = (follower.whole, follower.life, follower.lag.is_long(cx.now));
                 if let Some(mark) = answer.mark {
                     cx.identity.witness(follower.member.disk, mark);
                 }
@@ -156,11 +184,17 @@ impl Followers {
                 follower.whole = answer.whole && answer.applied >= follower.snapshot_up_to;
                 follower.life = cx.peers.life(follower.member.shard);
                 group.receive(cx, envelope);
+                follower.lag.note(
+                    cx.now,
+                    follower.progress(group).matched,
+                    group.log().last().index,
+                );
                 follower.catch_up(cx, group);
                 if group.leads() {
                     follower.send_backlog(cx, group, sent_up_to);
                 }
-                was != (follower.whole, follower.life) || before != follower.progress(group).state
+                was != (follower.whole, follower.life, follower.lag.is_long(cx.now))
+                    || before != follower.progress(group).state
             }
             &Body::Absent { applied } => {
                 follower.applied = applied;
@@ -224,13 +258,12 @@ impl Followers {
     /// set the volume's pace.
     pub fn floor(&self, cx: &Context, group: &Group) -> Index {
         let has_memory = cx.budget.has_laggard_room();
-        let needs = self.all.iter().filter_map(|follower| {
-            let (peer, progress) = (cx.peers.reach(&follower.member)?, follower.progress(group));
-            let has_room = peer.health.space < Space::Scarce;
-            let waits = (has_memory && has_room) || follower.keeps_up(cx, group, peer);
-            waits.then_some(progress.matched.max(progress.pending_snapshot))
-        });
-        needs.fold(group.committed(), Index::min)
+        let is_awaited = |follower: &&Follower| match has_memory {
+            true => follower.is_sent_to(cx, group) && !follower.is_short_of_room(cx),
+            false => follower.keeps_up(cx, group),
+        };
+        let awaited = self.all.iter().filter(is_awaited).filter(|f| !f.must_skip_ahead(cx, group));
+        awaited.map(|follower| follower.reached(group)).fold(group.committed(), Index::min)
     }
 
     /// Whether a write could be committed only by a follower that is short of room.
@@ -271,6 +304,7 @@ impl Follower {
             snapshot_since: 0,
             snapshot_up_to: 0,
             waited_since: now,
+            lag: Lag::default(),
             place: Place::default(),
             lag_bytes: 0,
             is_needed: false,
@@ -288,7 +322,8 @@ impl Follower {
     }
 
     pub fn condition(&self, cx: &Context, group: &Group) -> Condition {
-        let follows = self.progress(group).matched >= group.log().base().max(1);
+        let follows =
+            self.progress(group).matched >= group.log().base().max(1) && !self.lag.is_long(cx.now);
         match cx.peers.reach(&self.member) {
             _ if self.gone || cx.peers.has_lost_disk(&self.member) => Condition::Lost,
             None => Condition::Unreachable,
@@ -301,9 +336,42 @@ impl Follower {
         group.raft.mut_prs().get_mut(self.member.id.0).expect("each member has a progress")
     }
 
-    fn keeps_up(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
+    /// The last entry that it has, or has been sent a snapshot of.
+    fn reached(&self, group: &Group) -> Index {
+        let progress = self.progress(group);
+        progress.matched.max(progress.pending_snapshot)
+    }
+
+    /// A surplus follower that has fallen behind the log stays there until it is needed or its
+    /// lane has room. Any sooner, it would only fall behind again.
+    fn is_left_behind(&self, group: &Group) -> bool {
+        self.place.need == Need::Surplus && self.reached(group) < group.log().base()
+    }
+
+    /// No write can commit until it has caught up, and its backlog would take seconds on that link.
+    fn must_skip_ahead(&self, cx: &Context, group: &Group) -> bool {
+        let backlog_bytes =
+            || group.log().weight_after(self.reached(group)) - group.uncommitted_bytes();
+        cx.budget.has_narrow_peer
+            && self.is_narrow(cx)
+            && !group.has_majority(|other| *other != self.member && cx.peers.reach(other).is_some())
+            && self.reached(group) < group.committed()
+            && backlog_bytes() > cx.budget.memory.ration_bytes()
+    }
+
+    fn is_sent_to(&self, cx: &Context, group: &Group) -> bool {
+        cx.peers.reach(&self.member).is_some() && !self.is_left_behind(group)
+    }
+
+    fn sets_the_pace(&self, cx: &Context) -> bool {
+        self.place.need == Need::Pressing && cx.budget.is_paced_by(self.member.shard)
+    }
+
+    fn keeps_up(&self, cx: &Context, group: &Group) -> bool {
+        let Some(peer) = cx.peers.reach(&self.member) else { return false };
         let patience = if self.has_strained_lane(cx) { LINE_PATIENCE } else { SILENCE };
         self.progress(group).state == ProgressState::Replicate
+            && self.place.need == Need::Pressing
             && cx.now - self.waited_since < patience
             && peer.health.space < Space::Scarce
             && !is_far_slower(peer.health, cx.health)
@@ -319,122 +387,21 @@ impl Follower {
         cx.peers.reach(&self.member).is_some_and(|peer| peer.health.space >= Space::Scarce)
     }
 
+    fn lane<'a>(&self, cx: &'a Context) -> Option<&'a PeerLane> {
+        cx.budget.lanes.get(self.member.shard)
+    }
+
+    fn is_narrow(&self, cx: &Context) -> bool {
+        self.lane(cx).is_some_and(Lane::is_jammed)
+            || cx.peers.get(self.member.shard).is_some_and(Peer::is_crowded)
+    }
+
     fn has_strained_lane(&self, cx: &Context) -> bool {
-        cx.budget.lanes.get(self.member.shard).is_some_and(Lane::is_strained)
+        self.lane(cx).is_some_and(Lane::is_strained)
     }
 
     fn unsent_bytes(&self, group: &Group) -> usize {
         group.log().weight_after(self.progress(group).next_idx - 1)
-    }
-
-    fn next_prod(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
-        let peer = cx.peers.reach(&self.member).filter(|_| !self.gone)?;
-        let again = self.prodded_at + RESEND_AFTER.wait(self.prods.saturating_sub(1));
-        let lacks_entries = self.progress(group).matched < group.log().last().index;
-        let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
-        if lacks_entries || self.life != peer.life {
-            // On a strained lane, the wait is no sign of a loss.
-            let tries = if self.has_strained_lane(cx) { u32::MAX } else { 0 };
-            Some(again.max(self.waited_since + RESEND_AFTER.wait(tries)))
-        } else if lacks_news || !self.whole {
-            Some(again.max(sent_at + SETTLE_AFTER))
-        } else {
-            None
-        }
-    }
-
-    /// Sends an append with no writes. The answer shows whether any were lost.
-    fn prod(&mut self, cx: &mut Context, group: &mut Group) {
-        (self.prodded_at, self.floor_told) = (cx.now, group.floor);
-        self.prods += 1;
-        let base = group.log().base();
-        let progress = self.progress_mut(group);
-        match progress.state {
-            ProgressState::Replicate if progress.ins.full() => progress.ins.free_first_one(),
-            ProgressState::Snapshot => progress.become_probe(),
-            _ => progress.resume(),
-        }
-        if progress.next_idx <= base {
-            // Its answer will say how much it has, and so what a snapshot must list.
-            progress.become_probe();
-            progress.next_idx = base + 1;
-        }
-        group.raft.send_append(self.member.id.0);
-    }
-
-    /// This turn's new entries are left for its end, to go together.
-    fn send_backlog(&mut self, cx: &mut Context, group: &mut Group, sent_up_to: Index) {
-        if self.progress(group).next_idx <= sent_up_to {
-            self.send_entries(cx, group);
-        }
-    }
-
-    fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
-        if cx.peers.reach(&self.member).is_none() {
-            return;
-        }
-        while self.send_append(cx, group) {}
-        let unsent_bytes = self.unsent_bytes(group);
-        if unsent_bytes == 0 || !cx.budget.is_paced_by(self.member.shard) {
-            self.lag_bytes = unsent_bytes;
-        }
-    }
-
-    /// Returns whether another may follow.
-    fn send_append(&mut self, cx: &mut Context, group: &mut Group) -> bool {
-        let (progress, log) = (self.progress(group), group.log());
-        if progress.is_paused() || progress.next_idx > log.last().index {
-            return false;
-        }
-        let is_behind_log = progress.next_idx <= log.base();
-        if (is_behind_log || log.is_write(progress.next_idx)) && self.is_spared(cx) {
-            return false;
-        }
-        if is_behind_log {
-            self.prod(cx, group);
-            return false;
-        }
-        if !log.is_write(progress.next_idx) {
-            // A change of owner stands in no line.
-            group.append_to(self.member.id, 0);
-            return true;
-        }
-        let (first, ration_bytes) = (progress.next_idx, cx.budget.memory.ration_bytes());
-        let lane = cx.budget.lanes.open(self.member.shard);
-        if !lane.ask(group.volume, &mut self.place, lane.has_room()) {
-            return false;
-        }
-        let bytes = if lane.has_line() { ration_bytes } else { APPEND_BYTES_MAX };
-        let (last, weight) = group.append_to(self.member.id, bytes);
-        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight, last + 1 - first);
-        self.lag_bytes = self.lag_bytes.saturating_sub(weight / 2);
-        true
-    }
-
-    /// After an answer: sends a snapshot if the log no longer reaches back to what it needs.
-    fn catch_up(&mut self, cx: &mut Context, group: &mut Group) {
-        let base = group.log().base();
-        let progress = self.progress_mut(group);
-        // A late rejection can take the library's `next_idx` below what is known to match.
-        progress.next_idx = progress.next_idx.max(progress.matched + 1);
-        let needs_snapshot = match progress.state {
-            ProgressState::Snapshot => self.applied < self.snapshot_since,
-            _ => progress.next_idx <= base,
-        };
-        if needs_snapshot && !self.is_spared(cx) {
-            self.send_snapshot(cx, group);
-        }
-    }
-
-    fn send_snapshot(&mut self, cx: &mut Context, group: &mut Group) {
-        let state = Box::new(group.state(cx).clone());
-        let since = if self.applied < state.salvaged_at { 0 } else { self.applied };
-        let changed = cx.store.changed_since(group.volume, since);
-        (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
-        (self.whole, self.prodded_at) = (false, cx.now);
-        self.progress_mut(group).become_snapshot(state.applied.index);
-        group.tell(cx, self.member.id, Body::Snapshot(Snapshot { state, since, changed }));
-        group.wake_after(cx, RESEND_AFTER.first);
     }
 }
 

@@ -1,0 +1,124 @@
+//! What one follower is sent, and when: entries, a prod if it has been silent, or a snapshot.
+
+use baton_proto::limits::APPEND_BYTES_MAX;
+use baton_proto::peer::{Body, Snapshot};
+use baton_proto::{Index, Time};
+use raft::ProgressState;
+
+use super::Follower;
+use crate::shard::context::Context;
+use crate::shard::replica::group::Group;
+use crate::shard::tuning::{RESEND_AFTER, SETTLE_AFTER};
+
+impl Follower {
+    pub(super) fn next_prod(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
+        let peer = cx.peers.reach(&self.member).filter(|_| !self.gone)?;
+        let again = self.prodded_at + RESEND_AFTER.wait(self.prods.saturating_sub(1));
+        let lacks_entries = self.progress(group).matched < group.log().last().index;
+        let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
+        if lacks_entries || self.life != peer.life {
+            // On a strained lane, the wait is no sign of a loss.
+            let tries = if self.has_strained_lane(cx) { u32::MAX } else { 0 };
+            Some(again.max(self.waited_since + RESEND_AFTER.wait(tries)))
+        } else if lacks_news || !self.whole {
+            Some(again.max(sent_at + SETTLE_AFTER))
+        } else {
+            None
+        }
+    }
+
+    /// Sends an append with no writes. The answer shows whether any were lost.
+    pub(super) fn prod(&mut self, cx: &mut Context, group: &mut Group) {
+        (self.prodded_at, self.floor_told) = (cx.now, group.floor);
+        self.prods += 1;
+        let base = group.log().base();
+        let progress = self.progress_mut(group);
+        match progress.state {
+            ProgressState::Replicate if progress.ins.full() => progress.ins.free_first_one(),
+            ProgressState::Snapshot => progress.become_probe(),
+            _ => progress.resume(),
+        }
+        if progress.next_idx <= base {
+            // Its answer will say how much it has, and so what a snapshot must list.
+            progress.become_probe();
+            progress.next_idx = base + 1;
+        }
+        group.raft.send_append(self.member.id.0);
+    }
+
+    /// This turn's new entries are left for its end, to go together.
+    pub(super) fn send_backlog(&mut self, cx: &mut Context, group: &mut Group, sent_up_to: Index) {
+        if self.progress(group).next_idx <= sent_up_to {
+            self.send_entries(cx, group);
+        }
+    }
+
+    pub(super) fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
+        if !self.is_sent_to(cx, group) {
+            return;
+        }
+        while self.send_append(cx, group) {}
+        let unsent_bytes = self.unsent_bytes(group);
+        if unsent_bytes == 0 || !self.sets_the_pace(cx) {
+            self.lag_bytes = unsent_bytes;
+        }
+    }
+
+    /// Returns whether another may follow.
+    fn send_append(&mut self, cx: &mut Context, group: &mut Group) -> bool {
+        let (progress, log) = (self.progress(group), group.log());
+        if progress.is_paused() || progress.next_idx > log.last().index {
+            return false;
+        }
+        let is_behind_log = progress.next_idx <= log.base();
+        if (is_behind_log || log.is_write(progress.next_idx)) && self.is_spared(cx) {
+            return false;
+        }
+        if is_behind_log {
+            self.prod(cx, group);
+            return false;
+        }
+        if !log.is_write(progress.next_idx) {
+            // A change of owner stands in no line.
+            group.append_to(self.member.id, 0);
+            return true;
+        }
+        let (first, ration_bytes) = (progress.next_idx, cx.budget.memory.ration_bytes());
+        let lane = cx.budget.lanes.open(self.member.shard);
+        let has_room = lane.has_room(self.place.need);
+        if !lane.ask(group.volume, &mut self.place, has_room) {
+            return false;
+        }
+        let bytes = if lane.has_line() { ration_bytes } else { APPEND_BYTES_MAX };
+        let (last, weight) = group.append_to(self.member.id, bytes);
+        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight, last + 1 - first);
+        self.lag_bytes = self.lag_bytes.saturating_sub(weight / 2);
+        true
+    }
+
+    /// After an answer: sends a snapshot if the log no longer reaches back to what it needs.
+    pub(super) fn catch_up(&mut self, cx: &mut Context, group: &mut Group) {
+        let base = group.log().base();
+        let progress = self.progress_mut(group);
+        // A late rejection can take the library's `next_idx` below what is known to match.
+        progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        let needs_snapshot = match progress.state {
+            ProgressState::Snapshot => self.applied < self.snapshot_since,
+            _ => progress.next_idx <= base,
+        };
+        if needs_snapshot && !self.is_spared(cx) && !self.is_left_behind(group) {
+            self.send_snapshot(cx, group);
+        }
+    }
+
+    pub(super) fn send_snapshot(&mut self, cx: &mut Context, group: &mut Group) {
+        let state = Box::new(group.state(cx).clone());
+        let since = if self.applied < state.salvaged_at { 0 } else { self.applied };
+        let changed = cx.store.changed_since(group.volume, since);
+        (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
+        (self.whole, self.prodded_at) = (false, cx.now);
+        self.progress_mut(group).become_snapshot(state.applied.index);
+        group.tell(cx, self.member.id, Body::Snapshot(Snapshot { state, since, changed }));
+        group.wake_after(cx, RESEND_AFTER.first);
+    }
+}

@@ -1,0 +1,114 @@
+//! One node's link is too small for its share, and the rest of the cluster is sound.
+
+use baton_sim::{Ailments, Fault, Verb};
+use baton_store::Config;
+
+use super::*;
+
+const LINK_BYTES_PER_S: u64 = 10_000_000;
+const WRITE_SECTORS: u64 = 32;
+const STEP: Duration = ms(10);
+const NARROW: Pid = 0;
+const LOST: Pid = 1;
+
+/// Ten volumes that will need the narrow node for their majority, and fifty that won't.
+fn cluster() -> Verdict<World> {
+    let third = |vm| if vm < 10 { LOST } else { 5 - (2 + vm % 2) };
+    let vms = (0..60).map(|vm| vec![[2 + vm % 2, NARROW, third(vm)]]).collect();
+    let shape = Shape { hosts: 4, vms, ..shape() };
+    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.wait_until_attached()?;
+    world.run_for(ms(1500))?;
+    world.inflict(Fault::Bottleneck { to: NARROW, bytes_per_s: LINK_BYTES_PER_S }, FOREVER);
+    Ok(world)
+}
+
+/// Offers each volume 33 writes a second, which in all is over three times the link. Returns the
+/// percentage of them that the worst served volume got done.
+fn write(world: &mut World, span: Duration) -> Verdict<usize> {
+    let (volumes, mut dice) = (world.volumes(), Dice::new(world.answered()));
+    let steps = span.div_duration_f32(STEP) as usize;
+    world.take_latencies();
+    for step in 0..steps {
+        for &volume in volumes.iter().skip(step % 3).step_by(3) {
+            let first = dice.below(64) * WRITE_SECTORS;
+            world.offer(Verb::Write, volume, first..first + WRITE_SECTORS);
+        }
+        world.run_for(STEP)?;
+    }
+    let answered = world.take_latencies();
+    let done = |volume| answered.iter().filter(|(its, _)| its == volume).count();
+    Ok(300 * volumes.iter().map(done).min().expect("there are volumes") / steps)
+}
+
+#[track_caller]
+fn assert_all_are_served(world: &mut World, stall_max: Duration) -> Verdict {
+    let percent = write(world, ms(6000))?;
+    assert!(percent >= 95, "a volume got only {percent}% of its writes done");
+    assert_stall(world, stall_max);
+    Ok(())
+}
+
+#[test]
+fn a_third_replica_on_a_small_link_is_left_behind_and_catches_up_once_it_can() -> Verdict {
+    let mut world = cluster()?;
+    write(&mut world, ms(4000))?;
+    assert_stall(&mut world, ms(1000));
+    assert_all_are_served(&mut world, ms(100))?;
+    assert!(degraded(&world) > 0, "nobody is told");
+
+    world.heal()?;
+    write(&mut world, ms(8000))?;
+    assert!(is_current(&world));
+    assert!(changes(&world).iter().all(|&changes| changes == 0));
+    world.finish().map(drop)
+}
+
+#[test]
+fn volumes_that_need_a_small_link_go_before_those_that_can_do_without() -> Verdict {
+    let mut world = cluster()?;
+    write(&mut world, ms(4000))?;
+    world.inflict(Fault::PowerOff(LOST), FOREVER);
+    write(&mut world, ms(4000))?;
+    assert_stall(&mut world, STALL_MAX);
+    assert_all_are_served(&mut world, ms(1000))?;
+    assert!(changes(&world).iter().all(|&changes| changes == 0));
+    world.finish().map(drop)
+}
+
+/// A full link queues beats, and now and then drops so many that TCP stops for a while.
+#[test]
+fn a_target_on_a_full_link_is_given_longer_and_is_still_replaced_in_time_if_it_dies() {
+    tell(|world| {
+        for from in [1, 2] {
+            world.inflict(Fault::Lag { from, to: TARGET, by: ms(200) }, FOREVER);
+        }
+        for _ in 0..5 {
+            world.run_for(ms(2000))?;
+            world.cut(&[1, 2], &[TARGET], ms(400));
+        }
+        world.run_for(ms(2000))?;
+        assert_eq!(changes(world), [0, 0, 0]);
+        world.take_longest_stall();
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        world.run_for(ms(2500))?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+/// So little is written that the target can keep all of it in memory for the follower.
+#[test]
+fn a_follower_that_is_seconds_behind_is_reported_until_it_has_caught_up() {
+    tell(|world| {
+        world.inflict(Fault::Disk(2, Ailments { delay: ms(4000), ..Ailments::default() }), FOREVER);
+        world.run_for(ms(5000))?;
+        for _ in 0..20 {
+            assert_eq!(degraded(world), 3);
+            world.run_for(ms(500))?;
+        }
+        world.heal()?;
+        wait(world, ms(7000), "it is current again", is_current)
+    });
+}

@@ -1,0 +1,61 @@
+# One link that is too small
+
+**The problem.** Six nodes and 1,200 volumes take 5,000 writes of 16 KiB a second, for 40 s. What reaches one
+node is capped with `tc`, below the 330 Mbit/s that it is offered, and after 14 s another is paused for
+good. With [lanes and windows](saturation.md) alone, this still broke P4. Each volume is offered four writes
+a second, and a queue of 32 needs over three, so there is little room for unfairness.
+
+Yet about half of what the link carried was third copies, for which no write was waiting.
+
+## The rule
+
+**A copy that a majority can do without gets only what is left over.** A follower is *surplus* while its lane
+is jammed or its link is crowded, and the target and the other follower have no such trouble. Such followers stand
+last in line, and are sent nothing while the link has a queue. Once one is behind the target's log it stays
+there, with no snapshot, until it is needed or the link is clear. Where all are equally short none is
+surplus, so plain overload still degrades nothing.
+
+It took five more steps to make that work on real TCP. The simulator had passed after the first.
+
+1. *Last in line is not enough.* Third copies still filled their lanes, and took the link from the hosts'
+   connections. They now fill a quarter at most.
+2. *Most senders never saw a jam.* TCP gave each of eight connections an eighth, so only those that wanted
+   more had a line. The rest went on sending third copies, and saw only 50 ms more on each trip. So beats now
+   [time each direction](../crates/core/src/shard/transit.rs), and half a second of more than 20 ms counts
+   as crowded.
+3. *An idle follower looked like a stuck one,* since it had answered nothing lately. So a quiet volume's
+   third copy was seldom surplus.
+4. *The narrow node's own volumes starved.* Their acknowledgements come in behind the data, so their lanes
+   shrank to the least: 128 KiB for each round trip, however many volumes shared it. We first took the
+   return trip out of what a window hears. Then those volumes crowded out the rest, and a scenario's longest
+   wait went from about 2 s to 5.4. **Now a lane has room for one write from each volume that waits,** in
+   every round trip. Lanes on one link see much the same round trip, so that shares it by volume.
+5. *Catching up took half of a link that had become needed.* `link-full.toml` fell from 603 writes a second to
+   320, and its test failed. Over a crowded link repair now goes at 1 MiB/s, and waits longer for each patch.
+   That gave 420. The rest was the log that had been kept for a follower while it was surplus, all of which
+   had to go before any new write. When such a follower is needed, it now gets a snapshot instead: about 520.
+
+| Real processes, one run each | Before | After |
+| --- | --- | --- |
+| 320 Mbit/s: requests that broke P4; the slowest, from when it was due | 99; 13.3 s | **0**; 2.3 s |
+| 240 Mbit/s | 3,285; 30.2 s | **0**; 9.2 s |
+| Targets changed, of which about 200 were the paused node's | 228 and 200 | 198 and 197 |
+
+Placement is random, so the share of volumes that need the narrow node differs from run to run. At 240 those
+alone nearly fill it. Other work kept the cores busy, and in the last runs the driver was up to 1.4 s late.
+
+## Overload changed targets
+
+Up to 28 changed in those runs, and a few in fault-free runs on 48 nodes. A full link loses packets,
+TCP then stops for 200 ms or more, and a peer was lost after 400 ms. Now a peer whose round trips have been
+taking over 100 ms earns up to a second more, a tenth of that with each echo, so that the one late echo after a
+glitch earns little. That is too late for a load that comes all at once: in a scenario with every link
+small, the first beats stood behind the first burst for over 400 ms. So a peer has the whole second for as
+long as its replicas' messages keep coming. A failover on quiet links takes what it did. A machine that stops without warning for
+over 400 ms still loses its targets, since nothing tells that from a death.
+
+## Left
+
+- Hosts' connections and lanes still share a link as TCP sees fit. A receiver could deal it out exactly, by
+  slowing its own volumes to its peers' pace. But then one peer's bad uplink would slow them all.
+- When the link clears, all that were left behind return within two seconds, and may crowd it again.
