@@ -91,9 +91,9 @@ struct Trial {
 }
 
 impl Trial {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, failures: f64) -> Self {
         let mut disk = MemoryDisk::new(seed);
-        (disk.eagerness, disk.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], 0.02);
+        (disk.eagerness, disk.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], failures);
         let rig = Rig::open(disk, Config::tiny()).unwrap();
         let (model, flushed, unflushed, reads) = Default::default();
         Self { rig, model, flushed, unflushed, reads, last_fill: 0 }
@@ -282,6 +282,14 @@ impl Trial {
     }
 }
 
+fn try_out(trial: Trial, actions: Vec<Action>) {
+    let mut trial = actions.into_iter().fold(trial, Trial::act);
+    trial.check_everything();
+    trial.rig.flush();
+    let expected = trial.model.clone();
+    assert!(trial.crash(true).model == expected);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
@@ -290,10 +298,12 @@ proptest! {
         seed: u64,
         actions in vec(action(), 0..1200),
     ) {
-        let mut trial = actions.into_iter().fold(Trial::new(seed), Trial::act);
-        trial.check_everything();
-        trial.rig.flush();
-        let expected = trial.model.clone();
-        prop_assert!(trial.crash(true).model == expected);
+        try_out(Trial::new(seed, 0.02), actions);
+    }
+
+    /// Three failures in a row are then common, and each moves a segment.
+    #[test]
+    fn the_store_agrees_with_the_model_though_half_of_all_writes_fail(seed: u64, actions in vec(action(), 0..600)) {
+        try_out(Trial::new(seed, 0.5), actions);
     }
 }
