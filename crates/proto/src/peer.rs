@@ -123,7 +123,8 @@ pub enum Body {
     Resend {
         last: Index,
     },
-    /// From a candidate, to a founder that missed the volume's creation and is needed for a majority.
+    /// From a candidate, to a founder that missed the volume's creation and is needed for a
+    /// majority.
     Introduce(Snapshot),
 }
 

@@ -1,11 +1,12 @@
 //! Sends one disk's requests, in order, until each has a final answer.
 //!
-//! Requests go out in rounds. Any doubt ends the round, and the next one repeats all that are
-//! unanswered. A tag holds its round, so that a hundred requests turned away together make one
-//! new round and not a hundred. A final answer counts whichever round it belongs to.
+//! Requests go out in rounds. Any sign that one was lost or turned away ends the round, and the
+//! next round repeats all that are unanswered. Each request's tag says which round it was sent in,
+//! so that a hundred requests turned away together start one new round and not a hundred. A final
+//! answer counts whichever round it belongs to.
 //!
-//! A long wait is no doubt, since copies would only add to the queue that caused it. The target is
-//! asked whether it still has the oldest request, and that costs it next to nothing.
+//! A long wait is no such sign, and sending copies would only add to the queue that caused it.
+//! Instead the target is asked whether it still has the oldest request, which costs it very little.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -121,7 +121,8 @@ impl<S: Store + 'static> Shard<S> {
     fn check_disk(&mut self, lateness: Duration) {
         let cx = &mut self.cx;
         cx.health = cx.store.health(cx.now);
-        // A flush is timed from one turn to another, so a shard that runs late makes its disk seem slow.
+        // A flush is timed from one turn to another, so a shard that runs late makes its disk seem
+        // slow.
         let may_be_us = 3 * lateness.as_micros() >= cx.health.flush_us.into();
         if cx.health.flush_us < SLOW_FLUSH_US || may_be_us {
             self.slow_since = None;

@@ -21,13 +21,13 @@ pub struct Budget {
     pub log_bytes: usize,
     /// Writes that wait to be admitted, and reads under way.
     pub pending_bytes: usize,
-    /// Into this shard's journal. Its line also waits for `log_bytes` to fall.
+    /// The lane into this shard's own journal. Its line also waits for `log_bytes` to fall.
     pub own_lane: Lane<Position>,
     /// The disk is far slower than the peers', which commit without it. So nothing waits for it.
     pub is_outrun: bool,
     pub lanes: Lanes,
     pub bulk: BulkPace,
-    /// Some lane is, as of the last beat.
+    /// Some lane has a line or had one lately, as of the last beat.
     pub is_strained: bool,
     /// Some peer has a jammed lane or a crowded link, as of the last beat.
     pub has_narrow_peer: bool,

@@ -1,10 +1,10 @@
 //! When the disks can't quite keep up, bulk writers wait so that nobody else has to.
 //!
 //! All that a shard writes shares its commits. A disk that is short by a tenth makes those grow
-//! until every volume waits for seconds. But a few volumes with large writes, logs and copies, make
-//! a large share of the bytes. So while flushes are long, each such volume must pause between its
-//! writes, for as long as it takes to make them short again. With no small request to protect,
-//! nobody pauses.
+//! until every volume waits for seconds. But a few volumes with large writes, such as logs and file
+//! copies, make a large share of the bytes. So while flushes are long, each such volume must pause
+//! between its writes, for as long as it takes to make them short again. With no small request to
+//! protect, nobody pauses.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::tuning::{
 };
 use super::tuning::{FUTILE_AFTER, LONG_FOR_BEATS, RUNAWAY_FLUSH_US, URGED_FOR};
 
-/// The shard's.
+/// How long the shard's bulk writers must pause between writes.
 #[derive(Default)]
 pub struct BulkPace {
     pause: Duration,
@@ -23,12 +23,12 @@ pub struct BulkPace {
     /// slow, and to starve the bulk writers would help nobody.
     unavoidable_us: u32,
     long_beats: u32,
-    /// With what a flush took then.
+    /// Since when the longest pauses have not helped, and what a flush took then.
     futile_since: Option<(Time, u32)>,
     small_request_at: Option<Time>,
 }
 
-/// One volume's.
+/// What one volume has written lately, which decides whether it counts as a bulk writer.
 #[derive(Default)]
 pub struct Writer {
     /// A moving average. Small writes can't pass large ones, so a volume of mostly small writes

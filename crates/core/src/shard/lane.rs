@@ -2,9 +2,9 @@
 //!
 //! A connection and a journal are first come, first served, so whatever is put into them delays
 //! all that follows, beats included. A lane lets in only a window's worth. The rest stays with its
-//! volume, and the volumes stand in line. The line is start-time fair queueing: whichever volume has
-//! sent least lately goes next, so the heaviest wait and a light one hardly does. Behind them all
-//! stand the copies that no write is waiting for.
+//! volume, and the volumes stand in line. The line is start-time fair queueing: whichever volume
+//! has sent least lately goes next, so the heaviest wait and a light one hardly does. Behind them
+//! all stand the copies that no write is waiting for.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -16,7 +16,7 @@ use super::tuning::{
 };
 use crate::window::{Bounds, Window};
 
-/// `K` is what an answer names.
+/// `K` is the key by which an answer says what it answers.
 pub struct Lane<K> {
     window: Window,
     /// Oldest first.
@@ -108,7 +108,7 @@ impl<K> Lane<K> {
         }
     }
 
-    /// That of whoever is first in line.
+    /// The need of whoever is first in line.
     pub fn next_need(&self) -> Option<Need> {
         self.line.peek().map(|&Reverse((need, ..))| need)
     }

@@ -17,8 +17,8 @@ pub struct Lanes {
     all: BTreeMap<ShardId, PeerLane>,
     /// Those that may have both a line and room.
     moving: Vec<ShardId>,
-    /// The furthest that any lane's clock has come. Places outlive a lane, and one that was ahead of
-    /// the next lane's clock would stand last in line until the rest had sent as much.
+    /// The furthest that any lane's clock has come. Places outlive a lane, and one that was ahead
+    /// of the next lane's clock would stand last in line until the rest had sent as much.
     clock: u64,
 }
 

@@ -44,8 +44,8 @@ pub enum Touch {
     #[default]
     Lost,
     Recent,
-    /// Heard without a break for as long as it takes to lose a target. Such peers elect one at once:
-    /// after a glitch, the old target has that long to be heard again.
+    /// Heard without a break for as long as it takes to lose a target. Such peers elect one at
+    /// once: after a glitch, the old target has that long to be heard again.
     Steady,
 }
 
@@ -71,7 +71,8 @@ pub struct Peer {
     unbroken_since: Time,
     /// What its slow round trips add to the silence that it is allowed.
     leeway: Duration,
-    /// When any of its replicas last spoke. While they do, a beat may be stuck among their messages.
+    /// When any of its replicas last spoke. While they do, a beat may be stuck among their
+    /// messages.
     spoke_at: Time,
 }
 

@@ -3,9 +3,9 @@
 //! A full link delays all who share it, though TCP leaves the shortfall to the busiest. So this is
 //! how a sender that has no line of its own learns that it should make way.
 //!
-//! The two clocks differ by some offset. No trip takes less than nothing, or more than its round
-//! trip, so each beat bounds that offset, and the estimate moves only as far as it must. It is
-//! exact while the link is idle, and follows a clock that drifts or jumps.
+//! The two clocks differ by some offset. A one-way trip takes no less than zero and no more than
+//! the round trip, so each beat bounds that offset, and the estimate moves only as far as it must.
+//! It is exact while the link is idle, and follows a clock that drifts or jumps.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub struct Transit {
     pub outbound: Delay,
 }
 
-/// One direction's.
+/// The queueing in one direction.
 #[derive(Default)]
 pub struct Delay {
     latest: Duration,

@@ -1,4 +1,5 @@
-//! The shard's budgets and timers. None of them bears on what is true, only on when and how much.
+//! The shard's budgets and timers. They decide when things happen and how much is held, but no
+//! answer's correctness depends on them.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -174,7 +175,7 @@ pub const HEDGE_AFTER: Duration = ms(5);
 /// How long after its last entry a target tells its followers the commit index, and falls silent.
 /// Until then that rides on the next append for free.
 pub const SETTLE_AFTER: Duration = ms(1000);
-/// How many last words, to or from removed replicas, are kept to be said again.
+/// How many final messages, to or from removed replicas, are kept in case they must be sent again.
 pub const FAREWELLS_MAX: usize = 1024;
 
 // Elections.

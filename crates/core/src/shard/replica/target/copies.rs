@@ -1,4 +1,5 @@
-//! Knowing a request that the target already holds, so that a wait makes no more work.
+//! Recognises a resend of a request that the target already holds, so that a host that has waited
+//! long causes no extra work.
 
 use baton_proto::{Party, ROUND_BITS, ShardId};
 

@@ -57,14 +57,14 @@ pub struct Target {
     next_hand_over: Time,
     /// It is in touch with a majority.
     working: bool,
-    /// In the lane to the shard's own disk.
+    /// Its standing in the lane to the shard's own disk.
     place: Place,
     writer: bulk::Writer,
-    /// It is in the shard's list of that name.
+    /// It is on the shard's `dirty` list, of targets with something to send at the turn's end.
     dirty: bool,
     /// Its share of the shard's `log_bytes`.
     charged_bytes: usize,
-    /// Since the last report.
+    /// How many it has taken since the last report.
     requests: u32,
 }
 

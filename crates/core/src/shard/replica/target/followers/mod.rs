@@ -26,7 +26,7 @@ pub struct Follower {
     whole: bool,
     /// It has erased its replica.
     gone: bool,
-    /// Its shard's, when it last answered. After a restart it must be told who the target is.
+    /// Which run of its shard last answered. After a restart it must be told who the target is.
     life: Option<Life>,
     floor_told: Index,
     /// The last snapshot sent listed the changes after the first of these, up to the second.
@@ -35,7 +35,7 @@ pub struct Follower {
     /// Since when we have waited for it to take in more.
     waited_since: Time,
     lag: Lag,
-    /// In the lane to its shard.
+    /// The volume's standing in the lane to this follower's shard.
     place: Place,
     /// How far behind it may be while that lane sets the pace. It begins as what the majority had
     /// gained by then, and shrinks by half of all that is sent, so that no write waits for it all.
@@ -131,7 +131,8 @@ impl Followers {
     }
 
     /// A follower with a jammed lane or a crowded link is surplus if a majority has no such
-    /// trouble. Where all are short, leaving one behind would gain nothing, and three copies are kept.
+    /// trouble. Where all are short, leaving one behind would gain nothing, and three copies are
+    /// kept.
     pub fn weigh_needs(&mut self, cx: &Context, group: &Group) {
         let is_at_ease = |follower: &Follower| {
             let is_idle =
@@ -150,7 +151,7 @@ impl Followers {
         }
     }
 
-    /// Whether the volume must wait for a follower that its lane can't carry any more to. Short of
+    /// Whether new writes must wait for a follower whose lane can take no more. Short of
     /// that, a majority goes on ahead, and a third replica's hiccup delays nothing.
     pub fn hold_back(&self, cx: &Context, group: &Group) -> bool {
         self.all.iter().any(|follower| {
@@ -224,7 +225,7 @@ impl Followers {
         self.all.iter_mut().for_each(|follower| follower.prods = 0);
     }
 
-    /// Has this follower, or with `None` each of them, hear from us now.
+    /// Sends an append right now to this follower, or with `None` to each of them.
     pub fn remind(&mut self, cx: &mut Context, group: &mut Group, id: Option<ReplicaId>) {
         for follower in self.all.iter_mut().filter(|f| id.is_none_or(|id| id == f.member.id)) {
             if follower.progress(group).state != ProgressState::Snapshot {
@@ -254,8 +255,8 @@ impl Followers {
     }
 
     /// How much of the log no follower needs. One that is lost gets a snapshot when it returns. So
-    /// does one that is short of room, and one that lags once the shard is short of memory. The others
-    /// set the volume's pace.
+    /// does one that is short of room, and one that lags once the shard is short of memory. The
+    /// others set the volume's pace.
     pub fn floor(&self, cx: &Context, group: &Group) -> Index {
         let has_memory = cx.budget.has_laggard_room();
         let is_awaited = |follower: &&Follower| match has_memory {
@@ -378,7 +379,8 @@ impl Follower {
     }
 
     /// It is sent no write and no snapshot. If it spent its last room while the others could do
-    /// without it, the loss of one of them would leave writes that can be neither finished nor refused.
+    /// without it, the loss of one of them would leave writes that can be neither finished nor
+    /// refused.
     fn is_spared(&self, cx: &Context) -> bool {
         !self.is_needed && self.is_short_of_room(cx)
     }
