@@ -41,8 +41,15 @@ It took five more steps to make that work on real TCP. The simulator had passed 
 | 240 Mbit/s | 3,285; 30.2 s | **0**; 9.2 s |
 | Targets changed, of which about 200 were the paused node's | 228 and 200 | 198 and 197 |
 
-Placement is random, so the share of volumes that need the narrow node differs from run to run. At 240 those
+A later run at 240, on quieter cores, had a slowest request of 2.2 s. Placement is random, so the share of volumes that need the narrow node differs from run to run. At 240 those
 alone nearly fill it. Other work kept the cores busy, and in the last runs the driver was up to 1.4 s late.
+
+**With large writes too,** 340 volumes of which 40 write 64 and 256 KiB, the node is offered about 330 Mbit/s
+again. Capped at 200, ten requests still broke P4, at 10.1 s. A lane had made room for 16 KiB a volume, which one
+large write used up. It now goes by the size of each volume's next write: in a scenario, large writers went from
+5 writes in 5 s to over 20. The next run at 200 passed, with 3.3 s at worst, though under another placement. **One
+at 180 still failed:** 61 requests broke P4. There the volumes that needed the link were too many for it, and
+TCP gave the connection that carried most of them no more than any other.
 
 ## Overload changed targets
 
@@ -56,6 +63,6 @@ over 400 ms still loses its targets, since nothing tells that from a death.
 
 ## Left
 
-- Hosts' connections and lanes still share a link as TCP sees fit. A receiver could deal it out exactly, by
+- Hosts' connections and lanes still share a link as TCP sees fit, as in the run at 180. A receiver could deal it out exactly, by
   slowing its own volumes to its peers' pace. But then one peer's bad uplink would slow them all.
 - When the link clears, all that were left behind return within two seconds, and may crowd it again.

@@ -12,7 +12,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use baton_proto::{Time, VolumeId};
 
 use super::tuning::{
-    ENTRY_CHARGE_MAX, JAMMED_AFTER_BEATS, LANE_RESTS_AFTER, LINE_FITTED_MAX, SURPLUS_SHARE,
+    ENTRY_CHARGE_MAX, JAMMED_AFTER_BEATS, LANE_RESTS_AFTER, LINE_FITTED_BYTES, SURPLUS_SHARE,
 };
 use crate::window::{Bounds, Window};
 
@@ -23,8 +23,7 @@ pub struct Lane<K> {
     unanswered: VecDeque<Parcel<K>>,
     unanswered_bytes: usize,
     sent_at: Time,
-    /// By their need, then by their `Place::start`, and then by arrival.
-    line: BinaryHeap<Reverse<(Need, u64, u64, VolumeId)>>,
+    line: BinaryHeap<Reverse<Waiter>>,
     arrivals: u64,
     /// The start of the last volume called: how many bytes one that never paused would have sent.
     pub clock: u64,
@@ -32,6 +31,16 @@ pub struct Lane<K> {
     strain: u32,
     /// The link to the disk had a queue at the last beat, whoever's it was.
     pub is_queued: bool,
+}
+
+/// The fields give the order of the line.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Waiter {
+    need: Need,
+    start: u64,
+    arrival: u64,
+    volume: VolumeId,
+    bytes: usize,
 }
 
 struct Parcel<K> {
@@ -53,6 +62,8 @@ pub enum Need {
 #[derive(Default)]
 pub struct Place {
     pub need: Need,
+    /// The size of the next write that it has to send.
+    pub next_bytes: usize,
     /// Where the lane's clock must be for it to have had no more than its share.
     start: u64,
     stage: Stage,
@@ -110,7 +121,7 @@ impl<K> Lane<K> {
 
     /// The need of whoever is first in line.
     pub fn next_need(&self) -> Option<Need> {
-        self.line.peek().map(|&Reverse((need, ..))| need)
+        self.line.peek().map(|Reverse(waiter)| waiter.need)
     }
 
     pub fn has_line(&self) -> bool {
@@ -138,13 +149,19 @@ impl<K> Lane<K> {
             _ => {}
         }
         self.arrivals += 1;
-        self.line.push(Reverse((place.need, place.start.max(self.clock), self.arrivals, volume)));
+        self.line.push(Reverse(Waiter {
+            need: place.need,
+            start: place.start.max(self.clock),
+            arrival: self.arrivals,
+            volume,
+            bytes: place.next_bytes,
+        }));
         place.stage = Stage::InLine(place.need);
         false
     }
 
     pub fn call_next(&mut self) -> Option<VolumeId> {
-        let Reverse((_, start, _, volume)) = self.line.pop()?;
+        let Reverse(Waiter { start, volume, .. }) = self.line.pop()?;
         self.clock = self.clock.max(start);
         Some(volume)
     }
@@ -177,8 +194,9 @@ impl<K> Lane<K> {
     /// Windows that all shrank alike would share a link by connection, however many volumes each
     /// carries. So there is room for a write from each that waits, in every round trip.
     pub fn fit_line(&mut self) {
-        let waiting = self.line.iter().filter(|Reverse((need, ..))| *need == Need::Pressing);
-        self.window.widen_to(waiting.take(LINE_FITTED_MAX).count() * ENTRY_CHARGE_MAX as usize);
+        let waiting = self.line.iter().filter(|Reverse(waiter)| waiter.need == Need::Pressing);
+        let wanted = waiting.map(|Reverse(waiter)| waiter.bytes.max(ENTRY_CHARGE_MAX as usize));
+        self.window.widen_to(wanted.sum::<usize>().min(LINE_FITTED_BYTES));
     }
 
     /// What is unanswered has been lost with its connection.

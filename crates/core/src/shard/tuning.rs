@@ -136,8 +136,8 @@ pub const ENTRY_CHARGE_MAX: u64 = 16 * KIB as u64;
 pub const SURPLUS_SHARE: usize = 4;
 /// A beat that takes longer than this, one way, has stood in a queue.
 pub const QUEUED_AFTER: Duration = ms(20);
-/// For how many volumes a peer's lane makes room even when it is late. Beats wait behind all that.
-pub const LINE_FITTED_MAX: usize = 128;
+/// The most room that a peer's lane makes for its line even when it is late. Beats wait behind it.
+pub const LINE_FITTED_BYTES: usize = 2 * MIB;
 pub const LANE_RESTS_AFTER: Duration = ms(1000);
 /// After a line has stood this long, its volumes either do without the lane or slow to its pace.
 pub const JAMMED_AFTER_BEATS: u32 = 10;

@@ -76,6 +76,29 @@ fn volumes_that_need_a_small_link_go_before_those_that_can_do_without() -> Verdi
     world.finish().map(drop)
 }
 
+/// The acknowledgements stand behind others' data, so that sending less makes them no quicker.
+#[test]
+fn each_volume_of_large_writes_gets_one_done_in_every_round_trip() -> Verdict {
+    let shape = Shape { vms: vec![vec![[NARROW, LOST, 2]]; 4], ..shape() };
+    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.wait_until_attached()?;
+    world.inflict(Fault::Kill(LOST), FOREVER);
+    world.inflict(Fault::Lag { from: 2, to: NARROW, by: ms(220) }, FOREVER);
+    for step in 0..800 {
+        if step == 300 {
+            world.take_latencies();
+        }
+        world.volumes().into_iter().for_each(|volume| world.offer(Verb::Write, volume, 0..512));
+        world.run_for(STEP)?;
+    }
+    let answered = world.take_latencies();
+    for volume in world.volumes() {
+        let done = answered.iter().filter(|(its, _)| *its == volume).count();
+        assert!(done >= 20, "{volume} got {done} writes done in 5 s");
+    }
+    Ok(())
+}
+
 /// A full link queues beats, and now and then drops so many that TCP stops for a while.
 #[test]
 fn a_target_on_a_full_link_is_given_longer_and_is_still_replaced_in_time_if_it_dies() {

@@ -84,6 +84,7 @@ impl Follower {
             return true;
         }
         let (first, ration_bytes) = (progress.next_idx, cx.budget.memory.ration_bytes());
+        self.place.next_bytes = log.weight_after(first - 1) - log.weight_after(first);
         let lane = cx.budget.lanes.open(self.member.shard);
         let has_room = lane.has_room(self.place.need);
         if !lane.ask(group.volume, &mut self.place, has_room) {
