@@ -53,7 +53,8 @@ what it has given back, so that a restart doesn't count on that.
 The test has a neighbour take every free byte at every turn, and the first version failed it. **A freed
 segment is not wholly allocated,** since its last blocks were never written, so each reuse cost a stand-in.
 Padding the closing frame mended that, but on simulated slow disks large writes fell from 424 to 392. The
-tail is now allocated in the background, once.
+tail is now allocated in the background, once. If that fails too often the stand-ins can still run out, as they
+did in a story with tiny segments. The store then gives back a free segment, to make a stand-in of its space.
 
 ## One disk full and a node lost
 
@@ -70,6 +71,11 @@ It used to spend its last room on writes that the other two had committed withou
 `Scarce` follower no writes while the others make a majority. Once they don't, it sends a snapshot and the
 writes under way, and refuses new ones. A shard's targets hold at most 32 MiB of log, and there is room for
 about twice that. Several shards, each with a full log, could still exceed it.
+
+A follower that is left behind would miss the trims too, and so stay full for good. The target tells it of
+each, outside the log. A block's version makes that safe, as it does a patch. The test of that found more:
+a burst used up the follower's last room before its beat had told anyone. It now takes no writes for its
+first 400 ms of being `Scarce`.
 
 The first version overlooked a second disk that fails every write, and above all the target's own. A story
 of that hung for good. Such a disk now counts as lost after 1 s.
@@ -93,4 +99,3 @@ up by itself. That was one run, by hand.
 
 - A superblock or a roster that takes no writes can't move. The first stops checkpoints, and the second a move.
 - A segment with an unreadable block can't be copied to a stand-in.
-- A replica that is behind for want of room doesn't learn of trims, which would give it room.

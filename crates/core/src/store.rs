@@ -86,6 +86,8 @@ pub trait Store {
     /// gaps lose whatever was asked for and the sender could speak for: the want's gaps, up to
     /// the patch's `applied`, less the patch's own gaps. Ends in [`StoreEvent::Merged`].
     fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
+    /// Zeroes those of the blocks whose version is no higher, ahead of the entry that did so.
+    fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);
 
     // Driving it.
 

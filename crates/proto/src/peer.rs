@@ -5,7 +5,7 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload};
+use crate::{Blocks, BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload};
 use crate::{ReplicaId, Reply, Request, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +119,12 @@ pub enum Body {
 
     Fetch(Want),
     Patch(Patch),
+    /// A committed trim, for a follower that is behind for want of room. Like a patch, it is safe
+    /// however late it comes, and need not come at all.
+    Trimmed {
+        blocks: Blocks,
+        version: Index,
+    },
     /// From a follower that dropped the append which ended here, and now has the memory for it.
     Resend {
         last: Index,

@@ -11,8 +11,12 @@ use crc_fast::{CrcAlgorithm, checksum};
 use serde_reflection::{Registry, Result, Samples, Tracer, TracerConfig};
 
 /// The layout of the messages in each version since there has been this test. Only add to it.
-const LAYOUTS: &[(u32, u64)] =
-    &[(6, 0x1d6a_97af_2ae8_e01f), (7, 0xd9e2_7a0d_55fc_8ee7), (8, 0x05c3_67b7_3f45_cbd5)];
+const LAYOUTS: &[(u32, u64)] = &[
+    (6, 0x1d6a_97af_2ae8_e01f),
+    (7, 0xd9e2_7a0d_55fc_8ee7),
+    (8, 0x05c3_67b7_3f45_cbd5),
+    (9, 0xce2d_5f93_1874_26c4),
+];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.
 fn layout() -> Result<Registry> {

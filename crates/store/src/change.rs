@@ -2,7 +2,7 @@
 
 use baton_core::store::Vote;
 use baton_proto::peer::Gaps;
-use baton_proto::{Entry, Extent, Index, Position, Record, ReplicaId, State, VolumeId};
+use baton_proto::{Blocks, Entry, Extent, Index, Position, Record, ReplicaId, State, VolumeId};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,12 @@ pub enum Change {
     Image(Image),
     /// A free segment has been given back to the device.
     Discarded(Segment),
+    /// The effect of an entry that has yet to be applied here.
+    Trim {
+        volume: VolumeId,
+        blocks: Blocks,
+        version: Index,
+    },
 }
 
 /// A piece of a checkpoint: part of the tables, exactly as it is at this point in the journal.
@@ -125,6 +131,7 @@ impl Change {
             | Self::Remove { volume, .. }
             | Self::Append { volume, .. }
             | Self::Apply { volume }
+            | Self::Trim { volume, .. }
             | Self::MoveEntry { owner: (volume, _), .. }
             | Self::Repair { owner: (volume, _), .. }
             | Self::Swap { owner: (volume, _), .. }

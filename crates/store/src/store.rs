@@ -284,6 +284,11 @@ impl<D: Disk> Store for LogStore<D> {
         self.start((volume, patch.want.extent), Task::Merge(ticket, patch));
     }
 
+    fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index) {
+        self.upkeep.note_zeroing(blocks);
+        self.record(Change::Trim { volume, blocks, version }, None);
+    }
+
     fn poll_event(&mut self, now: Time) -> Option<StoreEvent> {
         while self.events.is_empty() {
             let (purpose, done) = self.io.poll()?;

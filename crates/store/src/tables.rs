@@ -156,6 +156,7 @@ fn change_volume(
             let offset = replica.offset(index)?;
             replica.unapplied.get_mut(offset)?.location = payload;
         }
+        Change::Trim { blocks, version, .. } => volume.zero(blocks, version, cache, ledger),
         Change::Vote { vote, .. } => replica.vote = vote,
         Change::Install { vote, state, changed, .. } => volume.install(vote, *state, changed),
         Change::Gaps { owner: (_, extent), gaps } => replica.flaws.set_gaps(extent, gaps),

@@ -164,7 +164,7 @@ impl Volume {
         runs
     }
 
-    fn zero(&mut self, blocks: Blocks, version: Index, cache: &Cache, ledger: &mut Ledger) {
+    pub fn zero(&mut self, blocks: Blocks, version: Index, cache: &Cache, ledger: &mut Ledger) {
         let zeros = Slot::zeros(version);
         for extent in &self.known_extents(blocks) {
             let whole = within(blocks, extent).len() == EXTENT_BLOCKS as usize;

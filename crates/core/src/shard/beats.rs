@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_proto::limits::BEAT_INTERVAL;
-use baton_proto::peer::{Beat, Echo, PeerMessage};
+use baton_proto::peer::{Beat, Echo, PeerMessage, Space};
 use baton_proto::{DiskId, Mark, Message, ShardId, Time};
 use rand::RngExt;
 
@@ -121,6 +121,9 @@ impl<S: Store + 'static> Shard<S> {
     fn check_disk(&mut self, lateness: Duration) {
         let cx = &mut self.cx;
         cx.health = cx.store.health(cx.now);
+        if cx.health.space < Space::Scarce {
+            cx.had_room_at = cx.now;
+        }
         // A flush is timed from one turn to another, so a shard that runs late makes its disk seem
         // slow.
         let may_be_us = 3 * lateness.as_micros() >= cx.health.flush_us.into();

@@ -50,6 +50,8 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub health: Health,
     /// The disk has been slow for so long that targets should look for a better one.
     pub disk_is_slow: bool,
+    /// The last beat that told of no shortage of room.
+    pub had_room_at: Time,
     pub stats: Stats,
     pub outputs: VecDeque<Output>,
     /// What waits for the store to flush, in order of position.
@@ -82,6 +84,7 @@ impl<S: Store> Context<S> {
             repairs: RepairPace::default(),
             health: store.health(now),
             disk_is_slow: false,
+            had_room_at: now,
             stats: Stats::default(),
             outputs: VecDeque::new(),
             held: VecDeque::new(),

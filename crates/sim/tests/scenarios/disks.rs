@@ -1,6 +1,7 @@
 //! Disks that are old, empty, slow, full or rotten.
 
 use baton_core::store::Store;
+use baton_proto::peer::Space;
 use baton_sim::{Ailments, Fault, Kind, Plan, Verb};
 
 use super::*;
@@ -428,5 +429,25 @@ fn one_full_disk_gives_a_clear_error_once_another_takes_no_writes() {
         assert!(world.refused_for_space() > 0);
         assert_stall(world, ms(10_000));
         Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up() {
+    let small = Ailments { free_bytes: Some(6 << 20), ..Ailments::default() };
+    tell(|world| {
+        let everywhere = |world: &mut World, verb| {
+            for volume in world.volumes() {
+                world.request(verb, volume, 0..3 * EXTENT_SECTORS);
+            }
+            world.run_for(ms(3000))
+        };
+        let space = |world: &World| world.shard(2).expect("it runs").report().health.space;
+        world.inflict(Fault::Disk(2, small), FOREVER);
+        everywhere(world, Verb::Write)?;
+        assert_eq!(space(world), Space::Scarce);
+        everywhere(world, Verb::Trim)?;
+        wait(world, ms(10_000), "it has room", |world| space(world) == Space::Ample)?;
+        wait(world, ms(10_000), "it catches up", is_whole)
     });
 }

@@ -104,6 +104,11 @@ impl<D: Disk> StandIns<D> {
         !self.failures.is_empty()
     }
 
+    /// Whether a segment waits for a stand-in, and there is none.
+    pub fn has_run_out(&self) -> bool {
+        self.stock.is_empty() && self.failures.values().any(|failures| *failures >= FAILURES_MAX)
+    }
+
     fn must_hold(&self, operation: &Operation) -> bool {
         let (Operation::Write { offset, .. } | Operation::Discard { offset, .. }) = operation
         else {

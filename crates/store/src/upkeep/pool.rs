@@ -65,6 +65,8 @@ impl<D: Disk> LogStore<D> {
             Pause::UnderWay => {}
             Pause::Until(time) if turn.now < time => self.upkeep.wake_by(time),
             _ if self.has_surplus() => self.discard(),
+            // Its space can become a stand-in, and nothing else gets a hollow head written.
+            _ if self.io.disk.has_run_out() && self.tables.segments.ready() > 0 => self.discard(),
             _ => {}
         }
     }

@@ -63,7 +63,8 @@ impl<D: Disk> LogStore<D> {
         let ample = self.segments_left() > 16 * RESERVE_SEGMENTS && !self.io.disk.is_failing();
         let (segments, room) = (&self.tables.segments, &mut self.upkeep.room);
         if now - room.measured >= if ample { REST } else { REST / 50 } {
-            let unwritten = bytes(self.journal.backlog_blocks());
+            let tails: u64 = segments.tails.iter().map(|tail| tail.end - tail.start).sum();
+            let unwritten = bytes(self.journal.backlog_blocks() + tails);
             let free_bytes = self.io.disk.free_bytes().saturating_sub(unwritten);
             room.device_segments = device_segments(segments, free_bytes);
             room.measured = now;

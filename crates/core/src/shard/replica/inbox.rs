@@ -1,6 +1,7 @@
 //! Hands each message from another replica to the part that deals with it: the Raft group, the
 //! election, repair, catch-up or the target.
 
+use baton_proto::limits::SILENCE;
 use baton_proto::peer::{Body, Canvass, Envelope, Round, Space};
 use baton_proto::{Record, ShardId};
 use raft::StateRole;
@@ -32,6 +33,7 @@ impl Replica {
         match (envelope.body, target) {
             (Body::Fetch(want), _) => repair.handle_fetch(cx, group, from, want),
             (Body::Patch(patch), _) => repair.handle_patch(cx, group, from, patch),
+            (Body::Trimmed { blocks, version }, _) => cx.store.trim(group.volume, blocks, version),
             (Body::Dismiss, _) => group.fate = Fate::Dismissed,
             (Body::Gone, None) => election.lose(from),
             (Body::Absent { .. }, None) => catch_up::introduce(cx, group, from),
@@ -92,7 +94,7 @@ impl Replica {
         // Writes that there is no room for are dropped here, and the target sends them again.
         let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
         let (sent, last) = (entries.len(), previous.index + entries.len() as u64);
-        if cx.health.space == Space::Exhausted || is_backlogged {
+        if !has_room(cx) || is_backlogged {
             let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
             entries.truncate(fits.count());
         }
@@ -112,5 +114,14 @@ impl Replica {
                 self.group.envelope(from, Body::Resend { last }),
             );
         }
+    }
+}
+
+fn has_room(cx: &Context) -> bool {
+    match cx.store.health(cx.now).space {
+        Space::Ample | Space::Low => true,
+        // Until the targets have heard, they also send what they could do without.
+        Space::Scarce => cx.now - cx.had_room_at >= SILENCE,
+        Space::Exhausted => false,
     }
 }

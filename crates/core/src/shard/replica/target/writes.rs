@@ -87,6 +87,9 @@ impl Target {
     pub(super) fn acknowledge(&mut self, cx: &mut Context, group: &mut Group, outcome: Outcome) {
         let index = group.applied;
         match group.log().get(index).map(|entry| &entry.record) {
+            Some(&Record::Zero { blocks, .. }) if outcome == Outcome::Applied => {
+                self.followers.tell_of_trim(cx, group, blocks);
+            }
             Some(Record::Write { .. } | Record::Zero { .. }) => {
                 cx.stats.fenced_writes +=
                     u64::from(matches!(outcome, Outcome::Fenced | Outcome::Forgotten));

@@ -5,7 +5,7 @@ mod sending;
 
 use baton_proto::limits::SILENCE;
 use baton_proto::peer::{Body, Envelope, Health, Space};
-use baton_proto::{Condition, Index, Member, ReplicaId, ShardId, Time};
+use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, ShardId, Time};
 use raft::{Progress, ProgressState};
 
 use self::lag::Lag;
@@ -218,6 +218,19 @@ impl Followers {
     pub fn handle_confirmed(&mut self, from: ReplicaId, round: u64) {
         if let Some(follower) = self.get_mut(from) {
             follower.confirmed = follower.confirmed.max(round);
+        }
+    }
+
+    /// It has just been applied. Those that are spared the log need it most.
+    pub fn tell_of_trim(&self, cx: &mut Context, group: &Group, blocks: Blocks) {
+        for follower in &self.all {
+            if follower.is_spared(cx) && follower.progress(group).next_idx <= group.applied {
+                group.tell(
+                    cx,
+                    follower.member.id,
+                    Body::Trimmed { blocks, version: group.applied },
+                );
+            }
         }
     }
 
