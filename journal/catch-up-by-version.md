@@ -43,8 +43,11 @@ once flushes took over half a millisecond, which under load they nearly always d
 just when there was most to fetch. That rule dated from before lanes and the pauses for bulk writers,
 which now keep a busy disk from tipping over. A catch-up now has a rebuild's pace, and slows only while the
 link from its source has a queue. In the simulator, on disks that flush in 3 ms, 120 MiB was not fetched
-within 6 s before, and is now. What this costs the other volumes was not measured; a rebuild at the same
-pace costs them 1.4 times their p99.
+within 6 s before, and is now.
+
+On real processes, one run each and side by side, with data in memory and 2 ms added to each operation: a node
+that was away for 11 s from 288 MiB under 2,400 writes a second took **about 42 s to catch up before, and 6
+after**. Write p99 over the minute was 11.8 and 10.8 ms. What it costs on a real disk was not measured.
 
 The check also saw `baton status` list nothing as degraded for 16 s, at the end of which a volume was.
 We could not tell from its record what had happened, but found a way for it to: a follower counted as
