@@ -52,6 +52,7 @@ code was written.
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
 - [Scaling](scaling.md): from 3 nodes to 102.
 - [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
+- [The pileup](pileup.md): control work on a disk that it shares with the nodes.
 - [Overload changed targets](overload-changed-targets.md): a bug that only real processes showed.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.

@@ -5,7 +5,7 @@ redb needs no version of its own, and a transaction can go on guarding what it h
 A value that comes back (ABA) could let a late copy of a commit through; the rows where that would
 matter only move forward, and a creation also guards its volume's id, which is never deleted.
 
-**Batching.** redb commits all waiting swaps with one flush, at most every 3 ms under load, since its
+**Batching.** redb commits all waiting swaps with one flush, and [rests in between](pileup.md), since its
 disk may be a node's too. On etcd, concurrent gets share a transaction, and so do up to 24 swaps,
 nested. etcd makes all of a transaction's comparisons before any write, so swaps that touch the same
 key go in different ones. etcd's limit of 128 operations is why a VM has at most 32 disks.
@@ -34,7 +34,7 @@ So 1,000 migrations a second is met on redb, and was not shown on etcd.
 16 cores that were as busy). A read takes 2.4 ms, and a read-and-commit 12 ms, or 2,078 a second with
 128 at once; a migration takes three. A node's volumes take 19 ms, and the sweep's look 3 ms. The
 first page of all volumes takes 250 ms: etcd 3.4 walks a whole range in its index, whatever the
-limit. So nothing periodic ranges over a long table, but the paged `GET`s do. Deleted keys stay in
+limit. So nothing periodic ranges over a long table, and the paged `GET`s now have [signposts](#signposts). Deleted keys stay in
 that index until a compaction, which is why the example settings compact every five minutes.
 
 **Libraries.** `redb`: pure Rust, with transactions. `axum` and `utoipa-axum`: a route and its OpenAPI
@@ -70,5 +70,20 @@ nothing, probably because each stays with the first that answers, and was droppe
 **What scans.** No call reads more than one VM's, one node's or one page's rows, and status also those
 of the nodes and the moves. But etcd 3.4 walks its index to the end of a range, so a page of a long
 listing costs it as much as the rest of the table's keys: 374 ms for the first page of 400,000
-volumes. That is left. So is this: every shard's mark is saved each second, which is 4,000 writes a
-second for 1,000 nodes of four shards, and has not been run.
+volumes, until the signposts below. This is left: every shard's mark is saved each second, which is 4,000
+writes a second for 1,000 nodes of four shards, and has not been run.
+
+## Signposts
+
+A page is cheap only if its range ends soon after its last row, and nothing in a name says where that is.
+
+- *Keys in buckets by hash* would list in no useful order, and change the catalog's format.
+- *Widening the range step by step* fails on names with a long common start: one step takes in them all.
+- *Remembering where earlier pages ended* does nothing for the first listing.
+- **Chosen:** a skip list beside the table. One key in 128, by its checksum, gets a signpost in the
+  transaction that creates it, and one signpost in 128 is on a second level. A page reads each level and
+  then its rows, in three short ranges. Only the top level is walked to its end: 24 keys for 400,000
+  volumes. A missing signpost costs only time, so older catalogs need no conversion.
+
+Measured at d286748 with `catalog/scale.rs`, on a quiet machine of 8 cores, in one run. The first page of
+400,000 volumes takes 1.8 ms, against 94 ms for the same rows as one range. A page from anywhere takes 3.8 ms.

@@ -2,7 +2,7 @@
 
 Hosts count toward IOPS per busy core, and 600 agents must fit on one machine. So one thread does
 NBD, the protocol and the network, on `mio`, with no hand-off between threads for any request. Two
-more sleep: one saves the exports, and one serves metrics.
+more sleep: one does [all that touches a file](pileup.md), and one serves metrics.
 
 ## Our own NBD server
 

@@ -33,7 +33,7 @@ with nftables. Two seconds after the glitch only 4,404 links were back, and 45 s
 perf showed P-384, which is the default of rcgen's keys and of rustls's key exchange on `ring`. With
 P-256 and X25519 all 7,200 were back after 0.37 to 0.89 s (six runs, on a machine that was compiling
 meanwhile), with packets dropped on input or on output. The glitch itself costs about two cores of
-dialling. Session resumption would spare the signatures as well, and has not been tried.
+dialling. Sessions are now [resumed](storm.md#resuming-sessions), which spares the signatures as well.
 
 With real processes (6 nodes, 12 hosts, 1,000 IOPS, data in memory, one run each), cutting everything
 off for 0.5, 3 and 30 s stalled I/O for at most 0.64, 3.16 and 30.23 s, and changed no target.

@@ -1,6 +1,7 @@
 # From 3 nodes to 102
 
-The first round is told first. [The second](#again-after-the-work-on-saturation) is at the end.
+The first round is told first, then [the second](#again-after-the-work-on-saturation) and
+[the third](#a-regression-that-was-not-found).
 
 **In short:** 98 nodes served 500,000 IOPS through a drain and the loss of a rack, with every promise
 kept. Offered a million, they served 977,000, but fell behind, and **broke P4's 10 s**. Throughput at
@@ -170,6 +171,24 @@ no sample of their CPU under load this time; in the first round it was the tunne
 breaks,** on 7 volumes where it was 587. Every such request in the report is a write of 64 or 256 KiB
 by the `logs` class, so we suspect that large writes lose out to small ones on a full link for too
 long. The later changes to bulk writers were not in this build.
+
+## A regression that was not found
+
+A repeat of the million at 7e2c773 served about 800,000, and was cut short. To tell the code from the
+machines, both commits ran in turns on the same 12 nodes and 4 hypervisors, each installed afresh. The
+workload was that drain's, cut to the same load for each node, and then 1.4 times that, for 14 s.
+
+| Served, and write p99 | 117,845 offered | 164,754 offered |
+| --- | --- | --- |
+| 00be67e | 117,854; 35 ms | 164,567; 1,032 ms |
+| 7e2c773 | 117,849; 32 ms | 164,317; 1,248 ms |
+| 00be67e | 117,687; 65 ms | 164,724; 363 ms |
+| 7e2c773 | 117,895; 33 ms | 164,755; 84 ms |
+
+No run had a violation. 00be67e changed 8 targets in each of its lighter runs, with no fault, and 7e2c773
+none. The two can't be told apart, even at the edge of saturation. In the slow run, creating the fleet had
+also taken 60 s against 36, and that touches almost none of the code that had changed. So we blame that day's
+machines. A cost that appears only with a hundred peers would not have shown here.
 
 ## Connections at ten times the target
 

@@ -48,7 +48,27 @@ The longest stall is now 4.16 s on a quiet machine, **which misses the 4 s**, an
 
 **Tried and dropped:** sending each disk's backlog oldest first, a slice at a time. It gave 4.73 s
 against 4.99 in one noisy pair of runs, and caught up more slowly. In both, little was answered in the
-first 0.7 s, so resuming TLS sessions is the next thing to try.
+first 0.7 s, which pointed at the handshakes.
+
+## Resuming sessions
+
+- *Keeping the old connection in the race* wins too seldom. Linux lets us cap TCP's backoff at a second and
+  no lower, and has no call that makes it send again now. A new connection is there within 70 ms.
+- *Sealed tickets* need no memory, but rustls's keys last for hours, and a connection may be months old.
+- **Chosen:** each acceptor remembers its sessions, and each dial keeps its own ticket. There is still a
+  fresh key exchange, but no signature. The session holds the certificate, so revocation is checked as
+  before; a test has each end try to come back with an earlier session.
+
+We had no quiet machine large enough for the whole storm. On one of 8 cores, 600 agents and 3 nodes give
+each shard the storm's handshakes and load. In turns, the longest stall was 3.64 and 3.59 s at 315d285, and
+3.52 and 3.54 s with resumption. That is a tenth of a second, where the whole storm lacked 0.16. What
+remains has no peak in a profile: waking up, dialling, and touching fresh memory.
+
+The whole storm was run only beside heavy builds. With its shards pinned to cores that those also used, it
+stalled for 4.8 s before and 4.2 s after, and 5,324 and 1,033 targets changed; in the run that we looked
+at, one starved node had lost them. Unpinned, at a load average of 80 to 140, no target changed. But it
+stalled for 6.3 s in one run, and in another (315d285) for 30 s, **which broke P4**. The benchmark's own
+driver was up to 15 s late there, and the agents took most of the CPU that there was.
 
 ## Idle
 
