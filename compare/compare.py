@@ -2,8 +2,9 @@
 """Runs Baton, Ceph RBD and the bare disk in turns on the same fio jobs.
 
 Only one of them exists at a time, and each round starts with a different one. Volumes are filled
-before they are timed, and every write is new random data. Busy cores are the whole machine's, fio
-included, so nothing else should run meanwhile.
+and then overwritten at random before they are timed, so that journals have wrapped and background
+work is running. Every write is new random data. Busy cores are the whole machine's, fio included,
+so nothing else should run meanwhile.
 """
 
 import argparse
@@ -30,6 +31,7 @@ JOBS = {
     "write-1m-8x4": Job("write", "1m", volumes=8, depth=4),
 }
 FILL = JOBS["write-1m-8x4"]
+AGEING = JOBS["write-4k-8x32"]
 
 Row = namedtuple("Row", "title job figure goal")
 ROWS = [
@@ -106,6 +108,7 @@ def take_turn(system, options):
         with SYSTEMS[system](folder, options) as ways_in:
             for way, volumes in ways_in.items():
                 fio(fio_arguments(FILL, volumes, options), folder)
+                measure(AGEING, volumes, folder, options)
                 for name, job in JOBS.items():
                     yield way, name, measure(job, volumes, folder, options)
         if system == "disk":
