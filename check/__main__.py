@@ -39,7 +39,7 @@ def parse_options():
     add("--seed", type=int, default=random.randrange(10**6), help="default: a random one")
     add("--dir", type=Path, help="where to make the run's folder, which is kept if it fails")
     add("--keep", action="store_true", help="keep the record and the logs of a pass too")
-    add("--heavy", action="store_true", help="add six busy VMs, a tenant and three faults")
+    add("--heavy", action="store_true", help="add six busy VMs, a tenant and more faults")
     add("--vms", type=int, default=6)
     add("--think-ms", type=float, default=30, help="mean pause after a request (default: 30)")
     add("--nodes", type=int, default=4)
@@ -60,11 +60,11 @@ def parse_options():
 
 
 def enter_namespace():
-    """Starts again in a network namespace, where packet filters can touch nothing else."""
+    """Starts again in namespaces of its own, where filters and mounts can touch nothing else."""
     if IN_NAMESPACE not in os.environ:
         os.environ[IN_NAMESPACE] = "1"
         os.environ["PATH"] += ":/usr/sbin:/sbin"
-        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *sys.orig_argv])
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", *sys.orig_argv])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
@@ -100,10 +100,10 @@ def make_record(options, folder):
         recorder.close()
 
 
-def judge_part(faults, outages, path):
+def judge_part(shared, path):
     gc.disable()  # It would walk millions of entries again and again, and find nothing.
     entries = record.load(path)
-    entries.update(fault=faults, outage=outages)
+    entries.update(shared)
     return Tally(entries), judge.violations(entries)
 
 
@@ -111,9 +111,9 @@ def passes(path, outages):
     entries = record.load_all_but_io(path)
     if outages:
         record.add_outages(entries, outages)
+    shared = {kind: entries[kind] for kind in ("fault", "outage", "no_room")}
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("fork")) as pool:
-        tallies, found = zip(*pool.map(
-            partial(judge_part, entries["fault"], entries["outage"]), record.parts(path)))
+        tallies, found = zip(*pool.map(partial(judge_part, shared), record.parts(path)))
     violations = [violation for part in found for violation in part]
     report(entries, tallies, violations)
     return not violations

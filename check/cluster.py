@@ -13,6 +13,7 @@ import urllib.request
 from pathlib import Path
 
 READY_S = 60
+DEVICE_SIZE = "3g"
 
 
 class Process:
@@ -80,6 +81,28 @@ class Process:
         shutil.rmtree(self.data)
         self.data.mkdir()
 
+    def mount_device(self):
+        """Replaces its disk with an empty one that is small enough to be filled."""
+        self.empty_disk()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DEVICE_SIZE}", "check", self.data],
+                       check=True)
+
+    def unmount_device(self):
+        self.reap()
+        subprocess.run(["umount", "--lazy", self.data], check=True)
+
+    def take_free_space(self):
+        """Takes all that its device has left, as another program might."""
+        with open(self._filler(), "ab") as file, contextlib.suppress(OSError):
+            while free := shutil.disk_usage(self.data).free:
+                os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), min(free, 1 << 26))
+
+    def give_space_back(self):
+        self._filler().unlink()
+
+    def some_file(self, rng):
+        return rng.choice(sorted(self.data.glob("shard-*/*")))
+
     def delete_damaged(self):
         for folder in self.data.glob("shard-*.damaged-*"):
             shutil.rmtree(folder)
@@ -92,6 +115,9 @@ class Process:
             with open(path, "r+b", buffering=0) as file:
                 if byte := os.pread(file.fileno(), 1, at):
                     os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), at)
+
+    def _filler(self):
+        return self.data / "filler"
 
     def _copy(self):
         return self.data.with_suffix(".old")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 from asyncio import sleep, to_thread
 
@@ -11,7 +12,8 @@ LONG_S = 11.5  # Longer than the 10 s of P4, so that sitting a fault out can't p
 GLITCH_S = 3
 GRACE_S = 25
 FAULTS = {}
-HEAVY_ONLY = ("lossy-node", "stutter-node", "outlast-grace")
+HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
+              "fill-device", "fill-device-and-kill-node", "miss-creation", "outlast-grace")
 
 
 def fault(most_changes):
@@ -23,9 +25,9 @@ def fault(most_changes):
 
 
 class Nemesis:
-    def __init__(self, cluster, api, watch, recorder, rng):
+    def __init__(self, cluster, api, watch, recorder, newcomer, rng):
         self._cluster, self._api, self._watch = cluster, api, watch
-        self._recorder, self._rng = recorder, rng
+        self._recorder, self._newcomer, self._rng = recorder, newcomer, rng
         self._nodes, self._hosts = cluster.nodes, cluster.hosts
         # Damage may lie unnoticed, so only one node ever gets any: a good copy is always left.
         self._rotten = rng.choice(self._nodes)
@@ -55,7 +57,7 @@ class Nemesis:
         for node in self._nodes:
             counters = await to_thread(node.counters)
             self._recorder.add("counters", node=node.name, time=self._recorder.now(), **{
-                name: counters.get(f"baton_node_{name}_total", 0)
+                name: counters[f"baton_node_{name}_total"] if counters else 0
                 for name in ("halts", "replica_panics", "damaged_blocks", "quarantines")})
         return after
 
@@ -109,6 +111,38 @@ class Nemesis:
             await sleep(0.02)
         return [node]
 
+    @fault(1)  # The drain.
+    async def narrow_link(self):
+        """It is a follower, and gets a tenth of what is sent. The others must do without it."""
+        node = self._node()
+        await self._watch.drain(node.name)
+        policed = "limit rate over 5 mbytes/second burst 1 mbytes drop"
+        await self._hold(self._cut([node], ways=[-1], harm=policed), LONG_S)
+        await self._api.require("POST", f"/nodes/{node.name}/undrain")
+        return [node]
+
+    @fault(None)
+    async def miss_creation(self):
+        """A VM gets new disks while a node is away. That node must then stand in for another."""
+        absent, lost, _ = self._one_of_each_rack()
+        rack = [node for node in self._nodes if node.rack == absent.rack]
+        vm, stopping = self._newcomer(), asyncio.Event()
+        async with contextlib.AsyncExitStack() as later:
+            with contextlib.ExitStack() as outage:
+                async with self._rng.choice((self._killed, self._cut))(rack):
+                    await vm.boot()
+                    running = vm.tasks.create_task(vm.run(stopping))
+                    await sleep(self._rng.uniform(0, 2))
+                    outage.enter_context(self._outage())
+                    await later.enter_async_context(self._killed([lost]))
+                    if self._rng.random() < 0.5:
+                        rest = [node for node in self._nodes if node not in (lost, *rack)]
+                        await self._hold(self._killed(rest), 0)
+            await sleep(LONG_S)
+        stopping.set()
+        await running
+        return [*rack, lost]
+
     # Disks.
 
     @fault(1)
@@ -152,6 +186,42 @@ class Nemesis:
         return [self._rotten]
 
     @fault(None)
+    async def lose_file(self):
+        self._rotten.some_file(self._rng).unlink()
+        await sleep(self._rng.choice((0, 2)))
+        return await self._hold(self._killed([self._rotten]), 0)
+
+    @fault(None)
+    async def shorten_file(self):
+        """Reads of it come up short, first in the running node and then in a restarted one."""
+        path = self._rotten.some_file(self._rng)
+        os.truncate(path, int(path.stat().st_size * self._rng.random()))
+        await sleep(GLITCH_S)
+        return await self._hold(self._killed([self._rotten]), 0)
+
+    @fault(None)
+    async def fill_device(self):
+        """The other two replicas have room, so no guest may notice."""
+        async with self._full_device() as node:
+            await sleep(LONG_S)
+            await self._hold(self._killed([node]), 0)
+            await sleep(GLITCH_S)
+        return [node]
+
+    @fault(None)
+    async def fill_device_and_kill_node(self):
+        """Writes may be held or refused, but no more than that, and must resume by themselves."""
+        async with self._full_device() as full:
+            await sleep(self._rng.choice((0, GLITCH_S)))
+            other = self._rng.choice([node for node in self._nodes if node.rack != full.rack])
+            start = self._recorder.now()
+            with self._outage():
+                await self._hold(self._killed([other]), 2 * GLITCH_S)
+            self._recorder.add("no_room", start=start, end=self._recorder.now())
+            await sleep(LONG_S)
+        return [full, other]
+
+    @fault(None)
     async def crash_during_rebuild(self):
         """A replica that is being rebuilt is no part of a majority, so I/O may be held."""
         emptied, other, _ = self._one_of_each_rack()
@@ -181,8 +251,7 @@ class Nemesis:
             return []
         async with self._killed([self._rng.choice(spares)]) as (node,):
             await self._api.require("POST", f"/nodes/{node.name}/remove")
-            await sleep(1)
-            await self._watch.wait_healthy()
+            await self._settle()
         await self._api.require("POST", f"/nodes/{node.name}/undrain")
         return [node]
 
@@ -302,8 +371,7 @@ class Nemesis:
         """Copies a disk, and lets the copy grow older than the 2 s that the catalog can tell."""
         async with self._killed([node]):
             await to_thread(node.copy_disk)
-        await sleep(1)
-        await self._watch.wait_healthy()
+        await self._settle()
         await sleep(3)
         return node
 
@@ -327,6 +395,32 @@ class Nemesis:
             process.kill()
         yield processes
         await asyncio.gather(*(process.start() for process in processes))
+
+    @contextlib.asynccontextmanager
+    async def _full_device(self):
+        """A node is rebuilt on a device that is then kept full. It must heal once there is room."""
+        async def keep_full():
+            while not has_room.is_set():
+                await to_thread(node.take_free_space)
+                await sleep(0.02)
+            await to_thread(node.give_space_back)
+
+        async with self._killed([self._node()]) as (node,):
+            await to_thread(node.mount_device)
+        await self._settle()
+        has_room = asyncio.Event()
+        await to_thread(node.take_free_space)
+        filling = asyncio.create_task(keep_full())
+        yield node
+        has_room.set()
+        await filling
+        await self._settle()
+        async with self._killed([node]):
+            await to_thread(node.unmount_device)
+
+    async def _settle(self):
+        await sleep(1)
+        await self._watch.wait_healthy()
 
     @contextlib.asynccontextmanager
     async def _paused(self, processes):

@@ -30,8 +30,15 @@ async def run(options, api, recorder, cluster=None):
         tasks.create_task(watch.run(stopping))
         for vm in vms + [Tenant(name, hosts, random.Random(name), **shared) for name in tenants]:
             tasks.create_task(vm.run(stopping))
+
+        def newcomer():
+            name = f"{prefix}-new{len(vms)}"
+            vms.append(Vm(name, LIGHT, 3, hosts, random.Random(name), **shared))
+            watch.passing += [disk.name for disk in vms[-1].disks]
+            return vms[-1]
+
         if cluster:
-            nemesis = Nemesis(cluster, api, watch, recorder, random.Random(options.seed))
+            nemesis = Nemesis(cluster, api, watch, recorder, newcomer, random.Random(options.seed))
             await nemesis.run(options.faults, seconds)
         else:
             print(f"The load is running for {seconds:.0f} s.", flush=True)
@@ -48,10 +55,7 @@ async def _read_from_each_replica(vms, api, watch, recorder):
     """Reads go to the target alone, so each node is drained in turn to pass the targets round."""
     for node in await watch.nodes() * 2:
         await watch.wait_healthy()
-        status, _ = await api.call("POST", f"/nodes/{node}/drain")
-        if status == 409:  # It hasn't yet heard that all is healthy.
-            continue
-        targets = await watch.wait_drained(node)
+        targets = await watch.drain(node)
         await asyncio.gather(*(vm.read_back() for vm in vms))
         recorder.add("read_back", targets=targets)
         await api.require("POST", f"/nodes/{node}/undrain")

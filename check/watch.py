@@ -8,7 +8,7 @@ RECOVERY_S = 60
 class Watch:
     def __init__(self, api, recorder, volumes, passing=()):
         """The `passing` ones come and go. They must heal too, but have no history to judge."""
-        self.volumes, self._passing = volumes, passing
+        self.volumes, self.passing = volumes, list(passing)
         self._api, self._recorder = api, recorder
 
     async def run(self, stopping):
@@ -22,7 +22,7 @@ class Watch:
         while True:
             views = await self._look_at_all()
             ailing = {name: view for name, view in views.items() if not _is_whole(view)}
-            for name in self._passing:
+            for name in self.passing:
                 status, view = await self._api.attempt("GET", f"/volumes/{name}")
                 if status != 404 and not _is_whole(view):
                     ailing[name] = view
@@ -37,16 +37,18 @@ class Watch:
         views = (await self._look_at_all()).values()
         return sorted({replica["node"] for view in views for replica in view["replicas"]})
 
-    async def wait_drained(self, node):
+    async def drain(self, node):
         """Returns each volume's target, once none is this node."""
         start = self._recorder.now()
         while True:
+            # It is refused until the controller has heard that all is healthy.
+            status, _ = await self._api.call("POST", f"/nodes/{node}/drain")
             targets = {name: view.get("target")
                        for name, view in (await self._look_at_all()).items()}
-            if not {node, None} & set(targets.values()):
+            if status < 300 and not {node, None} & set(targets.values()):
                 return targets
             if self._recorder.now() > start + RECOVERY_S:
-                raise RuntimeError(f"{node} was drained, yet the targets are {targets}")
+                raise RuntimeError(f"draining {node} gave {status}, and these targets: {targets}")
             await asyncio.sleep(0.2)
 
     async def note_histories(self):

@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from .promises import MOVES_END, NO_ERRORS, ONE_OWNER, SAFE_ABORT, WHOLE_VMS, show
+from .service import LIMIT_S
 from .turns import CHANGES
 
 
@@ -20,7 +21,7 @@ def _answers(record, turns):
                 yield SAFE_ABORT, f"{show(io)} came from an aborted destination"
             elif io.op in CHANGES and turn.is_fenced_at(io.start):
                 yield ONE_OWNER, f"{show(io)} was sent after the switch at {turn.fenced:.4f} s"
-        elif not _may_fail(io, turn, record["outage"]):
+        elif not _may_fail(io, turn, record["outage"]) and not _lacked_room(io, record["no_room"]):
             yield NO_ERRORS, show(io)
 
 
@@ -32,6 +33,12 @@ def _may_fail(io, turn, outages):
             for outage in outages):
         return True
     return io.result in ("EPERM", "closed") and io.end >= turn.may_be_fenced
+
+
+def _lacked_room(io, spells):
+    """A trim needs no room. A write must find some within 10 s of a second replica's having it."""
+    return io.result == "ENOSPC" and io.op in ("write", "zero") and any(
+        spell.start <= io.end <= spell.end + LIMIT_S for spell in spells)
 
 
 def _calls(record, turns):

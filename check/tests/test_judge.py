@@ -1,10 +1,16 @@
 """The judge can fail: each test doctors a sound record, and expects the promise that it breaks."""
 
+import contextlib
+import io
 import itertools
+import json
 import random
+import tempfile
 import unittest
+from pathlib import Path
 
 from check import judge, payload, record
+from check.__main__ import passes
 from check.judge import promises
 from check.payload import GARBAGE, ZEROS
 
@@ -170,6 +176,25 @@ class Ownership(Story):
         self.io("write", 3, 4, "EPERM")
         self.expect(promises.NO_ERRORS)
 
+    def test_a_write_lacks_room_for_too_long(self):
+        self.add("no_room", start=4, end=9)
+        self.io("write", 3, 5, "ENOSPC")
+        self.expect()
+        self.io("write", 19, 19.5, "ENOSPC")
+        self.expect(promises.NO_ERRORS)
+
+    def test_a_trim_lacks_room(self):
+        self.add("no_room", start=4, end=9)
+        self.io("trim", 5, 6, "ENOSPC")
+        self.expect(promises.NO_ERRORS)
+
+    def test_a_write_that_lacked_room_lands_later(self):
+        self.add("no_room", start=4, end=9)
+        refused = self.io("write", 5, 6, "ENOSPC")
+        self.read(7, 8, self.first)
+        self.read(9, 10, refused)
+        self.expect(promises.FRESH)
+
     def test_the_source_is_refused_after_an_abort(self):
         self.call("abort", 3, 4)
         self.io("write", 3, 4, "EPERM", turn=1)
@@ -262,3 +287,17 @@ class Service(Story):
     def test_no_read_back(self):
         self.io("write", 1001, 1002, volume="b")
         self.expect(promises.COMPLETE)
+
+
+class Parts(Story):
+    def passes_beside_a_sound_record(self):
+        with tempfile.TemporaryDirectory() as folder, contextlib.redirect_stdout(io.StringIO()):
+            for name, entries in (("record", self.sound), ("record.busy", self.entries)):
+                Path(folder, f"{name}.jsonl").write_text("\n".join(map(json.dumps, entries)))
+            return passes(Path(folder, "record.jsonl"), None)
+
+    def test_a_busy_vms_lost_write_fails_the_run(self):
+        self.sound = list(self.entries)
+        self.assertTrue(self.passes_beside_a_sound_record())
+        self.read(3, 4, ZEROS)
+        self.assertFalse(self.passes_beside_a_sound_record())
