@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use baton_proto::{NAME_RULE, is_valid_name};
 use reqwest::{Method, RequestBuilder, Response};
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::Serialize;
@@ -88,7 +89,11 @@ impl Client {
     fn trusting(apis: &[String], token: &str, roots: rustls::RootCertStore) -> Self {
         assert!(!apis.is_empty(), "a client needs a controller");
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only gcc")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(CryptoProvider {
+            // Each concurrent call needs a handshake, and the default's are many times dearer.
+            kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
+            ..ring::default_provider()
+        });
         let tls = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")
