@@ -51,6 +51,11 @@ large write used up. It now goes by the size of each volume's next write: in a s
 at 180 still failed:** 61 requests broke P4, for up to 13.9 s. There the volumes that needed the link were too many for it, and
 TCP gave the connection that carried most of them no more than any other.
 
+**Distance passed for a queue.** A review found that a follower over 20 ms away counted as crowded for ever,
+on an idle link. It was sent no writes, and its volumes stayed degraded. Only what a round trip takes beyond
+the shortest one now counts. That shortest is forgotten at 0.4 ms a second, so a route that grows by 60 ms
+is taken for a queue for 100 s.
+
 ## Overload changed targets
 
 Up to 28 changed in those runs, and a few in fault-free runs on 48 nodes. A full link loses packets,

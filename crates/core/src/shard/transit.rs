@@ -3,6 +3,8 @@
 //! A full link delays all who share it, though TCP leaves the shortfall to the busiest. So this is
 //! how a sender that has no line of its own learns that it should make way.
 //!
+//! Distance is no queue, so only what a round trip takes beyond the shortest one counts.
+//!
 //! The two clocks differ by some offset. A one-way trip takes no less than zero and no more than
 //! the round trip, so each beat bounds that offset, and the estimate moves only as far as it must.
 //! It is exact while the link is idle, and follows a clock that drifts or jumps.
@@ -11,10 +13,12 @@ use std::time::Duration;
 
 use baton_proto::Time;
 
-use super::tuning::{JAMMED_AFTER_BEATS, QUEUED_AFTER};
+use super::tuning::{DISTANCE_GROWTH, JAMMED_AFTER_BEATS, QUEUED_AFTER};
 
 #[derive(Default)]
 pub struct Transit {
+    /// The shortest round trip. It is slowly forgotten, since a route may become longer.
+    distance: Option<Duration>,
     /// Our clock less the peer's.
     offset_us: i64,
     pub inbound: Delay,
@@ -33,12 +37,15 @@ pub struct Delay {
 impl Transit {
     /// Takes in a beat that was `sent` by the peer's clock.
     pub fn hear(&mut self, now: Time, sent: Time, round_trip: Duration) {
+        let distance =
+            self.distance.map_or(round_trip, |old| round_trip.min(old + DISTANCE_GROWTH));
+        let queued = round_trip - *self.distance.insert(distance);
         let apparent_us = now.0.wrapping_sub(sent.0) as i64;
-        let least_us = apparent_us.saturating_sub(round_trip.as_micros() as i64);
+        let least_us = apparent_us.saturating_sub(queued.as_micros() as i64);
         self.offset_us = self.offset_us.clamp(least_us, apparent_us);
         let inbound = Duration::from_micros(apparent_us.abs_diff(self.offset_us));
         self.inbound.note(inbound);
-        self.outbound.note(round_trip - inbound);
+        self.outbound.note(queued - inbound);
     }
 }
 
@@ -70,7 +77,7 @@ mod tests {
     fn hear(transit: &mut Transit, ahead_ms: u64, inbound_ms: u64, outbound_ms: u64) -> [u128; 2] {
         let (now, sent) = (Time(1000 * inbound_ms), Time(1000 * ahead_ms));
         transit.hear(now, sent, Duration::from_millis(inbound_ms + outbound_ms));
-        [&transit.inbound, &transit.outbound].map(|delay| delay.latest.as_millis())
+        [&transit.inbound, &transit.outbound].map(|delay| (delay.latest.as_micros() + 500) / 1000)
     }
 
     #[test]

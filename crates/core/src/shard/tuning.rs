@@ -136,6 +136,8 @@ pub const ENTRY_CHARGE_MAX: u64 = 16 * KIB as u64;
 pub const SURPLUS_SHARE: usize = 4;
 /// A beat that takes longer than this, one way, has stood in a queue.
 pub const QUEUED_AFTER: Duration = ms(20);
+/// With each beat, this much more of a delay that never eases is put down to distance.
+pub const DISTANCE_GROWTH: Duration = Duration::from_micros(20);
 /// The most room that a peer's lane makes for its line even when it is late. Beats wait behind it.
 pub const LINE_FITTED_BYTES: usize = 2 * MIB;
 pub const LANE_RESTS_AFTER: Duration = ms(1000);

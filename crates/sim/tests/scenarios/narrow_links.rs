@@ -135,3 +135,41 @@ fn a_follower_that_is_seconds_behind_is_reported_until_it_has_caught_up() {
         wait(world, ms(7000), "it is current again", is_current)
     });
 }
+
+fn put_far_away(world: &mut World, far: Pid) {
+    for near in world.node_pids().filter(|&node| node != far) {
+        for (from, to) in [(near, far), (far, near)] {
+            world.inflict(Fault::Lag { from, to, by: ms(30) }, FOREVER);
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_is_only_far_away_is_not_left_behind() -> Verdict {
+    for seed in 0..SEEDS {
+        let mut world = World::new(Dice::new(seed), &shape(), Trace::default())?;
+        put_far_away(&mut world, 2);
+        world.wait_until_attached()?;
+        world.set_load(Load::STEADY);
+        world.run_for(ms(2000))?;
+        for _ in 0..10 {
+            world.run_for(ms(1000))?;
+            assert_eq!(degraded(&world), 0, "under seed {seed}");
+        }
+        world.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_route_that_has_become_longer_ceases_to_pass_for_a_queue() {
+    tell(|world| {
+        rest(world)?;
+        put_far_away(world, 2);
+        world.run_for(ms(150_000))?;
+        world.set_load(Load::STEADY);
+        world.run_for(ms(6000))?;
+        assert_eq!(degraded(world), 0);
+        Ok(())
+    });
+}
