@@ -56,6 +56,11 @@ Padding the closing frame mended that, but on simulated slow disks large writes 
 tail is now allocated in the background, once. If that fails too often the stand-ins can still run out, as they
 did in a story with tiny segments. The store then gives back a free segment, to make a stand-in of its space.
 
+A review found two more faults. A start that could not read the first copy of the first roster, whose second
+was still blank, ignored it and left it there. The next start believed it, and lost the writes in between. It
+is now overwritten. And a folder from before the stand-ins has no `annex`, so an upgrade would have set every
+node's data aside as damaged. The folder's format is now 2, and an older one is refused untouched.
+
 ## One disk full and a node lost
 
 Writes in the log may yet commit, so they can't be refused, and the full disk had no room for them. All that

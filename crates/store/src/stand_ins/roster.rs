@@ -33,12 +33,8 @@ impl Roster {
     /// Leaves both copies alike and durable, since either may be all that the next run finds.
     pub fn open(disk: &mut impl Disk) -> Result<Self, OpenError> {
         let found = Self::COPIES.map(|copy| read(disk, blocks(copy), 1));
-        let copies = found.each_ref().map(|block| Some(unseal::<Self>(block.as_ref().ok()?)?.0));
+        let copies = found.each_ref().map(|block| Self::held_by(block.as_ref().ok()?));
         let Some(newest) = copies.iter().flatten().max_by_key(|copy| copy.revision) else {
-            // Nothing rests on a roster until both its copies have been written.
-            if found.iter().flatten().any(|block| block.iter().all(|byte| *byte == 0)) {
-                return Ok(Self::default());
-            }
             found.into_iter().try_for_each(|block| block.map(drop))?;
             return Err(OpenError::Damaged("roster of stand-ins"));
         };
@@ -47,6 +43,14 @@ impl Roster {
             disk.run(&mut newest.write(copy))?;
         }
         Ok(newest.clone())
+    }
+
+    /// A blank block holds the empty roster. Nothing rests on a later one until both copies have it.
+    fn held_by(block: &[u8]) -> Option<Self> {
+        match block.iter().all(|byte| *byte == 0) {
+            true => Some(Self::default()),
+            false => Some(unseal::<Self>(block)?.0),
+        }
     }
 
     pub fn allocate() -> Operation {

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use baton_core::store::Store;
+use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, ReplicaId};
 use baton_store::Config;
+use baton_store::disk::ANNEX;
 
 use crate::damage::{FIRST, SECOND, VOLUME, with_two_writes};
 use crate::memory_disk::MemoryDisk;
@@ -123,4 +125,26 @@ fn the_journal_goes_round_a_sector_that_takes_no_writes_whenever_the_power_fails
         assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(40, 4)));
         assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
     }
+}
+
+/// The power failed between the two copies of the first roster, and then the fault passed.
+#[test]
+fn a_roster_that_one_start_could_not_read_does_not_come_back_at_the_next() {
+    let [first_copy, second_copy] = [0, 8].map(|block| ANNEX / BLOCK_BYTES as u64 + block);
+    let mut rig = with_two_writes();
+    rest(&mut rig, turn);
+    let disk = rig.store.disk_mut();
+    disk.unwritable = Some(disk.find(&block(23))[0] + 3);
+    rig.write(VOLUME, FIRST, 30);
+    rig.wait_for("a roster", |rig| rig.store.disk().platter.blocks.get(&first_copy).map(drop));
+    let restarted = rig.restart(|disk| {
+        disk.platter.blocks.remove(&second_copy);
+        (disk.unwritable, disk.unreadable) = (None, Some(first_copy));
+    });
+
+    let mut rig = restarted.unwrap();
+    rig.write(VOLUME, FIRST, 40);
+    rig.flush();
+    let mut rig = rig.restart(|disk| disk.unreadable = None).unwrap();
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(40, 4)));
 }
