@@ -95,3 +95,34 @@ leeway that they earn before it demands a loss.
 **A flood of claims.** `a_flood_of_claims_is_pushed_back` demanded that a stranger's flood make the shard stop
 reading its hosts, which was [a bug](review.md). The same flood must now take less memory than that, and leave it
 reading. The old demand is kept for a flood from the volume's owner.
+
+## A third reading: bad disks, narrow links and the missed creation
+
+By someone who wrote none of it. Where it says *fails*, the guarded code was broken on purpose and the test was run.
+
+**One demand was withdrawn, and the test was not wrong.** The third replica's small link used to slow its
+volumes and keep three copies, and its test said so. That was given up on purpose, to keep P4, and PROMISES.md
+says so. So in that one case its replacements are **not as strict**: they allow two copies for as long as the
+link is full. P1 is untouched, and every other limit is the same or tighter. The first fails if no follower is
+ever surplus, and the second if any narrow one is. But nothing was left to demand three copies on a link that is merely
+long, and [that was broken](narrow-links.md). Two new tests demand it.
+
+**One new test proved less than it seemed to.** `a_disk_that_has_lost_its_replica_does_not_pass_for_one_that_missed_the_creation`
+passes even if replicas wait for no witness, since its old disk is exposed by the first beat.
+`an_old_disk_that_is_taken_for_a_latecomer_still_waits_for_its_witnesses` was added, and does fail then.
+
+The rest are as strict as before:
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| The lost map page | Its reads come back wrong, where they used to fail | A failed read no longer loses a page, so the old set-up told no story. It fails with its bug put back. |
+| The target that lacks what the owner has seen, and its neighbour | One link lags by 10 ms, for 1.5 s | The set-up left to chance which of the two stories it told. The assertions are the same, and both fail if a target never halts. The 9 µs race could not be seen again: today they also pass without the lag. |
+| Bounded space | 48 MiB became 52 | The stand-ins take exactly the 4. The peak is 51.04, so under 1 MiB is to spare. It fails without the cleaner. |
+| A flood of claims | Split into a stranger's and an owner's | The old one demanded that a stranger could shut out every host. Each new one fails without its own limit. |
+| Late echoes | The loss is demanded a second later | Looser by exactly the leeway, which PROMISES.md states. If prompt peers got it too, this would pass, but `a_target_that_loses_power_is_replaced_once_within_a_second` fails. |
+| A queue's direction | Rounds to the nearest millisecond, and no longer down | The reader's own change: the distance now grows by 20 µs with each beat. The expected values are the same. |
+| The archive's restart | The removal comes before the last save | A removal is no longer saved at once. A second test demands that it is saved unasked. |
+| The store's model | A second rate of failures | The first is unchanged. Its disk can now also run out of room. |
+| The simulator's last comparison | An unreadable block excuses a refusal, as a damaged one does | It used to be counted as damaged. It is still only on the one harmed disk, and only if newly found. |
+| The swarm | Failing reads strike any disk, at 50 or 100% and no longer at 10%. Bad sectors, garbled reads and a filled disk are new, and creation goes on with two founders | Wider. But failing writes get under half of the draws that they had, and old seeds take other paths. |
+| QEMU's `quit`; the benchmark's faults and checker | One write; renamed and split | No signal, order, limit or rule differs. No workload was changed. |

@@ -1,7 +1,7 @@
 //! A volume that was created while one of its three nodes was away.
 
 use baton_core::store::Store;
-use baton_sim::Fault;
+use baton_sim::{Fault, Verb};
 
 use super::*;
 
@@ -69,4 +69,27 @@ fn a_disk_that_has_lost_its_replica_does_not_pass_for_one_that_missed_the_creati
             Ok(())
         });
     }
+}
+
+/// Only the silent target has seen the latecomer with its replica, so nobody can expose the disk.
+#[test]
+fn an_old_disk_that_is_taken_for_a_latecomer_still_waits_for_its_witnesses() {
+    tell_of_a_latecomer(|world| {
+        let without_replica = world.back_up(LATECOMER).expect("it has reported");
+        world.heal()?;
+        world.inflict(Fault::Kill(CONTROLLER), ms(10_000));
+        world.inflict(Fault::Pause(FELLOW), ms(4000));
+        world.run_for(ms(3800))?;
+        assert!(has_replica(world, LATECOMER));
+        world.inflict(Fault::Pause(TARGET), ms(5000));
+        world.restore(&without_replica, ms(50));
+        world.run_for(ms(100))?;
+        let answered = world.answered();
+        world.request(Verb::Write, LEAD, 0..8);
+        world.run_for(ms(4800))?;
+        assert!(has_replica(world, LATECOMER), "it was not introduced");
+        assert_eq!(world.answered(), answered, "the two that lack writes have served");
+        assert_eq!(world.targets(LEAD), [TARGET]);
+        Ok(())
+    });
 }
