@@ -61,6 +61,10 @@ was still blank, ignored it and left it there. The next start believed it, and l
 is now overwritten. And a folder from before the stand-ins has no `annex`, so an upgrade would have set every
 node's data aside as damaged. The folder's format is now 2, and an older one is refused untouched.
 
+It also ran the swarm with trims told ahead to every follower, and with a move after each failed write. Nothing
+was lost, but 5 seeds of 40,000 hung. In the three that were traced, a trim had emptied a store, which gave its stand-ins back
+just before its device was filled. It now keeps them for 10 s.
+
 ## One disk full and a node lost
 
 Writes in the log may yet commit, so they can't be refused, and the full disk had no room for them. All that

@@ -43,12 +43,21 @@ pub struct Room {
     /// The blocks that had been appended, and when that last changed.
     appended: (u64, Time),
     pub idle: bool,
+    /// Until then it counts as having data. One trim can empty a small store, and the next write
+    /// may come before it could take its stand-ins again.
+    stocked_until: Time,
 }
 
 impl Room {
     pub fn new(segments: &Segments, free_bytes: u64) -> Self {
         let device_segments = device_segments(segments, free_bytes);
-        Self { device_segments, measured: Time(0), appended: (0, Time(0)), idle: false }
+        Self {
+            device_segments,
+            measured: Time(0),
+            appended: (0, Time(0)),
+            idle: false,
+            stocked_until: Time(0),
+        }
     }
 }
 
@@ -58,6 +67,9 @@ fn device_segments(segments: &Segments, free_bytes: u64) -> u64 {
 
 impl<D: Disk> LogStore<D> {
     pub(super) fn measure_room(&mut self, Turn { now, .. }: Turn) {
+        if self.tables.size.total() > 0 {
+            self.upkeep.room.stocked_until = now + IDLE_AFTER;
+        }
         // Others may be filling the same device, so the less room there is the more often it is
         // measured.
         let ample = self.segments_left() > 16 * RESERVE_SEGMENTS && !self.io.disk.is_failing();
@@ -68,7 +80,7 @@ impl<D: Disk> LogStore<D> {
             let free_bytes = self.io.disk.free_bytes().saturating_sub(unwritten);
             room.device_segments = device_segments(segments, free_bytes);
             room.measured = now;
-            self.io.disk.keep_in_stock(self.stand_ins_wanted() as usize);
+            self.io.disk.keep_in_stock(self.stand_ins_wanted(now) as usize);
         }
         let room = &mut self.upkeep.room;
         if room.appended.0 != self.stats.appended_blocks || room.appended.1 == Time(0) {
@@ -77,11 +89,12 @@ impl<D: Disk> LogStore<D> {
         room.idle = now - room.appended.1 >= IDLE_AFTER;
     }
 
-    /// They make way in good time if the store nears its capacity. One with no data does without, unless room is short.
-    fn stand_ins_wanted(&self) -> u64 {
+    /// They make way in good time if the store nears its capacity. One with no data does without,
+    /// unless room is short.
+    fn stand_ins_wanted(&self, now: Time) -> u64 {
         let allocated = self.tables.segments.allocated();
         let is_short = self.upkeep.room.device_segments < allocated + RESERVE_SEGMENTS;
-        let wanted = if self.tables.size.total() > 0 || is_short { STOCK_MAX } else { 0 };
+        let wanted = if now < self.upkeep.room.stocked_until || is_short { STOCK_MAX } else { 0 };
         wanted.min(self.capacity().saturating_sub(allocated + STOCK_MAX / 2))
     }
 

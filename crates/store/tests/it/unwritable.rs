@@ -148,3 +148,18 @@ fn a_roster_that_one_start_could_not_read_does_not_come_back_at_the_next() {
     let mut rig = rig.restart(|disk| disk.unreadable = None).unwrap();
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(40, 4)));
 }
+
+#[test]
+fn a_store_that_is_empty_for_a_moment_keeps_its_stand_ins() {
+    let mut rig = with_two_writes();
+    rest(&mut rig, turn);
+    rig.zero(VOLUME, Blocks { first: 0, count: 256 });
+    (0..400).for_each(|_| turn(&mut rig));
+    assert_eq!(rig.store.usage().used_bytes, 0);
+
+    for number in 0..4 {
+        turn_beside_a_glutton(&mut rig);
+        rig.write(VOLUME, run(number), fill_of(number));
+        flush_within_a_second(&mut rig, turn_beside_a_glutton);
+    }
+}
