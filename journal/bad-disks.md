@@ -63,7 +63,7 @@ node's data aside as damaged. The folder's format is now 2, and an older one is 
 
 It also ran the swarm with trims told ahead to every follower, and with a move after each failed write. Nothing
 was lost, but 5 seeds of 40,000 hung. In the three that were traced, a trim had emptied a store, which gave its stand-ins back
-just before its device was filled. It now keeps them for 10 s.
+just before its device was filled. Seed 8040504 hung likewise with nothing altered. A store now keeps them for 10 s.
 
 ## One disk full and a node lost
 

@@ -110,3 +110,12 @@ were mended since.
   must set the folder aside. Going on without it would give up writes for an error that may pass.
 - Unapplied writes don't count as live, so more than a checkpoint interval of them would be moved
   round and round.
+
+## An election that nobody could win
+
+A sweep of 100,000 fresh seeds, during a later reading, found this once (8024591). A target committed a member's
+removal and lost its role before the other survivor had heard. The third voter's disk was lost. The survivor still
+counted four voters, and could never get three. But it outranked the former target, and so stood in place of
+backing it, for ever. Backing it after some tries would not help where the survivor's log is the longer. So a
+canvass now says what its sender knows to be committed. Only a change of members is taken from that, and so an
+ordinary failover runs as before.

@@ -163,6 +163,8 @@ pub struct Canvass {
     pub round: Round,
     pub last: Stamp,
     pub whole: bool,
+    /// The last entry that it knows to be committed.
+    pub committed: Stamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

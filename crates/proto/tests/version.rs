@@ -16,6 +16,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (7, 0xd9e2_7a0d_55fc_8ee7),
     (8, 0x05c3_67b7_3f45_cbd5),
     (9, 0xce2d_5f93_1874_26c4),
+    (10, 0xbbc2_852e_d421_8b9a),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

@@ -66,6 +66,8 @@ impl Replica {
             (Body::Canvass(Canvass { round: Round::PreVote, .. }), Some(target)) => {
                 target.handle_stray(cx, group, from);
             }
+            (Body::Canvass(Canvass { round: Round::PreVote, committed, .. }), None)
+                if group.learn_members(cx, committed) => {}
             (body @ Body::Canvass(canvass), _) => {
                 let envelope = Envelope { body, ..envelope };
                 if canvass.round == Round::Vote {

@@ -96,6 +96,22 @@ impl Group {
         }
     }
 
+    /// Takes a candidate's word for what is committed, if that changes the members, and returns
+    /// whether it does. With no target to say so, we might seek a majority of the old ones for ever.
+    pub fn learn_members(&mut self, cx: &mut Context, committed: Stamp) -> bool {
+        let log = self.log();
+        let changes_members =
+            |index| log.get(index).is_some_and(|entry| matches!(entry.record, Record::Members(_)));
+        let is_news = log.get(committed.index).is_some_and(|entry| entry.stamp == committed)
+            && (self.committed() + 1..=committed.index).any(changes_members);
+        if is_news {
+            // The voters must not change in the middle of a count.
+            self.follow(cx, self.epoch(), ReplicaId(raft::INVALID_ID));
+            self.raft.raft_log.commit_to(committed.index);
+        }
+        is_news
+    }
+
     /// Starts a pre-vote.
     pub fn stand(&mut self, cx: &mut Context) {
         let message = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
@@ -126,8 +142,15 @@ impl Group {
 
     fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
         let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
-        let canvass =
-            |round| Body::Canvass(Canvass { round, last: stamp(message.index), whole: self.whole });
+        let canvass = |round| {
+            let committed = Stamp { epoch: Epoch(message.commit_term), index: message.commit };
+            Body::Canvass(Canvass {
+                round,
+                last: stamp(message.index),
+                whole: self.whole,
+                committed,
+            })
+        };
         let ballot = |round| Body::Ballot { round, granted: !message.reject };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
