@@ -69,7 +69,7 @@ nothing, probably because each stays with the first that answers, and was droppe
 
 **What scans.** No call reads more than one VM's, one node's or one page's rows, and status also those
 of the nodes and the moves. But etcd 3.4 walks its index to the end of a range, so a page of a long
-listing costs it as much as the rest of the table's keys: 374 ms for the first page of 400,000
+listing cost it as much as the rest of the table's keys: 374 ms for the first page of 400,000
 volumes, until the signposts below. This is left: every shard's mark is saved each second, which is 4,000
 writes a second for 1,000 nodes of four shards, and has not been run.
 

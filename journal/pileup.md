@@ -15,8 +15,8 @@ is from 7e2c773, and the rest from 315d285.
 So neither the shards' admin work nor handshakes hold up the I/O. It is the disk, which on one machine
 the nodes share with the catalog and every agent. The pileup's second took it from 18,500 writes to
 43,000, and from 185 MB to 320. Where that passes what the disk can do, the nodes' flushes stand in the
-same queue. Reads rose with the writes, since a sample also caught an agent's I/O thread asleep in
-`bind`, reading an inode for a new socket.
+same queue. On another machine, a sample also caught an agent's I/O thread asleep in `bind`, reading
+an inode for a new socket.
 
 **Changes,** on that capped disk, one run on each of two machines:
 
@@ -33,10 +33,12 @@ run that gave 438 ms, and only infer that its cause was the same.
 **Not done:** spreading the moves over the ten seconds allowed. That takes a limit of some 200 a second,
 and the storm needs 300, and the fleet's goal is 1,000.
 
-**Tried and dropped:** a higher priority for the agent's I/O thread, as shards have. It was in the last
-two rows above, and we could not tell that it helped. In a storm on a machine with a load average of 100
+**Tried and dropped:** a higher priority for the agent's I/O thread, as shards have. It was in every
+figure above for changed code, and we could not tell that it helped. In a storm on a machine with a load average of 100
 or more, 600 such threads starved the controller and the VMs: stalls of 225 and 51 s, against 6 and 30
 without it.
 
-**Left.** On separate machines the pileup took 12.8 s, with controllers of two cores. We suspect the
-thousands of TLS connections that its calls open, and took no profile.
+**Over HTTPS.** On those 12 nodes the pileup took 12.8 s, where 10 are allowed, and its controller's two
+cores were full. Its calls open thousands of connections, and the API still had the library's default key
+exchange, P-384, which we had [long since dropped](redialling.md) between members. With X25519 (3cf7a60) it
+took 3.4 s, on 88 nodes. The controllers had four cores there, so the two runs don't compare cleanly.

@@ -1,7 +1,7 @@
 # From 3 nodes to 102
 
 The first round is told first, then [the second](#again-after-the-work-on-saturation) and
-[the third](#a-regression-that-was-not-found).
+[what followed](#a-regression-that-was-not-found).
 
 **In short:** 98 nodes served 500,000 IOPS through a drain and the loss of a rack, with every promise
 kept. Offered a million, they served 977,000, but fell behind, and **broke P4's 10 s**. Throughput at
@@ -189,6 +189,28 @@ No run had a violation. 00be67e changed 8 targets in each of its lighter runs, w
 none. The two can't be told apart, even at the edge of saturation. In the slow run, creating the fleet had
 also taken 60 s against 36, and that touches almost none of the code that had changed. So we blame that day's
 machines. A cost that appears only with a hundred peers would not have shown here.
+
+## A hundred small nodes
+
+We meant to repeat the million after the work on full links. The 139 machines could not be started, and
+what was left of the budget paid only for smaller ones. Seven of those had faulty links, and were dropped
+beforehand. That left 97 nodes of 3 cores and 2 shards in 10 racks, and 16 hypervisors with 64 agents. The
+fleet was the same, at 40% of the load, with 21 agents drained. A rack of 9 was cut off 10 s into the timed
+part. Commit 3cf7a60, one run.
+
+| Through the tunnels | |
+| --- | --- |
+| Served, of offered | 400,096 of 400,002 |
+| Write p50 / p99; p99 in the second of the cut | 20 / 137 ms; 420 ms |
+| Handoff p99 | 203 ms |
+| Longest stall, the wait in the VM included | 1.84 s |
+| Moves finished / failed | 4,954 / 0 |
+| Target changes: the lost rack's, and others; most on a volume | 3,716 and none; 1 |
+| Violations and errors, over 16.5 million requests | none |
+
+Before the cut the nodes were 63 to 80% busy. The median one spent half a core in Baton and as much in the
+tunnel. The hypervisors' tunnels were 59 to 92% busy. Reads were as slow as writes, so the time again went
+in the network and in waiting for a core. Nothing fell behind, so the fixes for full links were hardly tried.
 
 ## Connections at ten times the target
 
