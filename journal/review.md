@@ -119,3 +119,8 @@ counted four voters, and could never get three. But it outranked the former targ
 backing it, for ever. Backing it after some tries would not help where the survivor's log is the longer. So a
 canvass now says what its sender knows to be committed. Only a change of members is taken from that, and so an
 ordinary failover runs as before.
+
+The next sweep found its sibling (9004061). A target that was out of touch with both remaining followers
+dismissed a removed member at once, since all who were in touch knew. Then it was lost, and the two needed the
+erased member's vote. A majority must now know first, and an append that was queued for a removed member, which
+would have told it too, is dropped.

@@ -154,6 +154,8 @@ impl Group {
         let ballot = |round| Body::Ballot { round, granted: !message.reject };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
+                // One that has just been removed would erase itself before the others knew.
+                self.member(ReplicaId(message.to))?;
                 let entries = message.entries.iter().map(|e| self.log().get(e.index).cloned());
                 let entries = entries.collect::<Option<_>>()?;
                 let (commit, floor) = (message.commit, self.floor);

@@ -107,10 +107,14 @@ impl Target {
         (current().filter(is_placed).count() == placed.len()).then_some(Step::Remove(spare.id))
     }
 
-    /// Whether every follower in touch knows of the last step.
+    /// Whether every follower in touch knows of the last step, and so does a majority. If we alone
+    /// knew, our loss would leave the rest in need of a removed member's vote.
     fn is_reshaped(&self, cx: &Context, group: &Group) -> bool {
         let index = self.reshaping.last.max(self.first);
         let mut in_touch = self.followers.iter().filter(|f| cx.peers.reach(&f.member).is_some());
-        group.applied >= index && in_touch.all(|follower| follower.has_applied(index))
+        let knows = |id| self.followers.get(id).is_some_and(|follower| follower.has_applied(index));
+        group.applied >= index
+            && in_touch.all(|follower| follower.has_applied(index))
+            && group.has_majority(|fellow| knows(fellow.id))
     }
 }
