@@ -192,7 +192,8 @@ impl Guest {
             Ok(_) => Fate::Acknowledged,
             Err(IoError::Fenced) if is_one_record(&operation.sectors) => Fate::Refused,
             Err(error) => {
-                let is_full = *error == IoError::NoSpace && is_change && logbook.space_was_short;
+                let needs_room = matches!(verb, Verb::Write);
+                let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;
                 let is_lost = *error == IoError::Damaged && logbook.data_was_lost;
                 let is_true = is_fenced || is_full || is_lost;
                 require!(TrueRefusals, is_true, "#{id}, {operation:?}: {error}");

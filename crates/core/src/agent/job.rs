@@ -145,6 +145,11 @@ impl IndexMut<JobKey> for Jobs {
 }
 
 impl Job {
+    /// Of a job that changes the disk: whether it only zeroes.
+    pub fn is_trim(&self) -> bool {
+        self.data_bytes == 0
+    }
+
     fn gather(&mut self, part: Result<Part, IoError>) {
         let Ok(gathered) = &mut self.gathered else { return };
         match part {

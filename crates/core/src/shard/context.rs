@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
-use baton_proto::{Generation, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Generation, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -20,13 +20,21 @@ use super::peers::Peers;
 use super::tuning::{FAREWELLS_MAX, Memory};
 use crate::store::{Store, Ticket};
 
-/// Where a reply goes.
+/// Who has sent a request, and where its reply goes.
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
     pub party: Party,
     pub tag: u64,
     /// The shard that relayed the request.
     pub via: Option<ShardId>,
+    /// The request is a piece of a trim.
+    pub trims: bool,
+}
+
+impl Caller {
+    pub fn of(request: &Request, party: Party, via: Option<ShardId>) -> Self {
+        Self { party, tag: request.tag, via, trims: request.trims }
+    }
 }
 
 /// Something that may happen only once the store has flushed.

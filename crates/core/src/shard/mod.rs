@@ -110,7 +110,7 @@ impl<S: Store + 'static> Shard<S> {
                 if self.cx.budget.is_strained {
                     self.kept_waiting.insert(party);
                 }
-                self.handle_request(Caller { party, tag: request.tag, via: None }, request);
+                self.handle_request(Caller::of(&request, party, None), request);
             }
             (party, Message::Ping) => self.cx().send(party, Message::Pong),
             (Party::Control(control), Message::Admin(message)) => {
@@ -268,7 +268,7 @@ impl<S: Store + 'static> Shard<S> {
             // A peer's socket can't be left unread, so the only way to push back is to drop it.
             PeerMessage::Relay { .. } if !self.accepts_host_input() => {}
             PeerMessage::Relay { origin: party, request } => {
-                self.handle_request(Caller { party, tag: request.tag, via: Some(sender) }, request);
+                self.handle_request(Caller::of(&request, party, Some(sender)), request);
             }
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
         }

@@ -10,7 +10,14 @@ use super::*;
 
 fn request(relay: bool, record: Record) -> Message {
     let op = Op::Commit(record);
-    Message::Request(Request { tag: 1, volume: NEIGHBOUR, seen: Stamp::default(), relay, op })
+    Message::Request(Request {
+        tag: 1,
+        volume: NEIGHBOUR,
+        seen: Stamp::default(),
+        relay,
+        trims: false,
+        op,
+    })
 }
 
 /// A shard closes a connection on which it would have to send such a frame.
@@ -41,7 +48,7 @@ fn flood_with_claims(volume: VolumeId) -> Trio {
     let Memory { pending_bytes, target_log_bytes, .. } = Memory::DEFAULT;
     let claim = Record::Claim(GRANT);
     let (op, seen) = (Op::Commit(claim.clone()), Stamp::default());
-    let request = Request { tag: 1, volume, seen, relay: false, op };
+    let request = Request { tag: 1, volume, seen, relay: false, trims: false, op };
     for _ in 0..(pending_bytes + target_log_bytes) / claim.weight() {
         if trio.shards[0].accepts_host_input() {
             trio.deliver(HOST, 0, Message::Request(request.clone()));
@@ -65,7 +72,8 @@ fn a_strangers_flood_of_claims_is_dropped_and_shuts_nobody_out() {
 fn a_request_costs_no_more_for_the_flood_that_came_before_it() {
     let claim = request(false, Record::Claim(GRANT));
     let (tag, seen) = (u64::MAX, Stamp::default());
-    let inquiry = Request { tag, volume: NEIGHBOUR, seen, relay: false, op: Op::Inquire };
+    let inquiry =
+        Request { tag, volume: NEIGHBOUR, seen, relay: false, trims: false, op: Op::Inquire };
     for message in [claim.clone(), Message::Request(inquiry)] {
         let mut trio = Trio::new();
         let [early, late] = [2_000, 40_000].map(|claims| {

@@ -394,6 +394,26 @@ fn one_full_disk_gives_a_clear_error_once_another_node_stays_away() {
 }
 
 #[test]
+fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        world.request(Verb::Write, LEAD, 0..64);
+        drain(world, ms(500))?;
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(2000))?;
+        world.request(Verb::Write, LEAD, 64..128);
+        for sectors in [3..21, 33..34, 1001..1019] {
+            world.request(Verb::Trim, LEAD, sectors);
+        }
+        drain(world, STALL_MAX)?;
+        assert_eq!(world.refused_for_space(), 1);
+        world.request(Verb::Read, LEAD, 0..1024);
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
 fn a_vm_moves_and_its_replicas_leave_while_a_device_has_no_byte_free() {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     tell(|world| {

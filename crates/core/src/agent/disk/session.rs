@@ -14,7 +14,7 @@ use rand::RngExt;
 
 use super::writes::Write;
 use super::{Claim, Disk, Errand, took_effect};
-use crate::agent::piece::{Change, overlap};
+use crate::agent::piece::Change;
 use crate::agent::{Context, IoError, Standing};
 
 pub struct Session {
@@ -129,18 +129,17 @@ impl Disk {
         }
     }
 
-    /// A zeroing that was only caught up behind a refused write is tried again, since that is how
-    /// room is freed. But it may have landed once already, so not if a later write overlaps it.
+    /// A trim is tried again, since that is how room is freed. It may have landed once already, but
+    /// no later write can have: those wait for the trims that they overlap.
     fn fail_or_retry(&mut self, cx: &mut Context, Abandoned { mut writes, error }: Abandoned) {
-        let mut failed = Vec::new();
         while let Some(write) = writes.pop() {
-            let was_refused = writes.is_empty();
-            let is_overlapped = failed.iter().any(|&later| overlap(later, write.blocks));
-            if matches!(write.change, Change::Zero) && !was_refused && !is_overlapped {
+            // An edge lacks room only if its block has no data yet. It is then widened to nothing.
+            let is_hopeless = writes.is_empty()
+                && !matches!((&write.change, error), (Change::Partial(_), IoError::NoSpace));
+            if self.jobs[write.job].is_trim() && !is_hopeless {
                 self.jobs[write.job].retried_after = Some(error);
                 self.writes.push_front(write);
             } else {
-                failed.push(write.blocks);
                 self.jobs.finish_piece(cx, write.job, Err(error));
             }
         }

@@ -6,14 +6,14 @@
 //! other write to it is given a number until the read is done.
 
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Answer, Blocks, Op, Outcome, Record, Refusal};
+use baton_proto::{Answer, Blocks, Op, Outcome, Payload, Record, Refusal};
 use bytes::Bytes;
 
 use super::reads::Purpose;
 use super::{Claim, Disk, Errand, took_effect};
 use crate::agent::courier::Flight;
 use crate::agent::job::{JobKey, Part};
-use crate::agent::piece::{Change, Partial};
+use crate::agent::piece::{Change, Partial, overlap};
 use crate::agent::{Context, IoError};
 
 /// A piece of a client's write or zeroing.
@@ -26,10 +26,14 @@ pub struct Write {
 impl Write {
     fn of(flight: Flight<Errand>) -> Self {
         match (flight.errand, flight.op) {
-            (Errand::Write(job), Op::Commit(Record::Write { blocks, payload, .. })) => {
+            (
+                Errand::Write(job, Some(edge)),
+                Op::Commit(Record::Write { blocks, .. } | Record::Zero { blocks, .. }),
+            ) => Self { job, blocks, change: Change::Partial(edge) },
+            (Errand::Write(job, None), Op::Commit(Record::Write { blocks, payload, .. })) => {
                 Self { job, blocks, change: Change::Write(payload) }
             }
-            (Errand::Write(job), Op::Commit(Record::Zero { blocks, .. })) => {
+            (Errand::Write(job, None), Op::Commit(Record::Zero { blocks, .. })) => {
                 Self { job, blocks, change: Change::Zero }
             }
             _ => unreachable!("the flight is a write"),
@@ -39,7 +43,7 @@ impl Write {
 
 impl Errand {
     pub(super) fn is_write(&self) -> bool {
-        matches!(self, Self::Write(_))
+        matches!(self, Self::Write(..))
     }
 }
 
@@ -54,7 +58,13 @@ impl Disk {
                 _ => matches!(self.claim, Claim::Sent | Claim::Committed),
             };
             let is_covered = |&block: &u32| write.blocks.range().contains(&block.into());
-            has_claim && self.session.is_open() && !self.widening.iter().any(is_covered)
+            // A trim may have to be tried again, and must not then land on top of this.
+            let follows_trim = !self.jobs[write.job].is_trim()
+                && self.courier.trims().any(|trim| touches(trim, write.blocks));
+            has_claim
+                && self.session.is_open()
+                && !self.widening.iter().any(is_covered)
+                && !follows_trim
         };
         let Some(write) = self.writes.pop_front_if(may_go) else { return false };
         self.send_write(cx, write);
@@ -66,14 +76,15 @@ impl Disk {
         cx: &mut Context,
         job: JobKey,
         blocks: Blocks,
-        partial: &Partial,
+        partial: Partial,
         base: Result<Bytes, IoError>,
     ) {
         self.widening.retain(|&block| block != blocks.first);
         match base.and_then(|base| self.check_writable().map(|()| base)) {
-            Ok(base) => {
-                let change = Change::Write(partial.widen(Some(&base)));
-                self.send_write(cx, Write { job, blocks, change });
+            Ok(base) => self.send_widened(job, blocks, partial.widen(Some(&base)), partial),
+            // Another write was refused meanwhile.
+            Err(IoError::NoSpace) if self.jobs[job].is_trim() => {
+                self.writes.push_front(Write { job, blocks, change: Change::Partial(partial) });
             }
             Err(error) => self.jobs.finish_piece(cx, job, Err(error)),
         }
@@ -118,20 +129,40 @@ impl Disk {
     }
 
     fn send_write(&mut self, cx: &mut Context, Write { job, blocks, change }: Write) {
-        let payload = match change {
-            Change::Write(payload) => Some(payload),
-            Change::Zero => None,
+        match change {
+            Change::Write(payload) => self.number(job, blocks, Some(payload), None),
+            Change::Zero => self.number(job, blocks, None, None),
             Change::Partial(partial) => match self.base_in_flight(blocks.first) {
-                Some(base) => Some(partial.widen(base)),
-                None => return self.start_widening(cx, job, blocks, partial),
+                Some(base) => self.send_widened(job, blocks, partial.widen(base), partial),
+                None => self.start_widening(cx, job, blocks, partial),
             },
-        };
+        }
+    }
+
+    fn send_widened(&mut self, job: JobKey, blocks: Blocks, whole: Payload, partial: Partial) {
+        let edge = self.jobs[job].is_trim().then_some(partial);
+        let leaves_nothing = edge.is_some() && whole.data.iter().all(|byte| *byte == 0);
+        self.number(job, blocks, (!leaves_nothing).then_some(whole), edge);
+    }
+
+    /// Gives a piece the session's next number, and sends it. No `payload` is zeros.
+    fn number(
+        &mut self,
+        job: JobKey,
+        blocks: Blocks,
+        payload: Option<Payload>,
+        edge: Option<Partial>,
+    ) {
         let writer = self.session.next_writer(self.grant);
         let record = match payload {
             Some(payload) => Record::Write { writer, blocks, payload },
             None => Record::Zero { writer, blocks },
         };
-        self.courier.post(Op::Commit(record), Errand::Write(job));
+        let (op, errand) = (Op::Commit(record), Errand::Write(job, edge));
+        match self.jobs[job].is_trim() {
+            true => self.courier.post_trim(op, errand),
+            false => self.courier.post(op, errand),
+        }
     }
 
     fn start_widening(&mut self, cx: &mut Context, job: JobKey, blocks: Blocks, partial: Partial) {
@@ -152,6 +183,11 @@ impl Disk {
             _ => None,
         })
     }
+}
+
+fn touches(op: &Op, these: Blocks) -> bool {
+    matches!(op, Op::Commit(Record::Write { blocks, .. } | Record::Zero { blocks, .. })
+        if overlap(*blocks, these))
 }
 
 fn is_forgotten(answer: &Answer) -> bool {

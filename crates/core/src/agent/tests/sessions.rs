@@ -103,6 +103,21 @@ fn a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again()
 }
 
 #[test]
+fn a_trim_behind_a_refused_write_succeeds_with_its_edges_and_under_a_later_write() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 12 * KIB, 1);
+    story.serve();
+    let refused = story.write(1, 0, 4 * KIB, 2);
+    let trim = story.submit(1, Io::Zero { offset: 3584, length: 4 * KIB + 1024 });
+    let later = story.write(1, 4 * KIB, 4 * KIB, 3);
+    story.answer_one(0, NO_SPACE);
+    story.serve_all();
+    assert_eq!(story.result(refused), Some(Err(IoError::NoSpace)));
+    assert!(story.is_acknowledged(trim) && story.is_acknowledged(later));
+    assert_eq!(story.sectors(1, 18), [1, 1, 1, 1, 1, 1, 1, 0, 3, 3, 3, 3, 3, 3, 3, 3, 0, 1]);
+}
+
+#[test]
 fn a_generation_that_was_unexported_stays_so() {
     let mut story = Story::owner(1);
     let write = story.write(1, 0, 4 * KIB, 1);

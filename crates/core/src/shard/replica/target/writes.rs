@@ -23,7 +23,7 @@ impl Target {
         if has_room {
             self.cramped_since = None;
         }
-        if has_room || self.hand_over.is_some() || matches!(record, Record::Zero { .. }) {
+        if has_room || self.hand_over.is_some() || !needs_room(cx, group, caller, &record) {
             self.enqueue(cx, caller, record);
         } else if !self.may_find_room(cx, group) {
             self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
@@ -40,10 +40,10 @@ impl Target {
     /// A full disk has room only for what is in the log. The rest is refused when it is repeated.
     pub(super) fn shed_if_cramped(&mut self, cx: &mut Context, group: &Group) {
         if !self.waiting.is_empty() && self.hand_over.is_none() && !self.has_room(cx, group) {
-            self.waiting.retain(|(_, record)| {
-                let is_write = matches!(record, Record::Write { .. });
-                cx.budget.pending_bytes -= if is_write { record.weight() } else { 0 };
-                !is_write
+            self.waiting.retain(|(caller, record)| {
+                let is_shed = needs_room(cx, group, *caller, record);
+                cx.budget.pending_bytes -= if is_shed { record.weight() } else { 0 };
+                !is_shed
             });
         }
     }
@@ -148,6 +148,13 @@ impl Target {
         self.proposed.push_back((group.propose(cx, record), caller));
         self.mark_dirty(cx, group);
     }
+}
+
+/// Only writes do, and not the edge of a trim: that is one block, in place of another.
+fn needs_room(cx: &Context, group: &Group, caller: Caller, record: &Record) -> bool {
+    let Record::Write { blocks, .. } = record else { return false };
+    let is_edge = caller.trims && blocks.count == 1;
+    !is_edge || cx.store.allocated(group.volume, *blocks).is_empty()
 }
 
 /// Whether far more waits to be committed than writes alone could have put in the log.
