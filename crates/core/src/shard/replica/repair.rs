@@ -124,9 +124,21 @@ impl Repair {
         }
     }
 
-    pub fn handle_patch(&mut self, cx: &mut Context, group: &Group, from: ReplicaId, patch: Patch) {
-        let Some(job) = self.jobs.iter_mut().find(|job| job.want == patch.want) else { return };
+    pub fn handle_patch(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        from: ReplicaId,
+        patch: Patch,
+    ) {
+        let Some(at) = self.jobs.iter().position(|job| job.want == patch.want) else { return };
+        let job = &mut self.jobs[at];
         let Step::Fetching { from: asked, .. } = job.step else { return };
+        // The disk has filled up since it asked. Its last room is for writes that a majority needs.
+        if job.paced && cx.store.health(cx.now).space >= Space::Scarce {
+            let job = self.jobs.swap_remove(at);
+            return self.end(cx, group, &job, Verdict::Postponed);
+        }
         // A slow answer from an earlier source is as good, or none might ever be in time.
         job.answered +=
             usize::from(from == asked && patch.applied >= job.applied && !has_good_copy(&patch));
