@@ -108,3 +108,22 @@ up by itself. That was one run, by hand.
 
 - A superblock or a roster that takes no writes can't move. The first stops checkpoints, and the second a move.
 - A segment with an unreadable block can't be copied to a stand-in.
+
+## Trims on a full volume
+
+The independent check filled a device, killed a second node, and saw ENOSPC for 33 of 233 trims, though
+the promise was that trims go on. There were two causes, and a reviewer thought both were by design.
+
+- **A trim's edge,** where it covers part of a block, is a write of that block. A request now says that it
+  is part of a trim, and a full target takes such a write if the block has data already. If nothing would be
+  left in the block, the agent sends zeros, which need no room.
+- **A trim behind a refused write** was tried again, unless a later write overlapped it: then it might have
+  landed on both sides of that write. Such a write now waits for the trim.
+
+The simulator now fails any trim that gets ENOSPC. That found a third way: the volume changed owner while
+the trim was behind a refused write. A full target now tells a former owner that it is fenced.
+
+The change shifted the timing of an older scenario, which then failed, for two reasons that were no fault
+of the scenario. Patches that were asked for in a moment of room were merged when it had gone, and used up the
+last of it. And a store with ample room looked at its device only once a second, so it could write on
+for that long after another program had filled it. It now also looks for each segment that it adds.

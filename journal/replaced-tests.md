@@ -126,3 +126,9 @@ The rest are as strict as before:
 | The simulator's last comparison | An unreadable block excuses a refusal, as a damaged one does | It used to be counted as damaged. It is still only on the one harmed disk, and only if newly found. |
 | The swarm | Failing reads strike any disk, at 50 or 100% and no longer at 10%. Bad sectors, garbled reads and a filled disk are new, and creation goes on with two founders | Wider. But failing writes get under half of the draws that they had, and old seeds take other paths. |
 | QEMU's `quit`; the benchmark's faults and checker | One write; renamed and split | No signal, order, limit or rule differs. No workload was changed. |
+
+## A write behind a trim
+
+`a_partial_write_builds_on_the_latest_write_or_trim_in_flight` expected such a write to go at once. It now
+[waits for the trim](bad-disks.md#trims-on-a-full-volume), so the test has one step more, and the same
+final assertion. An outsider found it as strict. The `transit.rs` unit test now rounds to the nearest millisecond.

@@ -77,6 +77,15 @@ impl Ownership {
         Outcome::Applied
     }
 
+    /// Whether this is a former owner's write that did not land, and so never will.
+    pub fn has_shut_out(&self, writer: Writer) -> bool {
+        self.former.iter().any(|holder| {
+            let has_landed =
+                holder.session == Some(writer.session) && writer.sequence < holder.next_sequence;
+            holder.grant == writer.grant && !has_landed
+        })
+    }
+
     pub fn may_read(&self, grant: Grant) -> bool {
         self.holders().any(|holder| holder.grant == grant && !holder.released)
     }

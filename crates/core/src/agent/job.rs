@@ -21,9 +21,9 @@ pub struct Job {
     pub pieces: u32,
     /// The bytes that it carries to or from the disk.
     pub data_bytes: u64,
-    /// It is being tried again after this error, and may have landed the first time. So if it is
-    /// then fenced, it fails with this: a client takes a fenced write to have changed nothing.
-    pub retried_after: Option<IoError>,
+    /// It is being tried again, and may have landed the first time. So it can't end as `Fenced`,
+    /// which a client takes to have changed nothing.
+    pub is_retried: bool,
     gathered: Result<Gathered, IoError>,
 }
 
@@ -74,8 +74,8 @@ impl Jobs {
         self.window_bytes += REQUEST_BYTES + data_bytes;
         cx.stats.window_bytes += REQUEST_BYTES + data_bytes;
         let gathered = Ok(Gathered::Nothing);
-        let (issued_at, retried_after) = (cx.now, None);
-        let job = Job { id, bytes, issued_at, pieces: 0, data_bytes, retried_after, gathered };
+        let (issued_at, is_retried) = (cx.now, false);
+        let job = Job { id, bytes, issued_at, pieces: 0, data_bytes, is_retried, gathered };
         JobKey(self.open.insert(job))
     }
 
@@ -153,7 +153,8 @@ impl Job {
     fn gather(&mut self, part: Result<Part, IoError>) {
         let Ok(gathered) = &mut self.gathered else { return };
         match part {
-            Err(error) => self.gathered = Err(self.retried_after.unwrap_or(error)),
+            Err(IoError::Fenced) if self.is_retried => self.gathered = Err(IoError::Unconfirmed),
+            Err(error) => self.gathered = Err(error),
             Ok(Part::Changed) => {}
             Ok(Part::Data(blocks, data)) => {
                 let wanted = intersection(&self.bytes, &bytes_of(blocks));

@@ -39,7 +39,8 @@ const IDLE_SLACK_SEGMENTS: u64 = 4;
 pub struct Room {
     /// The segments that the store has, and those that the device could add.
     device_segments: u64,
-    measured: Time,
+    /// When that was measured, and how many segments the store had then.
+    measured: (Time, u64),
     /// The blocks that had been appended, and when that last changed.
     appended: (u64, Time),
     pub idle: bool,
@@ -53,7 +54,7 @@ impl Room {
         let device_segments = device_segments(segments, free_bytes);
         Self {
             device_segments,
-            measured: Time(0),
+            measured: (Time(0), 0),
             appended: (0, Time(0)),
             idle: false,
             stocked_until: Time(0),
@@ -70,16 +71,17 @@ impl<D: Disk> LogStore<D> {
         if self.tables.size.total() > 0 {
             self.upkeep.room.stocked_until = now + IDLE_AFTER;
         }
-        // Others may be filling the same device, so the less room there is the more often it is
-        // measured.
+        // Others may be filling the same device, so it is measured for each segment that the store
+        // adds, and the less room there is the more often.
         let ample = self.segments_left() > 16 * RESERVE_SEGMENTS && !self.io.disk.is_failing();
         let (segments, room) = (&self.tables.segments, &mut self.upkeep.room);
-        if now - room.measured >= if ample { REST } else { REST / 50 } {
+        let (at, allocated) = room.measured;
+        if segments.allocated() > allocated || now - at >= if ample { REST } else { REST / 50 } {
             let tails: u64 = segments.tails.iter().map(|tail| tail.end - tail.start).sum();
             let unwritten = bytes(self.journal.backlog_blocks() + tails);
             let free_bytes = self.io.disk.free_bytes().saturating_sub(unwritten);
             room.device_segments = device_segments(segments, free_bytes);
-            room.measured = now;
+            room.measured = (now, segments.allocated());
             self.io.disk.keep_in_stock(self.stand_ins_wanted(now) as usize);
         }
         let room = &mut self.upkeep.room;

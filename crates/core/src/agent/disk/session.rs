@@ -124,7 +124,9 @@ impl Disk {
     pub(super) fn fence(&mut self, cx: &mut Context) {
         if let Phase::Draining(abandoned) | Phase::Reopening(abandoned) = self.session.end_phase() {
             for write in abandoned.writes {
-                self.jobs.finish_piece(cx, write.job, Err(abandoned.error));
+                let is_trim = self.jobs[write.job].is_trim();
+                let error = if is_trim { IoError::Unconfirmed } else { abandoned.error };
+                self.jobs.finish_piece(cx, write.job, Err(error));
             }
         }
     }
@@ -137,7 +139,7 @@ impl Disk {
             let is_hopeless = writes.is_empty()
                 && !matches!((&write.change, error), (Change::Partial(_), IoError::NoSpace));
             if self.jobs[write.job].is_trim() && !is_hopeless {
-                self.jobs[write.job].retried_after = Some(error);
+                self.jobs[write.job].is_retried = true;
                 self.writes.push_front(write);
             } else {
                 self.jobs.finish_piece(cx, write.job, Err(error));

@@ -32,7 +32,9 @@ impl Replica {
         let (from, epoch) = (envelope.from, envelope.epoch);
         match (envelope.body, target) {
             (Body::Fetch(want), _) => repair.handle_fetch(cx, group, from, want),
-            (Body::Patch(patch), _) => repair.handle_patch(cx, group, from, patch),
+            (Body::Patch(patch), _) => self.repairing(cx, |repair, cx, group| {
+                repair.handle_patch(cx, group, from, patch);
+            }),
             (Body::Trimmed { blocks, version }, _) => cx.store.trim(group.volume, blocks, version),
             (Body::Dismiss, _) => group.fate = Fate::Dismissed,
             (Body::Gone, None) => election.lose(from),

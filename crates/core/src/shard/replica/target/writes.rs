@@ -25,6 +25,10 @@ impl Target {
         }
         if has_room || self.hand_over.is_some() || !needs_room(cx, group, caller, &record) {
             self.enqueue(cx, caller, record);
+        } else if matches!(record, Record::Write { writer, .. }
+            if group.state(cx).ownership.has_shut_out(writer))
+        {
+            self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
         } else if !self.may_find_room(cx, group) {
             self.ask(cx, group, caller, Question::Refuse(Refusal::NoSpace));
         }
