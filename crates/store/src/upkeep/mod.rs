@@ -10,7 +10,6 @@ mod pool;
 mod scrub;
 mod space;
 mod victim;
-mod youth;
 
 use std::time::Duration;
 
@@ -44,7 +43,6 @@ pub struct Upkeep {
     pool: pool::Pool,
     scrub: scrub::Scrub,
     room: space::Room,
-    youth: youth::Youth,
     last_turn: Time,
     /// The blocks that the foreground had put in the journal by then.
     foreground_blocks: u64,
@@ -110,7 +108,6 @@ impl Upkeep {
             pool: Default::default(),
             scrub: Default::default(),
             room: space::Room::new(segments, free_bytes),
-            youth: Default::default(),
             last_turn: Time::default(),
             foreground_blocks: 0,
             timeout: Time::default(),
@@ -151,7 +148,6 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.timeout = now + REST;
 
         self.measure_room(turn);
-        self.size_ring(turn);
         // The further the cleaner falls behind, the more of the device's queue it may take.
         let behind = if self.is_pressed() { u64::MAX } else { self.arrears() };
         self.io.background_reads_max = behind.clamp(READS_MIN, READS_MAX) as usize;

@@ -73,12 +73,7 @@ impl<D: Disk> LogStore<D> {
 
     pub(super) fn take_cold_segment(&mut self) -> Segment {
         let roomy = self.tables.segments.allocated() < self.ceiling();
-        let left = match roomy {
-            true if self.upkeep.youth.is_shrunk() => 1,
-            true => READY_SEGMENTS,
-            false => 0,
-        };
-        self.tables.segments.take_leaving(left)
+        self.tables.segments.take_leaving(if roomy { READY_SEGMENTS } else { 0 })
     }
 
     /// So that a segment can be used again to its end, even if the device has filled up by then.
