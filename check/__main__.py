@@ -51,6 +51,7 @@ def parse_options():
     add("--judge", type=Path, metavar="RECORD", help="run nothing, and judge this record")
     add("--outages", type=Path, metavar="FILE",
         help="times with no majority, or no agent: lines of `START END [HOST]` in Unix time")
+    add("--full-devices", type=Path, metavar="FILE", help="likewise, times with one device full")
     options = parser.parse_args()
     options.faults = options.faults or [
         name for name in FAULTS if options.heavy or name not in HEAVY_ONLY]
@@ -107,11 +108,12 @@ def judge_part(shared, path):
     return Tally(entries), judge.violations(entries)
 
 
-def passes(path, outages):
+def passes(path, outages=None, full_devices=None):
     entries = record.load_all_but_io(path)
-    if outages:
-        record.add_outages(entries, outages)
-    shared = {kind: entries[kind] for kind in ("fault", "outage", "no_room")}
+    for kind, spells in (("outage", outages), ("full_device", full_devices)):
+        if spells:
+            record.add_spells(entries, kind, spells)
+    shared = {kind: entries[kind] for kind in ("fault", "outage", "no_room", "full_device")}
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("fork")) as pool:
         tallies, found = zip(*pool.map(partial(judge_part, shared), record.parts(path)))
     violations = [violation for part in found for violation in part]
@@ -122,7 +124,7 @@ def passes(path, outages):
 def main():
     options = parse_options()
     if options.judge:
-        return 0 if passes(options.judge, options.outages) else 1
+        return 0 if passes(options.judge, options.outages, options.full_devices) else 1
     if not options.hosts:
         enter_namespace()
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
@@ -130,7 +132,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix=f"baton-check-{options.seed}-", dir=options.dir))
     print(f"Seed {options.seed}, in {folder}", flush=True)
     make_record(options, folder)
-    has_passed = passes(folder / "record.jsonl", options.outages)
+    has_passed = passes(folder / "record.jsonl", options.outages, options.full_devices)
     if has_passed and not options.keep:
         shutil.rmtree(folder)
     else:

@@ -408,12 +408,13 @@ class Nemesis:
         async with self._killed([self._node()]) as (node,):
             await to_thread(node.mount_device)
         await self._settle()
-        has_room = asyncio.Event()
+        start, has_room = self._recorder.now(), asyncio.Event()
         await to_thread(node.take_free_space)
         filling = asyncio.create_task(keep_full())
         yield node
         has_room.set()
         await filling
+        self._recorder.add("full_device", start=start, end=self._recorder.now())
         await self._settle()
         async with self._killed([node]):
             await to_thread(node.unmount_device)

@@ -56,10 +56,10 @@ def load_all_but_io(path):
         return by_kind(json.loads(line) for line in lines if not line.startswith('{"kind":"io"'))
 
 
-def add_outages(record, path):
-    """Adds outages that were caused from outside: lines of `START END [HOST]`, in Unix time."""
+def add_spells(record, kind, path):
+    """Adds times of trouble that was caused from outside: `START END [HOST]`, in Unix time."""
     origin = record["run"][0].unix_time
     with open(path) as lines:
         for start, end, *host in filter(None, map(str.split, lines)):
-            record["outage"].append(SimpleNamespace(
+            record[kind].append(SimpleNamespace(
                 start=float(start) - origin, end=float(end) - origin, host=next(iter(host), None)))

@@ -7,11 +7,13 @@ shows anything of a deleted one fails, and so does a guest that writes after its
 import asyncio
 import itertools
 
+from .api import PATIENCE_S
 from .guest import Guest
 from .loads import LIGHT, Disk
 from .payload import SECTOR
 
 FIRST_SECTORS = 1024
+NO_ROOM = 507
 
 
 class Tenant:
@@ -39,8 +41,7 @@ class Tenant:
         hosts = self.rng.choices(self._hosts, k=2)
         for turn, host in enumerate(hosts):
             self.recorder.add("turn", vm=self.name, turn=turn, host=host, style="attach")
-        await self._api.require(
-            "POST", "/volumes", {"name": self._in_api, "size_bytes": FIRST_SECTORS * SECTOR})
+        await self._create()
         self.recorder.add("volume", name=disk.name, sectors=disk.sectors)
         first = await self._attach(0, hosts[0])
         await first.sweep("read", FIRST_SECTORS)
@@ -66,6 +67,19 @@ class Tenant:
         await Guest(self, 1, second.exports).sweep("read")
         await self._api.require("DELETE", f"/attachments/{self._in_api}")
         await self._api.require("DELETE", volume)
+
+    async def _create(self):
+        """A rack whose nodes are full can take no replica. The judge knows if that was so."""
+        call = "POST", "/volumes", {"name": self._in_api, "size_bytes": FIRST_SECTORS * SECTOR}
+        deadline = self.recorder.now() + PATIENCE_S
+        while True:
+            status, answer = await self._api.call(*call)
+            if 200 <= status < 300:
+                return
+            if status != NO_ROOM or self.recorder.now() > deadline:
+                raise RuntimeError(f"POST /volumes: {status} {answer}")
+            self.recorder.add("refused_volume", time=self.recorder.now(), message=answer["message"])
+            await asyncio.sleep(0.5)
 
     async def _attach(self, turn, host):
         attachment = await self._api.require(

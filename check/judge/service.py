@@ -85,6 +85,10 @@ def _recovery(record):
     for entry in record["counters"]:
         if entry.halts or entry.replica_panics:
             yield RECOVERY, str(entry)
+    for refusal in record["refused_volume"]:
+        if not any(spell.start <= refusal.time <= spell.end + LIMIT_S
+                   for spell in record["full_device"]):
+            yield RECOVERY, f"every device had room: {refusal}"
     for status in record["status"]:
         if status.health == "ok" or not status.problems:
             yield RECOVERY, f"with two nodes down: {status}"

@@ -284,6 +284,13 @@ class Service(Story):
         self.add("unhealed", start=3, volumes={"a": {}})
         self.expect(promises.RECOVERY)
 
+    def test_a_volume_is_refused_though_there_is_room_again(self):
+        self.add("full_device", start=3, end=9)
+        self.add("refused_volume", time=5)
+        self.expect()
+        self.add("refused_volume", time=20)
+        self.expect(promises.RECOVERY)
+
     def test_no_read_back(self):
         self.io("write", 1001, 1002, volume="b")
         self.expect(promises.COMPLETE)
@@ -294,7 +301,7 @@ class Parts(Story):
         with tempfile.TemporaryDirectory() as folder, contextlib.redirect_stdout(io.StringIO()):
             for name, entries in (("record", self.sound), ("record.busy", self.entries)):
                 Path(folder, f"{name}.jsonl").write_text("\n".join(map(json.dumps, entries)))
-            return passes(Path(folder, "record.jsonl"), None)
+            return passes(Path(folder, "record.jsonl"))
 
     def test_a_busy_vms_lost_write_fails_the_run(self):
         self.sound = list(self.entries)
