@@ -132,3 +132,10 @@ The rest are as strict as before:
 `a_partial_write_builds_on_the_latest_write_or_trim_in_flight` expected such a write to go at once. It now
 [waits for the trim](bad-disks.md#trims-on-a-full-volume), so the test has one step more, and the same
 final assertion. An outsider found it as strict. The `transit.rs` unit test now rounds to the nearest millisecond.
+
+## The independent check's tenant, on a full device
+
+A trial failed because creating a volume was answered 507 while the only node of a rack was full. The
+interface allows that answer. The check now accepts it while a device is full and for 10 s after, and still
+fails it at any other time. The same new fault allows ENOSPC for writes and WRITE_ZEROES, and never for a trim.
+A reader who wrote neither change found both right.

@@ -47,3 +47,40 @@ But discarding a dirty segment saves no more than writing it again, which the ri
 So on one such disk, three copies of this load meet the wall in most periods, whatever the cleaner does.
 None of these policies was built.
 
+
+## A larger ring, and one that shrinks
+
+If the wall can't be avoided, it might be made gentler. A larger ring leaves fewer survivors, and those
+are all that needs new space. It is also a reserve: in a spell it can shrink, and give its segments to the
+survivors. We built that (4bdd8d7), and ran the drain with several sizes. Each figure is one run's write p99.
+
+| Ring, in segments a shard | As the file is | After a rest of 25 s between the fill and the load |
+| --- | --- | --- |
+| 8 | 1.6, 10.3, 15.3, 20.3 s | |
+| 11 | 0.68, 2.7, 12.0, 20.5 s | |
+| **16, as it was** | 9.7, 15, 37, 37, 321 ms; 6.7, 6.9, 13.9 s | 1.2, 2.1 s |
+| 26 | 133 ms; 3.0, 3.6, 5.7, 7.4, 9.0, 13.5 s | 165 ms |
+| 28, shrinking | 61, 116 ms; 10.5, 12.1, 12.2, 17.6 s | |
+| 38 | | 124 ms |
+| 38, shrinking | 0.9, 10.1, 19.8 s | 70, 97 ms |
+
+Only some of these were taken in turns: six runs each of 16, 26 and 28, and four each of 8 and 11. A few
+of the others had a second setting changed, such as the depth of the cleaner's reads.
+
+A large ring does ride out a spell in mid-run, at about a tenth of the cost. But its first lap is all new
+space, and comes just after the fill. A spell during that lap costs ten seconds. Shrinking could not be told
+from not shrinking. So the ring stays at 16, and the change was taken out again. With results that span
+three powers of ten, even six runs are weak evidence.
+
+**What would help** is outside Baton: a disk for each node, as in any real cluster. Then each takes a sixth
+of this load.
+
+## Also tried
+
+- **The C library's allocator,** since a tenth of a shard's time is in mimalloc, mostly cache misses: 386 s of
+  the nodes' CPU, against 379 to 393. **Huge pages for agents:** no difference that we could see.
+- **Commits by a thread of their own,** and shards at the usual priority, in case the kernel's completion
+  work waits behind a shard for its CPU. The machine was held up so badly that the eight runs show nothing.
+
+The profile is flat. The kernel has 45% of a shard's time, half of it in sending, and no function of ours
+has over 5%. Most of the cost is that of waking with cold caches, some 5,500 times a second.
