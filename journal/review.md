@@ -124,3 +124,8 @@ The next sweep found its sibling (9004061). A target that was out of touch with 
 dismissed a removed member at once, since all who were in touch knew. Then it was lost, and the two needed the
 erased member's vote. A majority must now know first, and an append that was queued for a removed member, which
 would have told it too, is dropped.
+
+A sweep of 200,000 found a third (20179462). The target counted itself among those who knew, before its own
+disk did. It lost power, forgot the removal, and needed the erased member's vote once another disk had gone
+back in time. It now waits for its flush. By reading, the controller's own removal of a leftover replica does not
+wait for that, so the same three faults within a few milliseconds could still hold a volume, until a salvage.

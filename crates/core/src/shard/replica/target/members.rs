@@ -4,10 +4,10 @@
 //! is replaced in this way with no word from a controller.
 
 use baton_proto::peer::Body;
-use baton_proto::{Condition, Index, Member, Record, ReplicaId};
+use baton_proto::{Condition, Index, Member, Position, Record, ReplicaId};
 
 use super::{Target, announce};
-use crate::shard::context::Context;
+use crate::shard::context::{Context, Held};
 use crate::shard::peers::Touch;
 use crate::shard::replica::group::Group;
 use crate::shard::tuning::HAND_OVER_TIME;
@@ -18,6 +18,8 @@ pub struct Reshaping {
     pub due: bool,
     /// The entry of the last step. No other is taken until it is applied.
     last: Index,
+    /// Once the store has flushed this, no power cut can make us forget having applied it.
+    applied_at: Position,
     /// Removed members. They are told once the rest know that their votes are no longer needed.
     removed: Vec<Member>,
 }
@@ -44,6 +46,8 @@ impl Target {
         self.reshaping.removed.extend(self.followers.match_members(cx.now, group));
         self.reshaping.last = self.reshaping.last.max(group.applied);
         self.reshaping.due = true;
+        self.reshaping.applied_at = group.logged_at;
+        cx.hold(group.logged_at, Held::Logged(group.volume, group.log().last()));
         self.followers.remind(cx, group, None);
         announce(cx, group);
     }
@@ -114,6 +118,7 @@ impl Target {
         let mut in_touch = self.followers.iter().filter(|f| cx.peers.reach(&f.member).is_some());
         let knows = |id| self.followers.get(id).is_some_and(|follower| follower.has_applied(index));
         group.applied >= index
+            && cx.store.flushed() >= self.reshaping.applied_at
             && in_touch.all(|follower| follower.has_applied(index))
             && group.has_majority(|fellow| knows(fellow.id))
     }
