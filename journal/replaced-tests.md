@@ -139,3 +139,12 @@ A trial failed because creating a volume was answered 507 while the only node of
 interface allows that answer. The check now accepts it while a device is full and for 10 s after, and still
 fails it at any other time. The same new fault allows ENOSPC for writes and WRITE_ZEROES, and never for a trim.
 A reader who wrote neither change found both right.
+
+## The simulator's controller, and a host that returns
+
+In seed 20097122 a late copy of an old command brought back an export that had been closed. All the shards that
+it named had lost the volume or were down, so its zombie's write was never answered. The real controller closes
+what is over whenever a host connects. The simulator's did not, and now does, after up to a second.
+
+`another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unreadable` let its 31 s pass in one jump,
+which must now change nothing. It asserts that, then lets the time pass by the second, and ends as before.

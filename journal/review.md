@@ -129,3 +129,7 @@ A sweep of 200,000 found a third (20179462). The target counted itself among tho
 disk did. It lost power, forgot the removal, and needed the erased member's vote once another disk had gone
 back in time. It now waits for its flush. By reading, the controller's own removal of a leftover replica does not
 wait for that, so the same three faults within a few milliseconds could still hold a volume, until a salvage.
+
+The same sweep had two more failures. In 20048942 a read got EIO because a clock jumped past the 30 s for which an
+unreadable copy is awaited. That wait now counts only the time for which the store has been running. 20097122 was
+[the simulator's own fault](replaced-tests.md#the-simulators-controller-and-a-host-that-returns).

@@ -59,7 +59,7 @@ impl Doubts {
 
 impl<D: Disk> LogStore<D> {
     pub(crate) fn doubt_page(&mut self, owner: Owner) {
-        let doubt = self.doubts.entry(owner, self.upkeep.now());
+        let doubt = self.doubts.entry(owner, self.upkeep.uptime());
         if !std::mem::replace(&mut doubt.page, true) {
             self.report_unreadable(owner.0);
         }
@@ -74,7 +74,7 @@ impl<D: Disk> LogStore<D> {
         }
         for block in blocks.iter().filter(|block| block.is_unreadable) {
             if self.state(owner.0).is_some() {
-                let doubt = self.doubts.entry(owner, self.upkeep.now());
+                let doubt = self.doubts.entry(owner, self.upkeep.uptime());
                 if doubt.blocks.insert(block.number, block.slot).is_none() {
                     self.report_unreadable(owner.0);
                 }

@@ -273,7 +273,7 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
-        self.doubts.is_fresh((volume, extent), self.upkeep.now())
+        self.doubts.is_fresh((volume, extent), self.upkeep.uptime())
     }
 
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want) {

@@ -16,6 +16,8 @@ pub struct Catalog {
     pub vms: Vec<Vm>,
     /// Grants whose hosts have yet to confirm that they have closed the exports.
     pub ended: Vec<Grant>,
+    /// Those that have been closed. A late copy of an old command may open one again.
+    pub closed: Vec<Grant>,
     pub deleted: Vec<VolumeId>,
 }
 

@@ -157,11 +157,19 @@ impl Controller {
         self.run(Script::unexport_ended);
     }
 
-    /// A host that has been away may have missed a volume's move.
+    /// A host that has been away may have missed a volume's move, or may export what is over.
     pub fn handle_link(&mut self, party: Party, link: Link) {
+        let (Party::Host(host), Link::Up) = (party, link) else { return };
         let vms = self.catalog().vms.len();
-        for vm in (0..vms).filter(|_| link == Link::Up && matches!(party, Party::Host(_))) {
+        for vm in 0..vms {
             self.run(|script| script.refresh(vm));
+        }
+        let mut desk = self.desk.borrow_mut();
+        let over: Vec<_> = desk.catalog.closed.extract_if(.., |it| it.host == host).collect();
+        desk.catalog.ended.extend(&over);
+        drop(desk);
+        if !over.is_empty() {
+            self.run(Script::unexport_ended);
         }
     }
 

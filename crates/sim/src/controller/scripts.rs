@@ -129,7 +129,8 @@ impl Script {
         let ended = self.catalog().ended.clone();
         for Grant { generation, host } in ended {
             self.call(Call::Tell(Party::Host(host), Command::Unexport { generation })).await;
-            self.catalog().ended.retain(|grant| grant.generation != generation);
+            let catalog = &mut *self.catalog();
+            catalog.closed.extend(catalog.ended.extract_if(.., |it| it.generation == generation));
         }
         Ok(())
     }

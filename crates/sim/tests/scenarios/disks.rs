@@ -337,6 +337,20 @@ fn reads_that_fail_for_a_while_on_every_disk_lose_nothing_and_refuse_nothing() {
 }
 
 #[test]
+fn a_clock_that_jumps_does_not_end_the_wait_for_a_copy_that_fails_to_read() {
+    let deaf = Ailments { failing_reads_percent: 100, ..Ailments::default() };
+    tell(|world| {
+        fill(world)?;
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, deaf), ms(5000)));
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        world.run_for(ms(1000))?;
+        (0..3).for_each(|node| world.inflict(Fault::ClockJump(node, ms(90_000)), ms(1)));
+        world.run_for(ms(4000))?;
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
 fn a_read_that_meets_bad_sectors_on_the_target_is_answered_from_another_replica() {
     tell(|world| {
         world.set_load(Load::IDLE);

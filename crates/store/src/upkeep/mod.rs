@@ -44,6 +44,7 @@ pub struct Upkeep {
     scrub: scrub::Scrub,
     room: space::Room,
     last_turn: Time,
+    uptime: Time,
     /// The blocks that the foreground had put in the journal by then.
     foreground_blocks: u64,
     timeout: Time,
@@ -109,9 +110,16 @@ impl Upkeep {
             scrub: Default::default(),
             room: space::Room::new(segments, free_bytes),
             last_turn: Time::default(),
+            uptime: Time::default(),
             foreground_blocks: 0,
             timeout: Time::default(),
         }
+    }
+
+    /// The time for which the store has been running. A pause adds little to it, and so does a
+    /// clock that jumps.
+    pub fn uptime(&self) -> Time {
+        self.uptime
     }
 
     /// As of the latest turn.
@@ -144,6 +152,7 @@ impl<D: Disk> LogStore<D> {
             written: written as f64,
             width: width.clamp(WIDTH, WIDTH_MAX),
         };
+        self.upkeep.uptime = self.upkeep.uptime + (now - self.upkeep.last_turn).min(REST);
         (self.upkeep.last_turn, self.upkeep.foreground_blocks) = (now, foreground);
         self.upkeep.timeout = now + REST;
 

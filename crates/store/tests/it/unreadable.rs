@@ -83,6 +83,8 @@ fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unread
     let patch = rig.gather(VOLUME, want.clone());
     assert_eq!((patch.applied, patch.blocks.len()), (0, 0));
     rig.turn(Duration::from_secs(31));
+    assert!(rig.gather(VOLUME, want.clone()).blocks.is_empty(), "it believed a jump of the clock");
+    (0..30).for_each(|_| rig.turn(Duration::from_secs(1)));
     assert_eq!(rig.gather(VOLUME, want).blocks[0].content, Content::Damaged);
 }
 
