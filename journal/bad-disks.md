@@ -127,3 +127,9 @@ The change shifted the timing of an older scenario, which then failed, for two r
 of the scenario. Patches that were asked for in a moment of room were merged when it had gone, and used up the
 last of it. And a store with ample room looked at its device only once a second, so it could write on
 for that long after another program had filled it. It now also looks for each segment that it adds.
+
+A review of the fix found two faults in it. An edge must read its block first, so on a full volume each new write passed
+it, was refused, and took the edge with it, for ever. Writes now wait for it once one has been refused. And a disk with
+no room at all drops every write, so there an edge holds up the log until room returns, as any write under way does. We
+tried refusing it instead, which broke the simulator's rule at seed 719. The cure is a mark on the record itself, so that
+such a disk can take it. That is not done, and the promises say so.

@@ -148,3 +148,6 @@ what is over whenever a host connects. The simulator's did not, and now does, af
 
 `another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unreadable` let its 31 s pass in one jump,
 which must now change nothing. It asserts that, then lets the time pass by the second, and ends as before.
+
+An outsider judged both sound, and the second stricter. Ordinary zombies live as long as they did. One that a late command
+brings back is now closed sooner; with no controller in reach it would still wait, which the promises now say.

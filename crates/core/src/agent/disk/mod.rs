@@ -58,6 +58,8 @@ pub struct Disk {
     reads_go_first: bool,
     /// Blocks that are being read in order to write part of them.
     widening: Vec<u32>,
+    /// The last write to be answered was refused for want of room.
+    lacks_room: bool,
     pub courier: Courier<Errand>,
     /// The latest spell in which it filled up again and again, so that its VM may have a queue.
     full_during: Range<Time>,
@@ -78,6 +80,7 @@ impl Disk {
             writes: VecDeque::new(),
             reads_go_first: true,
             widening: Vec::new(),
+            lacks_room: false,
             courier: Courier::new(cx, Route::new(volume.id, &volume.shards)),
             full_during: cx.now..cx.now,
         };

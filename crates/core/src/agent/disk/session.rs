@@ -135,9 +135,11 @@ impl Disk {
     /// no later write can have: those wait for the trims that they overlap.
     fn fail_or_retry(&mut self, cx: &mut Context, Abandoned { mut writes, error }: Abandoned) {
         while let Some(write) = writes.pop() {
-            // An edge lacks room only if its block has no data yet. It is then widened to nothing.
+            // An edge that is itself refused gets one more try: it may have been widened from a
+            // write that the target had yet to apply.
             let is_hopeless = writes.is_empty()
-                && !matches!((&write.change, error), (Change::Partial(_), IoError::NoSpace));
+                && (self.jobs[write.job].is_retried
+                    || !matches!((&write.change, error), (Change::Partial(_), IoError::NoSpace)));
             if self.jobs[write.job].is_trim() && !is_hopeless {
                 self.jobs[write.job].is_retried = true;
                 self.writes.push_front(write);

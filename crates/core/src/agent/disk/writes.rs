@@ -58,9 +58,11 @@ impl Disk {
                 _ => matches!(self.claim, Claim::Sent | Claim::Committed),
             };
             let is_covered = |&block: &u32| write.blocks.range().contains(&block.into());
-            // A trim may have to be tried again, and must not then land on top of this.
+            // A trim may have to be tried again, and must not then land on top of this. And on a
+            // full volume, a write that passed a trim's edge would get it refused again and again.
             let follows_trim = !self.jobs[write.job].is_trim()
-                && self.courier.trims().any(|trim| touches(trim, write.blocks));
+                && (self.courier.trims().any(|trim| touches(trim, write.blocks))
+                    || (self.lacks_room && !self.widening.is_empty()));
             has_claim
                 && self.session.is_open()
                 && !self.widening.iter().any(is_covered)
@@ -100,6 +102,9 @@ impl Disk {
         answer: &Answer,
     ) {
         let number = flight.number;
+        if !flight.trims {
+            self.lacks_room = matches!(answer, Answer::Refused(Refusal::NoSpace));
+        }
         if took_effect(answer) {
             let earlier = self.courier.recall(0..number, Errand::is_write);
             for write in earlier.into_iter().chain([flight]).map(Write::of) {

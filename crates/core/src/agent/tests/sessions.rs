@@ -118,6 +118,42 @@ fn a_trim_behind_a_refused_write_succeeds_with_its_edges_and_under_a_later_write
 }
 
 #[test]
+fn the_edge_of_a_trim_is_not_starved_by_writes_that_keep_being_refused() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.serve();
+    let trim = story.submit(1, Io::Zero { offset: 512, length: 512 });
+    let mut write = story.write(1, MIB, 4 * KIB, 2);
+    for _ in 0..30 {
+        match &story.wire[0].1 {
+            Request { op: Op::Commit(Record::Write { .. }), trims: false, .. } => {
+                story.answer_one(0, NO_SPACE);
+            }
+            _ => story.serve_one(0),
+        }
+        if story.result(write).is_some() {
+            write = story.write(1, MIB, 4 * KIB, 2);
+        }
+    }
+    assert!(story.is_acknowledged(trim));
+    assert_eq!(story.sectors(1, 3), [1, 0, 1]);
+}
+
+#[test]
+fn an_edge_that_is_refused_twice_gives_up() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.serve();
+    let trim = story.submit(1, Io::Zero { offset: 512, length: 512 });
+    for _ in 0..2 {
+        story.serve();
+        story.answer_one(0, NO_SPACE);
+        story.serve();
+    }
+    assert_eq!(story.result(trim), Some(Err(IoError::NoSpace)));
+}
+
+#[test]
 fn a_generation_that_was_unexported_stays_so() {
     let mut story = Story::owner(1);
     let write = story.write(1, 0, 4 * KIB, 1);

@@ -48,6 +48,16 @@ fn a_partial_write_builds_on_the_latest_write_in_flight_and_waits_for_a_trim() {
 }
 
 #[test]
+fn the_edge_of_a_trim_builds_on_a_trim_in_flight() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.submit(1, Io::Zero { offset: 0, length: 4 * KIB });
+    story.submit(1, Io::Zero { offset: 512, length: 512 });
+    story.serve();
+    assert_eq!(story.sectors(1, 3), [0, 0, 0]);
+}
+
+#[test]
 fn zeroing_part_of_a_block_keeps_the_rest() {
     let mut story = Story::owner(1);
     story.write(1, 0, 4 * KIB, 1);
