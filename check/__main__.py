@@ -127,6 +127,7 @@ def main():
         return 0 if passes(options.judge, options.outages, options.full_devices) else 1
     if not options.hosts:
         enter_namespace()
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's `&` has it ignored.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of each write to a dead agent.
     folder = Path(tempfile.mkdtemp(prefix=f"baton-check-{options.seed}-", dir=options.dir))

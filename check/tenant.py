@@ -45,7 +45,7 @@ class Tenant:
         self.recorder.add("volume", name=disk.name, sectors=disk.sectors)
         first = await self._attach(0, hosts[0])
         await first.sweep("read", FIRST_SECTORS)
-        await first.sweep("write", FIRST_SECTORS)
+        await self._write_once(first)
         await self._api.require("PATCH", volume, {"size_bytes": disk.sectors * SECTOR})
         await first.sweep("read")
         first.may_write = True
@@ -80,6 +80,14 @@ class Tenant:
                 raise RuntimeError(f"POST /volumes: {status} {answer}")
             self.recorder.add("refused_volume", time=self.recorder.now(), message=answer["message"])
             await asyncio.sleep(0.5)
+
+    async def _write_once(self, guest):
+        """A life with no acknowledged write would show nothing, so it waits out a lack of room."""
+        deadline = self.recorder.now() + PATIENCE_S
+        await guest.sweep("write", FIRST_SECTORS)
+        while not guest.has_written.is_set() and self.recorder.now() < deadline:
+            await asyncio.sleep(0.5)
+            await guest.sweep("write", FIRST_SECTORS)
 
     async def _attach(self, turn, host):
         attachment = await self._api.require(
