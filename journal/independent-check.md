@@ -101,3 +101,67 @@ meanwhile finds one copy fewer. [Both have been worked on since](catch-up-by-ver
 **Not covered:** scale, overload that lasts, full disks, a drive's volatile cache, etcd, and the rest of
 the list in the check's README. The judge also still fails the EIO that the promises now allow for a
 write resent after five later owners.
+
+## Full devices, lost files and missed creations
+
+A third reader, also without the source, listed the promises again and reviewed `--heavy`. Its only
+change to the rules was a new one, that a detach fences. Two things could pass in silence, and now fail:
+read-backs whose drain was refused, and a counter that has gone from the metrics. To see that it can
+fail, two nodes were paused for 11.5 s with no outage entered (257 stalls reported), and every disk was
+put back by 4 s (886 lost writes or stale reads, 1,234 of owners out of order, and more).
+
+Six faults are new: a device that another program fills, the same with a second node's death, a deleted
+file, a shortened file, a follower on too narrow a link, and a node that missed a VM's creation and must
+then stand in for another. The device that is filled is in memory on one machine, and ext4 on six.
+
+All runs are heavy, with four nodes of two shards unless noted. The trials' build preceded 299b97f.
+
+| Commit | Where, seed | Minutes | Requests | Moves | Longest stall | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| Trial | In memory: 327493 (the old faults); 895031 and 577738 (new ones, the last on 3 nodes) | 12.5 | 4,741,874 | 2,788 | 7.4 s | Passed |
+| Trial | In memory, 406227 (the new faults) | 4 | 1,533,995 | 931 | 2.3 s | **Failed:** trims refused |
+| Trial | Six machines, 27150 | 4.5 | 1,679,695 | 913 | 3.8 s | **Failed:** a creation refused |
+| 299b97f | Real disk, 176700: 158 faults of all 35 kinds | 30 | 10,272,421 | 6,387 | 5.8 s | **Failed:** a volume never written |
+| 299b97f | Six machines, 81285 | 13 | 4,241,768 | 2,651 | 6.2 s | **Failed:** a call of 10.1 s |
+| 279f60a | Real disk, 459296 | 13 | | | | Stopped to make room for the next build; not judged |
+| 279f60a | Six machines, 68614 | 13 | 4,039,766 | 2,787 | 8.8 s | **Failed:** 19 writes got EIO |
+| **3cd3988** | Six machines, 6247 | 10 | 3,427,598 | 2,154 | 4.9 s | Passed |
+| **3cd3988** | In memory, 847207 (a full device and a death) | 1 | 561,606 | 341 | 1.0 s | Passed |
+| **3cd3988** | Real disk, 343238: 126 faults of all 35 kinds | 23 | 7,844,921 | 4,746 | 5.1 s | **Failed:** a volume never written |
+
+P1 to P7 held in every run that was judged. Each 13 minutes on six machines had power lost on one node
+(3 times, once with its device full), on all nodes at once (7), and on the controller (4); 5 partitions,
+a narrowed link, killed agents, and two nodes destroyed, one of them replaced. The 10 minutes had the
+same kinds, with 2, 4 and 2 losses of power and 4 partitions. There the drain before the narrowing was
+refused, 43 s after the last cut between nodes, so that link was narrowed under a node that may have had targets.
+
+**Trims got ENOSPC on a full volume,** though they are promised to go on: 32 that weren't aligned to
+4 KiB, and one that was queued among refused writes. [The system was fixed](bad-disks.md#trims-on-a-full-volume),
+and no trim has been refused since. That run also failed 33 zeroings, to which nothing was promised; the new
+fault now allows that.
+
+**A guest that lost its disks just after winning them got EIO.** This is not fixed in 3cd3988, as far as
+the check knows: it came once in about 8,500 moves on separate machines. A destination sent its first writes, and its
+claim on the lead disk won. Before it had acknowledged anything, 0.17 s later, the next migration
+switched. Its first 19 writes to the lead disk got EIO, and all its others EPERM. Eight of the 19 were
+read later, so EPERM would have been untrue. No data was wrong, but the promises as they stood allowed
+such an EIO only after five later owners. They now name this case as a limit. The judge still fails it.
+
+**The other four failures were the check's own.**
+
+- A creation got 507 while a rack's only node was full, which the interface allows. The check
+  [now accepts that, at such times only](replaced-tests.md#the-independent-checks-tenant-on-a-full-device).
+- Twice, one of the tenant's short-lived volumes had every write refused, and rightly. The judge
+  wants every volume written. Its rule stays, and the tenant now waits for room. Only the one-minute run had that change.
+- A call was sent 0.1 s before the controller lost power. The check waited out its own 10 s on the dead
+  connection, and the repeat was answered at once. The controller's downtime hadn't been entered as an
+  outage. With it entered the same record passes, and the later runs had it entered from the start.
+
+The stall of 8.8 s was a read of 32 MiB in the read-backs, when every disk is read at once, and no fault's.
+
+Once, by hand, a host was cut off and revoked, and then let back at the nodes but not the controller.
+Its write was never acknowledged or applied. The same cut without the revocation ended in success, and the
+nodes counted resumed sessions.
+
+**Not covered:** scale, two full disks, a lasting overload of a link that a majority needs, reads that fail,
+a drive's volatile cache, etcd, and the rest of the list in the check's README.
