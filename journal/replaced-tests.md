@@ -151,3 +151,8 @@ which must now change nothing. It asserts that, then lets the time pass by the s
 
 An outsider judged both sound, and the second stricter. Ordinary zombies live as long as they did. One that a late command
 brings back is now closed sooner; with no controller in reach it would still wait, which the promises now say.
+
+## The independent check's tenant, with no room
+
+Two runs failed because a short-lived volume had every write refused, rightly, and so showed nothing. The tenant now
+waits for room. The judge is unchanged, and a reader who did not write this found it as strict.
