@@ -45,6 +45,23 @@ reasoning; there was no speed to be had either way.
   and be acknowledged. So the refusal stays outside the log, under a confirmed epoch, and the host
   opens a new session before it reports ENOSPC.
 
+## A claim that is heard of late
+
+[The independent check](independent-check.md) saw 19 writes get EIO, once in about 8,500 moves. They had landed behind
+the claim on the lead volume. A controller finished the move and made the next before the agent had claimed the
+other disks, and a former owner's claim was answered `Fenced`. The agent took that for a torn switch.
+
+| Option | Verdict |
+| --- | --- |
+| EPERM | A lie: eight of the 19 were read later. |
+| The next move waits for the agent | A dead host would then hold its VM. |
+| **A former owner's claim is `Repeated`** | Chosen. It is true, and changes no state. |
+
+P6 asks that the source be fenced on every disk before a write is acknowledged, and a claim that once took effect
+did that for good. P2 is about when writes are applied, which is as before. So what landed is acknowledged, and the
+rest gets EPERM. The model check now requires a claim to be refused only if it never took effect. The simulator used
+to take any EIO of this kind for a fence, and now wants the generation to have been forgotten. Both fail without the change.
+
 ## Partial blocks
 
 The starting design had nodes journal a partial block whole. Only the owner writes, so its agent can widen a

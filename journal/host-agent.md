@@ -45,7 +45,7 @@ it last took, up to 4 s. A fixed timeout would double the load on a target just 
   changed nothing. It now fails with the error that stopped it the first time.
 - If the lead volume's claim is committed and another's is then refused, writes that landed on the
   lead get EIO. An acknowledgement would claim that the source is fenced everywhere, and EPERM that
-  the write never landed. It takes a second forced move in the middle of the first one's switch.
+  the write never landed. It once took only a quick second move, and [now takes five](fencing.md#a-claim-that-is-heard-of-late).
 
 ## Windows
 

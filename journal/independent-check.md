@@ -140,12 +140,11 @@ refused, 43 s after the last cut between nodes, so that link was narrowed under 
 and no trim has been refused since. That run also failed 33 zeroings, to which nothing was promised; the new
 fault now allows that.
 
-**A guest that lost its disks just after winning them got EIO.** This is not fixed in 3cd3988, as far as
-the check knows: it came once in about 8,500 moves on separate machines. A destination sent its first writes, and its
+**A guest that lost its disks just after winning them got EIO.** It came once in about 8,500 moves on separate machines. A destination sent its first writes, and its
 claim on the lead disk won. Before it had acknowledged anything, 0.17 s later, the next migration
 switched. Its first 19 writes to the lead disk got EIO, and all its others EPERM. Eight of the 19 were
 read later, so EPERM would have been untrue. No data was wrong, but the promises as they stood allowed
-such an EIO only after five later owners. They now name this case as a limit. The judge still fails it.
+such an EIO only after five later owners. [It was fixed](fencing.md#a-claim-that-is-heard-of-late) after 3cd3988.
 
 **The other four failures were the check's own.**
 

@@ -26,6 +26,10 @@ pub const FRAME_BYTES_MAX: usize = 4 * MIB;
 
 pub const REPLICAS: usize = 3;
 
+/// How many former owners are remembered. A former owner may resend a claim or a write that took
+/// effect before it was fenced, and must then be told that it did.
+pub const FORMER_MAX: usize = 4;
+
 /// How often two shards that share a volume exchange beats.
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// Without a round trip for this long, the other end counts as lost.

@@ -14,12 +14,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::FORMER_MAX;
 use crate::planted::Bug;
 use crate::{Generation, HostId, Outcome, SessionId, Writer};
-
-/// How many former owners are remembered. A former owner may resend a write that landed before it
-/// was fenced, and must then be told that it landed.
-const FORMER_MAX: usize = 4;
 
 /// A generation, and the one host that it is bound to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,6 +32,12 @@ pub struct Holder {
     pub session: Option<SessionId>,
     next_sequence: u64,
     released: bool,
+}
+
+impl Holder {
+    fn has_landed(&self, writer: Writer) -> bool {
+        self.session == Some(writer.session) && writer.sequence < self.next_sequence
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,15 +62,14 @@ impl Ownership {
             let is_forgotten = self.may_have_forgotten(writer.grant);
             return if is_forgotten { Outcome::Forgotten } else { Outcome::Fenced };
         };
-        let in_session = holder.session == Some(writer.session);
-        if in_session && writer.sequence < holder.next_sequence {
+        if holder.has_landed(writer) {
             let twice = Bug::ResendAppliedTwice.is_planted();
             return if twice { Outcome::Applied } else { Outcome::Repeated };
         }
         if !owns && !is_offered {
             return Outcome::Fenced;
         }
-        if !in_session {
+        if holder.session != Some(writer.session) {
             return Outcome::SessionIs(holder.session);
         }
         if !owns || writer.sequence > holder.next_sequence {
@@ -79,11 +81,7 @@ impl Ownership {
 
     /// Whether this is a former owner's write that did not land, and so never will.
     pub fn has_shut_out(&self, writer: Writer) -> bool {
-        self.former.iter().any(|holder| {
-            let has_landed =
-                holder.session == Some(writer.session) && writer.sequence < holder.next_sequence;
-            holder.grant == writer.grant && !has_landed
-        })
+        self.former.iter().any(|holder| holder.grant == writer.grant && !holder.has_landed(writer))
     }
 
     pub fn may_read(&self, grant: Grant) -> bool {
@@ -133,13 +131,14 @@ impl Ownership {
         }
     }
 
-    /// The switch: the offered grant becomes the owner.
+    /// The switch: the offered grant becomes the owner. A former owner is told that it did, since
+    /// its agent acknowledges no write that has landed until it has heard so.
     pub fn claim(&mut self, grant: Grant) -> Outcome {
         if let Some(successor) = self.offered.take_if(|holder| holder.grant == grant) {
             self.retire_owner();
             self.owner = Some(successor);
             Outcome::Applied
-        } else if self.owner.as_ref().is_some_and(|holder| holder.grant == grant) {
+        } else if self.knows(grant) {
             Outcome::Repeated
         } else {
             Outcome::Fenced

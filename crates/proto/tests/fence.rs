@@ -59,7 +59,8 @@ fn what_the_first_vm_left_in_a_buffer_is_refused_after_the_way_back() {
     }
     assert_eq!(volume.write(write(a, 0)), Fenced);
     assert_eq!(volume.offer(a), Fenced);
-    assert_eq!(volume.claim(a), Fenced);
+    assert_eq!(volume.claim(a), Repeated);
+    assert_eq!(volume.owner.map(|owner| owner.grant), Some(a_again));
 }
 
 #[test]

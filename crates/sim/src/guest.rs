@@ -9,7 +9,8 @@ use baton_core::agent::{Completion, DiskKey, Io, IoError};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
 use baton_proto::{Time, VolumeId};
 
-use crate::check::{Author, Fate, History, Operation, SECTOR_BYTES, Verdict, require, stamped};
+use crate::check::{Author, Fate, History, Operation, SECTOR_BYTES, Verdict, Wiretap};
+use crate::check::{require, stamped};
 use crate::dice::{Dice, ms, us};
 use crate::trace::Trace;
 
@@ -171,14 +172,14 @@ impl Guest {
         self.pending.contains_key(&id)
     }
 
-    /// Returns whether it was told that its generation is over.
     pub fn complete(
         &mut self,
         now: Time,
         id: u64,
         result: Result<Completion, IoError>,
         logbook: &mut Logbook,
-    ) -> Verdict<bool> {
+        wiretap: &mut Wiretap,
+    ) -> Verdict {
         let Pending { verb, operation, issued_at } =
             self.pending.remove(&id).expect("it awaits it");
         logbook.answered += 1;
@@ -188,6 +189,13 @@ impl Guest {
         }
         let is_change = matches!(verb, Verb::Write | Verb::Trim);
         let is_fenced = matches!(result, Err(IoError::Fenced | IoError::Unconfirmed));
+        if is_fenced {
+            wiretap.note_fenced(self.volumes[0], self.author.generation);
+        }
+        let was_retried = verb == Verb::Trim && logbook.space_was_short;
+        if result == Err(IoError::Unconfirmed) && !was_retried {
+            wiretap.note_unconfirmed(self.volumes[0], self.author.generation);
+        }
         let fate = match &result {
             Ok(_) => Fate::Acknowledged,
             Err(IoError::Fenced) if is_one_record(&operation.sectors) => Fate::Refused,
@@ -209,7 +217,7 @@ impl Guest {
             _ => {}
         }
         self.refusals += u32::from(is_fenced);
-        Ok(is_fenced)
+        Ok(())
     }
 
     fn choose_verb(&self, now: Time, load: &Load, dice: &mut Dice) -> Verb {

@@ -116,9 +116,7 @@ impl Host {
                     logbook
                         .trace
                         .note(now, format_args!("{} #{id} {:?}", self.id, result.as_ref().err()));
-                    if guest.complete(now, id, result, logbook)? {
-                        wiretap.note_fenced(guest.volumes[0], guest.author.generation);
-                    }
+                    guest.complete(now, id, result, logbook, wiretap)?;
                 }
             }
         }

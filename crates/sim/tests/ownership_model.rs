@@ -171,6 +171,10 @@ impl Moves {
         match (call, outcome) {
             (Call::Offer, Outcome::Applied) => answers.offered = true,
             (Call::Claim, Outcome::Applied) => answers.claimed = true,
+            // An agent acknowledges the writes that have landed exactly if no claim is refused.
+            (Call::Claim, _) if answers.claimed != (outcome == Outcome::Repeated) => {
+                return Some(Promise::TrueRefusals);
+            }
             (Call::Withdraw, Outcome::Applied) => answers.withdrawn = true,
             (Call::Withdraw, Outcome::TooLate) if !answers.claimed => {
                 return Some(Promise::TrueRefusals);

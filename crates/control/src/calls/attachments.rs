@@ -240,8 +240,10 @@ impl Controller {
     }
 
     async fn offer_and_claim(&self, volume: &Volume, grant: baton_proto::Grant) -> Result<Outcome> {
-        self.targets.commit(volume, Record::Offer(grant)).await?;
-        self.targets.commit(volume, Record::Claim(grant)).await
+        match self.targets.commit(volume, Record::Offer(grant)).await? {
+            Outcome::Fenced => Ok(Outcome::Fenced),
+            _ => self.targets.commit(volume, Record::Claim(grant)).await,
+        }
     }
 
     async fn settle_leaving(

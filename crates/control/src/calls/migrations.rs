@@ -241,7 +241,7 @@ impl Handoff<'_> {
     async fn claim_lead(&self) -> Result<Verdict> {
         let claim = Record::Claim(self.destination());
         match self.controller.targets.commit(&self.volumes[0], claim).await? {
-            // It was withdrawn, or has had its turn as the owner. A Withdraw tells which.
+            // It was withdrawn, or a salvage has lost its offer, a copy of which may yet arrive.
             Outcome::Fenced => self.withdraw_lead().await,
             _ => Ok(Verdict::Switched),
         }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_proto::limits::FORMER_MAX;
 use baton_proto::peer::{Body, Envelope, PeerMessage, Round};
 use baton_proto::{Answer, Epoch, Generation, Index, Message, Op, Outcome, Party, Record};
 use baton_proto::{Refusal, ReplicaId, Reply, Request, ShardId, VolumeId, Writer};
@@ -41,6 +42,8 @@ pub struct Wiretap {
     asked: FxHashMap<(Party, u64), Asked>,
     /// Each generation whose guest was fenced, and the later ones that might account for it.
     fenced: BTreeMap<Generation, Vec<Generation>>,
+    /// Likewise, each that was told that nobody knows whether a write landed.
+    unconfirmed: BTreeMap<Generation, Vec<Generation>>,
     aborted: BTreeSet<Generation>,
 }
 
@@ -80,6 +83,13 @@ impl Wiretap {
         }
     }
 
+    /// A guest got EIO for a write, which is true only once its generation has been forgotten.
+    pub fn note_unconfirmed(&mut self, lead: VolumeId, generation: Generation) {
+        let ended = &self.volumes.entry(lead).or_default().ends_sent;
+        let later = ended.iter().copied().filter(|&other| other > generation);
+        self.unconfirmed.entry(generation).or_insert_with(|| later.collect());
+    }
+
     /// The controller has said that the move to this generation is aborted.
     pub fn note_aborted(&mut self, generation: Generation) {
         self.aborted.insert(generation);
@@ -95,6 +105,10 @@ impl Wiretap {
             require!(TrueRefusals, !later.is_empty(), "the owner {generation} was fenced");
             let lost = later.iter().any(|other| !self.aborted.contains(other));
             require!(SafeAbort, lost, "{generation} was fenced, though {later:?} were aborted");
+        }
+        for (generation, later) in &self.unconfirmed {
+            let former = later.iter().filter(|other| !self.aborted.contains(other)).count();
+            require!(TrueRefusals, former >= FORMER_MAX, "{generation} got EIO after {later:?}");
         }
         Ok(())
     }

@@ -105,3 +105,20 @@ fn a_write_whose_answer_was_lost_is_not_called_fenced_however_many_owners_have_c
         drain(world, ms(5000))
     });
 }
+
+#[test]
+fn a_destination_that_is_moved_on_before_it_has_heard_of_its_claims_gets_true_answers() {
+    tell(|world| {
+        rest(world)?;
+        world.begin(0, DESTINATION, Plan::Migrate { finish_after: ms(900), abort_after: None });
+        world.run_for(ms(50))?;
+        world.set_load(Load { depth: 12, read_percent: 0, ..Load::STEADY });
+        assert!(world.run_until_sent(ms(900), Kind::Claim)?.is_some());
+        // Its first writes land behind its claim, and it hears no more until the VM has gone.
+        world.cut(&Vec::from_iter(world.node_pids()), &[DESTINATION], ms(2500));
+        world.partition(&[DESTINATION], &[CONTROLLER], ms(6000));
+        wait(world, ms(1500), "the move ends", |world| world.home(0) == Some(DESTINATION))?;
+        migrate(world, SOURCE, ms(500))?;
+        drain(world, ms(4000))
+    });
+}

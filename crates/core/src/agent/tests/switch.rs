@@ -92,6 +92,19 @@ fn a_write_that_landed_in_a_switch_that_never_completes_is_neither_acknowledged_
 }
 
 #[test]
+fn a_destination_that_is_moved_on_in_mid_switch_acknowledges_what_landed_and_refuses_the_rest() {
+    let mut story = Story::destination(2);
+    let [landed, fenced] = [1, 2].map(|volume| story.write(volume, 0, 4 * KIB, 7));
+    story.serve();
+    story.commit(2, &Record::Claim(GRANT));
+    story.take_over(1);
+    story.take_over(2);
+    story.serve_all();
+    assert!(story.is_acknowledged(landed));
+    assert_eq!(story.result(fenced), Some(Err(IoError::Fenced)));
+}
+
+#[test]
 fn a_controller_that_finishes_the_switch_releases_the_acknowledgements() {
     let mut story = Story::destination(2);
     let write = story.write(1, 0, 4 * KIB, 7);
