@@ -156,3 +156,18 @@ brings back is now closed sooner; with no controller in reach it would still wai
 
 Two runs failed because a short-lived volume had every write refused, rightly, and so showed nothing. The tenant now
 waits for room. The judge is unchanged, and a reader who did not write this found it as strict.
+
+## A closed connection that was still open
+
+`a_write_left_unread_in_a_closed_connection_never_lands` failed once under plain `cargo test`, where tests are threads
+of one process. A child that another test is starting has a copy of each socket until its `exec`, so dropping the client
+need not close the connection. The agent then rightly serves it. The test's steps were run 1,500 times in each of three ways:
+
+| The client | Beside it | Writes that landed |
+| --- | --- | --- |
+| is dropped | nothing | 0 |
+| is dropped | four threads that start processes | 613 |
+| is shut down | the same | 0 |
+
+The test now shuts the socket down, which acts on every copy, and shows the agent the same hang-up. It still fails if the
+agent ignores that.

@@ -1,6 +1,7 @@
 //! What a host agent owes its NBD clients, whatever they and the rest of the cluster do.
 
 use std::io::Write;
+use std::net::Shutdown;
 
 use baton_local::Role;
 use baton_nbd_client::Client;
@@ -75,7 +76,8 @@ fn a_write_left_unread_in_a_closed_connection_never_lands() {
         status.unwrap().contains("(stopped)")
     });
     gone.send_write(0, &noise(1, 4096)).unwrap();
-    drop(gone);
+    // Dropping it would not close it while another test's new child process has a copy.
+    gone.into_stream().shutdown(Shutdown::Both).unwrap();
     agent.resume().unwrap();
 
     let mut next = Client::connect(uri).unwrap();
