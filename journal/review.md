@@ -127,8 +127,11 @@ would have told it too, is dropped.
 
 A sweep of 200,000 found a third (20179462). The target counted itself among those who knew, before its own
 disk did. It lost power, forgot the removal, and needed the erased member's vote once another disk had gone
-back in time. It now waits for its flush. By reading, the controller's own removal of a leftover replica does not
-wait for that, so the same three faults within a few milliseconds could still hold a volume, until a salvage.
+back in time. It now waits for its flush.
+
+The controller's own removal of a leftover replica did not wait for any of that. A story with slow disks, a power
+cut and one node that stays off hung under four seeds of eight. The target's description now says whether it would
+dismiss the member itself, and the controller and the simulator go by one rule, `Description::has_come_to`.
 
 The same sweep had two more failures. In 20048942 a read got EIO because a clock jumped past the 30 s for which an
 unreadable copy is awaited. That wait now counts only the time for which the store has been running. 20097122 was

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::REPLICAS;
 use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
-use crate::{State, VolumeId};
+use crate::{Placement, State, VolumeId};
 
 /// The low bits of a host's tag change each time that it resends its requests. So two tags that
 /// differ only in this many low bits belong to copies of one request.
@@ -107,6 +108,25 @@ pub struct Description {
     pub replicas: Vec<(Member, Condition)>,
     /// Space in use on the target.
     pub used_bytes: u64,
+    /// A majority has the last change of members on disk. Until then, a power cut and a lost node
+    /// could leave the others in need of a removed member's vote.
+    pub is_reshaped: bool,
+}
+
+impl Description {
+    /// Its members are just those that its placement names, and each is a current voter.
+    pub fn is_whole(&self) -> bool {
+        let is_settled = |(member, condition): &(Member, Condition)| {
+            let is_placed = self.state.placement.shards.contains(&member.shard);
+            member.voter && is_placed && *condition == Condition::Current
+        };
+        self.replicas.len() == REPLICAS && self.replicas.iter().all(is_settled)
+    }
+
+    /// Whether any replica outside this placement is a leftover, and may be erased.
+    pub fn has_come_to(&self, placement: &Placement) -> bool {
+        self.state.placement == *placement && self.is_whole() && self.is_reshaped
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

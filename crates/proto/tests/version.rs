@@ -18,6 +18,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (9, 0xce2d_5f93_1874_26c4),
     (10, 0xbbc2_852e_d421_8b9a),
     (11, 0x3ca8_f1af_e372_40d8),
+    (12, 0x75e7_1603_7aa4_9855),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

@@ -90,7 +90,7 @@ impl Controller {
         let mut described = self.targets.describe(&volume).await?;
         let all_created = answers.iter().all(|answer| matches!(answer, Some(Ok(_))));
         for look in 1..=SETTLING_LOOKS {
-            if !all_created || described.is_whole() {
+            if !all_created || described.description.is_whole() {
                 break;
             }
             tokio::time::sleep(look * SETTLING_PAUSE).await;

@@ -4,9 +4,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use baton_proto::limits::REPLICAS;
 use baton_proto::{Answer, Description, Epoch, Op, Outcome, Party, Record, Reply};
-use baton_proto::{Condition, Member, ShardId, VolumeId};
+use baton_proto::{ShardId, VolumeId};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -35,18 +34,6 @@ pub struct Described {
     pub target: ShardId,
     pub epoch: Epoch,
     pub description: Description,
-}
-
-impl Described {
-    /// Its members are just those that its placement names, and each is a current voter.
-    pub fn is_whole(&self) -> bool {
-        let Description { state, replicas, .. } = &self.description;
-        let is_settled = |(member, condition): &(Member, Condition)| {
-            let is_placed = state.placement.shards.contains(&member.shard);
-            member.voter && is_placed && *condition == Condition::Current
-        };
-        replicas.len() == REPLICAS && replicas.iter().all(is_settled)
-    }
 }
 
 impl Targets {

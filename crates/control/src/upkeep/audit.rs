@@ -104,8 +104,7 @@ impl Controller {
             return Ok(None);
         };
         let described = self.targets.describe(&volume).await?;
-        let is_applied = described.description.state.placement == volume.placement;
-        Ok((described.is_whole() && is_applied).then_some(volume.placement.version))
+        Ok(described.description.has_come_to(&volume.placement).then_some(volume.placement.version))
     }
 
     async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {

@@ -186,10 +186,10 @@ impl Controller {
                 member.shard != placed.shard || *condition == Condition::Unreachable
             }),
             Cause::Removed => true,
-            Cause::Crowded => described.is_whole(),
+            Cause::Crowded => description.is_whole(),
             Cause::Overfull => {
                 let load = |shard| self.fleet.sighting(shard).map(|s| s.load()).unwrap_or_default();
-                described.is_whole()
+                description.is_whole()
                     && is_worth_moving(description.used_bytes, load(placed.shard), load(to[0]))
             }
         };
@@ -237,7 +237,7 @@ impl Controller {
                 self.targets.commit(&volume, Record::Place(volume.placement.clone())).await?;
                 return Ok(false);
             }
-            if !described.is_whole() {
+            if !described.description.has_come_to(&volume.placement) {
                 return Ok(false);
             }
             leftovers.retain(|shard| !volume.placement.shards.contains(shard));

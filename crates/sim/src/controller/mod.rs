@@ -106,6 +106,10 @@ impl Controller {
         self.run(|script| script.place(id));
     }
 
+    pub fn remove_leftover(&mut self, id: VolumeId, shard: ShardId) {
+        self.run(|script| script.remove_leftover(id, shard));
+    }
+
     pub fn change(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume)) {
         self.desk.borrow_mut().catalog.volumes.entry(id).and_modify(change);
         self.run(|script| script.change(id));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_proto::admin::Command;
 use baton_proto::planted::Bug;
-use baton_proto::{Answer, Grant, Op, Outcome, Party, Record, State, VolumeId};
+use baton_proto::{Answer, Grant, Op, Outcome, Party, Record, ShardId, State, VolumeId};
 use futures_util::future::{Either, select};
 
 use super::Desk;
@@ -155,6 +155,18 @@ impl Script {
             self.sleep(POLL).await;
         }
         self.refresh(vm).await
+    }
+
+    /// Erases the shard's replica as soon as the target's description allows.
+    pub async fn remove_leftover(self, id: VolumeId, shard: ShardId) -> Verdict {
+        let placement = self.catalog().volumes[&id].placement.clone();
+        while !matches!(self.call(Call::Ask(id, Op::Describe)).await,
+            Response::Answer(Answer::Description(it)) if it.has_come_to(&placement))
+        {
+            self.sleep(POLL).await;
+        }
+        let remove = Command::Remove { volume: id, as_of: placement.version };
+        self.just(Call::Tell(Party::Shard(shard), remove)).await
     }
 
     /// Tells the replicas of a new size, and then the hosts of that and of new limits.

@@ -143,6 +143,11 @@ impl World {
         self.wake_all();
     }
 
+    pub fn remove_leftover(&mut self, volume: VolumeId, node: Pid) {
+        self.controller.remove_leftover(volume, self.nodes[node].id);
+        self.wake_all();
+    }
+
     pub fn placement_version(&self, volume: VolumeId) -> u64 {
         self.controller.catalog().volumes[&volume].placement.version
     }

@@ -79,6 +79,26 @@ fn a_power_cut_while_a_follower_takes_in_two_changes_of_members_leaves_it_at_mos
 }
 
 #[test]
+fn a_leftover_is_kept_while_a_power_cut_could_make_its_vote_needed_again() {
+    let slow = Ailments { delay: ms(500), ..Ailments::default() };
+    tell(|world| {
+        rest(world)?;
+        let placed = [TARGET, 1, SPARE];
+        let has_left = |state: &State| state.members.iter().all(|it| it.shard != shard_of(2));
+        world.place(LEAD, placed);
+        assert!(world.run_until(ms(5000), |world| world.state(LEAD).is_some_and(has_left))?);
+        // The removal is committed, but no disk gets to record that.
+        placed.into_iter().for_each(|node| world.inflict(Fault::Disk(node, slow), ms(200)));
+        world.remove_leftover(LEAD, 2);
+        world.run_for(ms(150))?;
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        [1, SPARE].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(100)));
+        world.request(Verb::Write, LEAD, 0..8);
+        drain(world, ms(10_000))
+    });
+}
+
+#[test]
 fn a_segment_that_is_free_only_in_memory_keeps_its_data_through_a_power_cut() {
     tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
         let everything = 0..8 * VOLUME_BLOCKS;

@@ -113,7 +113,7 @@ impl Target {
 
     /// Whether every follower in touch knows of the last step, and so does a majority. If we alone
     /// knew, our loss would leave the rest in need of a removed member's vote.
-    fn is_reshaped(&self, cx: &Context, group: &Group) -> bool {
+    pub(super) fn is_reshaped(&self, cx: &Context, group: &Group) -> bool {
         let index = self.reshaping.last.max(self.first);
         let mut in_touch = self.followers.iter().filter(|f| cx.peers.reach(&f.member).is_some());
         let knows = |id| self.followers.get(id).is_some_and(|follower| follower.has_applied(index));
