@@ -114,8 +114,8 @@ up by itself. That was one run, by hand.
 The independent check filled a device, killed a second node, and saw ENOSPC for 33 of 233 trims, though
 the promise was that trims go on. There were two causes, and a reviewer thought both were by design.
 
-- **A trim's edge,** where it covers part of a block, is a write of that block. A request now says that it
-  is part of a trim, and a full target takes such a write if the block has data already. If nothing would be
+- **A trim's edge,** where it covers part of a block, is a write of that block. It is now marked as
+  part of a trim, and a full target takes such a write if the block has data already. If nothing would be
   left in the block, the agent sends zeros, which need no room.
 - **A trim behind a refused write** was tried again, unless a later write overlapped it: then it might have
   landed on both sides of that write. Such a write now waits for the trim.
@@ -131,5 +131,9 @@ for that long after another program had filled it. It now also looks for each se
 A review of the fix found two faults in it. An edge must read its block first, so on a full volume each new write passed
 it, was refused, and took the edge with it, for ever. Writes now wait for it once one has been refused. And a disk with
 no room at all drops every write, so there an edge holds up the log until room returns, as any write under way does. We
-tried refusing it instead, which broke the simulator's rule at seed 719. The cure is a mark on the record itself, so that
-such a disk can take it. That is not done, and the promises say so.
+tried refusing it instead, which broke the simulator's rule at seed 719.
+
+The cure came later: the mark moved from the request to the record (`is_edge`), so that a follower sees it too. That also
+took the special case out of the request, the caller and the courier. A new kind of record would have kept the journal's format, but
+each place that looks for a write would have had to look for two, and one that was missed would lose data. So the store's
+format is now 2.

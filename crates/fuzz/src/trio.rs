@@ -79,7 +79,12 @@ impl Trio {
             trio.ask(
                 HOST,
                 VOLUME,
-                Op::Commit(Record::Write { writer, blocks, payload: contents(first) }),
+                Op::Commit(Record::Write {
+                    writer,
+                    blocks,
+                    payload: contents(first),
+                    is_edge: false,
+                }),
             );
             trio.cut_off = (first == 3).then_some(2);
             trio.run_ms(if first == 3 { 600 } else { 3 });
@@ -147,8 +152,7 @@ impl Trio {
     }
 
     fn ask(&mut self, from: Party, volume: VolumeId, op: Op) {
-        let request =
-            Request { tag: 1, volume, seen: Stamp::default(), relay: false, trims: false, op };
+        let request = Request { tag: 1, volume, seen: Stamp::default(), relay: false, op };
         self.send(from, 0, Message::Request(request));
     }
 }

@@ -26,7 +26,14 @@ pub enum Record {
     /// A new target's first entry, which commits all before it.
     Noop,
     /// At most [`IO_BLOCKS_MAX`] blocks, within one extent.
-    Write { writer: Writer, blocks: Blocks, payload: Payload },
+    Write {
+        writer: Writer,
+        blocks: Blocks,
+        payload: Payload,
+        /// It is the edge of a trim: one block, with a part of it zeroed. A full disk takes it all
+        /// the same, since trims are how room is freed.
+        is_edge: bool,
+    },
     /// TRIM and WRITE_ZEROES: at most [`RANGE_BLOCKS_MAX`] blocks.
     Zero { writer: Writer, blocks: Blocks },
     /// Replaces the grant's session, if it is still `previous`, and so fences that one's writes.
@@ -90,8 +97,8 @@ impl Record {
     /// Whether it keeps to the limits, and its checksums hold.
     pub fn is_well_formed(&self) -> bool {
         match self {
-            Self::Write { blocks, payload, .. } => {
-                (1..=IO_BLOCKS_MAX).contains(&blocks.count.into())
+            Self::Write { blocks, payload, is_edge, .. } => {
+                (1..=if *is_edge { 1 } else { IO_BLOCKS_MAX }).contains(&blocks.count.into())
                     && blocks.in_one_extent()
                     && payload.blocks() == blocks.count as usize
                     && payload.is_intact()

@@ -22,9 +22,6 @@ pub struct Request {
     pub seen: Stamp,
     /// The sender can't reach the target, so a follower must pass this on and not redirect it.
     pub relay: bool,
-    /// It is a piece of a trim. The edge of one, which covers only part of a block, is a write of
-    /// that block, and a full volume takes it all the same.
-    pub trims: bool,
     pub op: Op,
 }
 

@@ -107,16 +107,8 @@ impl Links {
         relay: bool,
     ) -> Option<Reply> {
         let party = Party::Shard(shard);
-        let request = |tag| {
-            Message::Request(Request {
-                tag,
-                volume,
-                seen: Stamp::default(),
-                relay,
-                trims: false,
-                op,
-            })
-        };
+        let request =
+            |tag| Message::Request(Request { tag, volume, seen: Stamp::default(), relay, op });
         let answer = self.while_responsive(party, self.call(party, request));
         match tokio::time::timeout(REQUEST_TIMEOUT, answer).await.ok()??? {
             Message::Reply(reply) if reply.volume == volume => Some(reply),

@@ -25,8 +25,6 @@ pub struct Flight<T> {
     pub number: u64,
     pub op: Op,
     pub errand: T,
-    /// It is a piece of a trim.
-    pub trims: bool,
     pub is_resent: bool,
     /// When it was last sent.
     sent_at: Time,
@@ -42,8 +40,6 @@ pub struct Courier<T> {
     pub route: Route,
     /// In order of their numbers.
     flights: VecDeque<Flight<T>>,
-    /// How many of them are pieces of trims.
-    trims: usize,
     flight_bytes: usize,
     /// Of those bytes, the reads that wait for a replica, and so take no room in the window.
     held_bytes: usize,
@@ -70,7 +66,6 @@ impl<T> Courier<T> {
         Self {
             route,
             flights: VecDeque::new(),
-            trims: 0,
             flight_bytes: 0,
             held_bytes: 0,
             window: Window::new(FLIGHT_WINDOW),
@@ -106,17 +101,11 @@ impl<T> Courier<T> {
         self.flights.iter()
     }
 
-    /// The requests in flight that are pieces of trims.
-    pub fn trims(&self) -> impl Iterator<Item = &Op> {
-        self.flights.iter().filter(|flight| flight.trims).take(self.trims).map(|flight| &flight.op)
-    }
-
     pub fn post(&mut self, op: Op, errand: T) {
-        self.add(op, errand, false);
-    }
-
-    pub fn post_trim(&mut self, op: Op, errand: T) {
-        self.add(op, errand, true);
+        self.flight_bytes += weight(&op);
+        let (number, sent_at) = (self.next_number, Time(0));
+        self.flights.push_back(Flight { number, op, errand, is_resent: false, sent_at });
+        self.next_number += 1;
     }
 
     /// Sends what is due, and says when to call again.
@@ -147,7 +136,7 @@ impl<T> Courier<T> {
         if let Some(leg) = self.leg.filter(|_| cx.now - self.urged_at >= PATIENCE) {
             self.urged_at = cx.now;
             // No flight has this number.
-            self.send(cx, leg, 0, Op::Urge, false);
+            self.send(cx, leg, 0, Op::Urge);
         }
     }
 
@@ -194,14 +183,6 @@ impl<T> Courier<T> {
         self.flights.shrink_to_fit();
     }
 
-    fn add(&mut self, op: Op, errand: T, trims: bool) {
-        self.flight_bytes += weight(&op);
-        self.trims += usize::from(trims);
-        let (number, sent_at) = (self.next_number, Time(0));
-        self.flights.push_back(Flight { number, op, errand, trims, is_resent: false, sent_at });
-        self.next_number += 1;
-    }
-
     fn weigh_waits(&mut self, now: Time) {
         (self.held_bytes, self.is_overdue) = (0, false);
         for flight in self.flights.iter().take_while(|flight| flight.number < self.unsent) {
@@ -218,7 +199,7 @@ impl<T> Courier<T> {
     fn inquire(&self, cx: &mut Context, leg: Leg) {
         for flight in &self.flights {
             if cx.now - flight.sent_at >= PATIENCE {
-                self.send(cx, leg, flight.number, Op::Inquire, false);
+                self.send(cx, leg, flight.number, Op::Inquire);
             }
             if flight.is_record() {
                 break;
@@ -239,16 +220,16 @@ impl<T> Courier<T> {
             flight.is_resent = flight.number < self.never_sent;
             cx.stats.resends += u64::from(flight.is_resent);
             cx.stats.relayed += u64::from(leg.relay.is_some());
-            let (number, op, trims) = (flight.number, flight.op.clone(), flight.trims);
-            self.send(cx, leg, number, op, trims);
+            let (number, op) = (flight.number, flight.op.clone());
+            self.send(cx, leg, number, op);
         }
         (self.unsent, self.never_sent) = (self.next_number, self.next_number);
     }
 
-    fn send(&self, cx: &mut Context, leg: Leg, number: u64, op: Op, trims: bool) {
+    fn send(&self, cx: &mut Context, leg: Leg, number: u64, op: Op) {
         let (tag, volume) = (number << ROUND_BITS | u64::from(self.round), self.route.volume);
         let relay = leg.relay.is_some();
-        let request = Request { tag, volume, seen: self.seen, relay, trims, op };
+        let request = Request { tag, volume, seen: self.seen, relay, op };
         cx.paths.send(leg.shard, Message::Request(request));
     }
 
@@ -259,7 +240,6 @@ impl<T> Courier<T> {
     fn remove(&mut self, position: usize) -> Flight<T> {
         let flight = self.flights.remove(position).expect("the position was just found");
         self.flight_bytes -= weight(&flight.op);
-        self.trims -= usize::from(flight.trims);
         flight
     }
 }

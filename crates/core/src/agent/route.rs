@@ -194,8 +194,7 @@ impl Route {
             cx.paths.watch(cx.now, shard);
             if is_due && cx.paths.connection(shard).is_some() {
                 let (tag, volume, seen) = (LOCATE_TAG, self.volume, Stamp::default());
-                let request =
-                    Request { tag, volume, seen, relay: false, trims: false, op: Op::Locate };
+                let request = Request { tag, volume, seen, relay: false, op: Op::Locate };
                 cx.paths.send(shard, Message::Request(request));
                 cx.stats.locates += 1;
             }

@@ -27,13 +27,11 @@ pub struct Caller {
     pub tag: u64,
     /// The shard that relayed the request.
     pub via: Option<ShardId>,
-    /// The request is a piece of a trim.
-    pub trims: bool,
 }
 
 impl Caller {
     pub fn of(request: &Request, party: Party, via: Option<ShardId>) -> Self {
-        Self { party, tag: request.tag, via, trims: request.trims }
+        Self { party, tag: request.tag, via }
     }
 }
 

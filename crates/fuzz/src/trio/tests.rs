@@ -10,14 +10,7 @@ use super::*;
 
 fn request(relay: bool, record: Record) -> Message {
     let op = Op::Commit(record);
-    Message::Request(Request {
-        tag: 1,
-        volume: NEIGHBOUR,
-        seen: Stamp::default(),
-        relay,
-        trims: false,
-        op,
-    })
+    Message::Request(Request { tag: 1, volume: NEIGHBOUR, seen: Stamp::default(), relay, op })
 }
 
 /// A shard closes a connection on which it would have to send such a frame.
@@ -26,7 +19,15 @@ fn a_relayed_request_never_outgrows_a_frame() {
     let write = |bytes| {
         let writer = Writer { grant: GRANT, session: SESSION, sequence: 0 };
         let payload = Payload { data: vec![0; bytes].into(), sums: Vec::new() };
-        request(true, Record::Write { writer, blocks: Blocks { first: 0, count: 1 }, payload })
+        request(
+            true,
+            Record::Write {
+                writer,
+                blocks: Blocks { first: 0, count: 1 },
+                payload,
+                is_edge: false,
+            },
+        )
     };
     let overhead = write(FRAME_BYTES_MAX).encoded_len() - FRAME_BYTES_MAX;
     let longest = write(FRAME_BYTES_MAX - overhead);
@@ -48,7 +49,7 @@ fn flood_with_claims(volume: VolumeId) -> Trio {
     let Memory { pending_bytes, target_log_bytes, .. } = Memory::DEFAULT;
     let claim = Record::Claim(GRANT);
     let (op, seen) = (Op::Commit(claim.clone()), Stamp::default());
-    let request = Request { tag: 1, volume, seen, relay: false, trims: false, op };
+    let request = Request { tag: 1, volume, seen, relay: false, op };
     for _ in 0..(pending_bytes + target_log_bytes) / claim.weight() {
         if trio.shards[0].accepts_host_input() {
             trio.deliver(HOST, 0, Message::Request(request.clone()));
@@ -72,8 +73,7 @@ fn a_strangers_flood_of_claims_is_dropped_and_shuts_nobody_out() {
 fn a_request_costs_no_more_for_the_flood_that_came_before_it() {
     let claim = request(false, Record::Claim(GRANT));
     let (tag, seen) = (u64::MAX, Stamp::default());
-    let inquiry =
-        Request { tag, volume: NEIGHBOUR, seen, relay: false, trims: false, op: Op::Inquire };
+    let inquiry = Request { tag, volume: NEIGHBOUR, seen, relay: false, op: Op::Inquire };
     for message in [claim.clone(), Message::Request(inquiry)] {
         let mut trio = Trio::new();
         let [early, late] = [2_000, 40_000].map(|claims| {

@@ -126,10 +126,7 @@ impl Calls {
                     };
                     let to = known.unwrap_or_else(|| dice.pick(&self.shards));
                     let (seen, relay) = (Stamp::default(), known.is_none() && dice.percent(50));
-                    (
-                        Party::Shard(to),
-                        Message::Request(Request { tag, volume, seen, relay, trims: false, op }),
-                    )
+                    (Party::Shard(to), Message::Request(Request { tag, volume, seen, relay, op }))
                 }
             });
         }

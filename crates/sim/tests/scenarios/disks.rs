@@ -428,6 +428,32 @@ fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
 }
 
 #[test]
+fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block() {
+    let full = Ailments { free_bytes: Some(256 << 10), ..Ailments::default() };
+    tell(|world| {
+        // An empty store gives back its stand-ins, so it is left with less than its reserve.
+        rest(world)?;
+        for volume in world.volumes() {
+            world.request(Verb::Trim, volume, 0..3 * EXTENT_SECTORS);
+        }
+        world.run_for(ms(25_000))?;
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(3000))?;
+        world.request(Verb::Write, LEAD, 0..64);
+        drain(world, ms(500))?;
+        world.inflict(Fault::Pause(2), FOREVER);
+        world.run_for(ms(4000))?;
+        assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
+
+        for (verb, sectors) in [(Verb::Trim, 3..21), (Verb::Read, 0..64)] {
+            world.request(verb, LEAD, sectors);
+            drain(world, STALL_MAX)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_vm_moves_and_its_replicas_leave_while_a_device_has_no_byte_free() {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     tell(|world| {

@@ -127,5 +127,5 @@ fn owner(world: &World) -> Grant {
 /// A question that a target answers without its disk, for a host to forge.
 fn question(tag: u64, grant: Grant, seen: Stamp) -> Request {
     let op = Op::Allocation { grant, blocks: Blocks { first: 0, count: 1 } };
-    Request { tag, volume: LEAD, seen, relay: false, trims: false, op }
+    Request { tag, volume: LEAD, seen, relay: false, op }
 }

@@ -104,7 +104,8 @@ impl Shard {
         *sequence += 1;
         let sums = self.data.sums[..blocks.count as usize].to_vec();
         let payload = Payload { data: self.data.data.slice(..blocks.bytes()), sums };
-        let entry = entry(writer.sequence + 4, Record::Write { writer, blocks, payload });
+        let entry =
+            entry(writer.sequence + 4, Record::Write { writer, blocks, payload, is_edge: false });
         let position = self.store.append(volume, entry);
         self.unflushed.push_back((position, volume, self.now()));
     }

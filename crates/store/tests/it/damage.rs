@@ -227,8 +227,10 @@ fn another_stores_journal_written_as_data_never_passes_for_this_ones() {
     let mut rig = with_two_writes();
     let (index, blocks) = (rig.next_index(VOLUME), Blocks { first: 0, count: 20 });
     let header = rig.store.disk().platter.blocks.last_key_value().unwrap().0 + 1;
-    rig.store
-        .append(VOLUME, entry(index, Record::Write { writer: writer(index), blocks, payload }));
+    rig.store.append(
+        VOLUME,
+        entry(index, Record::Write { writer: writer(index), blocks, payload, is_edge: false }),
+    );
     rig.flush();
     let rig = rig.restart(|disk| disk.flip_bit(header)).unwrap();
     assert!(!rig.store.recovery().cut_short);

@@ -48,7 +48,7 @@ pub fn writer(index: Index) -> Writer {
 
 pub fn write_entry(index: Index, blocks: Blocks, fill: u64) -> Entry {
     let payload = payload(fill, blocks.count);
-    entry(index, Record::Write { writer: writer(index), blocks, payload })
+    entry(index, Record::Write { writer: writer(index), blocks, payload, is_edge: false })
 }
 
 pub fn zero_entry(index: Index, blocks: Blocks) -> Entry {

@@ -19,7 +19,7 @@ use super::courier::Courier;
 use super::job::{Job, JobKey, Jobs};
 use super::limits::{FLIGHTS_MIN, IO_BYTES_MAX, PATIENCE, SECTOR_BYTES};
 use super::limits::{WINDOWS_TAKEN_MAX, urge_after};
-use super::piece::{self, Partial};
+use super::piece;
 use super::route::{LOCATE_TAG, Route};
 use super::throttle::Throttle;
 use super::{Completion, Context, Event, Io, IoError, Standing};
@@ -37,8 +37,7 @@ pub enum Errand {
     Open,
     Claim,
     Read(JobKey, Purpose),
-    /// With the edge of a trim, which must be widened afresh if it is tried again.
-    Write(JobKey, Option<Partial>),
+    Write(JobKey),
 }
 
 pub struct Disk {
@@ -186,7 +185,7 @@ impl Disk {
             self.reads_go_first ^= true;
         }
         let oldest = self.courier.flights().next().map(|flight| &flight.errand);
-        if let Some(&Errand::Write(job, _)) = oldest
+        if let Some(&Errand::Write(job)) = oldest
             && self.is_urgent(cx.now, &self.jobs[job])
         {
             self.courier.urge(cx);
@@ -222,7 +221,7 @@ impl Disk {
         let flight = self.courier.settle(cx.now, &reply);
         self.learn_route(cx, from, &reply, flight.is_some() || reply.tag == LOCATE_TAG);
         let Some(flight) = flight else { return Some(reply) };
-        if let Errand::Read(job, _) | Errand::Write(job, _) = flight.errand {
+        if let Errand::Read(job, _) | Errand::Write(job) = flight.errand {
             let key = (reply.volume, reply.epoch, reply.target.unwrap_or(from));
             cx.targets.record(key, &self.name, self.jobs[job].issued_at, cx.now);
         }
@@ -233,7 +232,7 @@ impl Disk {
             Errand::Read(job, purpose) => {
                 self.finish_read(cx, job, flight.op, purpose, reply.answer);
             }
-            Errand::Write(..) => self.finish_write(cx, flight, &reply.answer),
+            Errand::Write(_) => self.finish_write(cx, flight, &reply.answer),
         }
         None
     }

@@ -12,9 +12,9 @@
 use baton_proto::{Answer, Grant, Op, Outcome, Record, SessionId, Writer};
 use rand::RngExt;
 
-use super::writes::Write;
+use super::writes::{Sent, Write};
 use super::{Claim, Disk, Errand, took_effect};
-use crate::agent::piece::Change;
+use crate::agent::piece::{self, bytes_of, intersection};
 use crate::agent::{Context, IoError, Standing};
 
 pub struct Session {
@@ -32,7 +32,7 @@ enum Phase {
 
 /// A refused write, and those numbered after it.
 struct Abandoned {
-    writes: Vec<Write>,
+    writes: Vec<Sent>,
     error: IoError,
 }
 
@@ -99,7 +99,7 @@ impl Disk {
         }
     }
 
-    pub(super) fn abandon_session(&mut self, cx: &mut Context, writes: Vec<Write>, error: IoError) {
+    pub(super) fn abandon_session(&mut self, cx: &mut Context, writes: Vec<Sent>, error: IoError) {
         let mut abandoned = Abandoned { writes, error };
         match self.session.end_phase() {
             Phase::Open { .. } => {}
@@ -134,17 +134,18 @@ impl Disk {
     /// A trim is tried again, since that is how room is freed. It may have landed once already, but
     /// no later write can have: those wait for the trims that they overlap.
     fn fail_or_retry(&mut self, cx: &mut Context, Abandoned { mut writes, error }: Abandoned) {
-        while let Some(write) = writes.pop() {
+        while let Some(Sent { job, blocks }) = writes.pop() {
             // An edge that is itself refused gets one more try: it may have been widened from a
-            // write that the target had yet to apply.
-            let is_hopeless = writes.is_empty()
-                && (self.jobs[write.job].is_retried
-                    || !matches!((&write.change, error), (Change::Partial(_), IoError::NoSpace)));
-            if self.jobs[write.job].is_trim() && !is_hopeless {
-                self.jobs[write.job].is_retried = true;
-                self.writes.push_front(write);
+            // write that the target had yet to apply. So each is cut afresh.
+            let is_hopeless =
+                writes.is_empty() && (self.jobs[job].is_retried || error != IoError::NoSpace);
+            if self.jobs[job].is_trim() && !is_hopeless {
+                self.jobs[job].is_retried = true;
+                let bytes = intersection(&self.jobs[job].bytes, &bytes_of(blocks));
+                let retry = |blocks, change| self.writes.push_front(Write { job, blocks, change });
+                piece::changes(&bytes, None, retry);
             } else {
-                self.jobs.finish_piece(cx, write.job, Err(error));
+                self.jobs.finish_piece(cx, job, Err(error));
             }
         }
     }

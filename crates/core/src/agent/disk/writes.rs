@@ -23,19 +23,19 @@ pub struct Write {
     pub change: Change,
 }
 
-impl Write {
-    fn of(flight: Flight<Errand>) -> Self {
-        match (flight.errand, flight.op) {
+/// A piece that has been given a number.
+pub struct Sent {
+    pub job: JobKey,
+    pub blocks: Blocks,
+}
+
+impl Sent {
+    fn of(flight: &Flight<Errand>) -> Self {
+        match (&flight.errand, &flight.op) {
             (
-                Errand::Write(job, Some(edge)),
-                Op::Commit(Record::Write { blocks, .. } | Record::Zero { blocks, .. }),
-            ) => Self { job, blocks, change: Change::Partial(edge) },
-            (Errand::Write(job, None), Op::Commit(Record::Write { blocks, payload, .. })) => {
-                Self { job, blocks, change: Change::Write(payload) }
-            }
-            (Errand::Write(job, None), Op::Commit(Record::Zero { blocks, .. })) => {
-                Self { job, blocks, change: Change::Zero }
-            }
+                &Errand::Write(job),
+                &Op::Commit(Record::Write { blocks, .. } | Record::Zero { blocks, .. }),
+            ) => Self { job, blocks },
             _ => unreachable!("the flight is a write"),
         }
     }
@@ -43,7 +43,7 @@ impl Write {
 
 impl Errand {
     pub(super) fn is_write(&self) -> bool {
-        matches!(self, Self::Write(..))
+        matches!(self, Self::Write(_))
     }
 }
 
@@ -61,7 +61,7 @@ impl Disk {
             // A trim may have to be tried again, and must not then land on top of this. And on a
             // full volume, a write that passed a trim's edge would get it refused again and again.
             let follows_trim = !self.jobs[write.job].is_trim()
-                && (self.courier.trims().any(|trim| touches(trim, write.blocks))
+                && (self.courier.flights().any(|flight| trims(&flight.op, write.blocks))
                     || (self.lacks_room && !self.widening.is_empty()));
             has_claim
                 && self.session.is_open()
@@ -83,7 +83,7 @@ impl Disk {
     ) {
         self.widening.retain(|&block| block != blocks.first);
         match base.and_then(|base| self.check_writable().map(|()| base)) {
-            Ok(base) => self.send_widened(job, blocks, partial.widen(Some(&base)), partial),
+            Ok(base) => self.send_widened(job, blocks, partial.widen(Some(&base))),
             // Another write was refused meanwhile.
             Err(IoError::NoSpace) if self.jobs[job].is_trim() => {
                 self.writes.push_front(Write { job, blocks, change: Change::Partial(partial) });
@@ -102,19 +102,19 @@ impl Disk {
         answer: &Answer,
     ) {
         let number = flight.number;
-        if !flight.trims {
+        if !self.jobs[Sent::of(&flight).job].is_trim() {
             self.lacks_room = matches!(answer, Answer::Refused(Refusal::NoSpace));
         }
         if took_effect(answer) {
             let earlier = self.courier.recall(0..number, Errand::is_write);
-            for write in earlier.into_iter().chain([flight]).map(Write::of) {
+            for write in earlier.iter().chain([&flight]).map(Sent::of) {
                 self.jobs.finish_piece(cx, write.job, Ok(Part::Changed));
             }
             return;
         }
         let may_have_landed = flight.is_resent && is_forgotten(answer);
         let later = self.courier.recall(number..u64::MAX, Errand::is_write);
-        let stopped = [flight].into_iter().chain(later).map(Write::of);
+        let stopped = [&flight].into_iter().chain(&later).map(Sent::of);
         match answer {
             Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
                 self.abandon_session(cx, stopped.collect(), (*refusal).into());
@@ -135,39 +135,28 @@ impl Disk {
 
     fn send_write(&mut self, cx: &mut Context, Write { job, blocks, change }: Write) {
         match change {
-            Change::Write(payload) => self.number(job, blocks, Some(payload), None),
-            Change::Zero => self.number(job, blocks, None, None),
+            Change::Write(payload) => self.number(job, blocks, Some(payload)),
+            Change::Zero => self.number(job, blocks, None),
             Change::Partial(partial) => match self.base_in_flight(blocks.first) {
-                Some(base) => self.send_widened(job, blocks, partial.widen(base), partial),
+                Some(base) => self.send_widened(job, blocks, partial.widen(base)),
                 None => self.start_widening(cx, job, blocks, partial),
             },
         }
     }
 
-    fn send_widened(&mut self, job: JobKey, blocks: Blocks, whole: Payload, partial: Partial) {
-        let edge = self.jobs[job].is_trim().then_some(partial);
-        let leaves_nothing = edge.is_some() && whole.data.iter().all(|byte| *byte == 0);
-        self.number(job, blocks, (!leaves_nothing).then_some(whole), edge);
+    fn send_widened(&mut self, job: JobKey, blocks: Blocks, whole: Payload) {
+        let leaves_nothing = self.jobs[job].is_trim() && whole.data.iter().all(|byte| *byte == 0);
+        self.number(job, blocks, (!leaves_nothing).then_some(whole));
     }
 
     /// Gives a piece the session's next number, and sends it. No `payload` is zeros.
-    fn number(
-        &mut self,
-        job: JobKey,
-        blocks: Blocks,
-        payload: Option<Payload>,
-        edge: Option<Partial>,
-    ) {
-        let writer = self.session.next_writer(self.grant);
+    fn number(&mut self, job: JobKey, blocks: Blocks, payload: Option<Payload>) {
+        let (writer, is_edge) = (self.session.next_writer(self.grant), self.jobs[job].is_trim());
         let record = match payload {
-            Some(payload) => Record::Write { writer, blocks, payload },
+            Some(payload) => Record::Write { writer, blocks, payload, is_edge },
             None => Record::Zero { writer, blocks },
         };
-        let (op, errand) = (Op::Commit(record), Errand::Write(job, edge));
-        match self.jobs[job].is_trim() {
-            true => self.courier.post_trim(op, errand),
-            false => self.courier.post(op, errand),
-        }
+        self.courier.post(Op::Commit(record), Errand::Write(job));
     }
 
     fn start_widening(&mut self, cx: &mut Context, job: JobKey, blocks: Blocks, partial: Partial) {
@@ -190,8 +179,8 @@ impl Disk {
     }
 }
 
-fn touches(op: &Op, these: Blocks) -> bool {
-    matches!(op, Op::Commit(Record::Write { blocks, .. } | Record::Zero { blocks, .. })
+fn trims(op: &Op, these: Blocks) -> bool {
+    matches!(op, Op::Commit(Record::Write { blocks, is_edge: true, .. } | Record::Zero { blocks, .. })
         if overlap(*blocks, these))
 }
 

@@ -126,7 +126,7 @@ fn the_edge_of_a_trim_is_not_starved_by_writes_that_keep_being_refused() {
     let mut write = story.write(1, MIB, 4 * KIB, 2);
     for _ in 0..30 {
         match &story.wire[0].1 {
-            Request { op: Op::Commit(Record::Write { .. }), trims: false, .. } => {
+            Request { op: Op::Commit(Record::Write { is_edge: false, .. }), .. } => {
                 story.answer_one(0, NO_SPACE);
             }
             _ => story.serve_one(0),

@@ -3,7 +3,7 @@
 
 use baton_proto::limits::SILENCE;
 use baton_proto::peer::{Body, Canvass, Envelope, Round, Space};
-use baton_proto::{Record, ShardId};
+use baton_proto::{Entry, Record, ShardId};
 use raft::StateRole;
 
 use super::{Fate, Replica, catch_up};
@@ -99,8 +99,11 @@ impl Replica {
         let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
         let (sent, last) = (entries.len(), previous.index + entries.len() as u64);
         if !has_room(cx) || is_backlogged {
-            let fits = entries.iter().take_while(|e| !matches!(e.record, Record::Write { .. }));
-            entries.truncate(fits.count());
+            let fits = |entry: &&Entry| match entry.record {
+                Record::Write { is_edge, .. } => is_edge && !is_backlogged,
+                _ => true,
+            };
+            entries.truncate(entries.iter().take_while(fits).count());
         }
         let wants_resend = is_backlogged && entries.len() < sent;
         if !entries.is_empty() {

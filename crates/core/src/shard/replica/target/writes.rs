@@ -23,7 +23,7 @@ impl Target {
         if has_room {
             self.cramped_since = None;
         }
-        if has_room || self.hand_over.is_some() || !needs_room(cx, group, caller, &record) {
+        if has_room || self.hand_over.is_some() || !needs_room(cx, group, &record) {
             self.enqueue(cx, caller, record);
         } else if matches!(record, Record::Write { writer, .. }
             if group.state(cx).ownership.has_shut_out(writer))
@@ -44,8 +44,8 @@ impl Target {
     /// A full disk has room only for what is in the log. The rest is refused when it is repeated.
     pub(super) fn shed_if_cramped(&mut self, cx: &mut Context, group: &Group) {
         if !self.waiting.is_empty() && self.hand_over.is_none() && !self.has_room(cx, group) {
-            self.waiting.retain(|(caller, record)| {
-                let is_shed = needs_room(cx, group, *caller, record);
+            self.waiting.retain(|(_, record)| {
+                let is_shed = needs_room(cx, group, record);
                 cx.budget.pending_bytes -= if is_shed { record.weight() } else { 0 };
                 !is_shed
             });
@@ -155,9 +155,8 @@ impl Target {
 }
 
 /// Only writes do, and not the edge of a trim: that is one block, in place of another.
-fn needs_room(cx: &Context, group: &Group, caller: Caller, record: &Record) -> bool {
-    let Record::Write { blocks, .. } = record else { return false };
-    let is_edge = caller.trims && blocks.count == 1;
+fn needs_room(cx: &Context, group: &Group, record: &Record) -> bool {
+    let Record::Write { blocks, is_edge, .. } = record else { return false };
     !is_edge || cx.store.allocated(group.volume, *blocks).is_empty()
 }
 
