@@ -22,16 +22,18 @@ pub const REQUEST_BYTES: u64 = 8 * 1024;
 /// What one disk has on its way to a target. Volumes share a connection and the target's memory, so
 /// a disk that asks for more than it can get must queue the rest here, or in its VM.
 pub const FLIGHT_WINDOW: Bounds = Bounds {
-    least_bytes: 64 * KIB as usize,
+    least_bytes: 48 * KIB as usize,
     resting_bytes: 512 * KIB as usize,
     most_bytes: 4 * MIB as usize,
     late_after: Duration::from_millis(300),
 };
-/// A disk may have this many requests on their way, however large they are. One at a time, at the
-/// pace of a full link, its VM's queue would wait for longer than P4 allows.
-pub const FLIGHTS_MIN: usize = 3;
+/// A disk may have this many requests on their way, however large they are. A VM's queue holds so
+/// many requests and not so many bytes, so with fewer, large ones would be the first to break P4.
+pub const FLIGHTS_MIN: usize = 4;
 /// How many such windows a disk takes from its clients, so that these too are answered in time.
 pub const WINDOWS_TAKEN_MAX: u64 = 2;
+/// A VM with a request waiting sends it within this long of there being room, even on a busy host.
+pub const REFILL_TIME: Duration = Duration::from_millis(150);
 
 /// How often timers are looked at while anything is outstanding.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -74,6 +76,8 @@ pub const TARGET_ROWS_MAX: usize = 16 * 1024;
 
 const _: () = {
     assert!(FLIGHT_WINDOW.resting_bytes >= IO_BLOCKS_MAX as usize * BLOCK_BYTES);
+    // When all windows are closed, the smallest requests get no more turns than the largest.
+    assert!(FLIGHT_WINDOW.least_bytes <= FLIGHTS_MIN * (REQUEST_BYTES as usize + BLOCK_BYTES));
     // A ping has time to be answered, even if the turn that sends it is almost a stall late.
     assert!(QUIET.as_millis() + TICK.as_millis() + STALL.as_millis() < SILENCE.as_millis());
     // A path is given up before its requests are asked about.

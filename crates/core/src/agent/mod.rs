@@ -34,8 +34,8 @@ use rustc_hash::FxHashMap;
 use self::attachment::Attachment;
 use self::disk::Disk;
 pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
-use self::limits::{AGENT_WINDOW_BYTES, STALL, TIDY_INTERVAL, UNEXPORTED_MAX};
 pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
+use self::limits::{STALL, TIDY_INTERVAL, UNEXPORTED_MAX};
 use self::paths::Paths;
 pub use self::targets::TargetRow;
 use self::targets::Targets;
@@ -132,14 +132,8 @@ impl Agent {
     }
 
     /// Whether the disk has room for another request. If not, stop reading from its clients.
-    ///
-    /// A disk may hold at most half as much as the agent's window still has free. So busy disks get
-    /// equal shares, and those that are stuck always leave room for the rest. Nor may a disk take
-    /// much more than its target is answering promptly.
     pub fn accepts(&self, key: DiskKey) -> bool {
-        let free_bytes = AGENT_WINDOW_BYTES.saturating_sub(self.cx.stats.window_bytes);
-        self.disk(key)
-            .is_none_or(|disk| disk.jobs.window_bytes() <= free_bytes / 2 && !disk.is_full())
+        self.disk(key).is_none_or(|disk| !disk.is_full(&self.cx))
     }
 
     /// Starts an I/O, which ends in one [`Event::Done`] with this `id`.

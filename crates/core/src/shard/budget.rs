@@ -66,7 +66,7 @@ impl Budget {
         self.lanes.tick(now, peers);
         self.is_strained = self.own_lane.is_strained() || self.lanes.iter().any(Lane::is_strained);
         self.has_narrow_peer = self.lanes.iter().any(Lane::is_jammed) || peers.is_any_crowded();
-        self.bulk.tick(now, usual.flush_us, self.is_strained);
+        self.bulk.tick(now, usual.flush_us);
     }
 
     pub fn has_log_room(&self) -> bool {

@@ -20,7 +20,7 @@ use super::tuning::{FUTILE_AFTER, LONG_FOR_BEATS, RUNAWAY_FLUSH_US, URGED_FOR};
 pub struct BulkPace {
     pause: Duration,
     /// What flushes take even with the longest pauses, if that is long. The disks are then just
-    /// slow, and to starve the bulk writers would help nobody.
+    /// slow, or far too slow, and to starve the bulk writers would help nobody.
     unavoidable_us: u32,
     long_beats: u32,
     /// Since when the longest pauses have not helped, and what a flush took then.
@@ -49,17 +49,12 @@ impl BulkPace {
         }
     }
 
-    /// Called at each beat, with what a flush takes on most disks around, and whether writes are
-    /// backing up even so.
-    pub fn tick(&mut self, now: Time, flush_us: u32, is_strained: bool) {
+    /// Called at each beat, with what a flush takes on most disks around.
+    pub fn tick(&mut self, now: Time, flush_us: u32) {
         let (shortest, longest) = (*BULK_PAUSE.start(), *BULK_PAUSE.end());
         let excess = flush_us as f32 / self.bearable_flush_us() as f32;
         self.long_beats = if excess > 1.0 { self.long_beats + 1 } else { 0 };
-        self.learn_unavoidable(
-            now,
-            flush_us,
-            excess > 1.0 && self.pause == longest && !is_strained,
-        );
+        self.learn_unavoidable(now, flush_us, excess > 1.0 && self.pause == longest);
 
         let pause = self.pause.mul_f32((excess * excess).clamp(0.8, 3.0)).min(longest);
         self.pause = match pause {
@@ -134,7 +129,7 @@ mod tests {
         let beat = |flush_us| {
             now = now + BEAT_INTERVAL;
             pace.note_request(now, request_bytes);
-            pace.tick(now, flush_us, false);
+            pace.tick(now, flush_us);
             pace.pause
         };
         flushes_us.into_iter().map(beat).collect()

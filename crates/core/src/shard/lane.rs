@@ -191,14 +191,6 @@ impl<K> Lane<K> {
         }
     }
 
-    /// Windows that all shrank alike would share a link by connection, however many volumes each
-    /// carries. So there is room for a write from each that waits, in every round trip.
-    pub fn fit_line(&mut self) {
-        let waiting = self.line.iter().filter(|Reverse(waiter)| waiter.need == Need::Pressing);
-        let wanted = waiting.map(|Reverse(waiter)| waiter.bytes.max(ENTRY_CHARGE_MAX as usize));
-        self.window.widen_to(wanted.sum::<usize>().min(LINE_FITTED_BYTES));
-    }
-
     /// What is unanswered has been lost with its connection.
     pub fn forget(&mut self) {
         self.unanswered.clear();
@@ -211,11 +203,20 @@ impl<K> Lane<K> {
             true => (self.strain + 1).min(2 * JAMMED_AFTER_BEATS),
             false => self.strain.saturating_sub(1),
         };
+        self.fit_line();
         let is_idle = self.unanswered.is_empty() && now - self.sent_at >= LANE_RESTS_AFTER;
         if is_idle {
             self.window.rest();
         }
         !is_idle || self.is_strained()
+    }
+
+    /// Windows that all shrank alike would share a link or a disk by lane, however many volumes
+    /// each carries. So there is room for a write from each that waits, in every round trip.
+    fn fit_line(&mut self) {
+        let waiting = self.line.iter().filter(|Reverse(waiter)| waiter.need == Need::Pressing);
+        let wanted = waiting.map(|Reverse(waiter)| waiter.bytes.max(ENTRY_CHARGE_MAX as usize));
+        self.window.widen_to(wanted.sum::<usize>().min(LINE_FITTED_BYTES));
     }
 
     fn hear_oldest(&mut self, now: Time) {

@@ -81,7 +81,6 @@ impl Lanes {
                     return lane.forget();
                 };
                 lane.is_queued = peer.transit.outbound.is_queued();
-                lane.fit_line();
                 lane.hear_while(now, |_, at| at < peer.echoed && now - at > ANSWER_TIME);
             });
         }

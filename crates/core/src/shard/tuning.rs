@@ -129,16 +129,18 @@ pub const REFUSALS_KEPT: usize = 64;
 const LANE_LATE_AFTER: Duration = ms(150);
 /// An append that has reached its shard, and has no answer this long after it was sent, gets none.
 pub const ANSWER_TIME: Duration = ms(400);
-/// The most that one write counts for in a line. By bytes alone, a volume of large writes would get
-/// so few turns that its VM's queue would wait for longer than P4 allows.
-pub const ENTRY_CHARGE_MAX: u64 = 16 * KIB as u64;
+/// The most that one write counts for in a line: about the usual write. By bytes alone, a volume of
+/// large writes would get so few turns that its VM's queue would wait for longer than P4 allows.
+pub const ENTRY_CHARGE_MAX: u64 = 8 * KIB as u64;
+/// A follower that sets its volume's pace catches up with one part in this many of its turns.
+pub const CATCH_UP_SHARE: usize = 4;
 /// Copies that no write waits for may fill one part in this many of a lane.
 pub const SURPLUS_SHARE: usize = 4;
 /// A beat that takes longer than this, one way, has stood in a queue.
 pub const QUEUED_AFTER: Duration = ms(20);
 /// With each beat, this much more of a delay that never eases is put down to distance.
 pub const DISTANCE_GROWTH: Duration = Duration::from_micros(20);
-/// The most room that a peer's lane makes for its line even when it is late. Beats wait behind it.
+/// The most room that a lane makes for its line even when it is late. Beats may wait behind it.
 pub const LINE_FITTED_BYTES: usize = 2 * MIB;
 pub const LANE_RESTS_AFTER: Duration = ms(1000);
 /// After a line has stood this long, its volumes either do without the lane or slow to its pace.

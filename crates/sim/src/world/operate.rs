@@ -80,11 +80,17 @@ impl World {
 
     /// The same, unless the agent would leave it in the VM's socket.
     pub fn offer(&mut self, verb: Verb, volume: VolumeId, sectors: Range<u64>) {
-        let Some(home) = self.controller.catalog().home_of(volume) else { return };
-        let key = DiskKey { volume, generation: home.generation };
-        if self.hosts.iter().any(|host| host.id == home.host && host.accepts(key)) {
+        if self.accepts(volume) {
             self.request(verb, volume, sectors);
         }
+    }
+
+    /// Whether the owner's agent would take another request from its VM.
+    pub fn accepts(&self, volume: VolumeId) -> bool {
+        self.controller.catalog().home_of(volume).is_some_and(|home| {
+            let key = DiskKey { volume, generation: home.generation };
+            self.hosts.iter().any(|host| host.id == home.host && host.accepts(key))
+        })
     }
 
     pub fn begin(&mut self, vm: usize, host: Pid, plan: Plan) {

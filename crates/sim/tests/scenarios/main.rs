@@ -8,6 +8,7 @@ mod last_resorts;
 mod load;
 mod migrations;
 mod narrow_links;
+mod queues;
 mod quiet;
 mod races;
 mod saturation;

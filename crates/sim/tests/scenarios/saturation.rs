@@ -5,7 +5,7 @@ use baton_store::Config;
 
 use super::*;
 
-const MB: u64 = 1_000_000;
+pub const MB: u64 = 1_000_000;
 const VOLUMES: usize = 60;
 const HOSTS: usize = 4;
 const WRITE_BYTES: u64 = 64 * 1024;
@@ -172,7 +172,7 @@ fn write_beside_logs_and(
     Ok(Latencies { small: of(databases), bulk: of(logs), lead: of(&[LEAD]) })
 }
 
-fn limit_disks(world: &mut World, bytes_per_s: u64) {
+pub fn limit_disks(world: &mut World, bytes_per_s: u64) {
     let ailments = Ailments { bytes_per_s: Some(bytes_per_s), ..Ailments::default() };
     world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
 }

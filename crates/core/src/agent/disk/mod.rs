@@ -1,5 +1,6 @@
 //! One volume under one generation: takes its clients' I/O, and hands the pieces to the courier.
 
+mod backlog;
 mod reads;
 mod session;
 mod writes;
@@ -12,12 +13,13 @@ use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Answer, Epoch, Generation, Grant, Op, Outcome, Record, Refusal, Reply};
 use baton_proto::{ShardId, Time, VolumeId};
 
+use self::backlog::Backlog;
 use self::reads::Purpose;
 use self::session::Session;
 use self::writes::Write;
 use super::courier::Courier;
 use super::job::{Job, JobKey, Jobs};
-use super::limits::{FLIGHTS_MIN, IO_BYTES_MAX, PATIENCE, SECTOR_BYTES};
+use super::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN, IO_BYTES_MAX, SECTOR_BYTES};
 use super::limits::{WINDOWS_TAKEN_MAX, urge_after};
 use super::piece;
 use super::route::{LOCATE_TAG, Route};
@@ -60,8 +62,7 @@ pub struct Disk {
     /// The last write to be answered was refused for want of room.
     lacks_room: bool,
     pub courier: Courier<Errand>,
-    /// The latest spell in which it filled up again and again, so that its VM may have a queue.
-    full_during: Range<Time>,
+    backlog: Backlog,
 }
 
 impl Disk {
@@ -81,7 +82,7 @@ impl Disk {
             widening: Vec::new(),
             lacks_room: false,
             courier: Courier::new(cx, Route::new(volume.id, &volume.shards)),
-            full_during: cx.now..cx.now,
+            backlog: Backlog::new(cx.now),
         };
         disk.send_open(None);
         disk
@@ -133,25 +134,21 @@ impl Disk {
             Some(bytes) => self.throttled.push_back((self.jobs.add(cx, id, bytes, data_bytes), io)),
             None => cx.events.push_back(Event::Done { id, result: Err(IoError::Invalid) }),
         }
-        if self.is_full() {
-            let Range { start, end } = self.full_during;
-            self.full_during = (if cx.now - end < PATIENCE { start } else { cx.now })..cx.now;
-        }
     }
 
-    /// Whether it has taken all that it could answer in time.
-    pub fn is_full(&self) -> bool {
+    /// A disk may hold at most half as much as the agent's window still has free. So busy disks get
+    /// equal shares, and those that are stuck always leave room for the rest. Nor may a disk take
+    /// much more than its target is answering promptly.
+    pub fn is_full(&self, cx: &Context) -> bool {
+        let share = AGENT_WINDOW_BYTES.saturating_sub(cx.stats.window_bytes) / 2;
         let room = WINDOWS_TAKEN_MAX * self.courier.window_bytes() + self.courier.held_bytes();
-        self.jobs.window_bytes() > room && self.jobs.count() >= FLIGHTS_MIN
+        let taken = self.jobs.window_bytes();
+        taken > share || (taken > room && self.jobs.count() >= FLIGHTS_MIN)
     }
 
     /// Whether the VM has waited so long behind this write that the target must not pause for it.
-    /// Requests that are still in the VM can't be seen from here, but none of them is older than
-    /// the spell of being full that has kept it there.
     fn is_urgent(&self, now: Time, write: &Job) -> bool {
-        let Range { start, end } = self.full_during;
-        let since = if now - end < PATIENCE { write.issued_at.min(start) } else { write.issued_at };
-        now - since >= urge_after(write.data_bytes)
+        now - write.issued_at.min(self.backlog.empty_at()) >= urge_after(write.data_bytes)
     }
 
     /// Cuts up the jobs that the throttle allows, and says when it will allow the next.
@@ -184,6 +181,7 @@ impl Disk {
         while self.courier.has_room() && self.start_piece(cx) {
             self.reads_go_first ^= true;
         }
+        self.backlog.note(cx.now, self.is_full(cx));
         let oldest = self.courier.flights().next().map(|flight| &flight.errand);
         if let Some(&Errand::Write(job)) = oldest
             && self.is_urgent(cx.now, &self.jobs[job])

@@ -38,7 +38,7 @@ pub struct Follower {
     /// The volume's standing in the lane to this follower's shard.
     place: Place,
     /// How far behind it may be while that lane sets the pace. It begins as what the majority had
-    /// gained by then, and shrinks by half of all that is sent, so that no write waits for it all.
+    /// gained by then, and shrinks by a part of all that is sent, so that no write waits for it all.
     lag_bytes: usize,
     /// The voters with room make no majority, so it is sent writes even if it is short of room.
     is_needed: bool,
@@ -156,8 +156,7 @@ impl Followers {
     pub fn hold_back(&self, cx: &Context, group: &Group) -> bool {
         self.all.iter().any(|follower| {
             follower.unsent_bytes(group) >= follower.lag_bytes.max(cx.budget.memory.ration_bytes())
-                && follower.sets_the_pace(cx)
-                && follower.keeps_up(cx, group)
+                && follower.sets_the_pace(cx, group)
         })
     }
 
@@ -377,8 +376,8 @@ impl Follower {
         cx.peers.reach(&self.member).is_some() && !self.is_left_behind(group)
     }
 
-    fn sets_the_pace(&self, cx: &Context) -> bool {
-        self.place.need == Need::Pressing && cx.budget.is_paced_by(self.member.shard)
+    fn sets_the_pace(&self, cx: &Context, group: &Group) -> bool {
+        cx.budget.is_paced_by(self.member.shard) && self.keeps_up(cx, group)
     }
 
     fn keeps_up(&self, cx: &Context, group: &Group) -> bool {

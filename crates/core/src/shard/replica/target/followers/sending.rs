@@ -8,7 +8,7 @@ use raft::ProgressState;
 use super::Follower;
 use crate::shard::context::Context;
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::{RESEND_AFTER, SETTLE_AFTER};
+use crate::shard::tuning::{CATCH_UP_SHARE, RESEND_AFTER, SETTLE_AFTER};
 
 impl Follower {
     pub(super) fn next_prod(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
@@ -59,7 +59,7 @@ impl Follower {
         }
         while self.send_append(cx, group) {}
         let unsent_bytes = self.unsent_bytes(group);
-        if unsent_bytes == 0 || !self.sets_the_pace(cx) {
+        if unsent_bytes == 0 || !self.sets_the_pace(cx, group) {
             self.lag_bytes = unsent_bytes;
         }
     }
@@ -93,7 +93,7 @@ impl Follower {
         let bytes = if lane.has_line() { ration_bytes } else { APPEND_BYTES_MAX };
         let (last, weight) = group.append_to(self.member.id, bytes);
         lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight, last + 1 - first);
-        self.lag_bytes = self.lag_bytes.saturating_sub(weight / 2);
+        self.lag_bytes = self.lag_bytes.saturating_sub(weight / CATCH_UP_SHARE);
         true
     }
 
