@@ -111,9 +111,13 @@ impl Group {
         self.members.iter().filter(|member| member.voter && member.id != self.me)
     }
 
+    pub fn is_majority(&self, voters: usize) -> bool {
+        2 * voters > 1 + self.fellows().count()
+    }
+
     /// Whether this voter, with the fellows that `agree`, makes a majority.
     pub fn has_majority(&self, agree: impl Fn(&Member) -> bool) -> bool {
-        2 * (1 + self.fellows().filter(|fellow| agree(fellow)).count()) > 1 + self.fellows().count()
+        self.is_majority(1 + self.fellows().filter(|fellow| agree(fellow)).count())
     }
 
     /// The same, for fellows that are in touch and whose shards pass a test.

@@ -43,7 +43,7 @@ impl Target {
         };
         // With only one better disk, the new target would wait for ours all the same.
         let better = group.fellows().filter_map(|m| cx.peers.reach(m)).filter(|p| is_better(p));
-        let helps = 2 * better.count() > 1 + group.fellows().count();
+        let helps = group.is_majority(better.count());
         let may_go = cx.budget.hand_overs > 0 || is_full;
         if helps && may_go && self.begin_hand_over(cx, group, None, |_, peer| is_better(peer)) {
             cx.budget.hand_overs = cx.budget.hand_overs.saturating_sub(1);

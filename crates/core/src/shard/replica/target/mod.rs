@@ -222,6 +222,7 @@ impl Target {
     }
 
     pub fn settle(&mut self, cx: &mut Context, group: &mut Group) {
+        self.followers.weigh_needs(cx, group);
         while let Some(outcome) = group.apply_next(cx, Index::MAX) {
             self.acknowledge(cx, group, outcome);
         }
@@ -229,7 +230,6 @@ impl Target {
         self.reshape(cx, group);
         group.send_messages(cx);
 
-        self.followers.weigh_needs(cx, group);
         group.floor = self.followers.floor(cx, group);
         group.trim_log();
         self.charge(cx, group);

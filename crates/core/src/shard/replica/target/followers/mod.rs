@@ -1,10 +1,11 @@
 //! Keeping the other replicas up with the target's log, and falling silent once they are.
 
 mod lag;
+mod need;
 mod sending;
 
 use baton_proto::limits::SILENCE;
-use baton_proto::peer::{Body, Envelope, Health, Space};
+use baton_proto::peer::{Body, Envelope, Space};
 use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, ShardId, Time};
 use raft::{Progress, ProgressState};
 
@@ -13,9 +14,9 @@ use crate::shard::beats::on_the_beat;
 use crate::shard::context::Context;
 use crate::shard::lane::{Lane, Need, Place};
 use crate::shard::lanes::PeerLane;
-use crate::shard::peers::{Life, Peer, is_far_slower};
+use crate::shard::peers::{Life, is_far_slower};
 use crate::shard::replica::group::Group;
-use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER, STALLED_FLUSH_US};
+use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER};
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
@@ -40,8 +41,6 @@ pub struct Follower {
     /// How far behind it may be while that lane sets the pace. It begins as what the majority had
     /// gained by then, and shrinks by a part of all that is sent, so that no write waits for it all.
     lag_bytes: usize,
-    /// The voters with room make no majority, so it is sent writes even if it is short of room.
-    is_needed: bool,
     prodded_at: Time,
     prods: u32,
 }
@@ -127,27 +126,6 @@ impl Followers {
             follower.place.answer_call();
             follower.send_entries(cx, group);
             follower.place.leave();
-        }
-    }
-
-    /// A follower with a jammed lane or a crowded link is surplus if a majority has no such
-    /// trouble. Where all are short, leaving one behind would gain nothing, and three copies are
-    /// kept.
-    pub fn weigh_needs(&mut self, cx: &Context, group: &Group) {
-        let is_at_ease = |follower: &Follower| {
-            let is_idle =
-                follower.reached(group) >= self.sent_up_to && follower.is_sent_to(cx, group);
-            (is_idle || follower.keeps_up(cx, group))
-                && !follower.has_strained_lane(cx)
-                && !follower.is_narrow(cx)
-                && !follower.is_short_of_room(cx)
-        };
-        let has_enough = cx.budget.has_narrow_peer
-            && !cx.budget.own_lane.is_strained()
-            && group.has_majority(|member| self.get(member.id).is_some_and(is_at_ease));
-        for follower in &mut self.all {
-            let is_surplus = has_enough && follower.is_narrow(cx);
-            follower.place.need = if is_surplus { Need::Surplus } else { Need::Pressing };
         }
     }
 
@@ -251,13 +229,8 @@ impl Followers {
     /// Once all know all that we know, there is no alarm.
     pub fn prod(&mut self, cx: &mut Context, group: &mut Group) {
         group.floor = self.floor(cx, group);
-        let all_are_needed = !self.have_majority_with_room(cx, group);
         for follower in &mut self.all {
-            let was_spared = follower.is_spared(cx);
-            follower.is_needed = all_are_needed && follower.member.voter;
-            if (was_spared && follower.is_needed)
-                || follower.next_prod(cx, group, self.sent_at).is_some_and(|at| at <= cx.now)
-            {
+            if follower.next_prod(cx, group, self.sent_at).is_some_and(|at| at <= cx.now) {
                 follower.prod(cx, group);
             }
             if let Some(at) = follower.next_prod(cx, group, self.sent_at) {
@@ -277,26 +250,6 @@ impl Followers {
         };
         let awaited = self.all.iter().filter(is_awaited).filter(|f| !f.must_skip_ahead(cx, group));
         awaited.map(|follower| follower.reached(group)).fold(group.committed(), Index::min)
-    }
-
-    /// Whether a write could be committed only by a follower that is short of room.
-    pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group) -> bool {
-        self.iter().any(|follower| follower.is_needed && follower.is_short_of_room(cx))
-            && !self.have_majority_with_room(cx, group)
-    }
-
-    fn have_majority_with_room(&self, cx: &Context, group: &Group) -> bool {
-        let is_stalled = |follower: &Follower| {
-            follower.progress(group).matched < group.log().last().index
-                && cx.now - follower.waited_since >= LINE_PATIENCE
-        };
-        let has_room = |health: Health| health.space < Space::Scarce && is_flushing(health);
-        let fellows = group.fellows().filter(|fellow| {
-            cx.peers.reach(fellow).is_some_and(|peer| has_room(peer.health))
-                && !self.get(fellow.id).is_some_and(is_stalled)
-        });
-        // The target's own disk has made room for its log already.
-        2 * (usize::from(is_flushing(cx.health)) + fellows.count()) > 1 + group.fellows().count()
     }
 
     fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
@@ -320,7 +273,6 @@ impl Follower {
             lag: Lag::default(),
             place: Place::default(),
             lag_bytes: 0,
-            is_needed: false,
             prodded_at: now,
             prods: 0,
         }
@@ -355,12 +307,6 @@ impl Follower {
         progress.matched.max(progress.pending_snapshot)
     }
 
-    /// A surplus follower that has fallen behind the log stays there until it is needed or its
-    /// lane has room. Any sooner, it would only fall behind again.
-    fn is_left_behind(&self, group: &Group) -> bool {
-        self.place.need == Need::Surplus && self.reached(group) < group.log().base()
-    }
-
     /// No write can commit until it has caught up, and its backlog would take seconds on that link.
     fn must_skip_ahead(&self, cx: &Context, group: &Group) -> bool {
         let backlog_bytes =
@@ -390,24 +336,8 @@ impl Follower {
             && !is_far_slower(peer.health, cx.health)
     }
 
-    /// It is sent no write and no snapshot. If it spent its last room while the others could do
-    /// without it, the loss of one of them would leave writes that can be neither finished nor
-    /// refused.
-    fn is_spared(&self, cx: &Context) -> bool {
-        !self.is_needed && self.is_short_of_room(cx)
-    }
-
-    fn is_short_of_room(&self, cx: &Context) -> bool {
-        cx.peers.reach(&self.member).is_some_and(|peer| peer.health.space >= Space::Scarce)
-    }
-
     fn lane<'a>(&self, cx: &'a Context) -> Option<&'a PeerLane> {
         cx.budget.lanes.get(self.member.shard)
-    }
-
-    fn is_narrow(&self, cx: &Context) -> bool {
-        self.lane(cx).is_some_and(Lane::is_jammed)
-            || cx.peers.get(self.member.shard).is_some_and(Peer::is_crowded)
     }
 
     fn has_strained_lane(&self, cx: &Context) -> bool {
@@ -417,8 +347,4 @@ impl Follower {
     fn unsent_bytes(&self, group: &Group) -> usize {
         group.log().weight_after(self.progress(group).next_idx - 1)
     }
-}
-
-fn is_flushing(health: Health) -> bool {
-    health.flush_us < STALLED_FLUSH_US
 }
