@@ -135,6 +135,12 @@ a narrowed link, killed agents, and two nodes destroyed, one of them replaced. T
 same kinds, with 2, 4 and 2 losses of power and 4 partitions. There the drain before the narrowing was
 refused, 43 s after the last cut between nodes, so that link was narrowed under a node that may have had targets.
 
+**Why that drain was refused is not known for sure,** since only its status was recorded. The check's tenant had deleted
+a volume and made another 0.6 s before the answer. A drain took one look at each volume, and one that is being created or
+deleted has no current follower just then. Beside such churn, three drains in a row met a false refusal in two tries of three. A drain
+now looks again for a second, and logs the replicas' conditions if it refuses. The other guess was a follower that never
+counts as current again. 25,000 seeds, which were made to demand that under load, had none, nor had five stops of real nodes.
+
 **Trims got ENOSPC on a full volume,** though they are promised to go on: 32 that weren't aligned to
 4 KiB, and one that was queued among refused writes. [The system was fixed](bad-disks.md#trims-on-a-full-volume),
 and no trim has been refused since. That run also failed 33 zeroings, to which nothing was promised; the new

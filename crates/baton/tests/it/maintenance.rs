@@ -1,9 +1,11 @@
 //! A maintenance day, under load.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::{Attachment, History, Node, NodeMode, Volume};
 use baton_local::{Role, Shape};
+use serde_json::json;
 
 use crate::harness::{GIB, Load, TestCluster, wait_until};
 
@@ -78,6 +80,24 @@ fn a_drain_that_would_cost_a_volume_its_majority_is_refused() {
     cluster.baton("node drain n2").failed(4, "majority");
     assert_eq!(cluster.api.get("nodes/n2").ok::<Node>().mode, NodeMode::Active);
     fleet.stop();
+}
+
+#[test]
+fn a_drain_is_not_refused_for_a_volume_that_is_just_being_created_or_deleted() {
+    let cluster = TestCluster::start();
+    let drains = || (0..6).for_each(|_| _ = cluster.baton("node drain n1").ok());
+    std::thread::scope(|scope| {
+        let drains = Arc::new(scope.spawn(drains));
+        for name in ["a", "b", "c", "d"] {
+            let (api, drains) = (&cluster.api, drains.clone());
+            scope.spawn(move || {
+                while !drains.is_finished() {
+                    api.post("volumes", json!({ "name": name, "size_bytes": GIB })).ok::<Volume>();
+                    api.delete(&format!("volumes/{name}"));
+                }
+            });
+        }
+    });
 }
 
 #[test]

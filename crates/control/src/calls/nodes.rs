@@ -1,7 +1,7 @@
 //! Nodes and hosts, as an operator sees and steers them. The steward does the moving.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode, Page, Paging};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
@@ -17,6 +17,9 @@ use crate::members::Roster;
 
 /// How many volumes a drain asks at a time whether they can spare the node.
 const ASKED_AT_ONCE: usize = 256;
+/// A volume that is just being created, deleted or handed over has no current follower for a
+/// moment, which is no reason to refuse a drain.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 impl Controller {
     pub async fn node(&self, name: &str) -> Result<api::Node> {
@@ -110,19 +113,27 @@ impl Controller {
             shard.node != node.id() && mode != Some(NodeMode::Draining)
         };
         let check = async |placed: &Placed| {
-            let Some(volume) = self.catalog.get::<Volume>(&placed.name).await? else {
-                return Ok(());
-            };
-            let described = self.targets.describe(&volume).await;
-            let replicas =
-                described.map(|described| described.description.replicas).unwrap_or_default();
-            let voters = || replicas.iter().filter(|(member, _)| member.voter);
-            let spare = voters()
-                .filter(|(m, condition)| stays(m.shard) && *condition == Condition::Current);
-            if 2 * spare.count() > voters().count() {
-                return Ok(());
+            let deadline = Instant::now() + SETTLING_TIME;
+            while let Some(volume) = self.catalog.get::<Volume>(&placed.name).await?
+                && volume.id == placed.id
+            {
+                let is_last_look = Instant::now() >= deadline;
+                let described = self.targets.describe(&volume).await;
+                let replicas = described.map(|it| it.description.replicas).unwrap_or_default();
+                let voters = || replicas.iter().filter(|(member, _)| member.voter);
+                let spare = voters()
+                    .filter(|(m, condition)| stays(m.shard) && *condition == Condition::Current);
+                if 2 * spare.count() > voters().count() {
+                    break;
+                }
+                if is_last_look {
+                    let (node, volume) = (node.name.clone(), volume.name);
+                    tracing::info!(node, volume, ?replicas, "refused a drain");
+                    return Err(Failure::WouldLoseMajority { node, volume });
+                }
+                tokio::time::sleep(SETTLING_TIME / 4).await;
             }
-            Err(Failure::WouldLoseMajority { node: node.name.clone(), volume: volume.name })
+            Ok(())
         };
         for some in self.placed_on(node).await?.chunks(ASKED_AT_ONCE) {
             let checks: Vec<_> = some.iter().map(check).collect();
