@@ -20,6 +20,8 @@ pub struct Config {
     pub commit_bytes_max: u64,
     /// The least journal between two checkpoints.
     pub checkpoint_segments: u64,
+    /// What the journal's ring has beyond that, while the disk is at ease.
+    pub ring_spare_segments: u64,
     /// While there is room, the cleaner lets the segments in use grow to this share of the live
     /// data,
     pub spread_percent: u64,
@@ -40,6 +42,7 @@ impl Default for Config {
             segment_bytes: Geometry::SEGMENT_BYTES_MAX,
             commit_bytes_max: 4 * MIB,
             checkpoint_segments: 16,
+            ring_spare_segments: 10,
             spread_percent: 200,
             slack_segments: 16,
             cached_pages: 16 * 1024,
@@ -57,6 +60,7 @@ impl Config {
             segment_bytes: Geometry::SEGMENT_BYTES_MIN,
             commit_bytes_max: 256 * KIB,
             checkpoint_segments: 1,
+            ring_spare_segments: 2,
             spread_percent: 125,
             slack_segments: 2,
             cached_pages: 2,

@@ -24,6 +24,7 @@ pub enum Purpose {
     /// This piece of the cleaner's victim.
     Piece(usize),
     Tail,
+    Prime(Segment),
     Discard(Segment),
 }
 

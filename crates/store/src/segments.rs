@@ -155,7 +155,7 @@ impl Segments {
         spare.unwrap_or_else(|| self.take_hollow())
     }
 
-    fn take_hollow(&mut self) -> Segment {
+    pub fn take_hollow(&mut self) -> Segment {
         self.hollow.pop_first().unwrap_or_else(|| {
             self.rows.push(SegmentRow::HOLLOW);
             self.rows.len() as Segment - 1

@@ -58,6 +58,7 @@ pub struct Stats {
     pub unreadable_blocks: u64,
     pub checkpoints: u64,
     pub cleaned_segments: u64,
+    pub primed_segments: u64,
 }
 
 impl<D: Disk> LogStore<D> {
@@ -145,6 +146,7 @@ impl<D: Disk> LogStore<D> {
             Purpose::Piece(number) => self.upkeep.cleaner.take_piece(number, data(operation)),
             Purpose::Superblock => self.finish_superblock(ok, now),
             Purpose::Tail => {}
+            Purpose::Prime(segment) => self.finish_priming(segment, ok),
             Purpose::Discard(segment) => self.finish_discard(segment),
         }
     }
@@ -225,7 +227,10 @@ impl<D: Disk> Store for LogStore<D> {
         let offset = self.tables.volume(volume).replica.offset(entry.stamp.index);
         assert!(offset.is_some(), "{:?} does not follow the log of {volume}", entry.stamp);
         let payload = match &mut entry.record {
-            Record::Write { payload, .. } => Some(std::mem::take(&mut payload.data)),
+            Record::Write { payload, blocks, .. } => {
+                self.upkeep.primer.note_write(blocks.count.into());
+                Some(std::mem::take(&mut payload.data))
+            }
             Record::Zero { blocks, .. } => {
                 self.upkeep.note_zeroing(*blocks);
                 None

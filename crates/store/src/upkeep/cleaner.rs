@@ -219,7 +219,7 @@ impl<D: Disk> LogStore<D> {
     fn free_victim(&mut self) {
         let Victim { segment, age, .. } = self.upkeep.cleaner.victim.take().expect("there is one");
         if std::mem::take(&mut self.upkeep.cleaner.must_keep) {
-            self.upkeep.cleaner.kept.insert(segment, self.upkeep.now() + KEPT_FOR);
+            self.upkeep.cleaner.kept.insert(segment, self.upkeep.last_turn + KEPT_FOR);
             return;
         }
         self.record(Change::Free(segment), None);

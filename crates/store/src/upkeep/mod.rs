@@ -7,6 +7,8 @@ mod checkpoint;
 mod cleaner;
 mod cold;
 mod pool;
+mod primer;
+mod ring;
 mod scrub;
 mod space;
 mod victim;
@@ -41,6 +43,8 @@ pub struct Upkeep {
     pub cleaner: cleaner::Cleaner,
     pub cold: cold::Cold,
     pool: pool::Pool,
+    pub primer: primer::Primer,
+    ring: ring::Ring,
     scrub: scrub::Scrub,
     room: space::Room,
     last_turn: Time,
@@ -107,6 +111,8 @@ impl Upkeep {
             cleaner: Default::default(),
             cold: Default::default(),
             pool: Default::default(),
+            primer: Default::default(),
+            ring: Default::default(),
             scrub: Default::default(),
             room: space::Room::new(segments, free_bytes),
             last_turn: Time::default(),
@@ -120,11 +126,6 @@ impl Upkeep {
     /// clock that jumps.
     pub fn uptime(&self) -> Time {
         self.uptime
-    }
-
-    /// As of the latest turn.
-    pub fn now(&self) -> Time {
-        self.last_turn
     }
 
     pub fn timeout(&self) -> Time {
@@ -157,10 +158,12 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.timeout = now + REST;
 
         self.measure_room(turn);
+        self.size_ring(turn);
         // The further the cleaner falls behind, the more of the device's queue it may take.
         let behind = if self.is_pressed() { u64::MAX } else { self.arrears() };
         self.io.background_reads_max = behind.clamp(READS_MIN, READS_MAX) as usize;
         self.tend_pool(turn);
+        self.prime();
         // A disk that is stuck or failing must not have memory fill up behind it.
         if self.journal.backlog_blocks() < 16 * blocks(self.config.commit_bytes_max) {
             self.checkpoint(turn);

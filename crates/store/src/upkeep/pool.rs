@@ -73,7 +73,8 @@ impl<D: Disk> LogStore<D> {
 
     pub(super) fn take_cold_segment(&mut self) -> Segment {
         let roomy = self.tables.segments.allocated() < self.ceiling();
-        self.tables.segments.take_leaving(if roomy { READY_SEGMENTS } else { 0 })
+        let left = if self.upkeep.ring.is_shrunk() { 1 } else { READY_SEGMENTS };
+        self.tables.segments.take_leaving(if roomy { left } else { 0 })
     }
 
     /// So that a segment can be used again to its end, even if the device has filled up by then.

@@ -103,12 +103,6 @@ impl SegmentCopy {
 }
 
 impl<D: Disk> LogStore<D> {
-    /// The young segments beyond those that replay may need.
-    pub(super) fn young_excess(&self) -> u64 {
-        let needed = self.checkpoint_interval().div_ceil(self.segment_blocks());
-        (self.tables.segments.young.len() as u64).saturating_sub(needed)
-    }
-
     pub(super) fn young_victim(&mut self) -> Option<Victim> {
         while self.young_excess() > 0 {
             let segment = self.tables.segments.young[0];

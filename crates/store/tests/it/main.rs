@@ -7,6 +7,7 @@ mod memory_disk;
 mod model;
 mod random;
 mod rig;
+mod ring;
 mod space;
 mod unreadable;
 mod unwritable;

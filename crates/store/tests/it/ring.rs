@@ -1,0 +1,130 @@
+//! The journal's ring spares the disk new space just when that is dearest.
+
+use std::time::Duration;
+
+use baton_core::store::Store;
+use baton_proto::limits::IO_BLOCKS_MAX;
+use baton_proto::{Blocks, VolumeId};
+use baton_store::Config;
+
+use crate::memory_disk::MemoryDisk;
+use crate::rig::{Rig, payload};
+
+const VOLUME: VolumeId = VolumeId(1);
+const MIB: u64 = 1 << 20;
+const BULK: u32 = IO_BLOCKS_MAX as u32;
+const QUICK: Duration = Duration::from_micros(500);
+const SLOW: Duration = Duration::from_millis(10);
+
+/// A volume that is written from its start, and never overwritten but for its first blocks.
+struct Growing {
+    rig: Rig,
+    /// In the order of their fills, from 1.
+    runs: Vec<Blocks>,
+}
+
+impl Growing {
+    /// With a ring of 12 segments of 1 MiB, which can shrink to 2.
+    fn on(disk: MemoryDisk) -> Self {
+        let config = Config {
+            segment_bytes: MIB,
+            checkpoint_segments: 2,
+            ring_spare_segments: 10,
+            spread_percent: 1000,
+            cached_pages: 1000,
+            ..Config::tiny()
+        };
+        let mut rig = Rig::open(disk, config).unwrap();
+        rig.create(VOLUME);
+        Self { rig, runs: Vec::new() }
+    }
+
+    fn commit(&mut self, blocks: Blocks, fill: u64, flush: Duration) {
+        self.rig.write(VOLUME, blocks, fill);
+        let position = self.rig.store.sync();
+        while self.rig.store.flushed() < position {
+            self.rig.turn(flush);
+        }
+    }
+
+    fn grow(&mut self, count: u32, flush: Duration) {
+        let end = self.runs.last().map_or(BULK, |run| run.first + run.count);
+        let run = Blocks { first: end.next_multiple_of(count), count };
+        self.runs.push(run);
+        self.commit(run, 100 * self.runs.len() as u64, flush);
+    }
+
+    fn fill(&mut self, bytes: u64) {
+        (0..bytes / 4096 / IO_BLOCKS_MAX).for_each(|_| self.grow(BULK, QUICK));
+    }
+
+    /// Small writes, half of which live on. Returns the new space that they took.
+    fn serve(&mut self, bytes: u64, flush: Duration) -> u64 {
+        let before = self.rig.store.allocated_bytes();
+        for _ in 0..bytes / 4096 / 32 {
+            self.grow(16, flush);
+            self.commit(Blocks { first: 0, count: 16 }, 1, flush);
+        }
+        self.rig.store.allocated_bytes() - before
+    }
+
+    fn primed(&self) -> u64 {
+        self.rig.store.stats().primed_segments
+    }
+
+    fn restart_and_verify(self) {
+        let mut rig = self.rig.lose_power();
+        for (number, run) in (1..).zip(self.runs) {
+            assert_eq!(rig.read(VOLUME, run), Ok(payload(100 * number, run.count)));
+        }
+    }
+}
+
+#[test]
+fn the_first_lap_after_a_bulk_write_takes_no_new_space() {
+    let mut volume = Growing::on(MemoryDisk::new(1));
+    volume.fill(40 * MIB);
+    assert_eq!(volume.serve(9 * MIB, QUICK), 0);
+    assert!(volume.serve(20 * MIB, QUICK) > 0);
+    volume.restart_and_verify();
+}
+
+#[test]
+fn small_writes_never_wait_behind_zeros() {
+    let mut volume = Growing::on(MemoryDisk::new(1));
+    for _ in 0..100 {
+        volume.grow(BULK, QUICK);
+        volume.grow(1, QUICK);
+    }
+    assert_eq!(volume.primed(), 0);
+}
+
+#[test]
+fn a_device_that_is_short_of_room_is_not_primed() {
+    let mut disk = MemoryDisk::new(1);
+    disk.size_bytes = 400 * MIB;
+    let mut volume = Growing::on(disk);
+    volume.fill(40 * MIB);
+    assert_eq!(volume.primed(), 0);
+}
+
+#[test]
+fn priming_on_a_disk_that_fails_writes_loses_nothing() {
+    let mut volume = Growing::on(MemoryDisk::new(1));
+    (volume.rig.store.disk_mut().failures, volume.rig.store.disk_mut().eagerness) = (0.2, 0.5);
+    volume.fill(40 * MIB);
+    assert!(volume.primed() > 20);
+    volume.restart_and_verify();
+}
+
+#[test]
+fn while_flushes_are_long_the_survivors_take_the_rings_own_segments() {
+    let mut volume = Growing::on(MemoryDisk::new(1));
+    volume.serve(40 * MIB, QUICK);
+    let at_ease = volume.serve(12 * MIB, QUICK);
+    // The cleaner takes a few segments to speed up.
+    volume.serve(4 * MIB, SLOW);
+    let strained = volume.serve(8 * MIB, SLOW);
+    assert!(at_ease >= 5 * MIB && strained <= MIB, "{at_ease}, and then {strained}");
+    volume.restart_and_verify();
+}
