@@ -136,3 +136,9 @@ dismiss the member itself, and the controller and the simulator go by one rule, 
 The same sweep had two more failures. In 20048942 a read got EIO because a clock jumped past the 30 s for which an
 unreadable copy is awaited. That wait now counts only the time for which the store has been running. 20097122 was
 [the simulator's own fault](replaced-tests.md#the-simulators-controller-and-a-host-that-returns).
+
+## Former owners' claims, trims' edges, surplus followers and priming
+
+A reading of these found no lost write, wrong answer or hang, and one leak. A primed segment was recorded only by the
+next checkpoint. After a restart before that, the store took it for hollow, and so neither counted its space nor gave
+it back: an emptied store took 6 MiB in the test, and knew of 2. Priming is now a change in the journal.

@@ -7,6 +7,7 @@
 
 use baton_proto::limits::IO_BLOCKS_MAX;
 
+use crate::change::Change;
 use crate::disk::{Buffer, Disk, Operation};
 use crate::io::Purpose;
 use crate::layout::{Segment, bytes};
@@ -56,7 +57,11 @@ impl<D: Disk> LogStore<D> {
 
     pub(crate) fn finish_priming(&mut self, segment: Segment, ok: bool) {
         self.upkeep.primer.is_writing = false;
+        if ok {
+            // Or a restart would forget that it takes space, and never give that back.
+            self.record(Change::Free(segment), None);
+            self.stats.primed_segments += 1;
+        }
         self.tables.segments.give_back(segment, ok);
-        self.stats.primed_segments += u64::from(ok);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_core::store::Store;
 use baton_proto::limits::IO_BLOCKS_MAX;
-use baton_proto::{Blocks, VolumeId};
+use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
 
 use crate::memory_disk::MemoryDisk;
@@ -87,6 +87,19 @@ fn the_first_lap_after_a_bulk_write_takes_no_new_space() {
     assert_eq!(volume.serve(9 * MIB, QUICK), 0);
     assert!(volume.serve(20 * MIB, QUICK) > 0);
     volume.restart_and_verify();
+}
+
+#[test]
+fn primed_space_is_given_back_even_after_a_restart() {
+    let mut volume = Growing::on(MemoryDisk::new(1));
+    volume.fill(6 * MIB);
+    volume.rig.flush();
+    let mut rig = volume.rig.lose_power();
+    rig.store.remove(VOLUME, ReplicaId(1));
+    (0..20_000).for_each(|_| rig.turn(Duration::from_millis(5)));
+    let (used, known) = (rig.store.disk().used_bytes(), rig.store.allocated_bytes());
+    // The superblock lies in a segment that is not counted.
+    assert!(used < known + MIB, "it takes {used} bytes, and knows of {known}");
 }
 
 #[test]
