@@ -49,7 +49,7 @@ again. Capped at 200, ten requests still broke P4, at 10.1 s. A lane had made ro
 large write used up. It now goes by the size of each volume's next write: in a scenario, large writers went from
 5 writes in 5 s to over 20. The next run at 200 passed, with 3.3 s at worst, though under another placement. **One
 at 180 still failed:** 61 requests broke P4, for up to 13.9 s. There the volumes that needed the link were too many for it, and
-TCP gave the connection that carried most of them no more than any other.
+TCP gave the connection that carried most of them no more than any other. ([It passes now.](queues-in-the-vm.md))
 
 **Distance passed for a queue.** A review found that a follower over 20 ms away counted as crowded for ever,
 on an idle link. It was sent no writes, and its volumes stayed degraded. Only what a round trip takes beyond
