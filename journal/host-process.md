@@ -25,6 +25,19 @@ what was left in the old socket, an old write would land on a newer one. So a ha
 connection before anything more is read. Requests that were already taken are seen through, in
 order, ahead of the new connection's.
 
+That left a window, which was found by reading and then by a test. The hang-up was known only from the last wait. If
+the agent stalled after that, and the client closed one connection and wrote on another that was already open, the
+agent could read the newer write first and the older one second.
+
+| Option | Cost |
+| --- | --- |
+| Ask the kernel about a hang-up at every read | A seventh call for each request |
+| Ask whenever an attachment has two connections | The same, for any VM with two disks |
+| **Ask only if the disk's latest request came by another connection** | Chosen. Nothing for a disk with one connection, and otherwise one call for each change of connection. |
+
+If the connection is still open then, all that was taken from the others was sent before it closed. If no other has
+been heard, a write from a connection that has just closed may still land, but before anything that came later.
+
 ## Socket paths
 
 A socket's path has 107 bytes, and must stay the same across restarts. When the folder is too deep,

@@ -10,6 +10,7 @@ use baton_proto::{Generation, VolumeId};
 use bytes::{Buf, Bytes};
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::nbd::{Command, Errno, Handshake, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
@@ -93,6 +94,13 @@ impl Client {
     pub fn handle_ready(&mut self, event: &mio::event::Event) {
         self.is_readable |= event.is_readable();
         self.is_shut |= event.is_read_closed();
+    }
+
+    /// Asks the kernel, since an event may be out of date.
+    pub fn has_hung_up(&self) -> bool {
+        // With no flags, it reports only a hang-up or an error.
+        let mut socket = [PollFd::new(&self.stream, PollFlags::empty())];
+        rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
     }
 
     pub fn has_input(&self) -> bool {

@@ -1,5 +1,8 @@
 //! The NBD server: a socket for each generation, its clients, and their requests in the agent.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
@@ -30,6 +33,15 @@ struct Door {
     /// `None` until the archive has made it.
     listener: Option<UnixListener>,
     disks: Vec<Offered>,
+    /// The client that made each disk's latest request.
+    last_askers: FxHashMap<VolumeId, Token>,
+}
+
+impl Door {
+    /// Whether another client may have used this one's disk since this one last did.
+    fn may_have_passed(&self, token: Token, client: &mut Client) -> bool {
+        client.terms_mut().is_none_or(|terms| self.last_askers.get(&terms.volume) != Some(&token))
+    }
 }
 
 /// A request that the agent has yet to answer.
@@ -99,7 +111,8 @@ impl Frontend {
             door.disks = disks;
         } else {
             let token = self.next_token();
-            self.doors.insert(generation, Door { token, listener: None, disks });
+            let last_askers = FxHashMap::default();
+            self.doors.insert(generation, Door { token, listener: None, disks, last_askers });
         }
     }
 
@@ -178,8 +191,15 @@ impl Frontend {
             return true;
         }
         let generation = client.generation;
-        let mut intake = ToAgent { agent, requests: &mut self.requests, now, generation, token };
-        match client.receive(&mut self.scratch, &self.doors[&generation].disks, &mut intake) {
+        let door = self.doors.get_mut(&generation).expect("a door's clients go with it");
+        // It may have closed since the wait, and its newer requests have come by another way.
+        if door.may_have_passed(token, client) && client.has_hung_up() {
+            self.clients.remove(&token);
+            return false;
+        }
+        let (requests, last_askers) = (&mut self.requests, &mut door.last_askers);
+        let mut intake = ToAgent { agent, requests, last_askers, now, generation, token };
+        match client.receive(&mut self.scratch, &door.disks, &mut intake) {
             Ok(()) => {
                 self.with_output.push(token);
                 return client.has_input();
@@ -258,6 +278,7 @@ fn may_proceed(client: &Client, agent: &Agent) -> bool {
 struct ToAgent<'a> {
     agent: &'a mut Agent,
     requests: &'a mut Requests,
+    last_askers: &'a mut FxHashMap<VolumeId, Token>,
     now: Time,
     generation: Generation,
     token: Token,
@@ -269,6 +290,7 @@ impl Intake for ToAgent<'_> {
     }
 
     fn take(&mut self, terms: &Terms, request: Request, data: Bytes) {
+        self.last_askers.insert(terms.volume, self.token);
         self.requests.last_id += 1;
         let id = self.requests.last_id;
         let key = DiskKey { volume: terms.volume, generation: self.generation };

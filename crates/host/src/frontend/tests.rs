@@ -1,0 +1,104 @@
+//! Clients on real sockets, and an agent that may stall between its wait and its reads.
+
+use std::io::Write;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use baton_proto::admin::{ExportedVolume, Limits};
+use baton_proto::{Grant, HostId, NodeId, ShardId};
+
+use super::*;
+
+const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
+const HANDSHAKE: &[u8] = b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04disk";
+const OLD_BYTES: u32 = 512;
+const NEW_BYTES: u32 = 1024;
+
+struct Host {
+    poll: mio::Poll,
+    frontend: Frontend,
+    agent: Agent,
+    _folder: tempfile::TempDir,
+}
+
+impl Host {
+    fn new() -> Self {
+        let (poll, folder) = (mio::Poll::new().unwrap(), tempfile::tempdir().unwrap());
+        let sockets = Sockets::prepare(folder.path(), None).unwrap();
+        let (registry, metrics) = (poll.registry().try_clone(), Metrics::new(&mut <_>::default()));
+        let mut frontend = Frontend::new(registry.unwrap(), Token(0), sockets, metrics);
+        let volumes = vec![ExportedVolume {
+            id: VolumeId(1),
+            name: "disk".into(),
+            size_blocks: 256,
+            shards: vec![ShardId { node: NodeId(1), index: 0 }],
+            limits: Limits::default(),
+        }];
+        let export = Export { attachment: "vm".into(), grant: GRANT, claimed: true, volumes };
+        frontend.open(&export);
+        let mut agent = Agent::new(0, Time(0));
+        agent.export(Time(0), export).unwrap();
+        Self { poll, frontend, agent, _folder: folder }
+    }
+
+    fn connect(&mut self) -> UnixStream {
+        let (ours, mut client) = UnixStream::pair().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        self.frontend.welcome(GRANT.generation, mio::net::UnixStream::from_std(ours));
+        client.write_all(HANDSHAKE).unwrap();
+        self.turn(|| {});
+        client
+    }
+
+    fn turn(&mut self, in_a_stall: impl FnOnce()) {
+        let mut events = mio::Events::with_capacity(8);
+        self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| self.frontend.handle_ready(event));
+        in_a_stall();
+        self.frontend.receive(Time(0), &mut self.agent);
+    }
+
+    /// The lengths of the requests that the agent has been given, in order.
+    fn taken(&self) -> Vec<u32> {
+        let Requests { pending, last_id, .. } = &self.frontend.requests;
+        (1..=*last_id).map(|id| pending[&id].request.length).collect()
+    }
+}
+
+fn write(length: u32) -> Vec<u8> {
+    let header = b"\x25\x60\x95\x13\0\0\0\x01";
+    [header, &[0; 16][..], &length.to_be_bytes(), &vec![1; length as usize]].concat()
+}
+
+#[test]
+fn a_write_in_a_connection_that_closes_during_a_stall_is_never_taken_after_a_newer_one() {
+    for closed in [0, 1] {
+        let mut host = Host::new();
+        let clients = [host.connect(), host.connect()];
+        let (mut gone, mut next) = (&clients[closed], &clients[1 - closed]);
+        let (old, new) = (write(OLD_BYTES), write(NEW_BYTES));
+        // Each has something to be read when the wait ends.
+        for mut client in &clients {
+            client.write_all(&old[..4]).unwrap();
+        }
+        host.turn(|| {
+            gone.write_all(&old[4..]).unwrap();
+            gone.shutdown(Shutdown::Both).unwrap();
+            next.write_all(&new[4..]).unwrap();
+        });
+        host.turn(|| {});
+        assert_eq!(host.taken().last(), Some(&NEW_BYTES), "client {closed} closed");
+    }
+}
+
+#[test]
+fn two_connections_to_one_disk_are_both_served_though_one_has_finished_sending() {
+    let mut host = Host::new();
+    let (mut finished, mut other) = (host.connect(), host.connect());
+    finished.write_all(&write(OLD_BYTES)).unwrap();
+    finished.shutdown(Shutdown::Write).unwrap();
+    other.write_all(&write(NEW_BYTES)).unwrap();
+    host.turn(|| {});
+    assert_eq!(host.taken().len(), 2);
+}
