@@ -47,8 +47,9 @@ pub enum Change {
         index: Index,
         blocks: u32,
     },
-    /// Blocks from a patch. Their locations count from the start of the payload.
-    Repair {
+    /// Blocks from a patch, or survivors that go round again. Their locations count from the start
+    /// of the payload.
+    Blocks {
         owner: Owner,
         slots: Vec<(u8, Slot)>,
     },
@@ -114,7 +115,7 @@ impl Change {
                 written(entry).map(|(extent, blocks)| ((*volume, extent), blocks.into()))
             }
             Self::MoveEntry { owner, blocks, .. } => Some((*owner, (*blocks).into())),
-            Self::Repair { owner, slots } => {
+            Self::Blocks { owner, slots } => {
                 let blocks = slots.iter().filter_map(|(_, slot)| slot.pointer()).count();
                 (blocks > 0).then_some((*owner, blocks as u64))
             }
@@ -133,7 +134,7 @@ impl Change {
             | Self::Apply { volume }
             | Self::Trim { volume, .. }
             | Self::MoveEntry { owner: (volume, _), .. }
-            | Self::Repair { owner: (volume, _), .. }
+            | Self::Blocks { owner: (volume, _), .. }
             | Self::Swap { owner: (volume, _), .. }
             | Self::Gaps { owner: (volume, _), .. }
             | Self::Page { owner: (volume, _), .. }

@@ -42,7 +42,7 @@ impl Default for Config {
             segment_bytes: Geometry::SEGMENT_BYTES_MAX,
             commit_bytes_max: 4 * MIB,
             checkpoint_segments: 16,
-            ring_spare_segments: 10,
+            ring_spare_segments: 8,
             spread_percent: 200,
             slack_segments: 16,
             cached_pages: 16 * 1024,

@@ -295,7 +295,7 @@ impl<D: Disk> LogStore<D> {
         }
     }
 
-    fn finish_fetch(&mut self, Fetch { owner, task, blocks, .. }: Fetch) {
+    fn finish_fetch(&mut self, Fetch { owner, task, mut blocks, .. }: Fetch) {
         let damaged: Vec<_> = blocks.iter().filter_map(Block::damage).collect();
         let (volume, intact) = (owner.0, damaged.is_empty());
         let all_read = blocks.iter().all(|block| !block.is_unreadable);
@@ -313,7 +313,9 @@ impl<D: Disk> LogStore<D> {
                 if !all_read {
                     self.upkeep.cleaner.keep_victim();
                 }
-                self.upkeep.cold.add(owner, blocks.into_iter().filter(|b| b.data.is_some()));
+                blocks.retain(|block| block.data.is_some());
+                self.send_round_again(owner, &mut blocks);
+                self.upkeep.cold.add(owner, blocks);
                 self.swap_then(owner, damaged, Task::Finish(permit));
             }
             task => self.swap_then(owner, damaged, task),

@@ -12,7 +12,7 @@ use crate::layout::Owner;
 use crate::map::{Place, Slot};
 use crate::store::LogStore;
 
-/// The blocks in one [`Change::Repair`], so that it fits in a frame.
+/// The blocks in one [`Change::Blocks`], so that it fits in a frame.
 const REPAIR_BLOCKS_MAX: usize = 32;
 
 impl<D: Disk> LogStore<D> {
@@ -94,7 +94,7 @@ impl<D: Disk> LogStore<D> {
             (0..).zip(pointers).for_each(|(offset, pointer)| pointer.location = offset);
             let payload: Vec<_> = blocks.iter().filter_map(|block| block.data.clone()).collect();
             self.stats.repaired_blocks += payload.len() as u64;
-            self.record(Change::Repair { owner, slots }, payload);
+            self.record(Change::Blocks { owner, slots }, payload);
         }
 
         // This comes after the blocks in the journal, so no crash closes a gap without them.

@@ -9,7 +9,7 @@ use baton_proto::{ReplicaId, State, Time, VolumeId};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 
-use crate::change::Change;
+use crate::change::{Change, written};
 use crate::disk::{Completion, Disk, Operation};
 use crate::doubts::Doubts;
 use crate::io::{Io, Purpose};
@@ -51,6 +51,8 @@ pub struct Stats {
     pub pages_written: u64,
     /// By the cleaner.
     pub moved_blocks: u64,
+    /// Those of them that went back into the journal.
+    pub relapped_blocks: u64,
     pub scrubbed_blocks: u64,
     pub damaged_blocks: u64,
     pub damaged_pages: u64,
@@ -244,7 +246,17 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn apply(&mut self, volume: VolumeId) -> Outcome {
-        self.record(Change::Apply { volume }, None).expect("there is an entry to apply")
+        let next = self.tables.volume(volume).replica.unapplied.front();
+        let Logged { entry, .. } = next.expect("there is an entry to apply");
+        let (version, written, before) = (entry.stamp.index, written(entry), self.tables.size.data);
+        let outcome = self.record(Change::Apply { volume }, None).expect("it has an outcome");
+        if let (Outcome::Applied, Some((extent, blocks))) = (outcome, written) {
+            let added = (self.tables.size.data - before) as u32;
+            if added < blocks {
+                self.upkeep.heats.note_overwrite((volume, extent), version, blocks - added);
+            }
+        }
+        outcome
     }
 
     fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks) {

@@ -163,7 +163,7 @@ fn change_volume(
         Change::Swap { owner: (_, extent), slots } => {
             volume.put(extent, slots.into_iter(), cache, ledger);
         }
-        Change::Repair { owner: (_, extent), mut slots } => {
+        Change::Blocks { owner: (_, extent), mut slots } => {
             for pointer in slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut()) {
                 pointer.location += payload;
             }

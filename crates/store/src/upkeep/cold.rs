@@ -44,8 +44,8 @@ impl Cold {
         self.survivors.len()
     }
 
-    pub fn add(&mut self, owner: Owner, survivors: impl Iterator<Item = Block>) {
-        self.survivors.extend(survivors.map(|block| (owner, block)));
+    pub fn add(&mut self, owner: Owner, survivors: Vec<Block>) {
+        self.survivors.extend(survivors.into_iter().map(|block| (owner, block)));
     }
 }
 

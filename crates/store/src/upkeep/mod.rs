@@ -6,6 +6,7 @@
 mod checkpoint;
 mod cleaner;
 mod cold;
+mod heat;
 mod pool;
 mod primer;
 mod ring;
@@ -42,6 +43,7 @@ pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
     pub cleaner: cleaner::Cleaner,
     pub cold: cold::Cold,
+    pub heats: heat::Heats,
     pool: pool::Pool,
     pub primer: primer::Primer,
     ring: ring::Ring,
@@ -110,6 +112,7 @@ impl Upkeep {
             checkpointer: checkpoint::Checkpointer::new(blocks(recovery.replayed_bytes)),
             cleaner: Default::default(),
             cold: Default::default(),
+            heats: Default::default(),
             pool: Default::default(),
             primer: Default::default(),
             ring: Default::default(),
@@ -159,11 +162,12 @@ impl<D: Disk> LogStore<D> {
 
         self.measure_room(turn);
         self.size_ring(turn);
+        self.cool(turn);
         // The further the cleaner falls behind, the more of the device's queue it may take.
         let behind = if self.is_pressed() { u64::MAX } else { self.arrears() };
         self.io.background_reads_max = behind.clamp(READS_MIN, READS_MAX) as usize;
         self.tend_pool(turn);
-        self.prime();
+        self.prime(turn);
         // A disk that is stuck or failing must not have memory fill up behind it.
         if self.journal.backlog_blocks() < 16 * blocks(self.config.commit_bytes_max) {
             self.checkpoint(turn);

@@ -5,8 +5,11 @@
 //! filled the device's cache. So the bulk write pays for that lap in advance, while the store is
 //! growing and no one else is writing.
 
+use std::time::Duration;
+
 use baton_proto::limits::IO_BLOCKS_MAX;
 
+use super::Turn;
 use crate::change::Change;
 use crate::disk::{Buffer, Disk, Operation};
 use crate::io::Purpose;
@@ -17,6 +20,8 @@ use crate::store::LogStore;
 const PACE: u64 = 2;
 /// What may be saved up while a segment is being primed.
 const CREDIT_SEGMENTS_MAX: u64 = 4;
+/// A disk that is slower than this has no time to spare, even if only bulk writers wait for it.
+const FLUSH_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Primer {
@@ -33,11 +38,11 @@ impl Primer {
 }
 
 impl<D: Disk> LogStore<D> {
-    pub(super) fn prime(&mut self) {
+    pub(super) fn prime(&mut self, turn: Turn) {
         let blocks = self.segment_blocks();
         let this = &mut self.upkeep.primer;
         this.credit_blocks = this.credit_blocks.min(CREDIT_SEGMENTS_MAX * blocks);
-        if this.credit_blocks < blocks || this.is_writing || !self.wants_priming() {
+        if this.credit_blocks < blocks || this.is_writing || !self.wants_priming(turn) {
             return;
         }
         self.upkeep.primer.credit_blocks -= blocks;
@@ -49,10 +54,11 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// Each young segment may need a successor, but never at the cost of room.
-    fn wants_priming(&self) -> bool {
+    fn wants_priming(&self, turn: Turn) -> bool {
         let segments = &self.tables.segments;
         segments.ready() < self.ring_segments().min(segments.young.len() as u64)
             && segments.allocated() < self.goal().min(self.affordable())
+            && self.committer.flush_time(turn.now) < FLUSH_MAX
     }
 
     pub(crate) fn finish_priming(&mut self, segment: Segment, ok: bool) {

@@ -1,10 +1,10 @@
 //! Which segment the cleaner takes next.
 //!
 //! ```text
-//!          ┌───────────── recycled ─────────────┐
-//!          ▼                                    │
+//!   ┌──────── recycled, and hot survivors ──────┐
+//!   ▼                                           │
 //!  head ─▶ young ─▶ young ─▶ young ─▶ victim ───┘
-//!                                       │ survivors, or all of it where it lies
+//!                                       │ other survivors, or all of it where it lies
 //!                                       ▼
 //!                                      old ─▶ victim, once there are too many
 //! ```

@@ -6,6 +6,8 @@ use baton_core::store::Store;
 use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
 
 use crate::memory_disk::MemoryDisk;
 use crate::rig::{Rig, payload};
@@ -31,6 +33,7 @@ impl Growing {
             checkpoint_segments: 2,
             ring_spare_segments: 10,
             spread_percent: 1000,
+            slack_segments: 100,
             cached_pages: 1000,
             ..Config::tiny()
         };
@@ -128,6 +131,43 @@ fn priming_on_a_disk_that_fails_writes_loses_nothing() {
     volume.fill(40 * MIB);
     assert!(volume.primed() > 20);
     volume.restart_and_verify();
+}
+
+/// Overwrites 16 extents at random, which takes a little longer than a lap. Returns the new space
+/// that this takes once it has settled.
+fn overwrite_evenly(volume: &mut Growing) -> u64 {
+    let (mut random, mut before) = (Pcg64::seed_from_u64(1), 0);
+    let mut fills = vec![0; 512];
+    let run = |number: usize| Blocks { first: number as u32 * 8, count: 8 };
+    for fill in 1..=4000 {
+        let number = random.random_range(0..fills.len());
+        fills[number] = 100 * fill;
+        volume.commit(run(number), fills[number], QUICK);
+        if fill == 2000 {
+            before = volume.rig.store.allocated_bytes();
+        }
+    }
+    for (number, fill) in fills.into_iter().enumerate().filter(|(_, fill)| *fill > 0) {
+        assert_eq!(volume.rig.read(VOLUME, run(number)), Ok(payload(fill, 8)));
+    }
+    volume.rig.store.allocated_bytes() - before
+}
+
+#[test]
+fn survivors_of_hot_extents_die_in_the_ring() {
+    let new_bytes = overwrite_evenly(&mut Growing::on(MemoryDisk::new(1)));
+    assert!(new_bytes < 22 * MIB, "29 MiB outlast one lap, and {new_bytes} took new space");
+}
+
+#[test]
+fn a_block_that_outlives_its_hot_neighbours_stops_going_round() {
+    let mut volume = Growing::on(MemoryDisk::new(1));
+    let (hot, lasting) = (Blocks { first: 0, count: 16 }, Blocks { first: 16, count: 8 });
+    (0..2).for_each(|_| volume.commit(lasting, 7, QUICK));
+    (0..2500).for_each(|_| volume.commit(hot, 1, QUICK));
+    let relapped = volume.rig.store.stats().relapped_blocks;
+    assert!((8..=3 * 8).contains(&relapped), "{relapped} blocks, in twelve laps");
+    assert_eq!(volume.rig.lose_power().read(VOLUME, lasting), Ok(payload(7, 8)));
 }
 
 #[test]
