@@ -24,7 +24,8 @@ code was written.
 - [The cleaner](store-cleaner.md): what taking space back costs.
 - [Stocking room](stocking-room.md): where the time goes in a drain, and what was done about it.
 - [Young segments](young-segments.md): what the disk does under a long load, and a journal that goes round a ring.
-- [The write cache](the-write-cache.md): what brings a slow spell on, and why no cleaner avoids them.
+- [The write cache](the-write-cache.md): what brings a slow spell on, and why we thought that no cleaner avoids them.
+- [Priming](priming.md): how the drain stays out of those spells after all.
 - [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.

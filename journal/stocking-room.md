@@ -93,4 +93,4 @@ Each figure is one run. Zeros do help while the store grows: the first half minu
 them and 7 without. But the tail is made in the second half, when the cleaner runs and every byte
 counts, and there it was 11 ms against 9. With nothing written ahead a first fill writes half as much,
 too, and the store is simpler. So the zeros and the stock are gone (items 2 to 4 above stay); c92396c
-is the last commit that was measured with them.
+is the last commit that was measured with them. A much smaller stock has since [come back](priming.md).

@@ -3,7 +3,8 @@
 **Problem.** With [the ring](young-segments.md) the drain's write p99 was still seconds in two runs of
 three, and all of that came from the disk's slow spells. We had a vague model of those. This entry
 sharpens it, and asks whether any layout avoids them. All figures are single runs on the benchmark
-machine, unless they say simulated. The programs were throwaways.
+machine, unless they say simulated. The programs were throwaways. **Its conclusion was wrong:** see
+[priming.md](priming.md).
 
 ## What brings a spell on
 
