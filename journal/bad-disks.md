@@ -65,6 +65,11 @@ It also ran the swarm with trims told ahead to every follower, and with a move a
 was lost, but 5 seeds of 40,000 hung. In the three that were traced, a trim had emptied a store, which gave its stand-ins back
 just before its device was filled. Seed 8040504 hung likewise with nothing altered. A store now keeps them for 10 s.
 
+That was not enough. A store that had been empty for longer, and whose device was then filled to the last byte, could
+journal nothing, not even a vote or a trim. One seed in eight of a story hung so. A store now keeps one stand-in for as long as it
+has a replica. That costs 16 MiB for each shard, and a store with no replica still keeps none. With two, the story's disk was never
+`Exhausted`, which is the state that it is there to test, and one was enough.
+
 ## One disk full and a node lost
 
 Writes in the log may yet commit, so they can't be refused, and the full disk had no room for them. All that

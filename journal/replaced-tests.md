@@ -171,3 +171,17 @@ need not close the connection. The agent then rightly serves it. The test's step
 
 The test now shuts the socket down, which acts on every copy, and shows the agent the same hang-up. It still fails if the
 agent ignores that.
+
+A reader who wrote neither version found it **as strict**. The steps, the limits and the assertion are the same, and the
+agent sees the same hang-up from a socket that is shut down both ways as from one that is closed. With an agent that
+ignores hang-ups it failed in 10 runs of 10. Neither version covers a hang-up that comes
+[after the agent's wait](host-process.md#a-closed-connections-unread-requests-are-dropped), which now has a test of its own.
+
+## An empty store's last stand-in
+
+The story of a trim's edge on a disk with no room left 256 KiB free. It now leaves none, and
+[the store was fixed](bad-disks.md) to pass it.
+
+The fix makes `a_new_store_takes_next_to_no_space` untrue, though it still passed by looking too early. It now waits
+for the one stand-in, and allows the same 256 KiB beside it. So it is **looser by 16 MiB**, on purpose. The tests that an emptied
+store gives its space back are unchanged. No outsider has looked at this change yet.

@@ -429,9 +429,9 @@ fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
 
 #[test]
 fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block() {
-    let full = Ailments { free_bytes: Some(256 << 10), ..Ailments::default() };
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     tell(|world| {
-        // An empty store gives back its stand-ins, so it is left with less than its reserve.
+        // An empty store gives back all its stand-ins but one, so it is left with less than its reserve.
         rest(world)?;
         for volume in world.volumes() {
             world.request(Verb::Trim, volume, 0..3 * EXTENT_SECTORS);

@@ -25,6 +25,8 @@ use crate::layout::{Geometry, Segment, bytes};
 
 /// The part of a store's reserve that is allocated, and so is left when another fills the device.
 pub const STOCK_MAX: u64 = 8;
+/// Even replicas with no data must record votes, trims and changes of owner on a full device.
+pub const STOCK_MIN: u64 = 1;
 /// A segment moves when this many writes to it have failed in a row.
 const FAILURES_MAX: u32 = 3;
 /// The store never counts this far.

@@ -17,7 +17,7 @@ use super::{REST, Turn};
 use crate::disk::Disk;
 use crate::layout::{blocks, bytes};
 use crate::segments::Segments;
-use crate::stand_ins::STOCK_MAX;
+use crate::stand_ins::{STOCK_MAX, STOCK_MIN};
 use crate::store::LogStore;
 
 const RESERVE_SEGMENTS: u64 = 16;
@@ -91,12 +91,14 @@ impl<D: Disk> LogStore<D> {
         room.idle = now - room.appended.1 >= IDLE_AFTER;
     }
 
-    /// They make way in good time if the store nears its capacity. One with no data does without,
+    /// They make way in good time if the store nears its capacity. One with no data does with one,
     /// unless room is short.
     fn stand_ins_wanted(&self, now: Time) -> u64 {
         let allocated = self.tables.segments.allocated();
         let is_short = self.upkeep.room.device_segments < allocated + RESERVE_SEGMENTS;
-        let wanted = if now < self.upkeep.room.stocked_until || is_short { STOCK_MAX } else { 0 };
+        let least = if self.tables.volumes.is_empty() { 0 } else { STOCK_MIN };
+        let wanted =
+            if now < self.upkeep.room.stocked_until || is_short { STOCK_MAX } else { least };
         wanted.min(self.capacity().saturating_sub(allocated + STOCK_MAX / 2))
     }
 

@@ -59,13 +59,16 @@ fn a_removed_volume_gives_its_space_back_to_the_file_system() {
 }
 
 #[test]
-fn a_new_store_takes_next_to_no_space() {
+fn a_thousand_new_volumes_take_one_stand_in_and_next_to_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
     let disk = FileDisk::open(folder.path(), Delay::default()).unwrap();
     let mut rig = Rig::open(disk, Config::default()).unwrap();
     (0..1000).for_each(|volume| rig.create(VolumeId(volume)));
     rig.flush();
-    assert!(used_bytes(folder.path()) < 256 << 10);
+    let stand_in_bytes = Config::default().segment_bytes;
+    let rest =
+        rig.wait_for("a stand-in", |_| used_bytes(folder.path()).checked_sub(stand_in_bytes));
+    assert!(rest < 256 << 10);
 }
 
 #[test]
