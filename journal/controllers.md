@@ -49,3 +49,14 @@ each minute in case only another controller had lost it.
 count came from a report up to a second old, from before the node had any. The call now waits for a
 fresh report. Under a bulk creation, status called 130 volumes unavailable that were only being
 founded; a shard now reports a replica only if it is without a target at two reports in a row.
+
+## A replica that misses its volume's deletion
+
+A shard that stayed in touch with the steward, but not with the controller that deleted the volume, kept its replica
+until its next audit, up to 30 minutes later. Once it had noticed that the others were gone, it reported the
+volume as degraded or leaderless, which holds up balancing and `baton node undrain`.
+
+Auditing every troubled shard at once would list thousands of volumes just when a node has failed. A row for each
+unfinished deletion would miss a replica that the placement no longer names. So each second the steward looks up at
+most 32 of the volumes that the reports name, chosen at random, and removes those that have been deleted. An idle replica
+may notice nothing until a peer restarts, and several may be whole among themselves. Those report nothing, and only their space waits for an audit.

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
-use baton_api::{Attachment, Migration, MigrationState};
+use baton_api::{Attachment, Migration, MigrationState, Node, Page};
 use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
@@ -15,6 +15,7 @@ use crate::harness::{
     Api, Background, GIB, Load, PATIENCE, Ran, TestCluster, baton, fetch, temporary_folder,
     wait_until,
 };
+use crate::upkeep::reconfigure;
 
 pub struct Etcd {
     urls: Vec<String>,
@@ -176,4 +177,40 @@ fn with_every_controller_and_etcd_down_io_failover_and_a_begun_switch_go_on() {
     load.stop().assert_on(destination);
     Client::connect(destination).unwrap().write(0, &[1; 512]).unwrap();
     assert!(Client::connect(source).and_then(|mut disk| disk.write(0, &[2; 512])).is_err());
+}
+
+#[test]
+fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    let mut steward = None;
+    wait_until("there was a steward", || {
+        steward = cluster.with_role(Role::Control).position(|controller| {
+            fetch(&controller.url("/metrics")).is_some_and(|it| it.contains("_steward 1\n"))
+        });
+        steward.is_some()
+    });
+    let (steward, aloof) = (steward.unwrap(), (steward.unwrap() + 1) % 3);
+    reconfigure(&cluster, "n3", |config| {
+        let mut config: baton_node::Config = toml::from_str(&config).unwrap();
+        config.controllers.remove(aloof);
+        toml::to_string(&config).unwrap()
+    });
+    let all_hold = |replicas| {
+        let nodes = apis[steward].get("nodes").ok::<Page<Node>>().items;
+        nodes.iter().all(|node| node.up && node.replicas == replicas)
+    };
+
+    // The audit that a node gets when it returns might find the first, but not the second too.
+    for _ in 0..2 {
+        apis[steward].post("volumes", json!({ "name": "v", "size_bytes": GIB })).ok::<Value>();
+        wait_until("each node had a replica", || all_hold(1));
+        assert_eq!(apis[aloof].delete("volumes/v").status, 204);
+        // An idle replica notices nothing until its peers restart, as for maintenance.
+        for node in ["n1", "n2"] {
+            cluster.process(node).kill().unwrap();
+            cluster.revive(node);
+        }
+        wait_until("the replicas were gone", || all_hold(0));
+    }
 }

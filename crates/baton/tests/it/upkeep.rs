@@ -31,7 +31,7 @@ fn attach(cluster: &TestCluster, volume: &str) -> String {
     cluster.api.vm(volume, "h1", &[volume], GIB).exports[volume].clone()
 }
 
-fn reconfigure(cluster: &TestCluster, name: &str, edit: impl FnOnce(String) -> String) {
+pub fn reconfigure(cluster: &TestCluster, name: &str, edit: impl FnOnce(String) -> String) {
     let config = cluster.process(name).entry().argv.pop().unwrap();
     fs::write(&config, edit(fs::read_to_string(&config).unwrap())).unwrap();
     cluster.process(name).kill().unwrap();

@@ -299,7 +299,8 @@ impl Controller {
         self.erase(transaction, &volume).await
     }
 
-    /// A replica that this misses is found when the steward next lists its shard.
+    /// A replica that this misses is found once it reports trouble, or else when the steward next
+    /// lists its shard.
     async fn erase(&self, mut transaction: Transaction, volume: &Volume) -> Result<()> {
         let history = self.catalog.all::<Happening>(&format!("{}/", volume.id)).await?;
         history.iter().for_each(|happening| transaction.delete(happening));

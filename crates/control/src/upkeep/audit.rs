@@ -7,6 +7,7 @@ use baton_proto::admin::{Command, Done};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{HostId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
+use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::Row;
@@ -22,6 +23,8 @@ const SHARD_INTERVAL: Duration = Duration::from_secs(30 * 60);
 /// Or this often, while it has leftovers that can't go yet.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const SHARDS_PER_ROUND: usize = 8;
+/// Each costs a read of the catalog, and after a failure there are thousands.
+const TROUBLED_PER_ROUND: usize = 32;
 /// A host is reconciled when it connects, and then every this many rounds.
 const HOST_ROUNDS: u64 = 60;
 /// For this long, a repeat of a migration's calls gets the same answer.
@@ -44,6 +47,7 @@ impl Controller {
                 audited.clear();
             }
             self.audit_shards(&mut audited).await;
+            drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
             let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
@@ -89,6 +93,25 @@ impl Controller {
             }
         }
         Ok(is_clean)
+    }
+
+    /// A replica that missed its volume's deletion reports that the others are gone. Balancing and
+    /// the return of a node wait for such reports to end, so it can't wait for its shard's turn.
+    async fn audit_troubled_replicas(&self) {
+        let sightings = self.fleet.sightings();
+        let troubled = sightings.iter().flat_map(|(shard, sighting)| {
+            let report = &sighting.report;
+            report.degraded.first.iter().chain(&report.leaderless.first).map(|&id| (id, *shard))
+        });
+        let chosen = troubled.sample(&mut rand::rng(), TROUBLED_PER_ROUND);
+        let remove_if_deleted = async |(id, shard): (VolumeId, ShardId)| {
+            let row = self.catalog.get::<VolumeName>(&id.to_string()).await;
+            if matches!(row, Ok(Some(VolumeName { deleted: true, .. }))) {
+                tracing::info!(%shard, volume = %id, "removing a deleted volume's replica");
+                self.remove_replicas(id, DELETED, &[shard]).await;
+            }
+        };
+        join_all(chosen.into_iter().map(remove_if_deleted).collect::<Vec<_>>()).await;
     }
 
     /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
