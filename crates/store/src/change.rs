@@ -7,7 +7,7 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Location, Owner, Segment};
+use crate::layout::{ExtentKey, Location, Segment};
 use crate::map::{MapImage, Slot};
 use crate::segments::{ColdHead, SegmentRow, Summary};
 use crate::volume::Replica;
@@ -43,45 +43,45 @@ pub enum Change {
     },
     /// The payload is a new copy of an unapplied write's data.
     MoveEntry {
-        owner: Owner,
+        key: ExtentKey,
         index: Index,
         blocks: u32,
     },
     /// Blocks from a patch, or survivors that go round again. Their locations count from the start
     /// of the payload.
     Blocks {
-        owner: Owner,
+        key: ExtentKey,
         slots: Vec<(u8, Slot)>,
     },
     /// Blocks that were moved to the cold head, or found damaged.
     Swap {
-        owner: Owner,
+        key: ExtentKey,
         slots: Vec<(u8, Slot)>,
     },
     Gaps {
-        owner: Owner,
+        key: ExtentKey,
         gaps: Gaps,
     },
     /// The payload is the extent's whole map.
     Page {
-        owner: Owner,
+        key: ExtentKey,
         sum: u32,
         mapped: u16,
     },
     /// The extent's whole map is zeros of one version.
     Blank {
-        owner: Owner,
+        key: ExtentKey,
         version: Index,
     },
     /// It follows the [`Gaps`](Self::Gaps) that it causes.
     PageLost {
-        owner: Owner,
+        key: ExtentKey,
     },
-    /// The cold head is durable up to `end`, with blocks of these owners.
+    /// The cold head is durable up to `end`, with blocks of these extents.
     ColdWritten {
         end: Location,
         position: Position,
-        owners: Vec<Owner>,
+        keys: Vec<ExtentKey>,
     },
     ColdClosed(Summary),
     /// Nothing points into the segment any more.
@@ -109,17 +109,17 @@ pub enum Image {
 
 impl Change {
     /// Whose payload it has, and how many blocks.
-    pub fn payload(&self) -> Option<(Owner, u64)> {
+    pub fn payload(&self) -> Option<(ExtentKey, u64)> {
         match self {
             Self::Append { volume, entry, .. } => {
                 written(entry).map(|(extent, blocks)| ((*volume, extent), blocks.into()))
             }
-            Self::MoveEntry { owner, blocks, .. } => Some((*owner, (*blocks).into())),
-            Self::Blocks { owner, slots } => {
+            Self::MoveEntry { key, blocks, .. } => Some((*key, (*blocks).into())),
+            Self::Blocks { key, slots } => {
                 let blocks = slots.iter().filter_map(|(_, slot)| slot.pointer()).count();
-                (blocks > 0).then_some((*owner, blocks as u64))
+                (blocks > 0).then_some((*key, blocks as u64))
             }
-            Self::Page { owner, .. } => Some((*owner, 1)),
+            Self::Page { key, .. } => Some((*key, 1)),
             _ => None,
         }
     }
@@ -133,13 +133,13 @@ impl Change {
             | Self::Append { volume, .. }
             | Self::Apply { volume }
             | Self::Trim { volume, .. }
-            | Self::MoveEntry { owner: (volume, _), .. }
-            | Self::Blocks { owner: (volume, _), .. }
-            | Self::Swap { owner: (volume, _), .. }
-            | Self::Gaps { owner: (volume, _), .. }
-            | Self::Page { owner: (volume, _), .. }
-            | Self::Blank { owner: (volume, _), .. }
-            | Self::PageLost { owner: (volume, _) }
+            | Self::MoveEntry { key: (volume, _), .. }
+            | Self::Blocks { key: (volume, _), .. }
+            | Self::Swap { key: (volume, _), .. }
+            | Self::Gaps { key: (volume, _), .. }
+            | Self::Page { key: (volume, _), .. }
+            | Self::Blank { key: (volume, _), .. }
+            | Self::PageLost { key: (volume, _) }
             | Self::Image(Image::Replica(volume, _) | Image::Map(volume, _)) => Some(*volume),
             _ => None,
         }

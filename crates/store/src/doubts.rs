@@ -13,7 +13,7 @@ use baton_proto::{Extent, Time, VolumeId};
 
 use crate::disk::Disk;
 use crate::jobs::Block;
-use crate::layout::Owner;
+use crate::layout::ExtentKey;
 use crate::map::Slot;
 use crate::store::LogStore;
 
@@ -21,7 +21,7 @@ use crate::store::LogStore;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub struct Doubts(BTreeMap<Owner, Doubt>);
+pub struct Doubts(BTreeMap<ExtentKey, Doubt>);
 
 struct Doubt {
     since: Time,
@@ -34,69 +34,69 @@ impl Doubts {
         self.0.range((volume, from)..=(volume, Extent::MAX)).map(|((_, extent), _)| *extent)
     }
 
-    pub fn has_block(&self, owner: Owner, number: u8) -> bool {
-        self.0.get(&owner).is_some_and(|doubt| doubt.blocks.contains_key(&number))
+    pub fn has_block(&self, key: ExtentKey, number: u8) -> bool {
+        self.0.get(&key).is_some_and(|doubt| doubt.blocks.contains_key(&number))
     }
 
-    pub fn is_fresh(&self, owner: Owner, now: Time) -> bool {
-        self.0.get(&owner).is_some_and(|doubt| now - doubt.since < PATIENCE)
+    pub fn is_fresh(&self, key: ExtentKey, now: Time) -> bool {
+        self.0.get(&key).is_some_and(|doubt| now - doubt.since < PATIENCE)
     }
 
     pub fn forget(&mut self, volume: VolumeId) {
-        self.0.retain(|owner, _| owner.0 != volume);
+        self.0.retain(|key, _| key.0 != volume);
     }
 
-    fn entry(&mut self, owner: Owner, since: Time) -> &mut Doubt {
-        self.0.entry(owner).or_insert(Doubt { since, page: false, blocks: BTreeMap::new() })
+    fn entry(&mut self, key: ExtentKey, since: Time) -> &mut Doubt {
+        self.0.entry(key).or_insert(Doubt { since, page: false, blocks: BTreeMap::new() })
     }
 
-    fn drop_if_empty(&mut self, owner: Owner) {
-        if self.0.get(&owner).is_some_and(|doubt| !doubt.page && doubt.blocks.is_empty()) {
-            self.0.remove(&owner);
+    fn drop_if_empty(&mut self, key: ExtentKey) {
+        if self.0.get(&key).is_some_and(|doubt| !doubt.page && doubt.blocks.is_empty()) {
+            self.0.remove(&key);
         }
     }
 }
 
 impl<D: Disk> LogStore<D> {
-    pub(crate) fn doubt_page(&mut self, owner: Owner) {
-        let doubt = self.doubts.entry(owner, self.upkeep.uptime());
+    pub(crate) fn doubt_page(&mut self, key: ExtentKey) {
+        let doubt = self.doubts.entry(key, self.upkeep.uptime());
         if !std::mem::replace(&mut doubt.page, true) {
-            self.report_unreadable(owner.0);
+            self.report_unreadable(key.0);
         }
     }
 
     /// Takes note of which of these blocks could be read.
-    pub(crate) fn doubt_blocks(&mut self, owner: Owner, blocks: &[Block]) {
-        if let Some(doubt) = self.doubts.0.get_mut(&owner) {
+    pub(crate) fn doubt_blocks(&mut self, key: ExtentKey, blocks: &[Block]) {
+        if let Some(doubt) = self.doubts.0.get_mut(&key) {
             for block in blocks.iter().filter(|block| block.data.is_some()) {
                 doubt.blocks.remove(&block.number);
             }
         }
         for block in blocks.iter().filter(|block| block.is_unreadable) {
-            if self.state(owner.0).is_some() {
-                let doubt = self.doubts.entry(owner, self.upkeep.uptime());
+            if self.state(key.0).is_some() {
+                let doubt = self.doubts.entry(key, self.upkeep.uptime());
                 if doubt.blocks.insert(block.number, block.slot).is_none() {
-                    self.report_unreadable(owner.0);
+                    self.report_unreadable(key.0);
                 }
             }
         }
-        self.doubts.drop_if_empty(owner);
+        self.doubts.drop_if_empty(key);
     }
 
     /// The extent's page is loaded. Only those blocks stay in doubt that it still points to.
-    pub(crate) fn review_doubts(&mut self, owner: Owner) {
-        if let Some(mut doubt) = self.doubts.0.remove(&owner) {
-            let view = self.loaded(owner);
+    pub(crate) fn review_doubts(&mut self, key: ExtentKey) {
+        if let Some(mut doubt) = self.doubts.0.remove(&key) {
+            let view = self.loaded(key);
             doubt.page = false;
             doubt.blocks.retain(|number, slot| view.slot(*number) == *slot);
-            self.doubts.0.insert(owner, doubt);
-            self.doubts.drop_if_empty(owner);
+            self.doubts.0.insert(key, doubt);
+            self.doubts.drop_if_empty(key);
         }
     }
 
     /// What the extent lacks, and what it would lack without the copies in doubt.
-    pub(crate) fn want(&self, owner @ (id, extent): Owner) -> Want {
-        let (volume, doubt) = (self.tables.volume(id), self.doubts.0.get(&owner));
+    pub(crate) fn want(&self, key @ (id, extent): ExtentKey) -> Want {
+        let (volume, doubt) = (self.tables.volume(id), self.doubts.0.get(&key));
         let flaws = &volume.replica.flaws;
         let gaps = match doubt {
             Some(Doubt { page: true, .. }) => volume.gaps_without_page(extent),

@@ -17,7 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::change::Change;
 use crate::disk::Disk;
 use crate::io::{Purpose, Urgency};
-use crate::layout::{Location, Owner, Pointer};
+use crate::layout::{ExtentKey, Location, Pointer};
 use crate::map::{Page, Place, Slot};
 use crate::store::LogStore;
 use crate::volume::within;
@@ -40,7 +40,7 @@ pub struct Jobs {
 }
 
 pub struct Job {
-    owner: Owner,
+    key: ExtentKey,
     task: Task,
     /// To be made before the task.
     swaps: Vec<Swap>,
@@ -119,43 +119,43 @@ impl Block {
 }
 
 struct Fetch {
-    owner: Owner,
+    key: ExtentKey,
     task: Task,
     blocks: Vec<Block>,
     reads: usize,
 }
 
 impl<D: Disk> LogStore<D> {
-    pub(crate) fn start(&mut self, owner: Owner, task: Task) {
-        self.swap_then(owner, Vec::new(), task);
+    pub(crate) fn start(&mut self, key: ExtentKey, task: Task) {
+        self.swap_then(key, Vec::new(), task);
     }
 
-    pub(crate) fn swap_then(&mut self, owner: Owner, swaps: Vec<Swap>, task: Task) {
-        self.resume(Job { owner, task, swaps });
+    pub(crate) fn swap_then(&mut self, key: ExtentKey, swaps: Vec<Swap>, task: Task) {
+        self.resume(Job { key, task, swaps });
     }
 
     fn resume(&mut self, job: Job) {
-        if !self.tables.volumes.contains_key(&job.owner.0) {
+        if !self.tables.volumes.contains_key(&job.key.0) {
             return;
         }
-        if let Some(pointer) = self.tables.page_of(job.owner)
+        if let Some(pointer) = self.tables.page_of(job.key)
             && self.tables.cache.get(&pointer).is_none()
         {
             return self.load_page(pointer, job);
         }
-        let Job { owner, task, swaps } = job;
-        self.swap(owner, swaps);
-        self.review_doubts(owner);
+        let Job { key, task, swaps } = job;
+        self.swap(key, swaps);
+        self.review_doubts(key);
         match task {
-            Task::Read(ticket, blocks) => self.start_read(owner, ticket, blocks),
+            Task::Read(ticket, blocks) => self.start_read(key, ticket, blocks),
             Task::Gather(ticket, want) | Task::Gathering(ticket, Patch { want, .. }) => {
-                self.start_gather(owner, ticket, want);
+                self.start_gather(key, ticket, want);
             }
-            Task::Merge(ticket, patch) => self.finish_merge(owner, ticket, patch),
-            Task::Fold(_permit) if self.tables.is_dirty(owner) => self.fold(owner),
-            Task::Evacuate(permit, from) => self.evacuate(owner, permit, from),
-            Task::Count(_permit) => self.count(owner),
-            Task::Check(permit, from) => self.check(owner, permit, from),
+            Task::Merge(ticket, patch) => self.finish_merge(key, ticket, patch),
+            Task::Fold(_permit) if self.tables.is_dirty(key) => self.fold(key),
+            Task::Evacuate(permit, from) => self.evacuate(key, permit, from),
+            Task::Count(_permit) => self.count(key),
+            Task::Check(permit, from) => self.check(key, permit, from),
             Task::Fold(_permit) | Task::Finish(_permit) => {}
         }
     }
@@ -182,23 +182,23 @@ impl<D: Disk> LogStore<D> {
             return self.read_page(pointer);
         }
         let jobs = self.jobs.waiting.remove(&pointer).expect("a page is read for a job");
-        let owner = jobs[0].owner;
-        if self.tables.page_of(owner) == Some(pointer) {
+        let key = jobs[0].key;
+        if self.tables.page_of(key) == Some(pointer) {
             match data {
                 // Copied, because a read's buffer is twice the size.
                 Some(data) if !is_wrong => {
-                    self.tables.admit(owner, pointer, Page(data.to_vec().into()));
+                    self.tables.admit(key, pointer, Page(data.to_vec().into()));
                 }
                 Some(_) => {
                     self.stats.damaged_pages += 1;
-                    self.lose_page(owner);
-                    self.events.push_back(StoreEvent::Damaged { volume: owner.0 });
+                    self.lose_page(key);
+                    self.events.push_back(StoreEvent::Damaged { volume: key.0 });
                 }
                 None if jobs.iter().any(|job| self.brings_all_of_page(job)) => {
-                    self.lose_page(owner);
+                    self.lose_page(key);
                 }
                 None => {
-                    self.doubt_page(owner);
+                    self.doubt_page(key);
                     return jobs.into_iter().for_each(|job| self.end_without_page(job));
                 }
             }
@@ -206,31 +206,31 @@ impl<D: Disk> LogStore<D> {
         jobs.into_iter().for_each(|job| self.resume(job));
     }
 
-    fn lose_page(&mut self, owner: Owner) {
-        let gaps = self.tables.volume(owner.0).gaps_without_page(owner.1);
-        self.record(Change::Gaps { owner, gaps }, None);
-        self.record(Change::PageLost { owner }, None);
+    fn lose_page(&mut self, key: ExtentKey) {
+        let gaps = self.tables.volume(key.0).gaps_without_page(key.1);
+        self.record(Change::Gaps { key, gaps }, None);
+        self.record(Change::PageLost { key }, None);
     }
 
     fn brings_all_of_page(&self, job: &Job) -> bool {
-        matches!(&job.task, Task::Merge(_, patch) if self.replaces_page(job.owner, patch))
+        matches!(&job.task, Task::Merge(_, patch) if self.replaces_page(job.key, patch))
     }
 
-    fn end_without_page(&mut self, Job { owner: owner @ (volume, _), task, .. }: Job) {
+    fn end_without_page(&mut self, Job { key: key @ (volume, _), task, .. }: Job) {
         match task {
             Task::Read(ticket, _) => self.refuse_read(ticket, volume),
             Task::Gather(ticket, want) | Task::Gathering(ticket, Patch { want, .. }) => {
-                self.gather_nothing(owner, ticket, want);
+                self.gather_nothing(key, ticket, want);
             }
             Task::Merge(ticket, _) => self.events.push_back(StoreEvent::Merged { ticket, volume }),
             Task::Evacuate(..) | Task::Finish(_) => self.upkeep.cleaner.keep_victim(),
-            Task::Count(_) => self.count(owner),
+            Task::Count(_) => self.count(key),
             Task::Fold(_) | Task::Check(..) => {}
         }
     }
 
     /// Reads and checks the blocks' data, and then goes on with the task.
-    pub(crate) fn fetch(&mut self, owner: Owner, task: Task, mut blocks: Vec<Block>) {
+    pub(crate) fn fetch(&mut self, key: ExtentKey, task: Task, mut blocks: Vec<Block>) {
         let mut runs = Vec::<(usize, Location, usize)>::new();
         for (at, block) in blocks.iter_mut().enumerate() {
             let Some(Pointer { location, .. }) = block.slot.pointer() else { continue };
@@ -255,7 +255,7 @@ impl<D: Disk> LogStore<D> {
             }
         }
         let urgency = task.urgency();
-        let fetch = Fetch { owner, task, blocks, reads: runs.len() };
+        let fetch = Fetch { key, task, blocks, reads: runs.len() };
         if runs.is_empty() {
             return self.finish_fetch(fetch);
         }
@@ -295,11 +295,11 @@ impl<D: Disk> LogStore<D> {
         }
     }
 
-    fn finish_fetch(&mut self, Fetch { owner, task, mut blocks, .. }: Fetch) {
+    fn finish_fetch(&mut self, Fetch { key, task, mut blocks, .. }: Fetch) {
         let damaged: Vec<_> = blocks.iter().filter_map(Block::damage).collect();
-        let (volume, intact) = (owner.0, damaged.is_empty());
+        let (volume, intact) = (key.0, damaged.is_empty());
         let all_read = blocks.iter().all(|block| !block.is_unreadable);
-        self.doubt_blocks(owner, &blocks);
+        self.doubt_blocks(key, &blocks);
         match task {
             Task::Read(ticket, _) if intact && !all_read => self.refuse_read(ticket, volume),
             Task::Read(ticket, _) if intact => {
@@ -307,30 +307,30 @@ impl<D: Disk> LogStore<D> {
                 self.events.push_back(StoreEvent::Read { ticket, volume, result });
             }
             Task::Gathering(ticket, patch) if intact => {
-                self.finish_gather(owner, ticket, patch, blocks);
+                self.finish_gather(key, ticket, patch, blocks);
             }
             Task::Evacuate(permit, _) => {
                 if !all_read {
                     self.upkeep.cleaner.keep_victim();
                 }
                 blocks.retain(|block| block.data.is_some());
-                self.send_round_again(owner, &mut blocks);
-                self.upkeep.cold.add(owner, blocks);
-                self.swap_then(owner, damaged, Task::Finish(permit));
+                self.send_round_again(key, &mut blocks);
+                self.upkeep.cold.add(key, blocks);
+                self.swap_then(key, damaged, Task::Finish(permit));
             }
-            task => self.swap_then(owner, damaged, task),
+            task => self.swap_then(key, damaged, task),
         }
     }
 
-    fn start_read(&mut self, owner @ (volume, extent): Owner, ticket: Ticket, range: Blocks) {
-        let view = self.loaded(owner);
+    fn start_read(&mut self, key @ (volume, extent): ExtentKey, ticket: Ticket, range: Blocks) {
+        let view = self.loaded(key);
         let slots = within(range, extent).map(|number| (number, view.slot(number)));
         let blocks: Vec<_> = slots.map(Block::new).collect();
         let gaps = self.tables.volume(volume).replica.flaws.gaps(extent);
         let past_gaps = gaps.last().map_or(0, |gap| gap.end);
         let sound = |slot: Slot| slot.place != Place::Damaged && slot.version >= past_gaps;
         if blocks.iter().all(|block| sound(block.slot)) {
-            self.fetch(owner, Task::Read(ticket, range), blocks);
+            self.fetch(key, Task::Read(ticket, range), blocks);
         } else {
             self.refuse_read(ticket, volume);
         }
@@ -340,17 +340,17 @@ impl<D: Disk> LogStore<D> {
         self.events.push_back(StoreEvent::Read { ticket, volume, result: Err(Flawed) });
     }
 
-    fn swap(&mut self, owner: Owner, swaps: Vec<Swap>) {
-        let view = self.loaded(owner);
+    fn swap(&mut self, key: ExtentKey, swaps: Vec<Swap>) {
+        let view = self.loaded(key);
         let current = swaps.into_iter().filter(|swap| view.slot(swap.number) == swap.old);
         let slots: Vec<_> = current.map(|s| (s.number, Slot { place: s.new, ..s.old })).collect();
         let damaged = slots.iter().filter(|(_, slot)| slot.place == Place::Damaged).count();
         if damaged > 0 {
             self.stats.damaged_blocks += damaged as u64;
-            self.events.push_back(StoreEvent::Damaged { volume: owner.0 });
+            self.events.push_back(StoreEvent::Damaged { volume: key.0 });
         }
         if !slots.is_empty() {
-            self.record(Change::Swap { owner, slots }, None);
+            self.record(Change::Swap { key, slots }, None);
         }
     }
 }

@@ -13,7 +13,7 @@ pub type Location = u64;
 pub type Segment = u32;
 
 /// The extent on whose behalf a block was written.
-pub type Owner = (VolumeId, Extent);
+pub type ExtentKey = (VolumeId, Extent);
 
 pub const fn bytes(blocks: u64) -> u64 {
     blocks * BLOCK_BYTES as u64

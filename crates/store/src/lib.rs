@@ -18,7 +18,7 @@
 //! | Word | Meaning |
 //! | --- | --- |
 //! | commit | One durable write to the journal, of all the frames that have gathered since the last. |
-//! | owner | The volume and extent that a block belongs to. It has nothing to do with hosts. |
+//! | key | The volume and extent that a block belongs to. |
 //! | slot, page | Where one of a volume's blocks is, and its version; and all the slots of one extent. |
 //! | delta | A slot that has changed since its page was written. A checkpoint folds these into pages. |
 //! | victim | The segment that the cleaner is emptying, so that it can be used again. |

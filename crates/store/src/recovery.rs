@@ -145,7 +145,7 @@ impl Replay {
         Self {
             checkpoint,
             tables: Tables::new(superblock.geometry, config.cached_pages),
-            head: Head { segment, first, end, owners: Vec::new() },
+            head: Head { segment, first, end, keys: Vec::new() },
             last: Position(first.0.saturating_sub(1)),
             last_change: Position(0),
             closed: Vec::new(),
@@ -191,7 +191,7 @@ impl Replay {
                 self.closed.push((self.head.segment, status));
                 let (segment, first) = (header.next, Position(self.last.0 + 1));
                 let end = self.tables.segments.geometry.start(segment);
-                self.head = Head { segment, first, end, owners: Vec::new() };
+                self.head = Head { segment, first, end, keys: Vec::new() };
             }
         }
         Ok(())
@@ -202,8 +202,8 @@ impl Replay {
         while !changes.is_empty() {
             let (change, rest) = postcard::take_from_bytes::<Change>(changes)
                 .map_err(|_| OpenError::Damaged("journal"))?;
-            let (owner, blocks) = change.payload().unzip();
-            self.head.owners.extend(owner);
+            let (key, blocks) = change.payload().unzip();
+            self.head.keys.extend(key);
             self.tables.make(change, payload);
             (changes, payload) = (rest, payload + blocks.unwrap_or(0));
         }

@@ -8,7 +8,7 @@ use crate::change::Change;
 use crate::disk::Disk;
 use crate::flaws::difference;
 use crate::jobs::{Block, Task};
-use crate::layout::Owner;
+use crate::layout::ExtentKey;
 use crate::map::{Place, Slot};
 use crate::store::LogStore;
 
@@ -16,7 +16,7 @@ use crate::store::LogStore;
 const REPAIR_BLOCKS_MAX: usize = 32;
 
 impl<D: Disk> LogStore<D> {
-    pub(crate) fn start_gather(&mut self, owner: Owner, ticket: Ticket, want: Want) {
+    pub(crate) fn start_gather(&mut self, key: ExtentKey, ticket: Ticket, want: Want) {
         // A block that was written in a gap and again since has only its later version left. The
         // receiver may not have come that far, and must not take its own older one for current.
         let past_gaps = want.gaps.last().map_or(Index::MAX, |gap| gap.end);
@@ -25,16 +25,16 @@ impl<D: Disk> LogStore<D> {
                 || want.gaps.iter().any(|gap| gap.contains(&slot.version))
                 || want.damaged.contains(number)
         };
-        let blocks = self.loaded(owner).slots().filter(wanted).map(Block::new).collect();
-        let replica = &self.tables.volume(owner.0).replica;
-        let (applied, gaps) = (replica.applied(), replica.flaws.gaps(owner.1));
+        let blocks = self.loaded(key).slots().filter(wanted).map(Block::new).collect();
+        let replica = &self.tables.volume(key.0).replica;
+        let (applied, gaps) = (replica.applied(), replica.flaws.gaps(key.1));
         let patch = Patch { want, applied, gaps, blocks: Vec::new() };
-        self.fetch(owner, Task::Gathering(ticket, patch), blocks);
+        self.fetch(key, Task::Gathering(ticket, patch), blocks);
     }
 
     pub(crate) fn finish_gather(
         &mut self,
-        (volume, extent): Owner,
+        (volume, extent): ExtentKey,
         ticket: Ticket,
         mut patch: Patch,
         mut blocks: Vec<Block>,
@@ -48,7 +48,12 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// Answers for an extent whose page can't be read.
-    pub(crate) fn gather_nothing(&mut self, (volume, extent): Owner, ticket: Ticket, want: Want) {
+    pub(crate) fn gather_nothing(
+        &mut self,
+        (volume, extent): ExtentKey,
+        ticket: Ticket,
+        want: Want,
+    ) {
         let applied = match self.may_yet_read(volume, extent) {
             true => 0,
             false => self.tables.volume(volume).replica.applied(),
@@ -59,7 +64,7 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// Whether merging the patch would bring back all that is lost with the extent's page.
-    pub(crate) fn replaces_page(&self, (id, extent): Owner, patch: &Patch) -> bool {
+    pub(crate) fn replaces_page(&self, (id, extent): ExtentKey, patch: &Patch) -> bool {
         let volume = self.tables.volume(id);
         let is_no_worse = |block: &PatchBlock| {
             block.content != Content::Damaged
@@ -71,21 +76,21 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// A full disk takes nothing from the patch, and so its extent stays flawed.
-    pub(crate) fn finish_merge(&mut self, owner: Owner, ticket: Ticket, patch: Patch) {
+    pub(crate) fn finish_merge(&mut self, key: ExtentKey, ticket: Ticket, patch: Patch) {
         if self.space() != Space::Exhausted {
-            self.take_patch(owner, patch);
-            self.review_doubts(owner);
+            self.take_patch(key, patch);
+            self.review_doubts(key);
         }
-        self.events.push_back(StoreEvent::Merged { ticket, volume: owner.0 });
+        self.events.push_back(StoreEvent::Merged { ticket, volume: key.0 });
     }
 
-    fn take_patch(&mut self, owner: Owner, patch: Patch) {
-        let (view, spoken_for) = (self.loaded(owner), spoken_for(&patch));
+    fn take_patch(&mut self, key: ExtentKey, patch: Patch) {
+        let (view, spoken_for) = (self.loaded(key), spoken_for(&patch));
         let rank = |slot: Slot, is_doubted: bool| {
             (slot.version, slot.place != Place::Damaged, !is_doubted)
         };
         let better = |&Block { number, slot, .. }: &Block| {
-            rank(slot, false) > rank(view.slot(number), self.doubts.has_block(owner, number))
+            rank(slot, false) > rank(view.slot(number), self.doubts.has_block(key, number))
         };
         let blocks: Vec<_> = patch.blocks.into_iter().map(from_patch).filter(better).collect();
         for blocks in blocks.chunks(REPAIR_BLOCKS_MAX) {
@@ -94,14 +99,14 @@ impl<D: Disk> LogStore<D> {
             (0..).zip(pointers).for_each(|(offset, pointer)| pointer.location = offset);
             let payload: Vec<_> = blocks.iter().filter_map(|block| block.data.clone()).collect();
             self.stats.repaired_blocks += payload.len() as u64;
-            self.record(Change::Blocks { owner, slots }, payload);
+            self.record(Change::Blocks { key, slots }, payload);
         }
 
         // This comes after the blocks in the journal, so no crash closes a gap without them.
-        let before = self.tables.volume(owner.0).replica.flaws.gaps(owner.1);
+        let before = self.tables.volume(key.0).replica.flaws.gaps(key.1);
         let gaps = difference(before.clone(), &spoken_for);
         if gaps != before {
-            self.record(Change::Gaps { owner, gaps }, None);
+            self.record(Change::Gaps { key, gaps }, None);
         }
     }
 }

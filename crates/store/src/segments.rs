@@ -11,10 +11,10 @@ use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Extent, Position, VolumeId, checksum};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Geometry, Location, Owner, Pointer, Segment};
+use crate::layout::{ExtentKey, Geometry, Location, Pointer, Segment};
 
-/// The most that an owner takes in a summary.
-const OWNER_BYTES_MAX: usize = 15;
+/// The most that a key takes in a summary.
+const KEY_BYTES_MAX: usize = 15;
 
 pub struct Segments {
     pub geometry: Geometry,
@@ -32,7 +32,7 @@ pub struct Segments {
     /// Blocks that are dead, but still counted.
     pub drift: u64,
     /// The recount has passed every extent before this one.
-    pub recounted: Owner,
+    pub recounted: ExtentKey,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub enum Status {
     Used { first: Position, summary: Option<Summary> },
 }
 
-/// A list of every [`Owner`] that has had a block in the segment.
+/// A list of every [`ExtentKey`] that has had a block in the segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Summary {
     pub pointer: Pointer,
@@ -72,7 +72,7 @@ pub struct ColdHead {
     first: Position,
     /// Its first unused block.
     pub end: Location,
-    pub owners: Vec<Owner>,
+    pub keys: Vec<ExtentKey>,
 }
 
 /// The counts, as one volume changes them.
@@ -98,22 +98,22 @@ impl SegmentRow {
 }
 
 impl Summary {
-    pub fn blocks_max(owners: usize) -> u64 {
-        ((owners + 1) * OWNER_BYTES_MAX).div_ceil(BLOCK_BYTES) as u64
+    pub fn blocks_max(keys: usize) -> u64 {
+        ((keys + 1) * KEY_BYTES_MAX).div_ceil(BLOCK_BYTES) as u64
     }
 
     /// With the blocks to write at `location`.
-    pub fn of(mut owners: Vec<Owner>, location: Location) -> (Self, Vec<u8>) {
-        owners.sort_unstable();
-        owners.dedup();
-        let mut list = postcard::to_stdvec(&owners).expect("every owner can be encoded");
+    pub fn of(mut keys: Vec<ExtentKey>, location: Location) -> (Self, Vec<u8>) {
+        keys.sort_unstable();
+        keys.dedup();
+        let mut list = postcard::to_stdvec(&keys).expect("every key can be encoded");
         let blocks = list.len().div_ceil(BLOCK_BYTES);
         list.resize(blocks * BLOCK_BYTES, 0);
         (Self { pointer: Pointer { location, sum: checksum(&list) }, blocks: blocks as u32 }, list)
     }
 
     /// `None` if what was read is damaged.
-    pub fn owners(self, list: &[u8]) -> Option<Vec<Owner>> {
+    pub fn keys(self, list: &[u8]) -> Option<Vec<ExtentKey>> {
         postcard::from_bytes(Some(list).filter(|list| checksum(list) == self.pointer.sum)?).ok()
     }
 }
@@ -207,10 +207,10 @@ impl Segments {
         self.young.push_back(segment);
     }
 
-    pub fn extend_cold(&mut self, end: Location, position: Position, owners: Vec<Owner>) {
-        let head = self.cold.get_or_insert(ColdHead { first: position, end, owners: Vec::new() });
+    pub fn extend_cold(&mut self, end: Location, position: Position, keys: Vec<ExtentKey>) {
+        let head = self.cold.get_or_insert(ColdHead { first: position, end, keys: Vec::new() });
         head.end = end;
-        head.owners.extend(owners);
+        head.keys.extend(keys);
         let status = Status::Used { first: head.first, summary: None };
         self.set(self.geometry.segment(end), status);
     }
@@ -241,11 +241,11 @@ impl Segments {
     }
 
     pub fn start_recount(&mut self) {
-        (self.drift, self.recounted) = (0, Owner::default());
+        (self.drift, self.recounted) = (0, ExtentKey::default());
         self.rows.iter_mut().for_each(|row| row.recount = 0);
     }
 
-    pub fn recount(&mut self, (volume, extent): Owner, live: impl Iterator<Item = Location>) {
+    pub fn recount(&mut self, (volume, extent): ExtentKey, live: impl Iterator<Item = Location>) {
         for location in live {
             self.row_at(location).recount += 1;
         }
@@ -253,7 +253,7 @@ impl Segments {
     }
 
     pub fn finish_recount(&mut self) {
-        self.recounted = Owner::default();
+        self.recounted = ExtentKey::default();
         self.rows.iter_mut().for_each(|row| row.live = row.recount);
     }
 

@@ -15,7 +15,7 @@ use crate::doubts::Doubts;
 use crate::io::{Io, Purpose};
 use crate::jobs::{Jobs, Task};
 use crate::journal::{Committer, Journal};
-use crate::layout::{Owner, Superblock, blocks, bytes};
+use crate::layout::{ExtentKey, Superblock, blocks, bytes};
 use crate::map::View;
 use crate::recovery::{Recovered, recover};
 use crate::stand_ins::StandIns;
@@ -124,8 +124,8 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// The map of an extent whose job is running.
-    pub(crate) fn loaded(&self, owner: Owner) -> View<'_> {
-        self.tables.view(owner).expect("a job runs only once its page is loaded")
+    pub(crate) fn loaded(&self, key: ExtentKey) -> View<'_> {
+        self.tables.view(key).expect("a job runs only once its page is loaded")
     }
 
     fn finish(&mut self, purpose: Purpose, done: Completion, now: Time) {

@@ -7,7 +7,7 @@ use baton_proto::{Extent, Outcome, ReplicaId, VolumeId};
 use rustc_hash::FxBuildHasher;
 
 use crate::change::{Change, Image};
-use crate::layout::{Geometry, Location, Owner, Pointer};
+use crate::layout::{ExtentKey, Geometry, Location, Pointer};
 use crate::map::{Base, Cache, Map, Page, Size, View};
 use crate::segments::{Ledger, Segments, Status};
 use crate::volume::{Logged, Volume};
@@ -46,8 +46,8 @@ impl Tables {
             Change::Discarded(segment) => {
                 self.segments.set(segment, Status::Free { written: false });
             }
-            Change::ColdWritten { end, position, owners } => {
-                self.segments.extend_cold(end, position, owners);
+            Change::ColdWritten { end, position, keys } => {
+                self.segments.extend_cold(end, position, keys);
             }
             Change::ColdClosed(summary) => self.segments.close_cold(summary),
             Change::Image(Image::Cold(head)) => self.segments.cold = head,
@@ -82,7 +82,7 @@ impl Tables {
     }
 
     /// Takes in a page that was read for this extent.
-    pub fn admit(&mut self, (volume, extent): Owner, pointer: Pointer, page: Page) {
+    pub fn admit(&mut self, (volume, extent): ExtentKey, pointer: Pointer, page: Page) {
         self.edit(volume, |volume, _, ledger| {
             volume.map.settle(extent, &page, &mut ledger.account(extent));
         });
@@ -93,15 +93,15 @@ impl Tables {
         self.volumes.get(&id).unwrap_or_else(|| panic!("the store has no {id}"))
     }
 
-    pub fn view(&self, (volume, extent): Owner) -> Result<View<'_>, Pointer> {
+    pub fn view(&self, (volume, extent): ExtentKey) -> Result<View<'_>, Pointer> {
         self.volume(volume).map.view(extent, &self.cache)
     }
 
-    pub fn is_dirty(&self, (volume, extent): Owner) -> bool {
+    pub fn is_dirty(&self, (volume, extent): ExtentKey) -> bool {
         self.volume(volume).map.dirty(extent).next() == Some(extent)
     }
 
-    pub fn page_of(&self, (volume, extent): Owner) -> Option<Pointer> {
+    pub fn page_of(&self, (volume, extent): ExtentKey) -> Option<Pointer> {
         match self.volumes.get(&volume)?.map.row(extent).base {
             Base::Page(pointer) => Some(pointer),
             Base::Blank(_) => None,
@@ -111,9 +111,9 @@ impl Tables {
     /// The first extent at or after `from` that `first` finds in a map.
     pub fn next_extent(
         &self,
-        from: Owner,
+        from: ExtentKey,
         first: impl Fn(&Map, Extent) -> Option<Extent>,
-    ) -> Option<Owner> {
+    ) -> Option<ExtentKey> {
         self.volumes.range(from.0..).find_map(|(id, volume)| {
             Some((*id, first(&volume.map, if *id == from.0 { from.1 } else { 0 })?))
         })
@@ -159,24 +159,24 @@ fn change_volume(
         Change::Trim { blocks, version, .. } => volume.zero(blocks, version, cache, ledger),
         Change::Vote { vote, .. } => replica.vote = vote,
         Change::Install { vote, state, changed, .. } => volume.install(vote, *state, changed),
-        Change::Gaps { owner: (_, extent), gaps } => replica.flaws.set_gaps(extent, gaps),
-        Change::Swap { owner: (_, extent), slots } => {
+        Change::Gaps { key: (_, extent), gaps } => replica.flaws.set_gaps(extent, gaps),
+        Change::Swap { key: (_, extent), slots } => {
             volume.put(extent, slots.into_iter(), cache, ledger);
         }
-        Change::Blocks { owner: (_, extent), mut slots } => {
+        Change::Blocks { key: (_, extent), mut slots } => {
             for pointer in slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut()) {
                 pointer.location += payload;
             }
             volume.put(extent, slots.into_iter(), cache, ledger);
         }
-        Change::Page { owner: (_, extent), sum, mapped } => {
+        Change::Page { key: (_, extent), sum, mapped } => {
             let base = Base::Page(Pointer { location: payload, sum });
             volume.rebase(extent, base, mapped, &mut ledger.account(extent));
         }
-        Change::Blank { owner: (_, extent), version } => {
+        Change::Blank { key: (_, extent), version } => {
             volume.rebase(extent, Base::Blank(version), 0, &mut ledger.account(extent));
         }
-        Change::PageLost { owner: (_, extent) } => volume.lose_page(extent, cache, ledger),
+        Change::PageLost { key: (_, extent) } => volume.lose_page(extent, cache, ledger),
         Change::Image(Image::Replica(_, image)) => *replica = *image,
         Change::Image(Image::Map(_, image)) => volume.map.restore(image),
         _ => unreachable!("not a change within a volume"),

@@ -20,7 +20,7 @@ use crate::change::{Change, Image};
 use crate::disk::Disk;
 use crate::io::Purpose;
 use crate::jobs::{Permit, Task};
-use crate::layout::{Checkpoint, Owner, Segment, Superblock};
+use crate::layout::{Checkpoint, ExtentKey, Segment, Superblock};
 use crate::map::{Page, Place};
 use crate::recovery::write_superblock;
 use crate::store::LogStore;
@@ -55,7 +55,7 @@ pub struct Checkpointer {
 #[derive(Clone, Copy)]
 enum Phase {
     Resting,
-    Folding(Owner),
+    Folding(ExtentKey),
     Imaging(Checkpoint, Piece),
     /// Which copy is next.
     Publishing(usize, Pause),
@@ -145,17 +145,17 @@ impl<D: Disk> LogStore<D> {
         this.pace = (dirty as f64 + this.image_blocks) / (SPAN * interval as f64);
         (this.began_at, this.owed) = (self.journal.blocks(), 0);
         this.overdue_at = this.began_at + interval;
-        (this.phase, this.credit) = (Phase::Folding(Owner::default()), Credit::default());
+        (this.phase, this.credit) = (Phase::Folding(ExtentKey::default()), Credit::default());
         true
     }
 
-    fn fold_next(&mut self, from: Owner) {
+    fn fold_next(&mut self, from: ExtentKey) {
         let this = &mut self.upkeep.checkpointer;
-        if let Some(owner) = self.tables.next_extent(from, |map, from| map.dirty(from).next()) {
-            this.phase = Phase::Folding((owner.0, owner.1 + 1));
+        if let Some(key) = self.tables.next_extent(from, |map, from| map.dirty(from).next()) {
+            this.phase = Phase::Folding((key.0, key.1 + 1));
             this.credit.spend(1.0);
             let task = Task::Fold(this.permit.clone());
-            self.start(owner, task);
+            self.start(key, task);
         } else {
             let head = self.journal.head();
             let start = Checkpoint { segment: head.segment, first: head.first, last: head.first };
@@ -164,21 +164,21 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// Gives an extent whose page is loaded a new page, and no deltas.
-    pub(crate) fn fold(&mut self, owner: Owner) {
-        let slots: Vec<_> = self.loaded(owner).slots().map(|(_, slot)| slot).collect();
-        if let Some(old) = self.tables.page_of(owner) {
+    pub(crate) fn fold(&mut self, key: ExtentKey) {
+        let slots: Vec<_> = self.loaded(key).slots().map(|(_, slot)| slot).collect();
+        if let Some(old) = self.tables.page_of(key) {
             self.tables.cache.pop(&old);
         }
         if slots[0].place == Place::Zeros && slots.iter().all(|slot| *slot == slots[0]) {
-            self.record(Change::Blank { owner, version: slots[0].version }, None);
+            self.record(Change::Blank { key, version: slots[0].version }, None);
             return;
         }
         let mapped = slots.iter().filter_map(|slot| slot.pointer()).count() as u16;
         let page = Page::new(slots.into_iter());
-        let change = Change::Page { owner, sum: checksum(&page.0), mapped };
+        let change = Change::Page { key, sum: checksum(&page.0), mapped };
         self.record(change, Some(page.0.clone()));
         self.stats.pages_written += 1;
-        let pointer = self.tables.page_of(owner).expect("it has just been given one");
+        let pointer = self.tables.page_of(key).expect("it has just been given one");
         self.tables.cache.put(pointer, page);
     }
 

@@ -17,7 +17,7 @@ use crate::change::{Change, written};
 use crate::disk::Disk;
 use crate::io::{Purpose, Urgency};
 use crate::jobs::{Block, Permit, Task};
-use crate::layout::{Location, Owner, Pointer, Segment};
+use crate::layout::{ExtentKey, Location, Pointer, Segment};
 use crate::map::Slot;
 use crate::segments::Summary;
 use crate::store::LogStore;
@@ -116,8 +116,8 @@ impl<D: Disk> LogStore<D> {
 
     pub(crate) fn take_summary(&mut self, data: Option<Bytes>) {
         let victim = self.upkeep.cleaner.victim.as_mut().expect("a summary is read for a victim");
-        let listed = data.and_then(|data| victim.summary.owners(&data));
-        let owners = listed.unwrap_or_else(|| {
+        let listed = data.and_then(|data| victim.summary.keys(&data));
+        let keys = listed.unwrap_or_else(|| {
             tracing::warn!(victim.segment, "a summary is damaged, so every extent is searched");
             let everyone = self.tables.volumes.iter().flat_map(|(id, volume)| {
                 let logged = volume.replica.unapplied.iter().filter_map(|l| written(&l.entry));
@@ -126,8 +126,8 @@ impl<D: Disk> LogStore<D> {
             });
             everyone.collect()
         });
-        victim.cost += VISIT_COST * owners.len() as f64;
-        victim.visits = Some(owners.into_iter().rev().map(|owner| (owner, 0)).collect());
+        victim.cost += VISIT_COST * keys.len() as f64;
+        victim.visits = Some(keys.into_iter().rev().map(|key| (key, 0)).collect());
     }
 
     /// How many segments the cleaner is behind.
@@ -157,10 +157,10 @@ impl<D: Disk> LogStore<D> {
             let under_way = this.permit.lent() + self.upkeep.cold.waiting_blocks() / PIECE_BLOCKS;
             let may_go_on = this.credit.is_left() && under_way < turn.width;
             let visits = this.victim.as_mut().and_then(|victim| victim.visits.as_mut());
-            let Some((owner, from)) = visits.and_then(|v| v.pop_if(|_| may_go_on)) else { break };
+            let Some((key, from)) = visits.and_then(|v| v.pop_if(|_| may_go_on)) else { break };
             this.credit.spend(VISIT_COST);
             let task = Task::Evacuate(this.permit(), from);
-            self.start(owner, task);
+            self.start(key, task);
         }
         let this = &self.upkeep.cleaner;
         let all_read = |victim: &&Victim| {
@@ -173,18 +173,18 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// Visits an extent whose page is loaded.
-    pub(crate) fn evacuate(&mut self, owner: Owner, permit: Permit, from: u8) {
+    pub(crate) fn evacuate(&mut self, key: ExtentKey, permit: Permit, from: u8) {
         let geometry = self.superblock.geometry;
         let victim = self.upkeep.cleaner.victim.as_ref().expect("it outlasts its jobs").segment;
         let in_victim =
             |at: Option<Pointer>| at.is_some_and(|at| geometry.segment(at.location) == victim);
         let before = self.journal.blocks();
-        self.move_entries(owner, victim);
-        if in_victim(self.tables.page_of(owner)) {
-            self.fold(owner);
+        self.move_entries(key, victim);
+        if in_victim(self.tables.page_of(key)) {
+            self.fold(key);
         }
         let to_move = |(number, slot): &(u8, Slot)| *number >= from && in_victim(slot.pointer());
-        let view = self.loaded(owner);
+        let view = self.loaded(key);
         let slots = view.slots().filter(to_move).take(PIECE_BLOCKS + 1);
         let mut blocks: Vec<_> = slots.map(Block::new).collect();
 
@@ -192,22 +192,22 @@ impl<D: Disk> LogStore<D> {
         if let Some(Victim { visits: Some(visits), .. }) = &mut this.victim
             && blocks.len() > PIECE_BLOCKS
         {
-            visits.extend(blocks.pop().map(|next| (owner, next.number)));
+            visits.extend(blocks.pop().map(|next| (key, next.number)));
         }
         this.credit.spend((self.journal.blocks() - before) as f64 + blocks.len() as f64);
         if !blocks.is_empty() {
-            self.fetch(owner, Task::Evacuate(permit, from), blocks);
+            self.fetch(key, Task::Evacuate(permit, from), blocks);
         }
     }
 
-    fn move_entries(&mut self, owner: Owner, victim: Segment) {
-        let unapplied = self.tables.volume(owner.0).replica.unapplied.iter();
+    fn move_entries(&mut self, key: ExtentKey, victim: Segment) {
+        let unapplied = self.tables.volume(key.0).replica.unapplied.iter();
         let moves: Vec<_> = unapplied
             .filter(|logged| self.superblock.geometry.segment(logged.location) == victim)
             .filter_map(|logged| {
                 let ((extent, blocks), index) = (written(&logged.entry)?, logged.entry.stamp.index);
-                let change = Change::MoveEntry { owner, index, blocks };
-                (extent == owner.1).then(|| (change, blocks, logged.data.clone()))
+                let change = Change::MoveEntry { key, index, blocks };
+                (extent == key.1).then(|| (change, blocks, logged.data.clone()))
             })
             .collect();
         for (change, blocks, data) in moves {

@@ -14,7 +14,7 @@ use crate::change::Change;
 use crate::disk::{Buffer, Disk, Operation};
 use crate::io::Purpose;
 use crate::jobs::{Block, Swap, Task};
-use crate::layout::{Location, Owner, Pointer, Segment, blocks, bytes};
+use crate::layout::{ExtentKey, Location, Pointer, Segment, blocks, bytes};
 use crate::map::Place;
 use crate::segments::Summary;
 use crate::store::LogStore;
@@ -26,7 +26,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Cold {
     /// Blocks that have been read from the victim, with their data.
-    survivors: VecDeque<(Owner, Block)>,
+    survivors: VecDeque<(ExtentKey, Block)>,
     /// A segment that has been taken, but has nothing in it yet.
     taken: Option<Segment>,
     writing: Option<Write>,
@@ -44,8 +44,8 @@ impl Cold {
         self.survivors.len()
     }
 
-    pub fn add(&mut self, owner: Owner, survivors: Vec<Block>) {
-        self.survivors.extend(survivors.into_iter().map(|block| (owner, block)));
+    pub fn add(&mut self, key: ExtentKey, survivors: Vec<Block>) {
+        self.survivors.extend(survivors.into_iter().map(|block| (key, block)));
     }
 }
 
@@ -62,7 +62,7 @@ impl<D: Disk> LogStore<D> {
         let mut buffer = Buffer::with_capacity(bytes(count as u64) as usize);
         this.writing = Some(match &self.tables.segments.cold {
             Some(head) if count == 0 => {
-                let (summary, list) = Summary::of(head.owners.clone(), start);
+                let (summary, list) = Summary::of(head.keys.clone(), start);
                 buffer.extend(&list);
                 Write::Summary(summary)
             }
@@ -80,15 +80,15 @@ impl<D: Disk> LogStore<D> {
     /// Where the next write goes, and how many blocks it may have.
     fn cold_room(&mut self) -> (Location, u64) {
         let geometry = self.superblock.geometry;
-        let (start, owners) = match &self.tables.segments.cold {
-            Some(head) => (head.end, head.owners.len()),
+        let (start, keys) = match &self.tables.segments.cold {
+            Some(head) => (head.end, head.keys.len()),
             None => {
                 let taken = self.upkeep.cold.taken.unwrap_or_else(|| self.take_cold_segment());
                 (geometry.start(*self.upkeep.cold.taken.insert(taken)), 0)
             }
         };
         let left = geometry.end(geometry.segment(start)) - start;
-        let room = left.saturating_sub(Summary::blocks_max(owners + left as usize));
+        let room = left.saturating_sub(Summary::blocks_max(keys + left as usize));
         (start, room.min(blocks(self.config.commit_bytes_max)))
     }
 
@@ -110,10 +110,10 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.cold.taken = None;
         let written: Vec<_> = (start..).zip(self.upkeep.cold.survivors.drain(..count)).collect();
         let extents = written.chunk_by(|(_, (a, _)), (_, (b, _))| a == b);
-        let owners = extents.clone().map(|blocks| blocks[0].1.0).collect();
+        let keys = extents.clone().map(|blocks| blocks[0].1.0).collect();
         // Replay needs no cold segment, so it is dated such that it never waits for a checkpoint.
         let (end, position) = (start + count as u64, Position(self.kept_from().0 - 1));
-        self.record(Change::ColdWritten { end, position, owners }, None);
+        self.record(Change::ColdWritten { end, position, keys }, None);
         self.stats.moved_blocks += count as u64;
         for blocks in extents {
             let swaps = blocks.iter().filter_map(|(location, (_, block))| {

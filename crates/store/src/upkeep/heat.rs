@@ -11,7 +11,7 @@ use super::Turn;
 use crate::change::Change;
 use crate::disk::Disk;
 use crate::jobs::Block;
-use crate::layout::Owner;
+use crate::layout::ExtentKey;
 use crate::map::Slot;
 use crate::store::LogStore;
 
@@ -23,8 +23,8 @@ const AGE_HALF_LAPS_MAX: usize = 7;
 /// Of the extents that have been overwritten in this half lap, or else in the one before.
 #[derive(Default)]
 pub struct Heats {
-    current: FxHashMap<Owner, Heat>,
-    earlier: FxHashMap<Owner, Heat>,
+    current: FxHashMap<ExtentKey, Heat>,
+    earlier: FxHashMap<ExtentKey, Heat>,
     /// What the journal has taken in this half lap.
     blocks: f64,
 }
@@ -38,10 +38,10 @@ struct Heat {
 }
 
 impl Heats {
-    pub fn note_overwrite(&mut self, owner: Owner, version: Index, blocks: u32) {
-        let heat = self.current.entry(owner).or_insert_with(|| {
+    pub fn note_overwrite(&mut self, key: ExtentKey, version: Index, blocks: u32) {
+        let heat = self.current.entry(key).or_insert_with(|| {
             let cold = Heat { degree: 0, versions: [version; _] };
-            let Heat { degree, mut versions } = self.earlier.remove(&owner).unwrap_or(cold);
+            let Heat { degree, mut versions } = self.earlier.remove(&key).unwrap_or(cold);
             versions.rotate_right(1);
             versions[0] = version;
             Heat { degree: degree / 2, versions }
@@ -50,8 +50,8 @@ impl Heats {
     }
 
     /// The lowest version that is worth another lap, if the extent is hot.
-    fn hot_from(&self, owner: Owner) -> Option<Index> {
-        let heat = self.current.get(&owner).or_else(|| self.earlier.get(&owner))?;
+    fn hot_from(&self, key: ExtentKey) -> Option<Index> {
+        let heat = self.current.get(&key).or_else(|| self.earlier.get(&key))?;
         (heat.degree >= HOT).then_some(heat.versions[AGE_HALF_LAPS_MAX - 1])
     }
 }
@@ -70,13 +70,13 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// Takes the hot ones out of `survivors`, and puts them back in the journal.
-    pub(crate) fn send_round_again(&mut self, owner: Owner, survivors: &mut Vec<Block>) {
-        let Some(from) = self.upkeep.heats.hot_from(owner) else { return };
-        if self.is_pressed() || !self.tables.volumes.contains_key(&owner.0) {
+    pub(crate) fn send_round_again(&mut self, key: ExtentKey, survivors: &mut Vec<Block>) {
+        let Some(from) = self.upkeep.heats.hot_from(key) else { return };
+        if self.is_pressed() || !self.tables.volumes.contains_key(&key.0) {
             return;
         }
         // Unlike a swap, this can't wait for a page, to see whether a block has changed meanwhile.
-        let Ok(view) = self.tables.view(owner) else { return };
+        let Ok(view) = self.tables.view(key) else { return };
         let is_hot = |it: &mut Block| it.slot.version >= from && view.slot(it.number) == it.slot;
         let (slots, payload): (Vec<_>, Vec<_>) = (0..)
             .zip(survivors.extract_if(.., is_hot))
@@ -88,7 +88,7 @@ impl<D: Disk> LogStore<D> {
         if !slots.is_empty() {
             self.stats.moved_blocks += slots.len() as u64;
             self.stats.relapped_blocks += slots.len() as u64;
-            self.record(Change::Blocks { owner, slots }, payload);
+            self.record(Change::Blocks { key, slots }, payload);
         }
     }
 }

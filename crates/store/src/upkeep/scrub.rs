@@ -9,7 +9,7 @@ use baton_proto::{Extent, Time};
 use super::{Credit, STEP, Turn};
 use crate::disk::Disk;
 use crate::jobs::{Block, Permit, Task};
-use crate::layout::{Owner, blocks, bytes};
+use crate::layout::{ExtentKey, blocks, bytes};
 use crate::map::{Map, View};
 use crate::store::LogStore;
 
@@ -25,7 +25,7 @@ pub struct Scrub {
     credit: Credit,
     counting: Permit,
     /// The next block to check, and when.
-    cursor: (Owner, u8),
+    cursor: (ExtentKey, u8),
     check_at: Time,
     checking: Permit,
 }
@@ -74,25 +74,25 @@ impl<D: Disk> LogStore<D> {
             if !this.credit.is_left() || this.counting.lent() > 0 {
                 return;
             }
-            let Some(owner) = self.tables.next_extent(self.tables.segments.recounted, first_extent)
+            let Some(key) = self.tables.next_extent(self.tables.segments.recounted, first_extent)
             else {
                 self.tables.segments.finish_recount();
                 (this.recounting, this.credit) = (false, Credit::default());
                 return self.upkeep.cleaner.look_again();
             };
             let task = Task::Count(this.counting.clone());
-            self.start(owner, task);
+            self.start(key, task);
         }
     }
 
     /// Counts an extent, unless a new one has come to lie before it. Without its page it has
     /// nothing.
-    pub(crate) fn count(&mut self, owner: Owner) {
-        if self.tables.next_extent(self.tables.segments.recounted, first_extent) == Some(owner) {
-            let view = self.tables.view(owner);
+    pub(crate) fn count(&mut self, key: ExtentKey) {
+        if self.tables.next_extent(self.tables.segments.recounted, first_extent) == Some(key) {
+            let view = self.tables.view(key);
             let data = view.iter().flat_map(View::slots).filter_map(|(_, slot)| slot.pointer());
-            let live: Vec<_> = data.chain(self.tables.page_of(owner)).collect();
-            self.tables.segments.recount(owner, live.iter().map(|pointer| pointer.location));
+            let live: Vec<_> = data.chain(self.tables.page_of(key)).collect();
+            self.tables.segments.recount(key, live.iter().map(|pointer| pointer.location));
             self.upkeep.scrub.credit.spend(1.0);
         }
     }
@@ -100,27 +100,27 @@ impl<D: Disk> LogStore<D> {
     fn check_next(&mut self, now: Time) {
         let this = &mut self.upkeep.scrub;
         let (from, block) = this.cursor;
-        let Some(owner) = self.tables.next_extent(from, first_extent) else {
+        let Some(key) = self.tables.next_extent(from, first_extent) else {
             (this.cursor, this.check_at) = (Default::default(), now + self.config.scrub_rest);
             return;
         };
         let in_time = bytes(self.tables.size.total()) / ROUND_MAX.as_secs();
         let blocks_per_s = blocks(self.config.scrub_bytes_per_s.max(in_time)).max(1);
         this.check_at = now + Duration::from_micros(1_000_000 * PIECE_BLOCKS as u64 / blocks_per_s);
-        this.cursor = ((owner.0, owner.1 + 1), 0);
-        let task = Task::Check(this.checking.clone(), if owner == from { block } else { 0 });
-        self.start(owner, task);
+        this.cursor = ((key.0, key.1 + 1), 0);
+        let task = Task::Check(this.checking.clone(), if key == from { block } else { 0 });
+        self.start(key, task);
     }
 
     /// Checks some blocks of an extent whose page is loaded.
-    pub(crate) fn check(&mut self, owner: Owner, permit: Permit, from: u8) {
-        let view = self.loaded(owner);
+    pub(crate) fn check(&mut self, key: ExtentKey, permit: Permit, from: u8) {
+        let view = self.loaded(key);
         let slots = view.slots().skip(from.into()).filter(|(_, slot)| slot.pointer().is_some());
         let mut blocks: Vec<_> = slots.take(PIECE_BLOCKS + 1).map(Block::new).collect();
         if let Some(next) = blocks.drain(PIECE_BLOCKS.min(blocks.len())..).next() {
-            self.upkeep.scrub.cursor = (owner, next.number);
+            self.upkeep.scrub.cursor = (key, next.number);
         }
         self.stats.scrubbed_blocks += blocks.len() as u64;
-        self.fetch(owner, Task::Finish(permit), blocks);
+        self.fetch(key, Task::Finish(permit), blocks);
     }
 }

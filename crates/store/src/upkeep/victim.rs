@@ -20,7 +20,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use bytes::Bytes;
 
 use crate::disk::Disk;
-use crate::layout::{Location, Owner, Segment, bytes};
+use crate::layout::{ExtentKey, Location, Segment, bytes};
 use crate::segments::{SegmentRow, Status, Summary};
 use crate::store::LogStore;
 
@@ -51,7 +51,7 @@ pub struct Victim {
     pub summary: Summary,
     pub copy: SegmentCopy,
     /// The extents left to visit, each from a block on. `None` until the summary has been read.
-    pub visits: Option<Vec<(Owner, u8)>>,
+    pub visits: Option<Vec<(ExtentKey, u8)>>,
     /// The credit that all its work takes,
     pub cost: f64,
     /// and the blocks that the journal gains by it.
