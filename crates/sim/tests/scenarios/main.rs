@@ -1,9 +1,11 @@
 //! One named fault at a time, with the counts and simulated times that it must keep to. Each story
 //! is told under several seeds, and every promise is checked throughout.
 
+mod damage;
 mod disks;
 mod failover;
 mod founders;
+mod full_disks;
 mod last_resorts;
 mod load;
 mod migrations;
@@ -21,6 +23,7 @@ use baton_sim::check::Verdict;
 use baton_sim::{Dice, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World, ms, us};
 
 const SEEDS: u64 = 8;
+const EXTENT_SECTORS: u64 = 2048;
 
 /// The first target of both of VM 0's volumes. Nodes 1 and 2 are their other replicas.
 const TARGET: Pid = 0;

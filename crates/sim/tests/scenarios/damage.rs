@@ -1,0 +1,201 @@
+//! Disks that are rotten, or fail some reads or writes.
+
+use baton_core::store::Store;
+use baton_sim::{Ailments, Fault, Kind, Verb};
+
+use super::disks::fill;
+use super::*;
+
+#[test]
+fn the_scrub_repairs_flipped_bits_that_nobody_reads() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.flip_bits(2, 40);
+        world.take_traffic();
+        world.run_for(ms(15_000))?;
+        let store = world.shard(2).expect("it runs").store();
+        assert!(store.stats().damaged_blocks > 0 && store.flawed_extents(LEAD) == 0);
+        assert!(world.take_traffic().data_bytes(Kind::Patch) > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_read_that_meets_flipped_bits_on_the_target_is_answered_from_another_replica() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.flip_bits(TARGET, 40);
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        drain(world, ms(500))?;
+        assert!(world.shard(TARGET).expect("it runs").stats().repaired_blocks > 0);
+        Ok(())
+    });
+}
+
+/// No entry is lost: node 1 has all that the page had, and node 2 still has the trims since.
+#[test]
+fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        // A checkpoint puts all of that in pages. The next is then a long way off, unless the
+        // cleaner follows it by filling the journal.
+        let stats = |world: &World| *world.shard(2).expect("it runs").store().stats();
+        for tries in 0.. {
+            assert!(tries < 20, "the store never comes to rest");
+            let checkpoints = stats(world).checkpoints;
+            while stats(world).checkpoints == checkpoints {
+                world.request(Verb::Write, VolumeId(2), 0..64);
+                world.run_for(ms(100))?;
+            }
+            let journal_blocks = stats(world).journal_blocks;
+            world.run_for(ms(3000))?;
+            if stats(world).journal_blocks < journal_blocks + 32 {
+                break;
+            }
+        }
+        let pages_written = stats(world).pages_written;
+        world.inflict(Fault::PowerOff(1), ms(4000));
+        for extent in 0..2 {
+            world.request(Verb::Trim, LEAD, extent * EXTENT_SECTORS..extent * EXTENT_SECTORS + 8);
+        }
+        world.run_for(ms(3000))?;
+        assert_eq!(stats(world).pages_written, pages_written, "the trims are in pages too");
+        world.wipe(TARGET, ms(2000));
+        world.inflict(Fault::Kill(2), ms(1));
+        world.garble_reads(2, 100, ms(500));
+        let is_lost = |w: &World| w.shard(2).is_some_and(|s| s.store().flawed_extents(LEAD) > 0);
+        assert!(world.run_until(ms(500), is_lost)? && stats(world).damaged_pages > 0);
+        world.inflict(Fault::Disk(2, Ailments::default()), ms(0));
+        wait(world, ms(10_000), "the replicas are whole", is_whole)
+    });
+}
+
+#[test]
+fn a_read_waits_for_the_one_replica_that_still_has_its_block() {
+    tell(|world| {
+        world.request(Verb::Write, LEAD, 800..808);
+        rest(world)?;
+        world.inflict(Fault::Kill(2), ms(5000));
+        world.spoil(&[TARGET, 1], LEAD, 800);
+        let answered = world.answered();
+        world.request(Verb::Read, LEAD, 800..808);
+        world.run_for(ms(5000))?;
+        assert_eq!(world.answered(), answered);
+        drain(world, STALL_MAX)
+    });
+}
+
+/// Of sector 800, for 15 s.
+fn leave_the_one_good_copy_out_of_reach(world: &mut World) -> Verdict {
+    world.request(Verb::Write, LEAD, 512..1024);
+    rest(world)?;
+    world.inflict(Fault::Kill(2), ms(15_000));
+    world.spoil(&[TARGET, 1], LEAD, 800);
+    Ok(())
+}
+
+#[test]
+fn reads_that_wait_for_a_replica_do_not_stop_the_rest_of_their_disk() {
+    tell(|world| {
+        leave_the_one_good_copy_out_of_reach(world)?;
+        let answered = world.answered();
+        (0..4).for_each(|_| world.request(Verb::Read, LEAD, 768..896));
+        world.run_for(ms(500))?;
+        world.request(Verb::Write, LEAD, 0..8);
+        wait(world, ms(10_000), "the write is answered", |world| world.answered() > answered)?;
+        world.offer(Verb::Read, LEAD, 0..8);
+        world.run_for(ms(100))?;
+        assert_eq!(world.answered(), answered + 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_that_wait_for_a_replica_give_up_their_room_in_the_window() {
+    tell(|world| {
+        leave_the_one_good_copy_out_of_reach(world)?;
+        let answered = world.answered();
+        (0..5).for_each(|_| world.request(Verb::Read, LEAD, 512..1024));
+        world.run_for(ms(9000))?;
+        world.offer(Verb::Write, LEAD, 0..8);
+        world.run_for(ms(100))?;
+        assert_eq!(world.answered(), answered + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_block_with_no_good_copy_is_refused_until_it_is_written_again() {
+    tell(|world| {
+        world.request(Verb::Write, LEAD, 800..816);
+        rest(world)?;
+        world.spoil(&[0, 1, 2], LEAD, 800);
+        for (verb, sectors, refusals) in [
+            (Verb::Read, 800..808, 1),
+            (Verb::Read, 808..816, 1),
+            (Verb::Write, 800..801, 2),
+            (Verb::Write, 800..808, 2),
+            (Verb::Read, 800..816, 2),
+        ] {
+            world.request(verb, LEAD, sectors);
+            drain(world, ms(500))?;
+            assert_eq!(world.refused_for_damage(), refusals);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_that_fail_for_a_while_on_every_disk_lose_nothing_and_refuse_nothing() {
+    let deaf = Ailments { failing_reads_percent: 100, ..Ailments::default() };
+    tell(|world| {
+        fill(world)?;
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, deaf), ms(5000)));
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        world.run_for(ms(5000))?;
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_clock_that_jumps_does_not_end_the_wait_for_a_copy_that_fails_to_read() {
+    let deaf = Ailments { failing_reads_percent: 100, ..Ailments::default() };
+    tell(|world| {
+        fill(world)?;
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, deaf), ms(5000)));
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        world.run_for(ms(1000))?;
+        (0..3).for_each(|node| world.inflict(Fault::ClockJump(node, ms(90_000)), ms(1)));
+        world.run_for(ms(4000))?;
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_read_that_meets_bad_sectors_on_the_target_is_answered_from_another_replica() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        world.make_unreadable(TARGET, 40);
+        world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
+        drain(world, ms(500))?;
+        let shard = world.shard(TARGET).expect("it runs");
+        assert!((1..=40).contains(&shard.store().stats().unreadable_blocks));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_sector_that_takes_no_writes_on_every_disk_stops_nothing() {
+    let dead = Ailments { has_dead_sector: true, ..Ailments::default() };
+    tell(|world| {
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, dead), FOREVER));
+        world.run_for(ms(5000))?;
+        drain(world, ms(500))?;
+        assert_stall(world, ms(500));
+        Ok(())
+    });
+}

@@ -1,0 +1,199 @@
+//! Disks that are full.
+
+use baton_core::store::Store;
+use baton_proto::peer::Space;
+use baton_sim::{Ailments, Fault, Plan, Verb};
+
+use super::*;
+
+#[test]
+fn one_full_disk_refuses_no_write_while_another_node_is_briefly_away() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        for away in [2, TARGET] {
+            world.inflict(Fault::Pause(away), ms(1500));
+            world.run_for(ms(4000))?;
+        }
+        assert_eq!(world.refused_for_space(), 0);
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn writes_that_one_full_disk_and_a_long_absence_hold_up_are_answered_once_that_ends() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::Pause(2), ms(8000));
+        world.run_for(ms(3000))?;
+        assert_eq!(world.refused_for_space(), 0);
+        world.run_for(ms(5000))?;
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_disk_that_fills_while_another_node_stays_away_gives_a_clear_error() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Pause(2), FOREVER);
+        world.run_for(ms(1000))?;
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        // As long as is promised.
+        wait(world, ms(10_000), "a write is refused", |world| world.refused_for_space() > 0)
+    });
+}
+
+#[test]
+fn one_full_disk_stops_nothing_and_two_give_a_clear_error() {
+    let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(TARGET, full), FOREVER);
+        world.run_for(ms(4000))?;
+        assert_eq!(world.refused_for_space(), 0);
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(4000))?;
+        assert!(world.refused_for_space() > 0);
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+/// The lost node is a follower of some volumes, and the target of others.
+#[test]
+fn one_full_disk_gives_a_clear_error_once_another_node_stays_away() {
+    for (free_bytes, away) in [(1 << 20, 2), (1 << 20, TARGET), (0, 2), (0, TARGET)] {
+        let full = Ailments { free_bytes: Some(free_bytes), ..Ailments::default() };
+        tell(|world| {
+            world.inflict(Fault::Disk(1, full), FOREVER);
+            world.run_for(ms(2000))?;
+            // The other two take far more than it has room for.
+            for volume in world.volumes() {
+                world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
+            }
+            world.run_for(ms(3000))?;
+            assert_eq!(world.refused_for_space(), 0);
+            world.inflict(Fault::Pause(away), FOREVER);
+            world.run_for(ms(20_000))?;
+            assert!(world.refused_for_space() > 0);
+            drain(world, ms(10_000))?;
+            assert_stall(world, ms(10_000));
+
+            rest(world)?;
+            let refused = world.refused_for_space();
+            world.request(Verb::Trim, LEAD, 0..64);
+            world.request(Verb::Read, LEAD, 0..128);
+            drain(world, STALL_MAX)?;
+            assert_eq!(world.refused_for_space(), refused);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        world.request(Verb::Write, LEAD, 0..64);
+        drain(world, ms(500))?;
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(2000))?;
+        world.request(Verb::Write, LEAD, 64..128);
+        for sectors in [3..21, 33..34, 1001..1019] {
+            world.request(Verb::Trim, LEAD, sectors);
+        }
+        drain(world, STALL_MAX)?;
+        assert_eq!(world.refused_for_space(), 1);
+        world.request(Verb::Read, LEAD, 0..1024);
+        drain(world, STALL_MAX)
+    });
+}
+
+#[test]
+fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell(|world| {
+        // An empty store gives back all its stand-ins but one, so it is left with less than its reserve.
+        rest(world)?;
+        for volume in world.volumes() {
+            world.request(Verb::Trim, volume, 0..3 * EXTENT_SECTORS);
+        }
+        world.run_for(ms(25_000))?;
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(3000))?;
+        world.request(Verb::Write, LEAD, 0..64);
+        drain(world, ms(500))?;
+        world.inflict(Fault::Pause(2), FOREVER);
+        world.run_for(ms(4000))?;
+        assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
+
+        for (verb, sectors) in [(Verb::Trim, 3..21), (Verb::Read, 0..64)] {
+            world.request(verb, LEAD, sectors);
+            drain(world, STALL_MAX)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_vm_moves_and_its_replicas_leave_while_a_device_has_no_byte_free() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell(|world| {
+        [1, 2].into_iter().for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        world.run_for(ms(5000))?;
+        assert!(world.refused_for_space() > 0);
+        let former = owner(world);
+        world.begin(0, DESTINATION, Plan::Migrate { finish_after: ms(100), abort_after: None });
+        wait(world, STALL_MAX, "the VM moves", |world| owner(world) != former)?;
+
+        world.inflict(Fault::Disk(2, Ailments::default()), ms(0));
+        for volume in world.volumes() {
+            world.place(volume, [0, SPARE, 2]);
+        }
+        let has_left = |w: &World| w.shard(1).is_some_and(|s| s.store().volumes().is_empty());
+        wait(world, ms(10_000), "the replicas leave", |world| is_whole(world) && has_left(world))
+    });
+}
+
+#[test]
+fn one_full_disk_gives_a_clear_error_once_another_takes_no_writes() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    let failed = Ailments { failing_percent: 100, ..Ailments::default() };
+    tell(|world| {
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::Disk(2, failed), FOREVER);
+        world.run_for(ms(10_000))?;
+        for volume in world.volumes() {
+            world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
+        }
+        drain(world, ms(10_000))?;
+        assert!(world.refused_for_space() > 0);
+        assert_stall(world, ms(10_000));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up() {
+    let small = Ailments { free_bytes: Some(6 << 20), ..Ailments::default() };
+    tell(|world| {
+        let everywhere = |world: &mut World, verb| {
+            for volume in world.volumes() {
+                world.request(verb, volume, 0..3 * EXTENT_SECTORS);
+            }
+            world.run_for(ms(3000))
+        };
+        let space = |world: &World| world.shard(2).expect("it runs").report().health.space;
+        world.inflict(Fault::Disk(2, small), FOREVER);
+        everywhere(world, Verb::Write)?;
+        assert_eq!(space(world), Space::Scarce);
+        everywhere(world, Verb::Trim)?;
+        wait(world, ms(10_000), "it has room", |world| space(world) == Space::Ample)?;
+        wait(world, ms(10_000), "it catches up", is_whole)
+    });
+}
