@@ -184,4 +184,8 @@ The story of a trim's edge on a disk with no room left 256 KiB free. It now leav
 
 The fix makes `a_new_store_takes_next_to_no_space` untrue, though it still passed by looking too early. It now waits
 for the one stand-in, and allows the same 256 KiB beside it. So it is **looser by 16 MiB**, on purpose. The tests that an emptied
-store gives its space back are unchanged. No outsider has looked at this change yet.
+store gives its space back are unchanged.
+
+A reader who wrote neither version found the 16 MiB justified, but the new test **not strict enough**. It too looked too
+early: it stopped at the first stand-in, and passed 20 runs of 20 with a store that keeps eight. That reader added a watch
+of 2 s of the store's time, under the same bound. The test now fails 20 of 20 with two stand-ins, and passes 20 of 20 with one.

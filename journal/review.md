@@ -142,3 +142,6 @@ unreadable copy is awaited. That wait now counts only the time for which the sto
 A reading of these found no lost write, wrong answer or hang, and one leak. A primed segment was recorded only by the
 next checkpoint. After a restart before that, the store took it for hollow, and so neither counted its space nor gave
 it back: an emptied store took 6 MiB in the test, and knew of 2. Priming is now a change in the journal.
+
+The second lap for hot survivors was read too, and nothing was found. The store's model test seldom takes that path, so it
+was also run with every overwritten extent counted as hot, as were 15,000 fresh seeds. All passed.

@@ -69,6 +69,12 @@ fn a_thousand_new_volumes_take_one_stand_in_and_next_to_nothing_else() {
     let rest =
         rig.wait_for("a stand-in", |_| used_bytes(folder.path()).checked_sub(stand_in_bytes));
     assert!(rest < 256 << 10);
+    // Stand-ins are allocated one after another, by a thread that goes by the real clock.
+    for _ in 0..100 {
+        std::thread::sleep(Duration::from_millis(2));
+        rig.turn(Duration::from_millis(20));
+        assert!(used_bytes(folder.path()) < stand_in_bytes + (256 << 10));
+    }
 }
 
 #[test]
