@@ -228,6 +228,8 @@ pub const REPAIRS_AT_ONCE: usize = 4;
 pub const REPAIR_BYTES_PER_S: u64 = 32 * MIB as u64;
 /// Over a crowded link, a replica that has its vote already goes this many times slower.
 pub const CROWDED_REPAIR_COST: usize = 32;
+/// And this many, while its disk's flushes are slow.
+pub const SLOW_DISK_REPAIR_COST: usize = 8;
 /// How much of that pace a repair may use up at its start.
 pub const REPAIR_HEAD_START: Duration = ms(1000);
 /// However much has been saved up, patches are spread out to this pace, so that a commit of a busy

@@ -303,11 +303,10 @@ fn large_writes_are_not_starved_on_a_link_that_is_full_of_small_ones() -> Verdic
     Ok(())
 }
 
-/// Flushes of 3 ms are long for a disk, but leave it room for far more than this load.
-#[test]
-fn a_returning_node_catches_up_under_hot_writes_and_is_reported_until_it_has() -> Verdict {
+/// A node comes back to 120 MiB of changes, on disks whose every operation has this delay.
+fn return_to_hot_writes(delay: Duration) -> Verdict<World> {
     let mut world = cluster()?;
-    let ailments = Ailments { delay: ms(3), ..Ailments::default() };
+    let ailments = Ailments { delay, ..Ailments::default() };
     world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
     world.inflict(Fault::Kill(OTHER), ms(4000));
     for volume in world.volumes() {
@@ -315,6 +314,27 @@ fn a_returning_node_catches_up_under_hot_writes_and_is_reported_until_it_has() -
         world.run_for(ms(50))?;
     }
     write_beside_logs(&mut world, ms(2000))?;
+    Ok(world)
+}
+
+#[test]
+fn a_returning_node_makes_way_on_a_slow_disk_and_still_catches_up() -> Verdict {
+    let mut world = return_to_hot_writes(ms(30))?;
+    write_beside_logs(&mut world, ms(6000))?;
+    let blocks = world.shard(OTHER).expect("it runs").stats().repaired_blocks;
+    assert!((2000..15_000).contains(&blocks), "{blocks} blocks in 6 s; its full pace is 34,000");
+    let deadline = world.now() + ms(60_000);
+    while !is_whole(&world) {
+        assert!(world.now() < deadline, "it is still catching up");
+        write_beside_logs(&mut world, ms(500))?;
+    }
+    Ok(())
+}
+
+/// Flushes of 3 ms are long for a disk, but leave it room for far more than this load.
+#[test]
+fn a_returning_node_catches_up_under_hot_writes_and_is_reported_until_it_has() -> Verdict {
+    let mut world = return_to_hot_writes(ms(3))?;
     let deadline = world.now() + ms(6000);
     while !is_whole(&world) {
         assert!(degraded(&world) > 0, "nobody is told");

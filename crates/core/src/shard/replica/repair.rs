@@ -11,7 +11,7 @@ use super::group::Group;
 use crate::shard::context::Context;
 use crate::shard::tuning::{
     CROWDED_FETCH_TIME, CROWDED_REPAIR_COST, FETCH_TIME, RETRY_HOPELESS_AFTER,
-    RETRY_POSTPONED_AFTER, SLOW_FLUSH_US,
+    RETRY_POSTPONED_AFTER, SLOW_DISK_REPAIR_COST, SLOW_FLUSH_US,
 };
 use crate::store::Ticket;
 
@@ -148,10 +148,7 @@ impl Repair {
         });
         cx.stats.repaired_blocks += data.clone().count() as u64;
         if job.paced && !cx.budget.is_idle(cx.now) {
-            let source = group.member(from).and_then(|member| cx.peers.reach(member));
-            let gives_way = source.is_some_and(|peer| peer.transit.inbound.is_crowded())
-                && group.member(group.me).is_some_and(|me| me.voter);
-            let cost = if gives_way { CROWDED_REPAIR_COST } else { 1 };
+            let cost = cost_of_patch(cx, group, from);
             cx.repairs.charge(cx.now, cost * data.sum::<usize>());
         }
         let ticket = cx.ticket();
@@ -266,6 +263,21 @@ impl Repair {
             self.pass = Pass::Due(at);
             group.wake_by(cx, at);
         }
+    }
+}
+
+/// How many times over a patch counts against the pace. A replica that has its vote already makes
+/// way for the writes that a link or a disk can hardly carry. One that is being rebuilt can't wait.
+fn cost_of_patch(cx: &Context, group: &Group, from: ReplicaId) -> usize {
+    let source = group.member(from).and_then(|member| cx.peers.reach(member));
+    if !group.member(group.me).is_some_and(|me| me.voter) {
+        1
+    } else if source.is_some_and(|peer| peer.transit.inbound.is_crowded()) {
+        CROWDED_REPAIR_COST
+    } else if cx.health.flush_us >= SLOW_FLUSH_US {
+        SLOW_DISK_REPAIR_COST
+    } else {
+        1
     }
 }
 
