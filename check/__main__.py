@@ -40,6 +40,7 @@ def parse_options():
     add("--dir", type=Path, help="where to make the run's folder, which is kept if it fails")
     add("--keep", action="store_true", help="keep the record and the logs of a pass too")
     add("--heavy", action="store_true", help="add six busy VMs, a tenant and more faults")
+    add("--fill-mib", type=int, default=1024, help="the image that --heavy copies in first")
     add("--vms", type=int, default=6)
     add("--think-ms", type=float, default=30, help="mean pause after a request (default: 30)")
     add("--nodes", type=int, default=4)

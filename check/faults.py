@@ -7,13 +7,16 @@ import signal
 from asyncio import sleep, to_thread
 
 from .cluster import cut
+from .fill import Fill
 
 LONG_S = 11.5  # Longer than the 10 s of P4, so that sitting a fault out can't pass.
 GLITCH_S = 3
 GRACE_S = 25
 FAULTS = {}
+CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
-              "fill-device", "fill-device-and-kill-node", "miss-creation", "outlast-grace")
+              "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
+              "outlast-grace", "lose-claims-answer")
 
 
 def fault(most_changes):
@@ -58,7 +61,8 @@ class Nemesis:
             counters = await to_thread(node.counters)
             self._recorder.add("counters", node=node.name, time=self._recorder.now(), **{
                 name: counters[f"baton_node_{name}_total"] if counters else 0
-                for name in ("halts", "replica_panics", "damaged_blocks", "quarantines")})
+                for name in ("halts", "replica_panics", "damaged_blocks", "quarantines",
+                             "primed_segments", "relapped_blocks")})
         return after
 
     # One node, or one rack.
@@ -202,7 +206,7 @@ class Nemesis:
     @fault(None)
     async def fill_device(self):
         """The other two replicas have room, so no guest may notice."""
-        async with self._full_device() as node:
+        async with self._full_devices([node := self._node()]):
             await sleep(LONG_S)
             await self._hold(self._killed([node]), 0)
             await sleep(GLITCH_S)
@@ -211,7 +215,7 @@ class Nemesis:
     @fault(None)
     async def fill_device_and_kill_node(self):
         """Writes may be held or refused, but no more than that, and must resume by themselves."""
-        async with self._full_device() as full:
+        async with self._full_devices([full := self._node()]):
             await sleep(self._rng.choice((0, GLITCH_S)))
             other = self._rng.choice([node for node in self._nodes if node.rack != full.rack])
             start = self._recorder.now()
@@ -220,6 +224,22 @@ class Nemesis:
             self._recorder.add("no_room", start=start, end=self._recorder.now())
             await sleep(LONG_S)
         return [full, other]
+
+    @fault(None)
+    async def fill_two_devices(self):
+        """An image uses up what the two had in hand. Trims go on, even of part of a block."""
+        image = Fill(f"image-at-{self._recorder.now():.0f}", 256, self._host().name, self._rng,
+                     api=self._api, recorder=self._recorder)
+        await image.boot()
+        nodes = sorted(self._one_of_each_rack(), key=self._spares().count)[:2]
+        async with self._full_devices(nodes) as give_room:
+            async with image.writing():
+                with self._outage():
+                    await sleep(LONG_S)
+                    await give_room()
+            await image.read_back()
+            await image.delete()  # The nodes have no capacity for it while they are rebuilt.
+        return nodes
 
     @fault(None)
     async def crash_during_rebuild(self):
@@ -304,6 +324,26 @@ class Nemesis:
     async def cut_host_from_node(self):
         node = self._node()
         return [node, *await self._hold(self._cut([self._host()], [node]), LONG_S)]
+
+    @fault(0)
+    async def lose_claims_answer(self):
+        """A destination hears nothing of its first writes until its VM has moved on."""
+        @contextlib.asynccontextmanager
+        async def deafened(name):
+            deaf.extend(host for host in self._hosts if host.name == name)
+            with self._outage():
+                async with self._cut(self._nodes, deaf[-1:], ways=[1]):
+                    yield
+                    await sleep(self._rng.uniform(0, 1.5))
+
+        vm, deaf = self._newcomer(), []
+        await vm.boot()
+        vm.start()
+        for _ in range(4):
+            await vm.move_twice(deafened)
+            await sleep(2)
+        await vm.halt()
+        return deaf
 
     @fault(0)
     async def kill_agent(self):
@@ -397,27 +437,35 @@ class Nemesis:
         await asyncio.gather(*(process.start() for process in processes))
 
     @contextlib.asynccontextmanager
-    async def _full_device(self):
-        """A node is rebuilt on a device that is then kept full. It must heal once there is room."""
-        async def keep_full():
+    async def _full_devices(self, nodes):
+        """Nodes are rebuilt on devices that are then kept full. They must heal afterwards."""
+        async def keep_full(node):
             while not has_room.is_set():
                 await to_thread(node.take_free_space)
                 await sleep(0.02)
             await to_thread(node.give_space_back)
 
-        async with self._killed([self._node()]) as (node,):
-            await to_thread(node.mount_device)
-        await self._settle()
+        async def give_room():
+            has_room.set()
+            await filling
+            self._recorder.add("full_device", start=start, end=self._recorder.now())
+            if len(nodes) > 1:
+                self._recorder.add("no_room", start=start, end=self._recorder.now())
+
+        for node in nodes:
+            async with self._killed([node]):
+                await to_thread(node.mount_device)
+            await self._settle()
         start, has_room = self._recorder.now(), asyncio.Event()
-        await to_thread(node.take_free_space)
-        filling = asyncio.create_task(keep_full())
-        yield node
-        has_room.set()
-        await filling
-        self._recorder.add("full_device", start=start, end=self._recorder.now())
-        await self._settle()
-        async with self._killed([node]):
-            await to_thread(node.unmount_device)
+        await asyncio.gather(*(to_thread(node.take_free_space) for node in nodes))
+        filling = asyncio.gather(*map(keep_full, nodes))
+        yield give_room
+        if not has_room.is_set():
+            await give_room()
+        for node in nodes:
+            await self._settle()
+            async with self._killed([node]):
+                await to_thread(node.unmount_device)
 
     async def _settle(self):
         await sleep(1)

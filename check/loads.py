@@ -100,6 +100,17 @@ class Archive(Disk):
         return self._range(first, first + 1)
 
 
+class Image(Log):
+    """Filled from the front, in large and aligned writes only."""
+
+    def __init__(self, name, mib, rng):
+        self._mib = mib
+        super().__init__(name, rng)
+
+    def _pieces(self, rng):
+        return _fill(self._mib * MIB, (MIB, MIB, 2 * MIB, 4 * MIB), rng)
+
+
 class Thinking:
     """Pauses now and then, so that even a light load overlaps."""
 
@@ -149,6 +160,7 @@ def _mix(read, write, trim, zero, flush):
 
 
 LIGHT = Load("light", Disk, 2, _mix(45, 45, 4, 4, 2), stays_s=(0, 0.3, 1, 2, 6))
+BULK = Load("bulk", Image, 2, _mix(10, 90, 0, 0, 0), iops=1000, mib_s=64)
 _DATABASE = Load("database", Table, 32, _mix(28, 70, 0.5, 0.5, 1), iops=1200, mib_s=20)
 HEAVY = (_DATABASE, _DATABASE, _DATABASE,
          Load("logs", Log, 16, _mix(20, 78, 1, 0, 1), iops=400, mib_s=20),

@@ -4,7 +4,8 @@ import asyncio
 import random
 
 from .apart import VmApart
-from .faults import Nemesis
+from .faults import CRASHES, Nemesis
+from .fill import Fill
 from .loads import HEAVY, LIGHT
 from .tenant import Tenant
 from .vm import Vm
@@ -17,6 +18,8 @@ async def run(options, api, recorder, cluster=None):
     stopping, seconds = asyncio.Event(), options.minutes * 60
     prefix = f"check{options.seed}"
     tenants = [f"{prefix}-tenant"] if options.heavy else []
+    if options.heavy:
+        await _fill(f"{prefix}-image", options.fill_mib, hosts[0], api, recorder, cluster)
     async with asyncio.TaskGroup() as tasks:
         shared = dict(api=api, recorder=recorder, tasks=tasks, think_s=options.think_ms / 1000)
         vms = [Vm(f"{prefix}-vm{index}", LIGHT, 2 + index % 2, hosts,
@@ -41,19 +44,38 @@ async def run(options, api, recorder, cluster=None):
             nemesis = Nemesis(cluster, api, watch, recorder, newcomer, random.Random(options.seed))
             await nemesis.run(options.faults, seconds)
         else:
-            print(f"The load is running for {seconds:.0f} s.", flush=True)
-            await asyncio.sleep(seconds)
-            await watch.wait_healthy()
+            await _await_faults("The load", seconds, watch)
         stopping.set()
     await asyncio.gather(*(vm.read_back() for vm in vms))
     await watch.note_histories()
     if options.heavy:
-        await _read_from_each_replica(vms, api, watch, recorder)
+        await _read_from_each_replica(vms, api, watch, recorder, rounds=2)
 
 
-async def _read_from_each_replica(vms, api, watch, recorder):
+async def _fill(name, mib, host, api, recorder, cluster):
+    rng = random.Random(name)
+    fill = Fill(name, mib, host, rng, api=api, recorder=recorder)
+    await fill.boot()
+    watch = Watch(api, recorder, [disk.name for disk in fill.disks])
+    async with fill.writing():
+        if cluster:
+            await Nemesis(cluster, api, watch, recorder, None, rng).run(CRASHES, fill.seconds)
+        else:
+            await _await_faults("The fill", fill.seconds, watch)
+    await watch.note_histories()
+    await _read_from_each_replica([fill], api, watch, recorder, rounds=1)
+    await fill.delete()
+
+
+async def _await_faults(what, seconds, watch):
+    print(f"{what} is running for {seconds:.0f} s.", flush=True)
+    await asyncio.sleep(seconds)
+    await watch.wait_healthy()
+
+
+async def _read_from_each_replica(vms, api, watch, recorder, rounds):
     """Reads go to the target alone, so each node is drained in turn to pass the targets round."""
-    for node in await watch.nodes() * 2:
+    for node in await watch.nodes() * rounds:
         await watch.wait_healthy()
         targets = await watch.drain(node)
         await asyncio.gather(*(vm.read_back() for vm in vms))

@@ -16,7 +16,7 @@ class Vm:
         self.recorder, self.tasks = recorder, tasks
         self.disks = [load.disk(f"{name}-{index}", rng) for index in range(disks)]
         self._api, self._hosts = api, hosts
-        self._host, self._last_host = rng.choice(hosts), None
+        self._host, self._last_host, self._to = rng.choice(hosts), None, None
         self._newest_turn = self._owning_turn = 0
         self._exports = self._guest = None
 
@@ -33,25 +33,45 @@ class Vm:
         await self._guest.sweep("read")
         await self._guest.sweep("write")
 
-    async def run(self, stopping):
+    def start(self):
         self._guest.may_write = True
         self._guest.start()
+
+    async def run(self, stopping):
+        self.start()
         while not stopping.is_set():
             await asyncio.sleep(self.rng.choice(self.load.stays_s))
-            await self._migrate()
+            await self._migrate(self.rng.choice((
+                self._live, self._both_write, self._switch, self._finish, self._abort,
+                self._race_write, self._race_write, self._race_call)))
+            if self.rng.random() < 0.1:
+                await self.move_twice()
+        await self.halt()
+
+    async def halt(self):
         self._guest.stop()
         await self._guest.task
+
+    async def move_twice(self, harm=contextlib.nullcontext):
+        """A destination is moved on as it sends its first writes, with `harm` done to its host."""
+        async def hurry(destination):
+            await harms.enter_async_context(harm(self._to))
+            destination.may_write = True
+            await self._dawdle(0.3)
+            return False
+
+        async with contextlib.AsyncExitStack() as harms:
+            await self._migrate(hurry)
+            await self._migrate(self._finish)
 
     async def read_back(self):
         await Guest(self, self._owning_turn, self._exports).sweep("read")
 
-    async def _migrate(self):
-        style = self.rng.choice((self._live, self._both_write, self._switch, self._finish,
-                                 self._abort, self._race_write, self._race_write, self._race_call))
+    async def _migrate(self, style):
         others = [host for host in self._hosts if host != self._host]
         goes_back = self._last_host and self.rng.random() < 0.5
         to = self._last_host if goes_back else self.rng.choice(others)
-        self._newest_turn += 1
+        self._newest_turn, self._to = self._newest_turn + 1, to
         self.recorder.add("turn", vm=self.name, turn=self._newest_turn, host=to,
                           style=style.__name__.lstrip("_"))
         begun = await self._call("begin", "POST", "/migrations",

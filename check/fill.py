@@ -1,0 +1,48 @@
+"""An image that is copied in, and so takes new space all the time.
+
+A node that gets nothing but such writes puts zeros on the free space ahead of them. None of those
+may land on data, before a crash or after it.
+"""
+
+import asyncio
+import contextlib
+
+from .guest import Guest
+from .loads import BULK, Image
+from .payload import SECTOR
+
+
+class Fill:
+    load, think_s = BULK, 0
+
+    def __init__(self, name, mib, host, rng, *, api, recorder):
+        self.name, self.rng, self.recorder, self.tasks = name, rng, recorder, None
+        self.disks = [Image(f"{name}-{index}", mib // 2, rng) for index in range(2)]
+        self.seconds = mib / BULK.mib_s
+        self._api, self._host, self._guest = api, host, None
+
+    async def boot(self):
+        for disk in self.disks:
+            await self._api.require(
+                "POST", "/volumes", {"name": disk.name, "size_bytes": disk.sectors * SECTOR})
+            self.recorder.add("volume", name=disk.name, sectors=disk.sectors)
+        attachment = await self._api.require("POST", "/attachments", {
+            "name": self.name, "host": self._host, "volumes": [disk.name for disk in self.disks]})
+        self.recorder.add("turn", vm=self.name, turn=0, host=self._host, style="attach")
+        self._guest = Guest(self, 0, attachment["exports"])
+
+    @contextlib.asynccontextmanager
+    async def writing(self):
+        async with asyncio.TaskGroup() as self.tasks:
+            self._guest.may_write = True
+            self._guest.start()
+            yield
+            self._guest.stop()
+
+    async def read_back(self):
+        await Guest(self, 0, self._guest.exports).sweep("read")
+
+    async def delete(self):
+        await self._api.require("DELETE", f"/attachments/{self.name}")
+        for disk in self.disks:
+            await self._api.require("DELETE", f"/volumes/{disk.name}")
