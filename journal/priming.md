@@ -70,11 +70,23 @@ neighbours going round for ever, so the limit stays.
 The trial had no limit on laps, and a higher threshold. In the store's own example the two take the same new
 space, and the final one moves a tenth more.
 
+## When a rack comes back
+
+With all that (c73dace), `rack-silent.toml` had stalls of 23.7 and 2.5 s. Both began as the rack returned.
+Its four shards each fetch 32 MiB/s, all of which needs new space, and that is over a third of what the device
+takes in a spell. Once commits are slow the busiest volumes starve, so less dies in the ring, and it gets worse.
+
+A catch-up now goes eight times slower while its disk's flushes take 25 ms. [An earlier rule](catch-up-by-version.md#under-hot-writes)
+of that kind began at half a millisecond, and was always on. Three runs then gave 401, 747 and 429 ms. They were on
+another machine, with the same cache but a little quicker, so we have not shown that the rule is the reason.
+
 ## What it costs, and what it is fitted to
 
 - **A first fill writes about 2.3 times its data.** Only while the store is below its spread, and only with
   no lesser write about: one small write stops it. In the drain the fill takes 30 s where it took 14. That
   itself helps the benchmark, since the device's write-back now tends to come before the load and not during it.
+- Writes of 1 MiB into new volumes ran at 198 to 244 MiB/s, against 308 to 330 before (three runs each, in turns,
+  on a busy machine). Overwriting, they ran at 307 and 323, against 308 and 348.
 - The disk takes about 8% more writes and 15% more reads under load.
 - The margin is a tenth or so. A load that overwrites more will still meet spells, which then cost a second or two.
 - On a device with no such cache, priming only spares the first lap its allocation, and the second lap only
