@@ -103,6 +103,8 @@ pub enum Failure {
     Refused(String, Refusal),
     #[error("{0} does not answer; try again once it is running")]
     Silent(String),
+    #[error("the change is made, but {0} has yet to hear of it; try again to be sure that it has")]
+    Untold(String),
     #[error("{0} says that {1}; try again")]
     Command(String, CommandError),
     #[error(
@@ -140,7 +142,7 @@ impl Failure {
             Busy => Code::Busy,
             NoPlace(self::NoPlace::NoRoom) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
-            | Silent(_) | Command(..) | Fenced(_) => Code::Unavailable,
+            | Silent(_) | Untold(_) | Command(..) | Fenced(_) => Code::Unavailable,
         }
     }
 }

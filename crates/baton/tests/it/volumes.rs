@@ -29,6 +29,18 @@ fn a_volume_grows_under_load_and_never_shrinks() {
 }
 
 #[test]
+fn growing_a_volume_succeeds_only_once_its_host_serves_the_new_size() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    cluster.process("h1").kill().unwrap();
+    let ran = cluster.baton("volume grow disk --size 2G");
+    assert!(ran.code != Some(0) && ran.stderr.contains("h1 has yet to hear"), "{ran:?}");
+    cluster.revive("h1");
+    cluster.baton("volume grow disk --size 2G").ok();
+    assert_eq!(Client::connect(uri).unwrap().size(), 2 * GIB);
+}
+
+#[test]
 fn a_disk_joins_and_leaves_a_running_vm() {
     let cluster = TestCluster::start();
     let root = &cluster.api.vm("vm", "h1", &["root"], GIB).exports["root"];

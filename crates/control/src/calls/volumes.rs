@@ -238,11 +238,11 @@ impl Controller {
         volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
         transaction.commit().await?;
         if let Some(attachment) = &volume.attachment {
-            match self.update_exports(attachment).await {
-                // The sweep tells that host when it is back.
-                Ok(()) | Err(Failure::Silent(_)) => {}
-                Err(failure) => return Err(failure),
-            }
+            // The sweep tells a silent host when it is back. Until then it serves the old size.
+            self.update_exports(attachment).await.map_err(|failure| match failure {
+                Failure::Silent(host) => Failure::Untold(host),
+                failure => failure,
+            })?;
         }
         Ok(self.show_volume(volume).await)
     }
