@@ -8,6 +8,7 @@ from asyncio import sleep, to_thread
 
 from .cluster import cut
 from .fill import Fill
+from .tenant import Tenant
 
 LONG_S = 11.5  # Longer than the 10 s of P4, so that sitting a fault out can't pass.
 GLITCH_S = 3
@@ -16,7 +17,7 @@ FAULTS = {}
 CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
-              "outlast-grace", "lose-claims-answer")
+              "outlast-grace", "lose-claims-answer", "grow-unheard")
 
 
 def fault(most_changes):
@@ -368,6 +369,19 @@ class Nemesis:
     @fault(0)
     async def pause_controller(self):
         return await self._hold(self._paused(self._cluster.controllers), GLITCH_S)
+
+    @fault(0)
+    async def grow_unheard(self):
+        """A volume grows while no host hears the controller. Its next connection must see that."""
+        async def deafen():
+            tasks.create_task(self._hold(self._cut(self._hosts, controllers), GLITCH_S))
+            await sleep(self._rng.uniform(0.3, 2))
+
+        controllers, hosts = self._cluster.controllers, [host.name for host in self._hosts]
+        async with asyncio.TaskGroup() as tasks:
+            await Tenant(f"grown-at-{self._recorder.now():.0f}", hosts, self._rng, api=self._api,
+                         recorder=self._recorder, tasks=tasks, think_s=0.03).live(0, deafen)
+        return controllers
 
     @fault(0)
     async def false_reports(self):

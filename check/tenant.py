@@ -27,17 +27,18 @@ class Tenant:
         for life in itertools.count():
             if stopping.is_set():
                 return
-            self.name = f"{self._in_api}-life-{life}"
-            self.disks, self._guests = [Disk(self.name, self.rng)], []
             try:
-                await self._live(self.disks[0], f"/volumes/{self._in_api}")
+                await self.live(life)
             except RuntimeError as refusal:  # The run has failed, but may have more to find.
                 self.recorder.add("cut_short", error=f"{self.name}: {refusal}")
                 for guest in self._guests:
                     guest.stop()
                 return
 
-    async def _live(self, disk, volume):
+    async def live(self, life, before_growth=None):
+        self.name = f"{self._in_api}-life-{life}"
+        disk, volume = Disk(self.name, self.rng), f"/volumes/{self._in_api}"
+        self.disks, self._guests = [disk], []
         hosts = self.rng.choices(self._hosts, k=2)
         for turn, host in enumerate(hosts):
             self.recorder.add("turn", vm=self.name, turn=turn, host=host, style="attach")
@@ -46,6 +47,8 @@ class Tenant:
         first = await self._attach(0, hosts[0])
         await first.sweep("read", FIRST_SECTORS)
         await self._write_once(first)
+        if before_growth:
+            await before_growth()
         await self._api.require("PATCH", volume, {"size_bytes": disk.sectors * SECTOR})
         await first.sweep("read")
         first.may_write = True
