@@ -89,6 +89,9 @@ another machine, with the same cache but a little quicker, so we have not shown 
   on a busy machine). Overwriting, they ran at 307 and 323, against 308 and 348.
 - The disk takes about 8% more writes and 15% more reads under load.
 - The margin is a tenth or so. A load that overwrites more will still meet spells, which then cost a second or two.
+- **It does nothing for a device that is short of bandwidth as such,** as on a machine starved of CPU. There the
+  ring shrinks, which only adds copying, and the p99 was [0.07 to 9 s](../docs/PERFORMANCE.md#the-drain-against-the-baseline).
+  Telling that case from a full cache is the next thing to try.
 - On a device with no such cache, priming only spares the first lap its allocation, and the second lap only
   leaves less garbage in old segments. We would not have built either for that.
 
