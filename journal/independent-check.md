@@ -170,3 +170,32 @@ nodes counted resumed sessions.
 
 **Not covered:** scale, two full disks, a lasting overload of a link that a majority needs, reads that fail,
 a drive's volatile cache, etcd, and the rest of the list in the check's README.
+
+## Bulk fills, hurried moves and growth
+
+The check now copies an image in while nodes crash, moves destinations on as they send their first writes, and
+fills two devices at once. The nodes' counters show that they primed segments and sent blocks round the journal again.
+The judge is unchanged. All runs had `--heavy`.
+
+| Commit | Where, and seed | Minutes | Faults | Requests | Moves | Longest stall | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0d080ff | In memory, 61996 | 32 | 124 of 37 kinds | 11,505,403 | 8,216 | 1.3 s | Passed |
+| 0d080ff | Six machines, 73519 | 10 | 20 | 3,712,686 | 2,605 | 4.5 s | **Failed:** three EINVALs |
+| **137f610** | In memory, 872264 | 32 | 126 of 38 kinds | 11,256,978 | 7,755 | 4.8 s | Passed |
+| **137f610** | Six machines, 73519 | 10 | 21 | 3,671,165 | 2,599 | 4.3 s | Passed |
+
+P1 to P7 held in all four, and no request got EIO. Each run on six machines had power lost on all nodes at once
+(9 times, 4 of them in the fill), on one node (5, with 2 in the fill) and on the controller (once, and then twice);
+4 partitions; and a node destroyed and replaced. In the first, no segment was primed, since the devices were too
+small for segments of 16 MiB. So the second gave nodes a lower `capacity`, and an image of 1.25 GiB in place of 3, and they did prime.
+
+**A volume's growth was answered before its host knew of it.** The controller had just restarted, and the agent hadn't
+redialled it. New connections still had the old size, and requests beyond it got EINVAL. The fault `grow-unheard`
+was written for this, and fails on 0d080ff at once. Since 137f610 the call gets 503 until the host has heard.
+
+**In a trial, a trim and a zeroing got EIO,** in 70 s without room. Each came from a source that was losing its disks, just after
+a refused write. The limits allowed that of a trim, and now name zeroings too. The judge allows neither, so `--heavy` can fail on it.
+That trial wasn't judged: the first version of `fill-two-devices` overfilled the nodes, and then emptied a second disk before the
+first was rebuilt. It now writes half as much, and deletes that first.
+
+**Not covered:** a drive's volatile cache, a slow real disk under the long runs, scale, etcd, and the rest of the list in the check's README.
