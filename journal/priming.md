@@ -88,7 +88,8 @@ another machine, with the same cache but a little quicker, so we have not shown 
 - Writes of 1 MiB into new volumes ran at 198 to 244 MiB/s, against 308 to 330 before (three runs each, in turns,
   on a busy machine). Overwriting, they ran at 307 and 323, against 308 and 348.
 - The disk takes about 8% more writes and 15% more reads under load.
-- The margin is a tenth or so. A load that overwrites more will still meet spells, which then cost a second or two.
+- The margin is a tenth or so. A load that overwrites more will still meet spells, and so will another disk: on our
+  development machine the final code met one in each of three runs, and its p99 was 721, 35 and 1,136 ms.
 - **It does nothing for a device that is short of bandwidth as such,** as on a machine starved of CPU. There the
   ring shrinks, which only adds copying, and the p99 was [0.07 to 9 s](../docs/PERFORMANCE.md#the-drain-against-the-baseline).
   Telling that case from a full cache is the next thing to try.
