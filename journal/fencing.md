@@ -62,6 +62,24 @@ did that for good. P2 is about when writes are applied, which is as before. So w
 rest gets EPERM. The model check now requires a claim to be refused only if it never took effect. The simulator used
 to take any EIO of this kind for a fence, and now wants the generation to have been forgotten. Both fail without the change.
 
+## An `Open` says how far the last session got
+
+On a full volume the independent check saw a trim get EIO at a switch, where the interface promises EPERM. A write before it
+had been refused for room. A late copy of that write could still land, and then the trim too, so the agent did not know
+its fate. It simply sent the trim again in a new session. If that was fenced, EPERM might have been a lie.
+
+| Option | Verdict |
+| --- | --- |
+| EPERM, and document that it may have landed | It weakens the one refusal that clients rely on |
+| Fill the refused write's number with a no-op, and keep the session | If the no-op is `Repeated`, nobody knows which of the two landed. That leaves the same doubt about a refused edge |
+| Remember the last session's count in each holder | It works, but adds state |
+| **Numbers go on across sessions, and `Open` is answered with the next** | Chosen. No new state, and a former owner can be told too |
+
+So there is no doubt left, and less code. A refused write whose copy did land now succeeds. A trim is sent again only
+if it didn't land, so later writes need no longer wait for the trims that they overlap. The simulator's judge has lost its
+excuse for this EIO, and the model check compares each such answer with the writes applied. Old journals would replay
+differently, so a node's folder has a new version.
+
 ## Partial blocks
 
 The starting design had nodes journal a partial block whole. Only the owner writes, so its agent can widen a

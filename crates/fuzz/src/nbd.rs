@@ -45,7 +45,7 @@ fn transmit(mut input: &[u8], terms: Terms) {
             if let Output::Send(from, Message::Request(request)) = output {
                 check(&request.op);
                 if let Op::Commit(Record::Open { .. }) = request.op {
-                    agent.handle_message(now, from, crate::trio::applied(&request));
+                    agent.handle_message(now, from, crate::trio::opened(&request));
                 }
             }
         }

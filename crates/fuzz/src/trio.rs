@@ -171,7 +171,7 @@ pub fn encoded(message: &Message) -> Vec<u8> {
     frame
 }
 
-pub fn applied(&Request { tag, volume, .. }: &Request) -> Message {
-    let answer = Answer::Committed { index: 1, outcome: Outcome::Applied };
+pub fn opened(&Request { tag, volume, .. }: &Request) -> Message {
+    let answer = Answer::Committed { index: 1, outcome: Outcome::Opened { next_sequence: 0 } };
     Message::Reply(Reply { tag, volume, epoch: Epoch(1), target: Some(shard_id(0)), answer })
 }

@@ -25,7 +25,8 @@ pub struct Grant {
     pub host: HostId,
 }
 
-/// A grant, its current session, and the number that the next write in that session must have.
+/// A grant, its current session, and the number that its next write must have. A session goes on
+/// from the number at which the one before it stopped.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Holder {
     pub grant: Grant,
@@ -59,8 +60,7 @@ impl Ownership {
             return Outcome::Applied;
         }
         let Some(holder) = self.holders_mut().find(|h| h.grant == writer.grant) else {
-            let is_forgotten = self.may_have_forgotten(writer.grant);
-            return if is_forgotten { Outcome::Forgotten } else { Outcome::Fenced };
+            return self.turn_away(writer.grant);
         };
         if holder.has_landed(writer) {
             let twice = Bug::ResendAppliedTwice.is_planted();
@@ -106,16 +106,17 @@ impl Ownership {
     /// Starts a session, which shuts out the writes of the one before. The sender must name that
     /// one, so that a delayed `Open` from an agent's earlier run can't displace a later run's.
     pub fn open(&mut self, grant: Grant, previous: Option<SessionId>, new: SessionId) -> Outcome {
-        let mut current = self.owner.iter_mut().chain(&mut self.offered);
-        match current.find(|holder| holder.grant == grant) {
-            None => Outcome::Fenced,
-            Some(holder) if holder.session == Some(new) => Outcome::Repeated,
-            Some(holder) if holder.session != previous => Outcome::SessionIs(holder.session),
-            Some(holder) => {
-                (holder.session, holder.next_sequence) = (Some(new), 0);
-                Outcome::Applied
-            }
+        if let Some(holder) = self.former.iter().find(|holder| holder.grant == grant) {
+            return Outcome::Ended { next_sequence: holder.next_sequence };
         }
+        let Some(holder) = self.holders_mut().find(|holder| holder.grant == grant) else {
+            return self.turn_away(grant);
+        };
+        if holder.session != previous && holder.session != Some(new) {
+            return Outcome::SessionIs(holder.session);
+        }
+        holder.session = Some(new);
+        Outcome::Opened { next_sequence: holder.next_sequence }
     }
 
     /// Lets a host read, and claim. It takes the place of any earlier offer.
@@ -174,6 +175,10 @@ impl Ownership {
     /// The hosts that may be waiting to hear of a new target.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
         self.holders().filter(|holder| !holder.released).map(|holder| holder.grant.host)
+    }
+
+    fn turn_away(&self, stranger: Grant) -> Outcome {
+        if self.may_have_forgotten(stranger) { Outcome::Forgotten } else { Outcome::Fenced }
     }
 
     fn retire_owner(&mut self) {

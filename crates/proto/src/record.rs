@@ -71,9 +71,13 @@ pub enum Outcome {
     Early,
     /// It lies past the volume's end. A write's sequence number is not used up.
     OutOfRange,
-    /// A write from an owner that is no longer remembered. This copy is fenced, but nobody can say
-    /// whether an earlier copy landed. Final.
+    /// It is from an owner that is no longer remembered. This copy is fenced, but nobody can say
+    /// which of that owner's writes landed. Final.
     Forgotten,
+    /// The session is open. The grant's writes below this number have landed, and no others.
+    Opened { next_sequence: u64 },
+    /// A former owner can't open a session. Its writes below this number landed. Final.
+    Ended { next_sequence: u64 },
 }
 
 impl Record {

@@ -1,6 +1,6 @@
 //! The fence's races, each as a short story. The model check in `sim` covers every ordering.
 
-use baton_proto::Outcome::{Applied, Early, Fenced, Forgotten, Repeated, SessionIs, TooLate};
+use baton_proto::Outcome::*;
 use baton_proto::{Generation, Grant, HostId, Ownership, SessionId, Writer};
 
 const SESSION: SessionId = SessionId(7);
@@ -15,7 +15,7 @@ fn write(grant: Grant, sequence: u64) -> Writer {
 
 fn begin(volume: &mut Ownership, to: Grant) {
     assert_eq!(volume.offer(to), Applied);
-    assert_eq!(volume.open(to, None, SESSION), Applied);
+    assert_eq!(volume.open(to, None, SESSION), Opened { next_sequence: 0 });
 }
 
 fn attached_to(owner: Grant) -> Ownership {
@@ -108,10 +108,26 @@ fn a_restarted_agent_fences_its_own_earlier_run() {
     let (a, restarted) = (grant("a", 1), SessionId(8));
     let mut volume = attached_to(a);
     assert_eq!(volume.open(a, None, restarted), SessionIs(Some(SESSION)));
-    assert_eq!(volume.open(a, Some(SESSION), restarted), Applied);
+    assert_eq!(volume.open(a, Some(SESSION), restarted), Opened { next_sequence: 0 });
 
     assert_eq!(volume.write(write(a, 0)), SessionIs(Some(restarted)));
     assert_eq!(volume.open(a, None, SESSION), SessionIs(Some(restarted)));
+}
+
+#[test]
+fn an_open_says_how_many_writes_have_landed_even_to_a_former_owner() {
+    let (a, b, second) = (grant("a", 1), grant("b", 2), SessionId(8));
+    let mut volume = attached_to(a);
+    assert_eq!(volume.write(write(a, 0)), Applied);
+    for _ in ["first", "repeated"] {
+        assert_eq!(volume.open(a, Some(SESSION), second), Opened { next_sequence: 1 });
+    }
+    assert_eq!(volume.write(write(a, 1)), SessionIs(Some(second)));
+    assert_eq!(volume.write(Writer { session: second, ..write(a, 1) }), Applied);
+
+    begin(&mut volume, b);
+    assert_eq!(volume.claim(b), Applied);
+    assert_eq!(volume.open(a, Some(second), SessionId(9)), Ended { next_sequence: 2 });
 }
 
 #[test]

@@ -20,6 +20,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (11, 0x3ca8_f1af_e372_40d8),
     (12, 0x75e7_1603_7aa4_9855),
     (13, 0x9d92_5505_d610_bfe2),
+    (14, 0x51da_c728_ac33_e736),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

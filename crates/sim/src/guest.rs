@@ -192,8 +192,7 @@ impl Guest {
         if is_fenced {
             wiretap.note_fenced(self.volumes[0], self.author.generation);
         }
-        let was_retried = verb == Verb::Trim && logbook.space_was_short;
-        if result == Err(IoError::Unconfirmed) && !was_retried {
+        if result == Err(IoError::Unconfirmed) {
             wiretap.note_unconfirmed(self.volumes[0], self.author.generation);
         }
         let fate = match &result {

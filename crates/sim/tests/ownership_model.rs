@@ -18,7 +18,7 @@ struct Moves {
     moves: usize,
     /// Runs of the agent in each generation, each with a session of its own.
     runs: u64,
-    /// Writes in each session on the lead disk. The other disks get one.
+    /// Writes that each session may add on the lead disk. The other disks get one.
     writes: u64,
     flaw: Option<Flaw>,
 }
@@ -50,9 +50,8 @@ struct Answers {
     withdrawn: bool,
     /// The latest run whose session has been opened.
     run: u64,
-    /// How many of that run's writes have been applied.
+    /// How many writes have been applied, in all runs.
     written: u64,
-    ever_written: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -147,7 +146,7 @@ impl Moves {
         }
         let writes = if disk == LEAD { self.writes } else { 1 };
         for run in 1..=opened {
-            calls.extend((0..writes).map(|sequence| Call::Write { run, sequence }));
+            calls.extend((0..writes * run).map(|sequence| Call::Write { run, sequence }));
         }
         calls
     }
@@ -179,15 +178,20 @@ impl Moves {
             (Call::Withdraw, Outcome::TooLate) if !answers.claimed => {
                 return Some(Promise::TrueRefusals);
             }
-            (Call::Open { run, .. }, Outcome::Applied) => {
-                if run <= answers.run {
+            (_, Outcome::Opened { next_sequence } | Outcome::Ended { next_sequence })
+                if next_sequence != answers.written =>
+            {
+                return Some(Promise::ExactlyOnce);
+            }
+            (Call::Open { run, .. }, Outcome::Opened { .. }) => {
+                if run < answers.run {
                     return Some(Promise::ExactlyOnce);
                 }
-                (answers.run, answers.written) = (run, 0);
+                answers.run = run;
             }
             (Call::Write { run, sequence }, Outcome::Applied) => {
                 let in_order = (run, sequence) == (answers.run, answers.written);
-                (answers.written, answers.ever_written) = (sequence + 1, true);
+                answers.written = sequence + 1;
                 return self.judge_write(vm, to, disk, in_order);
             }
             (Call::Write { run, sequence }, Outcome::Repeated | Outcome::Fenced)
@@ -196,7 +200,9 @@ impl Moves {
             {
                 return Some(Promise::ExactlyOnce);
             }
-            (_, Outcome::Fenced) if !vm.is_over(to) && !vm.any(to, |disk| disk.withdrawn) => {
+            (_, Outcome::Fenced | Outcome::Ended { .. })
+                if !vm.is_over(to) && !vm.any(to, |disk| disk.withdrawn) =>
+            {
                 return Some(Promise::TrueRefusals);
             }
             _ => {}
@@ -206,10 +212,10 @@ impl Moves {
 
     fn judge_write(&self, vm: &Vm, to: usize, disk: usize, in_order: bool) -> Option<Promise> {
         let is_acknowledged = |next| {
-            vm.any(next, |disk| disk.ever_written)
+            vm.any(next, |disk| disk.written > 0)
                 && (vm.is_switched(next) || self.flaw == Some(Flaw::AckBeforeClaims))
         };
-        if vm.later(to).any(|next| vm.answers[next][disk].ever_written) {
+        if vm.later(to).any(|next| vm.answers[next][disk].written > 0) {
             Some(Promise::OneOwner)
         } else if vm.later(to).any(is_acknowledged) {
             Some(Promise::WholeVms)
@@ -266,7 +272,7 @@ impl Model for Moves {
                 vm.broken != Some(Promise::TrueRefusals)
             }),
             Property::sometimes("every move is made, and written to", |model: &Moves, vm: &Vm| {
-                (0..=model.moves).all(|to| vm.all(to, |disk| disk.ever_written))
+                (0..=model.moves).all(|to| vm.all(to, |disk| disk.written > 0))
             }),
             Property::sometimes("a move follows an abort", |_, vm: &Vm| {
                 vm.is_aborted(1) && vm.is_switched(2)

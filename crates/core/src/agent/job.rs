@@ -21,8 +21,7 @@ pub struct Job {
     pub pieces: u32,
     /// The bytes that it carries to or from the disk.
     pub data_bytes: u64,
-    /// It is being tried again, and may have landed the first time. So it can't end as `Fenced`,
-    /// which a client takes to have changed nothing.
+    /// It is a trim, and has been sent again because it, or a write before it, was refused.
     pub is_retried: bool,
     gathered: Result<Gathered, IoError>,
 }
@@ -153,7 +152,6 @@ impl Job {
     fn gather(&mut self, part: Result<Part, IoError>) {
         let Ok(gathered) = &mut self.gathered else { return };
         match part {
-            Err(IoError::Fenced) if self.is_retried => self.gathered = Err(IoError::Unconfirmed),
             Err(error) => self.gathered = Err(error),
             Ok(Part::Changed) => {}
             Ok(Part::Data(blocks, data)) => {

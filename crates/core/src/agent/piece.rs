@@ -78,10 +78,6 @@ pub fn intersection(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
     a.start.max(b.start)..a.end.min(b.end)
 }
 
-pub fn overlap(a: Blocks, b: Blocks) -> bool {
-    !intersection(&a.range(), &b.range()).is_empty()
-}
-
 fn covering(bytes: &Range<u64>) -> Range<u64> {
     bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
 }

@@ -129,7 +129,15 @@ fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a
         drain(world, ms(500))?;
         world.inflict(Fault::Pause(2), FOREVER);
         world.run_for(ms(4000))?;
-        assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
+        // It may have been left with one segment more, which other trims' edges then use up.
+        let space = |w: &World| w.shard(1).expect("it runs").store().health(w.now()).space;
+        for _ in 0..100 {
+            if space(world) != Space::Exhausted {
+                world.request(Verb::Trim, LEAD, 35..53);
+                drain(world, STALL_MAX)?;
+            }
+        }
+        assert_eq!(space(world), Space::Exhausted);
 
         for (verb, sectors) in [(Verb::Trim, 3..21), (Verb::Read, 0..64)] {
             world.request(verb, LEAD, sectors);

@@ -1,56 +1,57 @@
 //! A disk's session, which gives its writes their numbers.
 //!
 //! ```text
-//!  Opening ──▶ Open ──▶ Draining ──▶ Reopening ──▶ Open        any of them ──▶ Fenced
+//!  Opening ──▶ Open ──▶ Draining ──▶ Reopening ──▶ Open
 //!                 a write      the writes before
 //!                 is refused   it are answered
 //! ```
 //!
-//! A copy of a refused write may still be on its way, and would land if room were found. Only a
-//! new session rules that out, so the client hears of the failure once one is open.
+//! A copy of a refused write may still be on its way, and would land if room were found. So might
+//! the writes behind it. Only a new session rules that out, and the answer to its `Open` says how
+//! far the last one got, even if the volume has changed owner since. Their clients wait for that.
 
 use baton_proto::{Answer, Grant, Op, Outcome, Record, SessionId, Writer};
 use rand::RngExt;
 
-use super::writes::{Sent, Write};
-use super::{Claim, Disk, Errand, took_effect};
+use super::writes::{Sent, Write, is_forgotten};
+use super::{Claim, Disk, Errand};
+use crate::agent::job::Part;
 use crate::agent::piece::{self, bytes_of, intersection};
 use crate::agent::{Context, IoError, Standing};
 
 pub struct Session {
     id: SessionId,
     phase: Phase,
+    /// A refused write, and those numbered after it.
+    abandoned: Vec<Sent>,
+    /// No write of this disk's will land again.
+    pub is_fenced: bool,
 }
 
+#[derive(Clone, Copy)]
 enum Phase {
     Opening,
     Open { next_sequence: u64 },
-    Draining(Abandoned),
-    Reopening(Abandoned),
-    Fenced,
-}
-
-/// A refused write, and those numbered after it.
-struct Abandoned {
-    writes: Vec<Sent>,
-    error: IoError,
+    Draining(IoError),
+    Reopening(IoError),
 }
 
 impl Session {
     pub fn new(cx: &mut Context) -> Self {
-        Self { id: SessionId(cx.rng.random()), phase: Phase::Opening }
+        let id = SessionId(cx.rng.random());
+        Self { id, phase: Phase::Opening, abandoned: Vec::new(), is_fenced: false }
     }
 
     pub fn standing(&self) -> Standing {
         match self.phase {
+            _ if self.is_fenced => Standing::Fenced,
             Phase::Opening => Standing::Opening,
             Phase::Open { .. } | Phase::Draining(_) | Phase::Reopening(_) => Standing::Open,
-            Phase::Fenced => Standing::Fenced,
         }
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.phase, Phase::Open { .. })
+        matches!(self.phase, Phase::Open { .. }) && !self.is_fenced
     }
 
     pub fn next_writer(&mut self, grant: Grant) -> Writer {
@@ -61,9 +62,10 @@ impl Session {
         Writer { grant, session: self.id, sequence: *next_sequence - 1 }
     }
 
-    /// Leaves it fenced, unless the caller gives it another phase.
-    fn end_phase(&mut self) -> Phase {
-        std::mem::replace(&mut self.phase, Phase::Fenced)
+    /// These come before any that were abandoned earlier, since those were no longer in flight.
+    pub fn abandon(&mut self, writes: impl Iterator<Item = Sent>, error: IoError) {
+        self.abandoned.splice(..0, writes);
+        self.phase = Phase::Draining(error);
     }
 }
 
@@ -74,72 +76,63 @@ impl Disk {
     }
 
     pub(super) fn opened(&mut self, cx: &mut Context, answer: &Answer) {
-        match (&self.session.phase, answer) {
-            (Phase::Opening | Phase::Reopening(_), _) if took_effect(answer) => {
-                if let Phase::Reopening(abandoned) = self.session.end_phase() {
-                    self.fail_or_retry(cx, abandoned);
-                }
-                self.session.phase = Phase::Open { next_sequence: 0 };
+        match (self.session.phase, answer) {
+            (_, &Answer::Committed { outcome: Outcome::Opened { next_sequence }, .. }) => {
+                self.settle_abandoned(cx, next_sequence);
+                self.session.phase = Phase::Open { next_sequence };
+            }
+            (_, &Answer::Committed { outcome: Outcome::Ended { next_sequence }, .. }) => {
+                self.settle_abandoned(cx, next_sequence);
+                self.session.is_fenced = true;
             }
             // That session is from an earlier run of this agent, so we replace it. If ours had been
             // open already, the other would be from a later run, and we would be the one fenced.
             (Phase::Opening, Answer::Committed { outcome: Outcome::SessionIs(current), .. }) => {
                 self.send_open(*current);
             }
-            _ => self.fence(cx),
+            _ => {
+                let error =
+                    if is_forgotten(answer) { IoError::Unconfirmed } else { IoError::Fenced };
+                for write in self.session.abandoned.drain(..) {
+                    self.jobs.finish_piece(cx, write.job, Err(error));
+                }
+                self.session.is_fenced = true;
+            }
         }
     }
 
     /// Why a write can't be given a number now, if it can't.
     pub(super) fn check_writable(&self) -> Result<(), IoError> {
-        match &self.session.phase {
-            Phase::Open { .. } if self.claim != Claim::Refused => Ok(()),
-            Phase::Draining(abandoned) | Phase::Reopening(abandoned) => Err(abandoned.error),
-            _ => Err(IoError::Fenced),
+        match self.session.phase {
+            _ if self.session.is_fenced || self.claim == Claim::Refused => Err(IoError::Fenced),
+            Phase::Open { .. } => Ok(()),
+            Phase::Draining(error) | Phase::Reopening(error) => Err(error),
+            Phase::Opening => unreachable!("nothing is read before a session is open"),
         }
-    }
-
-    pub(super) fn abandon_session(&mut self, cx: &mut Context, writes: Vec<Sent>, error: IoError) {
-        let mut abandoned = Abandoned { writes, error };
-        match self.session.end_phase() {
-            Phase::Open { .. } => {}
-            Phase::Draining(later) => abandoned.writes.extend(later.writes),
-            // None of its writes can land any more.
-            _ => return self.fail_or_retry(cx, abandoned),
-        }
-        self.session.phase = Phase::Draining(abandoned);
     }
 
     pub(super) fn advance_session(&mut self, cx: &mut Context) {
-        if matches!(self.session.phase, Phase::Draining(_))
+        if let Phase::Draining(error) = self.session.phase
             && !self.courier.flights().any(|flight| flight.errand.is_write())
-            && let Phase::Draining(abandoned) = self.session.end_phase()
         {
-            let previous = self.session.id;
-            self.session = Session { phase: Phase::Reopening(abandoned), ..Session::new(cx) };
+            let previous = std::mem::replace(&mut self.session.id, SessionId(cx.rng.random()));
+            self.session.phase = Phase::Reopening(error);
             self.send_open(Some(previous));
         }
     }
 
-    pub(super) fn fence(&mut self, cx: &mut Context) {
-        if let Phase::Draining(abandoned) | Phase::Reopening(abandoned) = self.session.end_phase() {
-            for write in abandoned.writes {
-                let is_trim = self.jobs[write.job].is_trim();
-                let error = if is_trim { IoError::Unconfirmed } else { abandoned.error };
-                self.jobs.finish_piece(cx, write.job, Err(error));
-            }
-        }
-    }
-
-    /// A trim is tried again, since that is how room is freed. It may have landed once already, but
-    /// no later write can have: those wait for the trims that they overlap.
-    fn fail_or_retry(&mut self, cx: &mut Context, Abandoned { mut writes, error }: Abandoned) {
-        while let Some(Sent { job, blocks }) = writes.pop() {
+    /// Those numbered below `next_sequence` have landed after all, and the others never will. Of
+    /// these a trim is tried again, since that is how room is freed.
+    fn settle_abandoned(&mut self, cx: &mut Context, next_sequence: u64) {
+        let Phase::Reopening(error) = self.session.phase else { return };
+        while let Some(Sent { job, blocks, sequence }) = self.session.abandoned.pop() {
             // An edge that is itself refused gets one more try: it may have been widened from a
             // write that the target had yet to apply. So each is cut afresh.
-            let is_hopeless =
-                writes.is_empty() && (self.jobs[job].is_retried || error != IoError::NoSpace);
-            if self.jobs[job].is_trim() && !is_hopeless {
+            let is_hopeless = self.session.abandoned.is_empty()
+                && (self.jobs[job].is_retried || error != IoError::NoSpace);
+            if sequence < next_sequence {
+                self.jobs.finish_piece(cx, job, Ok(Part::Changed));
+            } else if self.jobs[job].is_trim() && !is_hopeless {
                 self.jobs[job].is_retried = true;
                 let bytes = intersection(&self.jobs[job].bytes, &bytes_of(blocks));
                 let retry = |blocks, change| self.writes.push_front(Write { job, blocks, change });

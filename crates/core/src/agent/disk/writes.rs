@@ -13,7 +13,7 @@ use super::reads::Purpose;
 use super::{Claim, Disk, Errand, took_effect};
 use crate::agent::courier::Flight;
 use crate::agent::job::{JobKey, Part};
-use crate::agent::piece::{Change, Partial, overlap};
+use crate::agent::piece::{Change, Partial};
 use crate::agent::{Context, IoError};
 
 /// A piece of a client's write or zeroing.
@@ -27,6 +27,7 @@ pub struct Write {
 pub struct Sent {
     pub job: JobKey,
     pub blocks: Blocks,
+    pub sequence: u64,
 }
 
 impl Sent {
@@ -34,8 +35,8 @@ impl Sent {
         match (&flight.errand, &flight.op) {
             (
                 &Errand::Write(job),
-                &Op::Commit(Record::Write { blocks, .. } | Record::Zero { blocks, .. }),
-            ) => Self { job, blocks },
+                &Op::Commit(Record::Write { writer, blocks, .. } | Record::Zero { writer, blocks }),
+            ) => Self { job, blocks, sequence: writer.sequence },
             _ => unreachable!("the flight is a write"),
         }
     }
@@ -58,15 +59,13 @@ impl Disk {
                 _ => matches!(self.claim, Claim::Sent | Claim::Committed),
             };
             let is_covered = |&block: &u32| write.blocks.range().contains(&block.into());
-            // A trim may have to be tried again, and must not then land on top of this. And on a
-            // full volume, a write that passed a trim's edge would get it refused again and again.
-            let follows_trim = !self.jobs[write.job].is_trim()
-                && (self.courier.flights().any(|flight| trims(&flight.op, write.blocks))
-                    || (self.lacks_room && !self.widening.is_empty()));
+            // On a full volume, a write that passed a trim's edge would get it refused every time.
+            let passes_edge =
+                self.lacks_room && !self.widening.is_empty() && !self.jobs[write.job].is_trim();
             has_claim
                 && self.session.is_open()
                 && !self.widening.iter().any(is_covered)
-                && !follows_trim
+                && !passes_edge
         };
         let Some(write) = self.writes.pop_front_if(may_go) else { return false };
         self.send_write(cx, write);
@@ -117,10 +116,10 @@ impl Disk {
         let stopped = [&flight].into_iter().chain(&later).map(Sent::of);
         match answer {
             Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
-                self.abandon_session(cx, stopped.collect(), (*refusal).into());
+                self.session.abandon(stopped, (*refusal).into());
             }
             _ => {
-                self.fence(cx);
+                self.session.is_fenced = true;
                 let error = if may_have_landed { IoError::Unconfirmed } else { IoError::Fenced };
                 stopped.for_each(|write| self.jobs.finish_piece(cx, write.job, Err(error)));
             }
@@ -179,12 +178,7 @@ impl Disk {
     }
 }
 
-fn trims(op: &Op, these: Blocks) -> bool {
-    matches!(op, Op::Commit(Record::Write { blocks, is_edge: true, .. } | Record::Zero { blocks, .. })
-        if overlap(*blocks, these))
-}
-
-fn is_forgotten(answer: &Answer) -> bool {
+pub fn is_forgotten(answer: &Answer) -> bool {
     matches!(
         answer,
         Answer::Committed { outcome: Outcome::Forgotten, .. } | Answer::Refused(Refusal::Forgotten)

@@ -96,7 +96,7 @@ fn a_write_ahead_of_a_refused_one_succeeds_and_a_trim_behind_it_is_tried_again()
     story.serve();
     assert_eq!(story.sent(), ["n1: v1 open"]);
     story.serve();
-    assert_eq!(story.sent(), ["n1: v1 zero#0 256+256", "n1: v1 write#1 3+1"]);
+    assert_eq!(story.sent(), ["n1: v1 zero#1 256+256", "n1: v1 write#2 3+1"]);
     story.serve();
     assert!([ahead, trim, meanwhile].iter().all(|&id| story.is_acknowledged(id)));
     assert!([refused, behind].iter().all(|&id| story.result(id) == Some(Err(IoError::NoSpace))));
@@ -109,12 +109,78 @@ fn a_trim_behind_a_refused_write_succeeds_with_its_edges_and_under_a_later_write
     story.serve();
     let refused = story.write(1, 0, 4 * KIB, 2);
     let trim = story.submit(1, Io::Zero { offset: 3584, length: 4 * KIB + 1024 });
-    let later = story.write(1, 4 * KIB, 4 * KIB, 3);
     story.answer_one(0, NO_SPACE);
+    let later = story.write(1, 4 * KIB, 4 * KIB, 3);
     story.serve_all();
     assert_eq!(story.result(refused), Some(Err(IoError::NoSpace)));
     assert!(story.is_acknowledged(trim) && story.is_acknowledged(later));
     assert_eq!(story.sectors(1, 18), [1, 1, 1, 1, 1, 1, 1, 0, 3, 3, 3, 3, 3, 3, 3, 3, 0, 1]);
+}
+
+#[test]
+fn a_trim_that_landed_behind_a_refused_write_is_not_tried_again_on_top_of_a_later_one() {
+    let mut story = Story::owner(1);
+    let refused = story.write(1, MIB, 4 * KIB, 1);
+    let trim = story.submit(1, Io::Zero { offset: 0, length: 4 * KIB });
+    let later = story.write(1, 0, 4 * KIB, 2);
+    let copies = story.wire.clone();
+    story.wire.truncate(1);
+    story.answer_one(0, NO_SPACE);
+    for (to, request) in copies {
+        story.execute(to, &request);
+    }
+    story.serve_all();
+    assert!([refused, trim, later].iter().all(|&id| story.is_acknowledged(id)));
+    assert_eq!(story.sectors(1, 1), [2]);
+}
+
+/// A write is refused with a trim behind it, and then the volume changes owner.
+fn refused_and_taken_over(copies_land: bool) -> (Story, [u64; 2]) {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 8 * KIB, 1);
+    story.serve();
+    let write = story.write(1, 0, 4 * KIB, 2);
+    let trim = story.submit(1, Io::Zero { offset: 4 * KIB, length: 4 * KIB });
+    let (to, zero) = story.wire.pop_back().unwrap();
+    let copy = story.answer_one(0, NO_SPACE);
+    for request in [copy, zero].iter().filter(|_| copies_land) {
+        story.execute(to, request);
+    }
+    story.take_over(1);
+    story.serve_all();
+    (story, [write, trim])
+}
+
+#[test]
+fn a_trim_that_a_full_volume_held_up_until_the_switch_is_fenced() {
+    let (mut story, [write, trim]) = refused_and_taken_over(false);
+    assert_eq!(story.result(write), Some(Err(IoError::NoSpace)));
+    assert_eq!(story.result(trim), Some(Err(IoError::Fenced)));
+    assert_eq!(story.sectors(1, 16), [1; 16]);
+}
+
+#[test]
+fn a_refused_write_whose_copy_landed_before_the_switch_succeeds_and_so_does_the_trim_behind_it() {
+    let (mut story, requests) = refused_and_taken_over(true);
+    assert!(requests.iter().all(|&id| story.is_acknowledged(id)));
+    assert_eq!(story.sectors(1, 16), [[2; 8], [0; 8]].concat());
+}
+
+#[test]
+fn a_refusal_for_room_that_arrives_after_the_fence_leaves_no_doubt_either() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    let trim = story.submit(1, Io::Zero { offset: MIB, length: MIB });
+    let last = story.write(1, 4 * KIB, 4 * KIB, 2);
+    for (to, request) in story.wire.clone().iter().take(2) {
+        story.execute(*to, request);
+    }
+    story.take_over(1);
+    story.serve_one(2);
+    assert_eq!(story.result(last), Some(Err(IoError::Fenced)));
+    story.answer_one(0, NO_SPACE);
+    story.serve_all();
+    assert!(story.is_acknowledged(trim));
 }
 
 #[test]

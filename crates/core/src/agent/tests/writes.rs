@@ -35,15 +35,13 @@ fn a_whole_write_waits_for_a_partial_one_that_has_read_its_block() {
 }
 
 #[test]
-fn a_partial_write_builds_on_the_latest_write_in_flight_and_waits_for_a_trim() {
+fn a_partial_write_builds_on_the_latest_write_in_flight_or_on_a_trim() {
     let mut story = Story::owner(1);
     story.write(1, 0, 8 * KIB, 1);
     story.write(1, 4 * KIB, 512, 3);
     story.submit(1, Io::Zero { offset: 0, length: 4 * KIB });
     story.write(1, 3584, 1024, 2);
     story.serve();
-    assert_eq!(story.sectors(1, 10), [0, 0, 0, 0, 0, 0, 0, 0, 3, 1]);
-    story.serve_all();
     assert_eq!(story.sectors(1, 10), [0, 0, 0, 0, 0, 0, 0, 2, 2, 1]);
 }
 
