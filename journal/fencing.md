@@ -80,6 +80,10 @@ if it didn't land, so later writes need no longer wait for the trims that they o
 excuse for this EIO, and the model check compares each such answer with the writes applied. Old journals would replay
 differently, so a node's folder has a new version.
 
+A review found a hole. A former owner was told the count whichever session it named. So an agent that a later run had
+replaced, but that had yet to stop, could take that run's writes for its own, and acknowledge one that never landed. The count
+is now told only to the session that stopped at it. A replaced agent answers EIO for the writes that it had abandoned.
+
 ## Partial blocks
 
 The starting design had nodes journal a partial block whole. Only the owner writes, so its agent can widen a

@@ -106,14 +106,16 @@ impl Ownership {
     /// Starts a session, which shuts out the writes of the one before. The sender must name that
     /// one, so that a delayed `Open` from an agent's earlier run can't displace a later run's.
     pub fn open(&mut self, grant: Grant, previous: Option<SessionId>, new: SessionId) -> Outcome {
-        if let Some(holder) = self.former.iter().find(|holder| holder.grant == grant) {
-            return Outcome::Ended { next_sequence: holder.next_sequence };
-        }
+        let is_former = self.former.iter().any(|holder| holder.grant == grant);
         let Some(holder) = self.holders_mut().find(|holder| holder.grant == grant) else {
             return self.turn_away(grant);
         };
+        // The count may then include another run's writes, so even a former owner is not told it.
         if holder.session != previous && holder.session != Some(new) {
             return Outcome::SessionIs(holder.session);
+        }
+        if is_former {
+            return Outcome::Ended { next_sequence: holder.next_sequence };
         }
         holder.session = Some(new);
         Outcome::Opened { next_sequence: holder.next_sequence }

@@ -128,6 +128,7 @@ fn an_open_says_how_many_writes_have_landed_even_to_a_former_owner() {
     begin(&mut volume, b);
     assert_eq!(volume.claim(b), Applied);
     assert_eq!(volume.open(a, Some(second), SessionId(9)), Ended { next_sequence: 2 });
+    assert_eq!(volume.open(a, Some(SESSION), SessionId(9)), SessionIs(Some(second)));
 }
 
 #[test]

@@ -183,6 +183,12 @@ impl Moves {
             {
                 return Some(Promise::ExactlyOnce);
             }
+            // It would take another run's writes for its own.
+            (Call::Open { run, previous }, Outcome::Opened { .. } | Outcome::Ended { .. })
+                if ![run, previous].contains(&answers.run) =>
+            {
+                return Some(Promise::ExactlyOnce);
+            }
             (Call::Open { run, .. }, Outcome::Opened { .. }) => {
                 if run < answers.run {
                     return Some(Promise::ExactlyOnce);

@@ -91,8 +91,10 @@ impl Disk {
                 self.send_open(*current);
             }
             _ => {
-                let error =
-                    if is_forgotten(answer) { IoError::Unconfirmed } else { IoError::Fenced };
+                let is_replaced =
+                    matches!(answer, Answer::Committed { outcome: Outcome::SessionIs(_), .. });
+                let may_have_landed = is_replaced || is_forgotten(answer);
+                let error = if may_have_landed { IoError::Unconfirmed } else { IoError::Fenced };
                 for write in self.session.abandoned.drain(..) {
                     self.jobs.finish_piece(cx, write.job, Err(error));
                 }

@@ -34,8 +34,7 @@ fn a_write_from_before_a_restart_never_lands_after_it() {
 #[test]
 fn an_agent_whose_session_was_replaced_does_not_take_it_back() {
     let mut story = Story::owner(1);
-    let previous = story.volumes[&VolumeId(1)].state.ownership.owner.as_ref().unwrap().session;
-    story.commit(1, &Record::Open { grant: GRANT, previous, session: SessionId(9) });
+    replace_session(&mut story);
 
     let write = story.write(1, 0, 4 * KIB, 1);
     story.serve();
@@ -118,6 +117,21 @@ fn a_trim_behind_a_refused_write_succeeds_with_its_edges_and_under_a_later_write
 }
 
 #[test]
+fn a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 12 * KIB, 1);
+    story.serve();
+    let refused = story.write(1, 0, 4 * KIB, 2);
+    let trim = story.submit(1, Io::Zero { offset: 3584, length: 4 * KIB + 1024 });
+    let later = story.write(1, 4 * KIB, 4 * KIB, 3);
+    story.answer_one(0, NO_SPACE);
+    story.serve_all();
+    assert!(story.is_acknowledged(trim));
+    assert!([refused, later].iter().all(|&id| story.result(id) == Some(Err(IoError::NoSpace))));
+    assert_eq!(story.sectors(1, 18), [1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+}
+
+#[test]
 fn a_trim_that_landed_behind_a_refused_write_is_not_tried_again_on_top_of_a_later_one() {
     let mut story = Story::owner(1);
     let refused = story.write(1, MIB, 4 * KIB, 1);
@@ -181,6 +195,43 @@ fn a_refusal_for_room_that_arrives_after_the_fence_leaves_no_doubt_either() {
     story.answer_one(0, NO_SPACE);
     story.serve_all();
     assert!(story.is_acknowledged(trim));
+}
+
+/// A later run of the agent takes the session over, while this one has yet to stop.
+fn replace_session(story: &mut Story) -> Writer {
+    let (grant, session) = (GRANT, SessionId(9));
+    let previous = story.volumes[&VolumeId(1)].state.ownership.owner.as_ref().unwrap().session;
+    match story.commit(1, &Record::Open { grant, previous, session }) {
+        Answer::Committed { outcome: Outcome::Opened { next_sequence }, .. } => {
+            Writer { grant, session, sequence: next_sequence }
+        }
+        other => panic!("the open came to {other:?}"),
+    }
+}
+
+#[test]
+fn a_later_runs_write_does_not_pass_for_a_refused_one_with_the_same_number() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.answer_one(0, NO_SPACE);
+    let writer = replace_session(&mut story);
+    story.commit(1, &Record::Zero { writer, blocks: Blocks { first: 9, count: 1 } });
+    story.take_over(1);
+    story.serve_all();
+    assert_eq!(story.sectors(1, 1), [0]);
+    assert_eq!(story.result(write), Some(Err(IoError::Unconfirmed)));
+}
+
+#[test]
+fn a_refused_write_whose_copy_landed_before_a_later_run_began_is_not_called_fenced() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    let copy = story.answer_one(0, NO_SPACE);
+    story.execute(shard(1), &copy);
+    replace_session(&mut story);
+    story.serve_all();
+    assert_eq!(story.sectors(1, 1), [1]);
+    assert_eq!(story.result(write), Some(Err(IoError::Unconfirmed)));
 }
 
 #[test]
