@@ -9,7 +9,7 @@ import contextlib
 
 from .guest import Guest
 from .loads import BULK, Image
-from .payload import SECTOR
+from .vm import create_and_attach
 
 
 class Fill:
@@ -22,14 +22,7 @@ class Fill:
         self._api, self._host, self._guest = api, host, None
 
     async def boot(self):
-        for disk in self.disks:
-            await self._api.require(
-                "POST", "/volumes", {"name": disk.name, "size_bytes": disk.sectors * SECTOR})
-            self.recorder.add("volume", name=disk.name, sectors=disk.sectors)
-        attachment = await self._api.require("POST", "/attachments", {
-            "name": self.name, "host": self._host, "volumes": [disk.name for disk in self.disks]})
-        self.recorder.add("turn", vm=self.name, turn=0, host=self._host, style="attach")
-        self._guest = Guest(self, 0, attachment["exports"])
+        self._guest = await create_and_attach(self, self._host, self._api)
 
     @contextlib.asynccontextmanager
     async def writing(self):

@@ -10,6 +10,18 @@ from .guest import Guest
 from .payload import SECTOR
 
 
+async def create_and_attach(vm, host, api):
+    """Returns the guest of turn 0, on new volumes."""
+    for disk in vm.disks:
+        await api.require(
+            "POST", "/volumes", {"name": disk.name, "size_bytes": disk.sectors * SECTOR})
+        vm.recorder.add("volume", name=disk.name, sectors=disk.sectors)
+    attachment = await api.require("POST", "/attachments", {
+        "name": vm.name, "host": host, "volumes": [disk.name for disk in vm.disks]})
+    vm.recorder.add("turn", vm=vm.name, turn=0, host=host, style="attach")
+    return Guest(vm, 0, attachment["exports"])
+
+
 class Vm:
     def __init__(self, name, load, disks, hosts, rng, *, api, recorder, tasks, think_s):
         self.name, self.load, self.rng, self.think_s = name, load, rng, think_s
@@ -21,15 +33,8 @@ class Vm:
         self._exports = self._guest = None
 
     async def boot(self):
-        for disk in self.disks:
-            await self._api.require(
-                "POST", "/volumes", {"name": disk.name, "size_bytes": disk.sectors * SECTOR})
-            self.recorder.add("volume", name=disk.name, sectors=disk.sectors)
-        attachment = await self._api.require("POST", "/attachments", {
-            "name": self.name, "host": self._host, "volumes": [disk.name for disk in self.disks]})
-        self.recorder.add("turn", vm=self.name, turn=0, host=self._host, style="attach")
-        self._exports = attachment["exports"]
-        self._guest = Guest(self, 0, self._exports)
+        self._guest = await create_and_attach(self, self._host, self._api)
+        self._exports = self._guest.exports
         await self._guest.sweep("read")
         await self._guest.sweep("write")
 
