@@ -189,3 +189,42 @@ store gives its space back are unchanged.
 A reader who wrote neither version found the 16 MiB justified, but the new test **not strict enough**. It too looked too
 early: it stopped at the first stand-in, and passed 20 runs of 20 with a store that keeps eight. That reader added a watch
 of 2 s of the store's time, under the same bound. The test now fails 20 of 20 with two stand-ins, and passes 20 of 20 with one.
+
+## An `Open` that says how far the last session got
+
+By a reader who wrote neither version. *Fails* means that the guarded code was broken on purpose and the test was run.
+The change itself had [one hole](fencing.md#an-open-says-how-far-the-last-session-got), which two stories and the model check now show.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| A trim's edge on a needed disk with no room | Other trims use up a segment that may be left | **Weaker, and tightened.** A disk that is exhausted so has room again within 0.1 s, perhaps before its target has heard, and nothing limited how many seeds went that way. One of eight does, and most must now not. It fails if the follower, or the target, turns an edge away from an exhausted disk |
+| A trim's edges, under a later write | The later write is sent after the refusal, and no longer before | **It lost a case.** A write sent before now gets ENOSPC, as any write behind a refused one does. The old order is back as a story of its own. The new one fails if the trim is tried again after the write |
+| A write ahead of a refused one; a partial write behind a trim | The numbers go on; the write no longer waits | As strict. They fail if numbers start again, and if the trim in flight is overlooked |
+| The model check | A repeated `Open` is no longer told apart | Stricter: each count is compared, and later runs write more. It did not ask who is told the count, and now does |
+| The simulator's guest | No excuse for a trim's EIO | Stricter |
+
+## Bounds that were set from measured values
+
+The same reader broke the code behind each, and none is vacuous.
+
+| Test | Broken how | Result |
+| --- | --- | --- |
+| A returning node on a slow disk | It makes no way; it makes eight times too much | 34,501 blocks, against a limit of 15,000; not whole in 60 s |
+| The first lap | No priming | 10 MiB of new space, against none |
+| Small writes; a device short of room; a restart; failing writes | Each one's own rule is taken out | Each fails |
+| Survivors of hot extents | None goes round again | 29 MiB, against 22 |
+| A block that outlives its neighbours | None goes round; no limit of age | 0 and 592 blocks, against 8 to 24 |
+| Long flushes | The ring never shrinks | 4 MiB, against 1 |
+| A thousand new volumes, and its watch | Two stand-ins | Fails. A busy machine could make it miss a second one, but not invent one |
+
+**Two gaps.** All the ring's tests passed when a segment could be taken while its zeros were still being written. A new test
+holds the zeros back, and fails then. And the store's model sent blocks round again in only 43 of 512 cases, 1,225 in all. A third
+test, with a hot extent, did so in 128 of 128, 64,825 in all, and demands it of half. The other two are unchanged.
+None of the three notices if a block that has changed meanwhile is sent round: that needs a failed read of the victim.
+
+## The independent check's new faults
+
+Read by someone who wrote none of them. No judge changed, and no earlier fault, limit or read-back is looser. Old seeds
+take other paths. Two new faults see less than they might. `lose-claims-answer` counts its cut as an outage for every host,
+though only one is deaf, so the others' waits go unjudged meanwhile. And nothing demands that `fill-two-devices` draws an ENOSPC, or
+that the image makes a node prime: that must be read from the record.

@@ -1,5 +1,7 @@
 //! Disks that are full.
 
+use std::cell::Cell;
+
 use baton_core::store::Store;
 use baton_proto::peer::Space;
 use baton_sim::{Ailments, Fault, Plan, Verb};
@@ -116,6 +118,7 @@ fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
 #[test]
 fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block() {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    let late_to_run_out = Cell::new(0);
     tell(|world| {
         // An empty store gives back all its stand-ins but one, so it is left with less than its reserve.
         rest(world)?;
@@ -129,6 +132,8 @@ fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a
         drain(world, ms(500))?;
         world.inflict(Fault::Pause(2), FOREVER);
         world.run_for(ms(4000))?;
+        let reported = world.shard(1).expect("it runs").report().health.space;
+        late_to_run_out.set(late_to_run_out.get() + u64::from(reported != Space::Exhausted));
         // It may have been left with one segment more, which other trims' edges then use up.
         let space = |w: &World| w.shard(1).expect("it runs").store().health(w.now()).space;
         for _ in 0..100 {
@@ -145,6 +150,8 @@ fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a
         }
         Ok(())
     });
+    // Such a disk has room again within moments, perhaps before its target has heard.
+    assert!(late_to_run_out.get() < SEEDS / 2, "too few disks were exhausted for long");
 }
 
 #[test]

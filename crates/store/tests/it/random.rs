@@ -1,5 +1,6 @@
 //! Random calls, crashes and failing writes, with every answer checked against the model.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Position, ReplicaId, Volu
 use baton_store::Config;
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::TestRunner;
 
 use crate::memory_disk::MemoryDisk;
 use crate::model::{EXTENTS, Model, Step, VOLUMES, fills, versions};
@@ -76,6 +78,15 @@ fn action() -> impl Strategy<Value = Action> {
     ]
 }
 
+/// Mostly overwrites of one extent, which keep it hot.
+fn hot_action() -> impl Strategy<Value = Action> {
+    let overwrite = (0..192u32, 1..=32u32).prop_map(|(first, count)| {
+        let blocks = Blocks { first, count };
+        Action::On(VolumeId(0), Call::Write { blocks, replacing: 0, apply: true })
+    });
+    prop_oneof![1 => overwrite, 2 => action()]
+}
+
 /// The fill of each block read, unless the read is refused.
 type Answer = Option<Vec<u64>>;
 
@@ -88,15 +99,17 @@ struct Trial {
     /// What each read under way may answer.
     reads: BTreeMap<Ticket, (VolumeId, Blocks, Vec<Answer>)>,
     last_fill: u64,
+    /// The blocks that were sent round the ring again, up to the last crash.
+    relapped_blocks: u64,
 }
 
 impl Trial {
-    fn new(seed: u64, failures: f64) -> Self {
+    fn new(seed: u64, failures: f64, config: Config) -> Self {
         let mut disk = MemoryDisk::new(seed);
         (disk.eagerness, disk.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], failures);
-        let rig = Rig::open(disk, Config::tiny()).unwrap();
+        let rig = Rig::open(disk, config).unwrap();
         let (model, flushed, unflushed, reads) = Default::default();
-        Self { rig, model, flushed, unflushed, reads, last_fill: 0 }
+        Self { rig, model, flushed, unflushed, reads, last_fill: 0, relapped_blocks: 0 }
     }
 
     fn act(mut self, action: Action) -> Self {
@@ -236,6 +249,7 @@ impl Trial {
 
     fn crash(mut self, power: bool) -> Self {
         let flushed = self.rig.store.flushed();
+        self.relapped_blocks += self.rig.store.stats().relapped_blocks;
         self.rig = if power { self.rig.lose_power() } else { self.rig.restart(|_| {}).unwrap() };
         assert!(self.rig.store.flushed() >= flushed);
         assert!(!self.rig.store.recovery().cut_short);
@@ -282,12 +296,15 @@ impl Trial {
     }
 }
 
-fn try_out(trial: Trial, actions: Vec<Action>) {
+/// Returns how many blocks were sent round the ring again.
+fn try_out(trial: Trial, actions: Vec<Action>) -> u64 {
     let mut trial = actions.into_iter().fold(trial, Trial::act);
     trial.check_everything();
     trial.rig.flush();
     let expected = trial.model.clone();
-    assert!(trial.crash(true).model == expected);
+    let trial = trial.crash(true);
+    assert!(trial.model == expected);
+    trial.relapped_blocks
 }
 
 proptest! {
@@ -298,12 +315,29 @@ proptest! {
         seed: u64,
         actions in vec(action(), 0..1200),
     ) {
-        try_out(Trial::new(seed, 0.02), actions);
+        try_out(Trial::new(seed, 0.02, Config::tiny()), actions);
     }
 
     /// Three failures in a row are then common, and each moves a segment.
     #[test]
     fn the_store_agrees_with_the_model_though_half_of_all_writes_fail(seed: u64, actions in vec(action(), 0..600)) {
-        try_out(Trial::new(seed, 0.5), actions);
+        try_out(Trial::new(seed, 0.5, Config::tiny()), actions);
     }
+}
+
+#[test]
+fn the_store_agrees_with_the_model_while_hot_blocks_go_round_again() {
+    const CASES: u32 = 128;
+    // A block goes round only if its page is at hand, and the cleaner takes young segments.
+    let config = Config { cached_pages: 6, spread_percent: 1000, ..Config::tiny() };
+    let options = ProptestConfig { cases: CASES, failure_persistence: None, ..Default::default() };
+    let relapping = Cell::new(0);
+    let cases = (any::<u64>(), vec(hot_action(), 400..1200));
+    let verdict = TestRunner::new(options).run(&cases, |(seed, actions)| {
+        let relapped = try_out(Trial::new(seed, 0.02, config.clone()), actions);
+        relapping.set(relapping.get() + u32::from(relapped > 0));
+        Ok(())
+    });
+    verdict.unwrap();
+    assert!(relapping.get() > CASES / 2, "only {} cases sent any round", relapping.get());
 }

@@ -133,6 +133,17 @@ fn priming_on_a_disk_that_fails_writes_loses_nothing() {
     volume.restart_and_verify();
 }
 
+#[test]
+fn zeros_that_are_slow_to_be_written_land_on_no_data() {
+    let mut volume = Growing::on(MemoryDisk::new(1));
+    volume.rig.store.disk_mut().holds_zeros = true;
+    volume.fill(10 * MIB);
+    assert_eq!(volume.primed(), 0);
+    volume.rig.store.disk_mut().holds_zeros = false;
+    volume.rig.wait_until("the zeros", |store| store.stats().primed_segments > 0);
+    volume.restart_and_verify();
+}
+
 /// Overwrites 16 extents at random, which takes a little longer than a lap. Returns the new space
 /// that this takes once it has settled.
 fn overwrite_evenly(volume: &mut Growing) -> u64 {
