@@ -132,8 +132,8 @@ pub const ANSWER_TIME: Duration = ms(400);
 /// The most that one write counts for in a line: about the usual write. By bytes alone, a volume of
 /// large writes would get so few turns that its VM's queue would wait for longer than P4 allows.
 pub const ENTRY_CHARGE_MAX: u64 = 8 * KIB as u64;
-/// A follower that sets its volume's pace catches up with one part in this many of its turns.
-pub const CATCH_UP_SHARE: usize = 4;
+/// A follower that sets its volume's pace catches up with this share of its turns.
+pub const CATCH_UP_SHARE: f32 = 0.25;
 /// Copies that no write waits for may fill one part in this many of a lane.
 pub const SURPLUS_SHARE: usize = 4;
 /// A beat that takes longer than this, one way, has stood in a queue.

@@ -40,7 +40,8 @@ pub struct Follower {
     place: Place,
     /// How far behind it may be while that lane sets the pace. It begins as what the majority had
     /// gained by then, and shrinks by a part of all that is sent, so that no write waits for it all.
-    lag_bytes: usize,
+    /// It counts entries, as the lane does. By bytes, a large write would wait for many turns.
+    lag_entries: f32,
     prodded_at: Time,
     prods: u32,
 }
@@ -133,7 +134,8 @@ impl Followers {
     /// that, a majority goes on ahead, and a third replica's hiccup delays nothing.
     pub fn hold_back(&self, cx: &Context, group: &Group) -> bool {
         self.all.iter().any(|follower| {
-            follower.unsent_bytes(group) >= follower.lag_bytes.max(cx.budget.memory.ration_bytes())
+            follower.unsent_entries(group) as f32 >= follower.lag_entries
+                && follower.unsent_bytes(group) >= cx.budget.memory.ration_bytes()
                 && follower.sets_the_pace(cx, group)
         })
     }
@@ -272,7 +274,7 @@ impl Follower {
             waited_since: now,
             lag: Lag::default(),
             place: Place::default(),
-            lag_bytes: 0,
+            lag_entries: 0.0,
             prodded_at: now,
             prods: 0,
         }
@@ -342,6 +344,10 @@ impl Follower {
 
     fn has_strained_lane(&self, cx: &Context) -> bool {
         self.lane(cx).is_some_and(Lane::is_strained)
+    }
+
+    fn unsent_entries(&self, group: &Group) -> u64 {
+        (group.log().last().index + 1).saturating_sub(self.progress(group).next_idx)
     }
 
     fn unsent_bytes(&self, group: &Group) -> usize {

@@ -58,9 +58,9 @@ impl Follower {
             return;
         }
         while self.send_append(cx, group) {}
-        let unsent_bytes = self.unsent_bytes(group);
-        if unsent_bytes == 0 || !self.sets_the_pace(cx, group) {
-            self.lag_bytes = unsent_bytes;
+        let unsent = self.unsent_entries(group);
+        if unsent == 0 || !self.sets_the_pace(cx, group) {
+            self.lag_entries = unsent as f32;
         }
     }
 
@@ -92,8 +92,9 @@ impl Follower {
         }
         let bytes = if lane.has_line() { ration_bytes } else { APPEND_BYTES_MAX };
         let (last, weight) = group.append_to(self.member.id, bytes);
-        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight, last + 1 - first);
-        self.lag_bytes = self.lag_bytes.saturating_sub(weight / CATCH_UP_SHARE);
+        let entries = last + 1 - first;
+        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight, entries);
+        self.lag_entries -= entries as f32 * CATCH_UP_SHARE;
         true
     }
 
