@@ -20,8 +20,12 @@ pub struct Config {
     pub commit_bytes_max: u64,
     /// The least journal between two checkpoints.
     pub checkpoint_segments: u64,
-    /// What the journal's ring has beyond that, while the disk is at ease.
+    /// What the journal's ring has beyond that.
     pub ring_spare_segments: u64,
+    /// The free segments that a busy store keeps for its journal, so that the cleaner can pause.
+    pub ready_segments: u64,
+    /// How far the cleaner may fall behind, to make way for flushes that take long.
+    pub arrears_segments_max: u64,
     /// While there is room, the cleaner lets the segments in use grow to this share of the live
     /// data,
     pub spread_percent: u64,
@@ -41,8 +45,10 @@ impl Default for Config {
             capacity_bytes: None,
             segment_bytes: Geometry::SEGMENT_BYTES_MAX,
             commit_bytes_max: 4 * MIB,
-            checkpoint_segments: 16,
+            checkpoint_segments: 12,
             ring_spare_segments: 8,
+            ready_segments: 6,
+            arrears_segments_max: 30,
             spread_percent: 200,
             slack_segments: 16,
             cached_pages: 16 * 1024,
@@ -61,6 +67,8 @@ impl Config {
             commit_bytes_max: 256 * KIB,
             checkpoint_segments: 1,
             ring_spare_segments: 2,
+            ready_segments: 4,
+            arrears_segments_max: 4,
             spread_percent: 125,
             slack_segments: 2,
             cached_pages: 2,

@@ -26,10 +26,7 @@ use crate::store::LogStore;
 const PIECE_BLOCKS: usize = 16;
 /// What a visit costs even if it moves nothing, in blocks.
 const VISIT_COST: f64 = 0.125;
-/// At this excess the cleaner frees space exactly as fast as the foreground takes it.
-const STEADY_EXCESS: f64 = 3.0;
-const EXCESS_MAX: u64 = 32;
-const IDLE_BLOCKS_PER_MS: f64 = 0.5;
+const IDLE_BLOCKS_PER_MS: f64 = 1.5;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a segment is left alone after something in it could not be read.
 const KEPT_FOR: Duration = Duration::from_secs(5);
@@ -82,9 +79,9 @@ impl Cleaner {
 }
 
 impl<D: Disk> LogStore<D> {
-    pub(super) fn clean(&mut self, turn: Turn) {
+    pub(super) fn clean(&mut self, turn: Turn, pace: f64) {
         if self.upkeep.cleaner.is_working() {
-            self.work_on_victim(turn);
+            self.work_on_victim(turn, pace);
         }
         let this = &self.upkeep.cleaner;
         if !this.is_working() && turn.now >= this.look_at && !self.upkeep.pool.awaits_commit() {
@@ -130,18 +127,12 @@ impl<D: Disk> LogStore<D> {
         victim.visits = Some(keys.into_iter().rev().map(|key| (key, 0)).collect());
     }
 
-    /// How many segments the cleaner is behind.
-    pub(super) fn arrears(&self) -> u64 {
-        self.excess().max(self.young_excess())
-    }
-
-    fn work_on_victim(&mut self, turn: Turn) {
-        let (urge, pressed) = (self.arrears().clamp(1, EXCESS_MAX) as f64, self.is_pressed());
+    fn work_on_victim(&mut self, turn: Turn, pace: f64) {
+        let pressed = self.is_pressed();
         let this = &mut self.upkeep.cleaner;
         let victim = this.victim.as_mut().expect("the cleaner is working");
-        let price = victim.price();
-        let earned = turn.written * price / STEADY_EXCESS + turn.elapsed_ms * IDLE_BLOCKS_PER_MS;
-        this.credit.earn(if pressed { Credit::MAX } else { urge * earned });
+        let earned = turn.written * victim.price() + turn.elapsed_ms * IDLE_BLOCKS_PER_MS;
+        this.credit.earn(if pressed { Credit::MAX } else { pace * earned });
         while this.credit.is_left()
             && let Some((number, piece)) = victim.copy.next_read()
         {

@@ -7,9 +7,9 @@ mod checkpoint;
 mod cleaner;
 mod cold;
 mod heat;
+mod pace;
 mod pool;
 mod primer;
-mod ring;
 mod scrub;
 mod space;
 mod victim;
@@ -36,8 +36,8 @@ const WIDTH: usize = 32;
 const WIDTH_MAX: usize = 1024;
 
 /// The reads that all background work together may have in the device.
-const READS_MIN: u64 = 4;
-const READS_MAX: u64 = 32;
+const READS_MIN: usize = 4;
+const READS_MAX: usize = 32;
 
 pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
@@ -46,7 +46,6 @@ pub struct Upkeep {
     pub heats: heat::Heats,
     pool: pool::Pool,
     pub primer: primer::Primer,
-    ring: ring::Ring,
     scrub: scrub::Scrub,
     room: space::Room,
     last_turn: Time,
@@ -115,7 +114,6 @@ impl Upkeep {
             heats: Default::default(),
             pool: Default::default(),
             primer: Default::default(),
-            ring: Default::default(),
             scrub: Default::default(),
             room: space::Room::new(segments, free_bytes),
             last_turn: Time::default(),
@@ -161,17 +159,17 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.timeout = now + REST;
 
         self.measure_room(turn);
-        self.size_ring(turn);
         self.cool(turn);
-        // The further the cleaner falls behind, the more of the device's queue it may take.
-        let behind = if self.is_pressed() { u64::MAX } else { self.arrears() };
-        self.io.background_reads_max = behind.clamp(READS_MIN, READS_MAX) as usize;
+        // The faster the cleaner must go, the more of the device's queue it may take.
+        let pace = self.cleaner_pace(self.committer.flush_time(now));
+        let reads = if self.is_pressed() { READS_MAX } else { (3.0 * pace) as usize };
+        self.io.background_reads_max = reads.clamp(READS_MIN, READS_MAX);
         self.tend_pool(turn);
         self.prime(turn);
         // A disk that is stuck or failing must not have memory fill up behind it.
         if self.journal.backlog_blocks() < 16 * blocks(self.config.commit_bytes_max) {
             self.checkpoint(turn);
-            self.clean(turn);
+            self.clean(turn, pace);
             self.scrub(turn);
         }
     }

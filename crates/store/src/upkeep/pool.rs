@@ -16,8 +16,6 @@ use crate::io::Purpose;
 use crate::layout::{Segment, bytes};
 use crate::store::LogStore;
 
-/// How many ready segments a busy store keeps for its journal.
-const READY_SEGMENTS: u64 = 4;
 /// Beyond the cleaner's goal, a busy store keeps this many before it gives any back.
 const SPARE_SEGMENTS: u64 = 8;
 const RETIRING_MAX: u64 = 3;
@@ -73,8 +71,7 @@ impl<D: Disk> LogStore<D> {
 
     pub(super) fn take_cold_segment(&mut self) -> Segment {
         let roomy = self.tables.segments.allocated() < self.ceiling();
-        let left = if self.upkeep.ring.is_shrunk() { 1 } else { READY_SEGMENTS };
-        self.tables.segments.take_leaving(if roomy { left } else { 0 })
+        self.tables.segments.take_leaving(if roomy { self.config.ready_segments } else { 0 })
     }
 
     /// So that a segment can be used again to its end, even if the device has filled up by then.
@@ -90,8 +87,11 @@ impl<D: Disk> LogStore<D> {
 
     fn has_surplus(&self) -> bool {
         let segments = &self.tables.segments;
-        let (spare, ready) =
-            if self.upkeep.room.idle { (0, 0) } else { (SPARE_SEGMENTS, READY_SEGMENTS) };
+        let (spare, ready) = if self.upkeep.room.idle {
+            (0, 0)
+        } else {
+            (SPARE_SEGMENTS, self.config.ready_segments)
+        };
         segments.ready() > ready
             && segments.allocated() > self.goal() + spare
             && self.may_give_back()

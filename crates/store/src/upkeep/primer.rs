@@ -10,6 +10,7 @@ use std::time::Duration;
 use baton_proto::limits::IO_BLOCKS_MAX;
 
 use super::Turn;
+use super::pace::ARREARS_AT_EASE;
 use crate::change::Change;
 use crate::disk::{Buffer, Disk, Operation};
 use crate::io::Purpose;
@@ -53,10 +54,12 @@ impl<D: Disk> LogStore<D> {
         self.io.start(Purpose::Prime(segment), Operation::Write { offset, buffer, durable: true });
     }
 
-    /// Each young segment may need a successor, but never at the cost of room.
+    /// Enough for the cleaner to have its reserve at the end of the lap. But it never doubles the
+    /// store, nor costs it room.
     fn wants_priming(&self, turn: Turn) -> bool {
         let segments = &self.tables.segments;
-        segments.ready() < self.ring_segments().min(segments.young.len() as u64)
+        let lap = self.ring_segments() + ARREARS_AT_EASE + self.config.ready_segments;
+        segments.ready() < lap.min(segments.occupied())
             && segments.allocated() < self.goal().min(self.affordable())
             && self.committer.flush_time(turn.now) < FLUSH_MAX
     }

@@ -103,6 +103,15 @@ impl SegmentCopy {
 }
 
 impl<D: Disk> LogStore<D> {
+    /// How many segments stay young. Those that replay may need always do.
+    pub(super) fn ring_segments(&self) -> u64 {
+        self.checkpoint_interval().div_ceil(self.segment_blocks()) + self.config.ring_spare_segments
+    }
+
+    pub(super) fn young_excess(&self) -> u64 {
+        (self.tables.segments.young.len() as u64).saturating_sub(self.ring_segments())
+    }
+
     pub(super) fn young_victim(&mut self) -> Option<Victim> {
         while self.young_excess() > 0 {
             let segment = self.tables.segments.young[0];

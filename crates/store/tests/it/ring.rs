@@ -26,12 +26,13 @@ struct Growing {
 }
 
 impl Growing {
-    /// With a ring of 12 segments of 1 MiB, which can shrink to 2.
+    /// With a ring of 12 segments of 1 MiB.
     fn on(disk: MemoryDisk) -> Self {
         let config = Config {
             segment_bytes: MIB,
             checkpoint_segments: 2,
             ring_spare_segments: 10,
+            arrears_segments_max: 30,
             spread_percent: 1000,
             slack_segments: 100,
             cached_pages: 1000,
@@ -182,13 +183,16 @@ fn a_block_that_outlives_its_hot_neighbours_stops_going_round() {
 }
 
 #[test]
-fn while_flushes_are_long_the_survivors_take_the_rings_own_segments() {
+fn the_cleaner_makes_way_while_flushes_are_long_and_catches_up_afterwards() {
     let mut volume = Growing::on(MemoryDisk::new(1));
-    volume.serve(40 * MIB, QUICK);
-    let at_ease = volume.serve(12 * MIB, QUICK);
-    // The cleaner takes a few segments to speed up.
-    volume.serve(4 * MIB, SLOW);
-    let strained = volume.serve(8 * MIB, SLOW);
-    assert!(at_ease >= 5 * MIB && strained <= MIB, "{at_ease}, and then {strained}");
+    let mut cleaned_in_12_mib = |flush| {
+        let before = volume.rig.store.stats().cleaned_segments;
+        volume.serve(12 * MIB, flush);
+        volume.rig.store.stats().cleaned_segments - before
+    };
+    let at_ease = [QUICK; 4].map(&mut cleaned_in_12_mib)[3];
+    let [strained, afterwards] = [SLOW, QUICK].map(cleaned_in_12_mib);
+    assert!(strained + 3 < at_ease, "{at_ease} at ease, and {strained} under strain");
+    assert!(afterwards > at_ease + 3, "{at_ease} at ease, and {afterwards} afterwards");
     volume.restart_and_verify();
 }
