@@ -13,7 +13,7 @@
 use baton_proto::{Answer, Grant, Op, Outcome, Record, SessionId, Writer};
 use rand::RngExt;
 
-use super::writes::{Sent, Write, is_forgotten};
+use super::writes::{Sent, Write, leaves_doubt};
 use super::{Claim, Disk, Errand};
 use crate::agent::job::Part;
 use crate::agent::piece::{self, bytes_of, intersection};
@@ -91,10 +91,8 @@ impl Disk {
                 self.send_open(*current);
             }
             _ => {
-                let is_replaced =
-                    matches!(answer, Answer::Committed { outcome: Outcome::SessionIs(_), .. });
-                let may_have_landed = is_replaced || is_forgotten(answer);
-                let error = if may_have_landed { IoError::Unconfirmed } else { IoError::Fenced };
+                let error =
+                    if leaves_doubt(answer) { IoError::Unconfirmed } else { IoError::Fenced };
                 for write in self.session.abandoned.drain(..) {
                     self.jobs.finish_piece(cx, write.job, Err(error));
                 }

@@ -111,7 +111,7 @@ impl Disk {
             }
             return;
         }
-        let may_have_landed = flight.is_resent && is_forgotten(answer);
+        let may_have_landed = flight.is_resent && leaves_doubt(answer);
         let later = self.courier.recall(number..u64::MAX, Errand::is_write);
         let stopped = [&flight].into_iter().chain(&later).map(Sent::of);
         match answer {
@@ -178,9 +178,12 @@ impl Disk {
     }
 }
 
-pub fn is_forgotten(answer: &Answer) -> bool {
+/// Whether the volume no longer knows how far our session got: it has had too many owners since,
+/// or another agent has started under our host's name.
+pub fn leaves_doubt(answer: &Answer) -> bool {
     matches!(
         answer,
-        Answer::Committed { outcome: Outcome::Forgotten, .. } | Answer::Refused(Refusal::Forgotten)
+        Answer::Committed { outcome: Outcome::Forgotten | Outcome::SessionIs(_), .. }
+            | Answer::Refused(Refusal::Forgotten)
     )
 }

@@ -43,6 +43,20 @@ fn an_agent_whose_session_was_replaced_does_not_take_it_back() {
 }
 
 #[test]
+fn a_write_that_landed_before_its_session_was_replaced_is_not_called_fenced() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    let (to, request) = story.wire.pop_front().unwrap();
+    story.execute(to, &request);
+    let previous = story.volumes[&VolumeId(1)].state.ownership.owner.as_ref().unwrap().session;
+    story.commit(1, &Record::Open { grant: GRANT, previous, session: SessionId(9) });
+
+    story.wait_ms(1100);
+    story.serve_all();
+    assert_eq!(story.result(write), Some(Err(IoError::Unconfirmed)));
+}
+
+#[test]
 fn a_former_owner_that_restarts_is_refused_writes_and_may_still_read() {
     let mut story = Story::owner(1);
     story.take_over(1);
