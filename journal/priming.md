@@ -99,3 +99,5 @@ another machine, with the same cache but a little quicker, so we have not shown 
 **Found by review:** a primed segment was not recorded, so a restart took it for hollow and leaked its space.
 **Found in a run:** in one fill the device fell to 80 MB/s, where twelve writes of 16 MiB make each commit
 wait over 2 s. Priming now stops while a flush takes half a second.
+
+**Later:** the shrinking ring did more harm than good, and the spells on our development machine were probably its doing. See [making-way.md](making-way.md).
