@@ -40,10 +40,10 @@ space costs 2.7 ms a MiB more for 6 or 12 s in every 30. That is our model of su
 | A fixed ring and pace | 44 | | |
 | Behind by the ready segments at most | 11.6 | 8.2 | 13.3 |
 | Behind by up to 30, twice as readily, however long flushes get | 7.9 | 6.5 | 17.3, and 300 in a spell's last second |
-| **Up to 30, until flushes take 12 ms** | 10.2, 10.1, 9.5 | EM1 | EM2 |
+| **Up to 30, until flushes take 12 ms** | 10.2, 10.1, 9.5 | 12.4 | 14.3 |
 
 The fourth row ran away in the end: with no ready segment left, pausing took more new space, which made flushes longer still.
-Hence the last row's limit. [The timed runs](../docs/PERFORMANCE.md#the-drain) are of that row.
+Hence the last row's limit. Its emulated runs shared the machine with the independent check. [The timed runs](../docs/PERFORMANCE.md#the-drain) are of that row.
 
 **What it costs.** Up to 480 MiB more disk for each shard, and only where there is room. The smaller ring moves about a tenth more when the disk
 is at ease. The work is put off and not saved, so a disk that is too slow for good is still too slow, ten seconds later.
