@@ -228,3 +228,32 @@ Read by someone who wrote none of them. No judge changed, and no earlier fault, 
 take other paths. Two new faults see less than they might. `lose-claims-answer` counts its cut as an outage for every host,
 though only one is deaf, so the others' waits go unjudged meanwhile. And nothing demands that `fill-two-devices` draws an ENOSPC, or
 that the image makes a node prime: that must be read from the record.
+
+## A cleaner that makes way
+
+By a reader who wrote none of it. The test of a ring that shrinks went with that feature. Its successor's bounds were set
+from measured values, and neither is vacuous: a cleaner that makes no way frees 15 segments under strain against 14 at ease,
+and one that never hurries frees 14 afterwards. Both fail.
+
+**A gap.** `Config::tiny()` lets the cleaner fall only 4 segments behind, so nothing bounded the space that the default of 30 takes.
+Three new tests have tiny segments, the default's two settings, and flushes of 11 ms or 50 ms. The system passed them unchanged.
+
+| Test | Broken how | Result |
+| --- | --- | --- |
+| Bounded space, given back when idle | No limit to the arrears, and four times the allowance; it makes no way | 80 MiB, against 67; too little space is taken |
+| Near its capacity | It makes way up to the ceiling, and is never pressed | It runs low. The first break alone is not enough |
+| Another program takes most of the device | It makes way up to the ceiling | It gives back 1.5 MiB, against 4 |
+
+Beside the old cleaner, in 60 runs each, the new one ran low in the same runs, where neither could keep up. With 32 MiB live
+it took up to 10 MiB (20 segments) more, which a program that shares the device can't have meanwhile.
+
+The same reading found a hole in the agent's sessions. A write lands, its answer is lost, a second agent starts as the same
+host, and then the volume moves. The resend got EPERM and not EIO, because a former owner is fenced before sessions are compared.
+
+## The independent check's aims
+
+Read by someone who wrote none of it. `fill-two-devices` drew no ENOSPC in a run, once it had to. It now waits for the first,
+with an image of 1 GiB for 256 MiB, and then holds for the same 11.5 s. **Stricter:** the wait is no outage, and a run with no ENOSPC
+in 60 s fails. A deaf host now excuses only its own waits, and EPERM to a request of one piece must mean that it didn't land.
+No limit is looser, and each aim has a story in which it fails. One aim is inferred: a trim counts as caught behind a refused
+write if its EPERM comes within 50 ms of an ENOSPC, which doesn't prove that the agent held it.

@@ -18,6 +18,8 @@ const MIB: u64 = 1 << 20;
 /// Eight tiny segments.
 const STAND_IN_BYTES: u64 = 4 * MIB;
 const RUN_BLOCKS: u32 = 8;
+/// A flush that the cleaner makes way for, and one for which it has given that up.
+const SLOW_FLUSHES: [Duration; 2] = [Duration::from_millis(11), Duration::from_millis(50)];
 
 fn run(number: u32) -> Blocks {
     Blocks { first: number * RUN_BLOCKS, count: RUN_BLOCKS }
@@ -49,6 +51,16 @@ impl Filled {
         this
     }
 
+    /// Its cleaner may fall as many segments behind as that of a real store.
+    fn yielding(bytes: u64, capacity_bytes: Option<u64>) -> Self {
+        let Config { ready_segments, arrears_segments_max, .. } = Config::default();
+        let tiny = Config { capacity_bytes, cached_pages: 16, ..Config::tiny() };
+        let config = Config { ready_segments, arrears_segments_max, ..tiny };
+        let mut this = Self::open(MemoryDisk::new(1), config);
+        (0..bytes / 4096 / u64::from(RUN_BLOCKS)).for_each(|number| this.write(number as usize));
+        this
+    }
+
     fn write(&mut self, number: usize) {
         self.write_unflushed(number);
         self.rig.flush();
@@ -68,6 +80,22 @@ impl Filled {
             self.rig.flush();
             check(&self.rig);
         }
+    }
+
+    /// Overwrites it three times, and demands room throughout. Returns the most space that it took.
+    fn overwrite_slowly(&mut self, flush: Duration) -> u64 {
+        let (mut random, mut most_bytes) = (Pcg64::seed_from_u64(1), 0);
+        for _ in 0..3 * self.fills.len() / 2 {
+            (0..2).for_each(|_| self.write_unflushed(random.random_range(0..self.fills.len())));
+            let position = self.rig.store.sync();
+            self.rig.turn(Duration::ZERO);
+            while self.rig.store.flushed() < position {
+                self.rig.turn(flush);
+            }
+            assert_eq!(self.space(), Space::Ample);
+            most_bytes = most_bytes.max(self.rig.store.disk().used_bytes());
+        }
+        most_bytes
     }
 
     fn restart_and_verify(self) {
@@ -126,6 +154,44 @@ fn a_store_near_its_capacity_can_be_overwritten_without_running_low() {
         assert!(rig.store.disk().used_bytes() <= 64 * MIB);
         assert_eq!(rig.store.health(rig.now).space, Space::Ample);
     });
+    filled.restart_and_verify();
+}
+
+#[test]
+fn a_cleaner_that_makes_way_takes_bounded_space_and_gives_it_back_when_idle() {
+    let at_ease = 48 * MIB + STAND_IN_BYTES;
+    let arrears = Config::default().arrears_segments_max * Config::tiny().segment_bytes;
+    for flush in SLOW_FLUSHES {
+        let mut filled = Filled::yielding(32 * MIB, None);
+        let more_bytes = filled.overwrite_slowly(flush).saturating_sub(at_ease);
+        assert!((arrears / 5..arrears).contains(&more_bytes), "{more_bytes} more at {flush:?}");
+        (0..6000).for_each(|_| filled.rig.turn(Duration::from_millis(5)));
+        assert!(filled.rig.store.disk().used_bytes() < 48 * MIB);
+        filled.restart_and_verify();
+    }
+}
+
+#[test]
+fn making_way_does_not_run_a_store_low_near_its_capacity() {
+    // Only the first has room for the cleaner to fall behind.
+    for live_mib in [30, 36, 42] {
+        for flush in SLOW_FLUSHES {
+            let mut filled = Filled::yielding(live_mib * MIB, Some(64 * MIB));
+            assert!(filled.overwrite_slowly(flush) <= 64 * MIB);
+            filled.restart_and_verify();
+        }
+    }
+}
+
+#[test]
+fn a_cleaner_that_is_behind_catches_up_when_another_program_takes_most_of_the_device() {
+    let mut filled = Filled::yielding(32 * MIB, None);
+    let behind_bytes = filled.overwrite_slowly(SLOW_FLUSHES[0]);
+    let disk = filled.rig.store.disk_mut();
+    disk.size_bytes = disk.used_bytes() + 4 * MIB;
+    filled.overwrite_slowly(SLOW_FLUSHES[0]);
+    let used_bytes = filled.rig.store.disk().used_bytes();
+    assert!(used_bytes + 4 * MIB < behind_bytes, "{behind_bytes}, and then {used_bytes}");
     filled.restart_and_verify();
 }
 
