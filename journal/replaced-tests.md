@@ -248,7 +248,8 @@ Beside the old cleaner, in 60 runs each, the new one ran low in the same runs, w
 it took up to 10 MiB (20 segments) more, which a program that shares the device can't have meanwhile.
 
 The same reading found a hole in the agent's sessions. A write lands, its answer is lost, a second agent starts as the same
-host, and then the volume moves. The resend got EPERM and not EIO, because a former owner is fenced before sessions are compared.
+host, and then the volume moves. The resend got EPERM and not EIO, because a former owner was fenced before sessions were compared.
+They are now compared first, and the reader's story is a test.
 
 ## The independent check's aims
 

@@ -66,11 +66,12 @@ impl Ownership {
             let twice = Bug::ResendAppliedTwice.is_planted();
             return if twice { Outcome::Applied } else { Outcome::Repeated };
         }
-        if !owns && !is_offered {
-            return Outcome::Fenced;
-        }
+        // Only the latest session's writes are known, so no other's can be called fenced.
         if holder.session != Some(writer.session) {
             return Outcome::SessionIs(holder.session);
+        }
+        if !owns && !is_offered {
+            return Outcome::Fenced;
         }
         if !owns || writer.sequence > holder.next_sequence {
             return Outcome::Early;
@@ -81,7 +82,10 @@ impl Ownership {
 
     /// Whether this is a former owner's write that did not land, and so never will.
     pub fn has_shut_out(&self, writer: Writer) -> bool {
-        self.former.iter().any(|holder| holder.grant == writer.grant && !holder.has_landed(writer))
+        self.former.iter().any(|holder| {
+            (holder.grant, holder.session) == (writer.grant, Some(writer.session))
+                && !holder.has_landed(writer)
+        })
     }
 
     pub fn may_read(&self, grant: Grant) -> bool {

@@ -311,3 +311,18 @@ fn what_a_vm_left_behind_is_refused_after_it_returns_to_the_same_host() {
     assert_eq!(story.result(stale), Some(Err(IoError::Fenced)));
     assert!(story.is_acknowledged(99));
 }
+
+#[test]
+fn a_write_that_landed_before_a_later_run_and_a_move_is_not_called_fenced() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    let (to, request) = story.wire.pop_front().unwrap();
+    story.execute(to, &request);
+    replace_session(&mut story);
+    story.take_over(1);
+
+    story.wait_ms(1100);
+    story.serve_all();
+    assert_eq!(story.sectors(1, 1), [1]);
+    assert_eq!(story.result(write), Some(Err(IoError::Unconfirmed)));
+}
