@@ -114,7 +114,8 @@ def passes(path, outages=None, full_devices=None):
     for kind, spells in (("outage", outages), ("full_device", full_devices)):
         if spells:
             record.add_spells(entries, kind, spells)
-    shared = {kind: entries[kind] for kind in ("fault", "outage", "no_room", "full_device")}
+    shared = {kind: entries[kind]
+              for kind in ("fault", "outage", "cut_off", "no_room", "full_device")}
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("fork")) as pool:
         tallies, found = zip(*pool.map(partial(judge_part, shared), record.parts(path)))
     violations = [violation for part in found for violation in part]

@@ -3,21 +3,22 @@
 import asyncio
 import contextlib
 import os
-import signal
+import random
 from asyncio import sleep, to_thread
 
-from .cluster import cut
-from .fill import Fill
+from .judge import aims
+from .loads import TRIMMER
+from .means import LONG_S, Means
 from .tenant import Tenant
+from .vm import Vm
 
-LONG_S = 11.5  # Longer than the 10 s of P4, so that sitting a fault out can't pass.
 GLITCH_S = 3
 GRACE_S = 25
 FAULTS = {}
 CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
-              "outlast-grace", "lose-claims-answer", "grow-unheard")
+              "outlast-grace", "lose-claims-answer", "grow-unheard", "move-while-full")
 
 
 def fault(most_changes):
@@ -28,14 +29,7 @@ def fault(most_changes):
     return register
 
 
-class Nemesis:
-    def __init__(self, cluster, api, watch, recorder, newcomer, rng):
-        self._cluster, self._api, self._watch = cluster, api, watch
-        self._recorder, self._newcomer, self._rng = recorder, newcomer, rng
-        self._nodes, self._hosts = cluster.nodes, cluster.hosts
-        # Damage may lie unnoticed, so only one node ever gets any: a good copy is always left.
-        self._rotten = rng.choice(self._nodes)
-
+class Nemesis(Means):
     async def run(self, names, seconds):
         """Deals the faults from a shuffled deck, so that all come before any comes twice."""
         deadline, deck = self._recorder.now() + seconds, []
@@ -229,17 +223,42 @@ class Nemesis:
     @fault(None)
     async def fill_two_devices(self):
         """An image uses up what the two had in hand. Trims go on, even of part of a block."""
-        image = Fill(f"image-at-{self._recorder.now():.0f}", 256, self._host().name, self._rng,
-                     api=self._api, recorder=self._recorder)
-        await image.boot()
-        nodes = sorted(self._one_of_each_rack(), key=self._spares().count)[:2]
-        async with self._full_devices(nodes) as give_room:
+        async with self._two_full_devices() as (nodes, image, give_room):
             async with image.writing():
+                with self._recorder.spell("aim", name=aims.NO_ROOM):
+                    await image.until_refused()
                 with self._outage():
                     await sleep(LONG_S)
                     await give_room()
-            await image.read_back()
-            await image.delete()  # The nodes have no capacity for it while they are rebuilt.
+        return nodes
+
+    @fault(None)
+    async def move_while_full(self):
+        """VMs trim behind refused writes and never stop moving, while agents restart.
+
+        The lack of room is no outage, since reads, trims and changes of owner go on.
+        """
+        name, hosts = f"trimmer-at-{self._recorder.now():.0f}", [host.name for host in self._hosts]
+        vms = [Vm(f"{name}-{disks}", TRIMMER, disks, hosts, random.Random(self._rng.random()),
+                  api=self._api, recorder=self._recorder, tasks=None, think_s=0.02)
+               for disks in (1, 2)]
+        stopping = asyncio.Event()
+        async with self._two_full_devices(vms) as (nodes, image, give_room):
+            async with asyncio.TaskGroup() as tasks:
+                async with image.writing():
+                    await image.until_refused()
+                    for vm in vms:
+                        vm.tasks = tasks
+                        tasks.create_task(vm.run(stopping))
+                    with self._recorder.spell("aim", name=aims.CAUGHT_TRIM):
+                        await self._restart_agents_for(LONG_S)
+                        for _ in range(4):  # Room comes for a moment, until it is taken again.
+                            for node in self._rng.sample(nodes, self._rng.choice((1, 2))):
+                                await to_thread(node.give_space_back)
+                            await self._restart_agents_for(GLITCH_S)
+                await give_room()
+                await sleep(GLITCH_S)
+                stopping.set()
         return nodes
 
     @fault(None)
@@ -332,7 +351,7 @@ class Nemesis:
         @contextlib.asynccontextmanager
         async def deafened(name):
             deaf.extend(host for host in self._hosts if host.name == name)
-            with self._outage():
+            with self._recorder.spell("cut_off", host=name):
                 async with self._cut(self._nodes, deaf[-1:], ways=[1]):
                     yield
                     await sleep(self._rng.uniform(0, 1.5))
@@ -391,111 +410,3 @@ class Nemesis:
                                   {"host": host.name, "epoch": reported})
                 for host in self._hosts for reported in [epoch, max(epoch - 1, 1)] * 8))
         return []
-
-    # The means.
-
-    def _node(self):
-        return self._rng.choice(self._nodes)
-
-    def _host(self):
-        return self._rng.choice(self._hosts)
-
-    def _spares(self):
-        racks = [node.rack for node in self._nodes]
-        return [node for node in self._nodes if racks.count(node.rack) > 1]
-
-    def _one_of_each_rack(self):
-        shuffled = self._rng.sample(self._nodes, len(self._nodes))
-        return list({node.rack: node for node in shuffled}.values())
-
-    def _note_crash(self, process):
-        if has_crashed := process.should_run and process.has_exited():
-            self._recorder.add("crash", name=process.name, time=self._recorder.now(),
-                               last_words=process.last_words())
-        return has_crashed
-
-    async def _revive_crashed(self):
-        """The run has failed by now, but may have more to find."""
-        for process in filter(self._note_crash, self._cluster.processes):
-            if process is self._rotten:
-                await to_thread(process.empty_disk)
-            await process.start()
-
-    async def _back_up(self, node):
-        """Copies a disk, and lets the copy grow older than the 2 s that the catalog can tell."""
-        async with self._killed([node]):
-            await to_thread(node.copy_disk)
-        await self._settle()
-        await sleep(3)
-        return node
-
-    async def _hold(self, harm, seconds=None):
-        async with harm as victims:
-            await sleep(self._rng.choice((1, 3, LONG_S)) if seconds is None else seconds)
-        return victims
-
-    @contextlib.contextmanager
-    def _outage(self, hosts=()):
-        """Records a time that doesn't count toward the 10 s: for some hosts, or else for all."""
-        start = self._recorder.now()
-        yield
-        for name in [host.name for host in hosts] or [None]:
-            self._recorder.add("outage", start=start, end=self._recorder.now(), host=name)
-
-    @contextlib.asynccontextmanager
-    async def _killed(self, processes):
-        for process in processes:
-            self._note_crash(process)
-            process.kill()
-        yield processes
-        await asyncio.gather(*(process.start() for process in processes))
-
-    @contextlib.asynccontextmanager
-    async def _full_devices(self, nodes):
-        """Nodes are rebuilt on devices that are then kept full. They must heal afterwards."""
-        async def keep_full(node):
-            while not has_room.is_set():
-                await to_thread(node.take_free_space)
-                await sleep(0.02)
-            await to_thread(node.give_space_back)
-
-        async def give_room():
-            has_room.set()
-            await filling
-            self._recorder.add("full_device", start=start, end=self._recorder.now())
-            if len(nodes) > 1:
-                self._recorder.add("no_room", start=start, end=self._recorder.now())
-
-        for node in nodes:
-            async with self._killed([node]):
-                await to_thread(node.mount_device)
-            await self._settle()
-        start, has_room = self._recorder.now(), asyncio.Event()
-        await asyncio.gather(*(to_thread(node.take_free_space) for node in nodes))
-        filling = asyncio.gather(*map(keep_full, nodes))
-        yield give_room
-        if not has_room.is_set():
-            await give_room()
-        for node in nodes:
-            await self._settle()
-            async with self._killed([node]):
-                await to_thread(node.unmount_device)
-
-    async def _settle(self):
-        await sleep(1)
-        await self._watch.wait_healthy()
-
-    @contextlib.asynccontextmanager
-    async def _paused(self, processes):
-        for process in processes:
-            process.signal(signal.SIGSTOP)
-        yield processes
-        for process in processes:
-            process.signal(signal.SIGCONT)
-
-    @contextlib.asynccontextmanager
-    async def _cut(self, these, those=None, ways=(1, -1), harm="drop"):
-        those = those or [process for process in self._cluster.processes if process not in these]
-        await cut(*((these, those)[::way] for way in ways), harm=harm)
-        yield these
-        await cut()

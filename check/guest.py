@@ -21,7 +21,7 @@ class Guest:
 
     def __init__(self, vm, turn, exports):
         self.may_write = False
-        self.has_written = asyncio.Event()
+        self.has_written, self.has_lacked_room = asyncio.Event(), asyncio.Event()
         self._vm, self._turn, self.exports = vm, turn, exports
         self._recorder = vm.recorder
         self._rng = random.Random(vm.rng.random())
@@ -94,6 +94,8 @@ class Guest:
         self._note(io_id, op, disk, start, result, first=first, count=count, **notes)
         if result == "ok" and op in CHANGES:
             self.has_written.set()
+        elif result == "ENOSPC":
+            self.has_lacked_room.set()
         return result
 
     def _note(self, io_id, op, disk, start, result, **more):

@@ -160,6 +160,7 @@ def _mix(read, write, trim, zero, flush):
 
 
 LIGHT = Load("light", Disk, 2, _mix(45, 45, 4, 4, 2), stays_s=(0, 0.3, 1, 2, 6))
+TRIMMER = Load("trimmer", Disk, 4, _mix(25, 45, 15, 15, 0), stays_s=(0, 0.05, 0.2, 0.5))
 BULK = Load("bulk", Image, 2, _mix(10, 90, 0, 0, 0), iops=1000, mib_s=64)
 _DATABASE = Load("database", Table, 32, _mix(28, 70, 0.5, 0.5, 1), iops=1200, mib_s=20)
 HEAVY = (_DATABASE, _DATABASE, _DATABASE,

@@ -4,6 +4,7 @@ A `start` is taken before a request is sent and an `end` after its answer is rea
 recorder can hide a wrong order but never invent one. README.md lists the kinds of entry.
 """
 
+import contextlib
 import json
 import time
 from collections import defaultdict
@@ -26,6 +27,12 @@ class Recorder:
 
     def add(self, kind, **fields):
         print(json.dumps({"kind": kind, **fields}, separators=(",", ":")), file=self._file)
+
+    @contextlib.contextmanager
+    def spell(self, kind, **fields):
+        start = self.now()
+        yield
+        self.add(kind, start=start, end=self.now(), **fields)
 
     def flush(self):
         self._file.flush()

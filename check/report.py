@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 
 from .judge import promises
+from .judge.aims import caught_trims
 from .judge.service import stalls, target_changes
 from .judge.turns import CHANGES, Turns
 from .payload import SECTOR
@@ -24,6 +25,7 @@ class Tally:
         self.written = SECTOR * sum(
             io.count for io in requests if io.op == "write" and io.result == "ok")
         self.lives = sum(call.step == "detach" for call in record["call"])
+        self.caught = sum(len(caught_trims(record, turns, spell)) for spell in record["no_room"])
         self.waits = [(io.start, io.end, wait) for io, wait in stalls(record, turns) if wait > 0.1]
 
 
@@ -37,6 +39,8 @@ def report(record, tallies, violations):
     print(f"{total('written') / 2**30:.1f} GiB of writes were acknowledged")
     print(f"{moves.total()} migrations: {_list(moves)}")
     print(f"{total('late')} writes were sent by zombies that had been fenced for sure")
+    if record["no_room"]:
+        print(f"{total('caught')} trims and zeroings met a change of owner behind a refused write")
     if copies := {pair for entry in record["read_back"] for pair in entry.targets.items()}:
         print(f"{total('lives')} volumes were created, grown, attached twice and deleted")
         print(f"{len(copies)} of {3 * len(dict(copies))} replicas served a whole read-back")

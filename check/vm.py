@@ -22,6 +22,12 @@ async def create_and_attach(vm, host, api):
     return Guest(vm, 0, attachment["exports"])
 
 
+async def detach_and_delete(vm, api):
+    await api.require("DELETE", f"/attachments/{vm.name}")
+    for disk in vm.disks:
+        await api.require("DELETE", f"/volumes/{disk.name}")
+
+
 class Vm:
     def __init__(self, name, load, disks, hosts, rng, *, api, recorder, tasks, think_s):
         self.name, self.load, self.rng, self.think_s = name, load, rng, think_s

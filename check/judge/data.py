@@ -14,10 +14,10 @@ from itertools import accumulate, pairwise
 from math import inf
 
 from ..payload import ZEROS
-from .promises import ATOMIC, FRESH, ONE_OWNER, SAFE_ABORT, UNDAMAGED, show
+from .promises import ATOMIC, FRESH, ONE_OWNER, REFUSED, SAFE_ABORT, UNDAMAGED, show
 from .turns import CHANGES
 
-BLOCK_SECTORS = 8
+BLOCK_SECTORS, PIECE_SECTORS, EXTENT_SECTORS = 8, 512, 2048
 
 
 @dataclass(slots=True)
@@ -63,6 +63,17 @@ def _runs(read):
 
 def _edges(io):
     return io.first, io.first + io.count
+
+
+def _is_refused_whole(io):
+    """The limits let part of a request land before its EPERM only if it is cut into pieces."""
+    def is_within_one(sectors):
+        return first // sectors == (end - 1) // sectors
+
+    first, end = _edges(io)
+    is_aligned = first % BLOCK_SECTORS == end % BLOCK_SECTORS == 0
+    return (io.result == "EPERM" and io.count <= PIECE_SECTORS and is_within_one(EXTENT_SECTORS)
+            and (is_aligned or is_within_one(BLOCK_SECTORS)))
 
 
 class _Volume:
@@ -114,11 +125,13 @@ class _Volume:
             return UNDAMAGED
         if self._turns.of(write).is_aborted:
             return SAFE_ABORT
-        return ONE_OWNER if self._turns.of(write).is_fenced_at(write.start) else None
+        if self._turns.of(write).is_fenced_at(write.start):
+            return ONE_OWNER
+        return REFUSED if _is_refused_whole(write) else None
 
     def _may_land(self, io):
         turn = self._turns.of(io)
-        return not turn.is_aborted and not turn.is_fenced_at(io.start)
+        return not (turn.is_aborted or turn.is_fenced_at(io.start) or _is_refused_whole(io))
 
     def _torn_blocks(self):
         """Within a block, one value can give way to another only where one of them ends."""

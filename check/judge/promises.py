@@ -8,13 +8,15 @@ SAFE_ABORT = "P5: an aborted migration leaves ownership with the source"
 WHOLE_VMS = "P6: a VM's disks switch together or not at all"
 UNDAMAGED = "P7: damaged data is never served"
 ATOMIC = "A write is atomic for each 4 KiB block"
+REFUSED = "A request of one piece that gets EPERM has not landed"
 NO_ERRORS = "The owner's I/O is held through a fault, and gets no error"
 NO_FLAPPING = "A fault changes a target at most once, and a glitch or a report not at all"
 MOVES_END = "Every migration ends finished or aborted, and the API says which"
 RECOVERY = "The cluster heals by itself, and says what is wrong until then"
 COMPLETE = "The check ran to its end"
+AIMED = "Each fault brought about what it is there for"
 ALL = (FRESH, ONE_OWNER, ONE_TARGET, TEN_SECONDS, SAFE_ABORT, WHOLE_VMS, UNDAMAGED, ATOMIC,
-       NO_ERRORS, NO_FLAPPING, MOVES_END, RECOVERY, COMPLETE)
+       REFUSED, NO_ERRORS, NO_FLAPPING, MOVES_END, RECOVERY, COMPLETE, AIMED)
 
 
 def show(io):

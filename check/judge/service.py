@@ -30,7 +30,7 @@ def violations(record, turns):
 
 def stalls(record, turns):
     """Yields (request, how long it waited while it had a majority and a running agent)."""
-    outages = {turn.host: [outage for outage in record["outage"]
+    outages = {turn.host: [outage for outage in record["outage"] + record["cut_off"]
                            if outage.host in (None, turn.host)] for turn in turns}
     for io in record["io"]:
         turn = turns.of(io)

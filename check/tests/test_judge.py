@@ -11,7 +11,7 @@ from pathlib import Path
 
 from check import judge, payload, record
 from check.__main__ import passes
-from check.judge import promises
+from check.judge import aims, promises
 from check.payload import GARBAGE, ZEROS
 
 
@@ -172,6 +172,27 @@ class Ownership(Story):
         self.io("write", 5, 6)
         self.expect(promises.ONE_OWNER)
 
+    def test_a_write_of_one_piece_lands_and_is_told_that_it_was_fenced(self):
+        for first, count, broken in ((0, 8, True), (1, 2, True), (512, 512, True),
+                                     (0, 9, False), (0, 520, False), (2040, 16, False)):
+            self.setUp()
+            self.call("switch", 4, 5)
+            refused = self.io("write", 3, 6, "EPERM", first=first, count=count)
+            self.io("read", 7, 8, turn=1, first=first, count=count, saw=[[refused, count]])
+            self.expect(*[promises.REFUSED] * broken)
+
+    def test_a_trim_lands_and_is_told_that_it_was_fenced(self):
+        self.call("switch", 4, 5)
+        self.io("trim", 3, 6, "EPERM")
+        self.read(7, 8, ZEROS, turn=1)
+        self.expect(promises.FRESH)
+
+    def test_a_trim_on_a_full_volume_gets_eio_from_a_change_of_owner(self):
+        self.add("no_room", start=3, end=9)
+        self.call("switch", 4, 5)
+        self.io("trim", 3, 6, "EIO")
+        self.expect(promises.NO_ERRORS)
+
     def test_the_owner_is_refused(self):
         self.io("write", 3, 4, "EPERM")
         self.expect(promises.NO_ERRORS)
@@ -253,6 +274,14 @@ class Service(Story):
         self.io("write", 3, 30)
         self.expect(promises.TEN_SECONDS)
 
+    def test_a_host_that_is_cut_off_excuses_only_its_own_waits(self):
+        self.add("cut_off", start=3, end=20, host="h1")
+        self.io("write", 3, 20)
+        self.expect()
+        self.io("read", 3, 20, turn=1, saw=[[self.first, 8]])
+        self.io("write", 4, 5, "closed")
+        self.expect(promises.TEN_SECONDS, promises.NO_ERRORS)
+
     def test_a_dropped_request(self):
         self.add("outage", start=0, end=200, host=None)
         self.io("write", 3, 123, "unanswered")
@@ -294,6 +323,32 @@ class Service(Story):
     def test_no_read_back(self):
         self.io("write", 1001, 1002, volume="b")
         self.expect(promises.COMPLETE)
+
+
+class Aims(Story):
+    def test_a_full_volume_must_refuse_a_write(self):
+        self.add("no_room", start=3, end=9)
+        self.add("aim", name=aims.NO_ROOM, start=3, end=9)
+        self.io("write", 10, 11, "ENOSPC")
+        self.expect(promises.AIMED)
+        self.io("write", 4, 5, "ENOSPC")
+        self.expect()
+
+    def test_a_move_must_catch_a_trim_behind_a_refused_write(self):
+        self.add("no_room", start=3, end=9)
+        self.add("aim", name=aims.CAUGHT_TRIM, start=3, end=9)
+        self.call("switch", 4, 5)
+        self.io("write", 3, 4.5, "ENOSPC")
+        self.io("trim", 4.7, 4.8, "EPERM")
+        self.expect(promises.AIMED)
+        self.io("trim", 4.4, 4.51, "EPERM")
+        self.expect()
+
+    def test_the_image_must_make_a_node_prime(self):
+        self.add("aim", name=aims.PRIMING, start=3, end=9)
+        for time, primed, broken in ((4, 0, True), (10, 5, True), (5, 5, False)):
+            self.add("counters", time=time, primed_segments=primed, halts=0, replica_panics=0)
+            self.expect(*[promises.AIMED] * broken)
 
 
 class Parts(Story):
