@@ -199,3 +199,36 @@ That trial wasn't judged: the first version of `fill-two-devices` overfilled the
 first was rebuilt. It now writes half as much, and deletes that first.
 
 **Not covered:** a drive's volatile cache, a slow real disk under the long runs, scale, etcd, and the rest of the list in the check's README.
+
+## Moves on full volumes, and slow disks
+
+Another reader without the source listed the promises again. Two had no check: that reads, trims and changes of owner
+go on without room, and that a request of one piece which gets EPERM has not landed. The judge now has the second.
+For the first, `move-while-full` has VMs trim behind refused writes and move without pause, while agents restart. A run
+now also fails if a fault misses its aim, and `lose-claims-answer` excuses the waits of the deaf host alone. All runs had `--heavy`.
+
+| Commit | Where, and seed | Minutes | Faults | Requests | Moves | Longest stall | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5cb0f31 | Trials in memory, 165783 and 244161 | 5.5 | Two full devices | 2,424,969 | 1,999 | 1.1 s | **Failed:** no ENOSPC |
+| 5cb0f31 | Trials in memory, 278072 and 101222 | 4 | The same, with a larger image | 2,812,352 | 2,309 | 1.2 s | Passed |
+| 5cb0f31 | Six machines, 92766 | 10 | 23 | 3,610,315 | 2,425 | 3.6 s | Passed |
+| 5cb0f31 | In memory, 429789 | 20 | `move-while-full`, 10 times | 7,239,465 | 6,536 | 2.5 s | Passed |
+| 5cb0f31 | In memory, 188468 | 31.5 | 132 of 39 kinds | 11,471,307 | 8,535 | 4.2 s | Passed |
+| **b537c0b** | In memory, 627285 | 18 | 85 of 39 kinds | 6,532,981 | 4,750 | 2.6 s | Passed |
+| **b537c0b** | Six machines, 92766 | 10 | 23 | 3,722,675 | 2,453 | **9.0 s** | Passed |
+
+P1 to P7 held in all, and no request got EIO. In the three long runs in memory, 743 trims and zeroings got EPERM within 50 ms
+of a write's ENOSPC on the same disk. Each run on six machines had power lost on all nodes at once (9 times), on one node (5) and on the
+controller (2); 4 partitions; a node destroyed and replaced; all disks held to 100 MiB/s for a minute, and one to 25 MiB/s for 25 s.
+
+**One slow disk stalled a VM for 9.0 s.** Its node was the target of 10 of the 12 busy volumes, and the other disks were
+sound. It handed them over only 13 s after it was slowed. That is within P4, but not by much, and the design has a slow disk delay
+nothing. In the run before, no write took over 1.1 s under that fault; where the targets were then is not known. It has not been looked into further.
+
+**Two full devices need not draw an ENOSPC.** In the first trial `fill-two-devices` drew none while they were full, and in the second
+`move-while-full` drew none in 90 s. An image of 256 MiB wrapped round within the space that the nodes had in hand. So earlier passes of that
+fault may have shown less than they seemed to. The image now has 1 GiB, and the 11.5 s begin at its first refusal. The wait for that is no outage.
+The second trial was also cut short, on a machine without `nft`, and the 128 requests that were closed as it ended count as errors there.
+
+**Not covered:** two agents that run as one host, which is what b537c0b changes; full volumes with a loss of power; a cleaner that is behind for
+longer than a minute; a limit on changes of target while devices are full (up to 6 were seen in one fault, which also restarts two nodes twice); and the rest of the list in the check's README.
