@@ -62,6 +62,15 @@ the page too, and a page that is lost with the only other disk really is two los
 asserts that no page was written in between, and ends the failing reads at the first lost page. It
 fails without the fix.
 
+## A page that was given up too soon
+
+Seed 91179182, one of 400,000 in two sweeps, **lost an acknowledged write.** It was on two replicas. One of them failed all its reads for
+300 ms, and so fetched that extent from the other. It recorded its own map page as lost, and then the patch, which took several
+commits. Power failed between them, and the other replica came back with an old disk. No wrong data was served, but every replica was left with the same gap.
+
+The patch's blocks now go in the journal first, and then the page is dropped with no gap at all. A test cuts the power after each commit,
+and fails without the fix. The fault was as old as the rule that keeps unreadable copies; earlier sweeps had not met it.
+
 ## A known hole in the envelope
 
 A disk that is replaced while its reads are failing goes on failing them, but no longer counts as the

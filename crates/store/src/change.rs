@@ -73,7 +73,7 @@ pub enum Change {
         key: ExtentKey,
         version: Index,
     },
-    /// It follows the [`Gaps`](Self::Gaps) that it causes.
+    /// It follows the [`Gaps`](Self::Gaps) that it causes, or the blocks that take its place.
     PageLost {
         key: ExtentKey,
     },

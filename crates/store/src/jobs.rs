@@ -194,12 +194,12 @@ impl<D: Disk> LogStore<D> {
                     self.lose_page(key);
                     self.events.push_back(StoreEvent::Damaged { volume: key.0 });
                 }
-                None if jobs.iter().any(|job| self.brings_all_of_page(job)) => {
-                    self.lose_page(key);
-                }
                 None => {
-                    self.doubt_page(key);
-                    return jobs.into_iter().for_each(|job| self.end_without_page(job));
+                    let Some(patch) = jobs.iter().find_map(|job| self.whole_page_in(job)) else {
+                        self.doubt_page(key);
+                        return jobs.into_iter().for_each(|job| self.end_without_page(job));
+                    };
+                    self.replace_page(key, patch);
                 }
             }
         }
@@ -212,8 +212,9 @@ impl<D: Disk> LogStore<D> {
         self.record(Change::PageLost { key }, None);
     }
 
-    fn brings_all_of_page(&self, job: &Job) -> bool {
-        matches!(&job.task, Task::Merge(_, patch) if self.replaces_page(job.key, patch))
+    fn whole_page_in<'a>(&self, job: &'a Job) -> Option<&'a Patch> {
+        let Task::Merge(_, patch) = &job.task else { return None };
+        self.replaces_page(job.key, patch).then_some(patch)
     }
 
     fn end_without_page(&mut self, Job { key: key @ (volume, _), task, .. }: Job) {

@@ -77,6 +77,33 @@ fn an_unreadable_page_is_not_given_up_for_a_patch_that_lacks_some_of_it() {
 }
 
 #[test]
+fn a_power_cut_while_an_unreadable_page_is_replaced_costs_no_copy() {
+    // So many blocks that the patch takes several commits.
+    let runs = [0, 64, 128, 192].map(|first| Blocks { first, count: 64 });
+    let fill = |run: Blocks| 10 + u64::from(run.first);
+    for turns in 0..12 {
+        let [mut rig, mut peer] = [(); 2].map(|()| {
+            let mut rig = Rig::tiny();
+            rig.create(VOLUME);
+            runs.into_iter().for_each(|run| rig.write(VOLUME, run, fill(run)));
+            rig
+        });
+        pass_a_checkpoint(&mut rig);
+        let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
+        assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+        let patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+        rig.merge(VOLUME, patch);
+        (0..turns).for_each(|_| rig.turn(Duration::from_micros(500)));
+
+        rig.store.disk_mut().unreadable = None;
+        let mut rig = rig.lose_power();
+        for run in runs {
+            assert_eq!(rig.read(VOLUME, run), Ok(payload(fill(run), 64)), "after {turns} turns");
+        }
+    }
+}
+
+#[test]
 fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unreadable() {
     let mut rig = with_unreadable_block();
     let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1] };
