@@ -232,3 +232,16 @@ The second trial was also cut short, on a machine without `nft`, and the 128 req
 
 **Not covered:** two agents that run as one host, which is what b537c0b changes; full volumes with a loss of power; a cleaner that is behind for
 longer than a minute; a limit on changes of target while devices are full (up to 6 were seen in one fault, which also restarts two nodes twice); and the rest of the list in the check's README.
+
+## After the fix for unreadable pages
+
+The same check ran once more, unchanged and with `--heavy`. No request got EIO.
+
+| Commit | Where, and seed | Minutes | Faults | Requests | Moves | Longest stall | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **f89d195** | In memory, 315166 | 11 | 56 of 39 kinds | 3,889,621 | 2,852 | 1.8 s | Passed |
+| **f89d195** | Six machines, 92766 | 5 | 6 | 1,730,679 | 1,199 | 5.9 s | Passed |
+
+The second shows less than the earlier ones. Only two of its faults fell under the main load: power lost on one node, and on all. The
+other three losses of power, and the partition, came while the image was being copied or read back. The stall of 5.9 s was not traced.
+Neither run makes reads fail, so only the simulator and the store's own test reach the fix itself.
