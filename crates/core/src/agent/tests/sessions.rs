@@ -48,8 +48,7 @@ fn a_write_that_landed_before_its_session_was_replaced_is_not_called_fenced() {
     let write = story.write(1, 0, 4 * KIB, 1);
     let (to, request) = story.wire.pop_front().unwrap();
     story.execute(to, &request);
-    let previous = story.volumes[&VolumeId(1)].state.ownership.owner.as_ref().unwrap().session;
-    story.commit(1, &Record::Open { grant: GRANT, previous, session: SessionId(9) });
+    replace_session(&mut story);
 
     story.wait_ms(1100);
     story.serve_all();
