@@ -84,6 +84,11 @@ A review found a hole. A former owner was told the count whichever session it na
 replaced, but that had yet to stop, could take that run's writes for its own, and acknowledge one that never landed. The count
 is now told only to the session that stopped at it. A replaced agent answers EIO for the writes that it had abandoned.
 
+A later review found that a session could come back. An agent whose `Open` had landed unanswered, and been replaced by
+a second agent's, opened again under the same id. A late copy of the other's `Open` then fitted once more, and the other's next write
+was `Repeated`, and so acknowledged, on the strength of this one's. Each try now has a new id. The model check had taken that for granted,
+and the simulator never runs two agents as one host, so the test is a story.
+
 ## Partial blocks
 
 The starting design had nodes journal a partial block whole. Only the owner writes, so its agent can widen a

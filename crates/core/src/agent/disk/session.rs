@@ -87,7 +87,10 @@ impl Disk {
             }
             // That session is from an earlier run of this agent, so we replace it. If ours had been
             // open already, the other would be from a later run, and we would be the one fenced.
+            // Ours may have been current unknown to us, and a late `Open` may name it as the one to
+            // replace. So no id is used twice.
             (Phase::Opening, Answer::Committed { outcome: Outcome::SessionIs(current), .. }) => {
+                self.session.id = SessionId(cx.rng.random());
                 self.send_open(*current);
             }
             _ => {

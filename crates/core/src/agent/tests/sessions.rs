@@ -223,6 +223,28 @@ fn replace_session(story: &mut Story) -> Writer {
 }
 
 #[test]
+fn a_late_open_never_brings_back_a_session_whose_numbers_another_agent_has_used_since() {
+    let mut story = Story::owner(1);
+    story.restart();
+    story.serve();
+    let (to, open) = story.wire.pop_front().unwrap();
+    story.execute(to, &open);
+    let previous = story.volumes[&VolumeId(1)].state.ownership.owner.as_ref().unwrap().session;
+    let other = replace_session(&mut story);
+
+    // Our answer was lost, so we take the other's session for an earlier run's.
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(1100);
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+
+    story.commit(1, &Record::Open { grant: GRANT, previous, session: other.session });
+    let zero = Record::Zero { writer: other, blocks: Blocks { first: 0, count: 1 } };
+    let Answer::Committed { outcome, .. } = story.commit(1, &zero) else { unreachable!() };
+    assert!(matches!(outcome, Outcome::SessionIs(_)), "it came to {outcome:?}");
+}
+
+#[test]
 fn a_later_runs_write_does_not_pass_for_a_refused_one_with_the_same_number() {
     let mut story = Story::owner(1);
     let write = story.write(1, 0, 4 * KIB, 1);
