@@ -115,6 +115,19 @@ fn a_restarted_agent_fences_its_own_earlier_run() {
 }
 
 #[test]
+fn of_a_former_owners_writes_only_the_last_sessions_are_known_to_be_shut_out() {
+    let (a, b, second) = (grant("a", 1), grant("b", 2), SessionId(8));
+    let mut volume = attached_to(a);
+    assert_eq!(volume.write(write(a, 0)), Applied);
+    volume.open(a, Some(SESSION), second);
+    begin(&mut volume, b);
+    volume.claim(b);
+    assert!(volume.has_shut_out(Writer { session: second, ..write(a, 1) }));
+    assert!(!volume.has_shut_out(write(a, 0)));
+    assert_eq!(volume.write(write(a, 0)), SessionIs(Some(second)));
+}
+
+#[test]
 fn an_open_says_how_many_writes_have_landed_even_to_a_former_owner() {
     let (a, b, second) = (grant("a", 1), grant("b", 2), SessionId(8));
     let mut volume = attached_to(a);

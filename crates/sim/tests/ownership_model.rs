@@ -206,6 +206,12 @@ impl Moves {
             {
                 return Some(Promise::ExactlyOnce);
             }
+            // Nothing is known any more of an earlier run's writes.
+            (Call::Write { run, .. }, Outcome::Repeated | Outcome::Fenced)
+                if run != answers.run && answers.claimed =>
+            {
+                return Some(Promise::ExactlyOnce);
+            }
             (_, Outcome::Fenced | Outcome::Ended { .. })
                 if !vm.is_over(to) && !vm.any(to, |disk| disk.withdrawn) =>
             {
