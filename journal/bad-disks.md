@@ -21,6 +21,9 @@ cleaner leaves its segment alone. A page is given up only for a patch that bring
 lost. After that a read with no other copy gets EIO, but the copy is still kept. A block that fails its
 checksum is read once more before it counts as damaged.
 
+The 30 s used to run from an extent's first doubt. So beside a block that had long been unreadable, one failed read was
+at once passed on as damage. Each copy now has its own 30 s.
+
 In the simulator, failing reads used to count as harm, which strikes one disk at a time. They now strike any.
 
 ## Losses that went unreported

@@ -23,10 +23,17 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Doubts(BTreeMap<ExtentKey, Doubt>);
 
+/// Each copy with the time of its first failure.
+#[derive(Default)]
 struct Doubt {
-    since: Time,
-    page: bool,
-    blocks: BTreeMap<u8, Slot>,
+    page: Option<Time>,
+    blocks: BTreeMap<u8, (Slot, Time)>,
+}
+
+impl Doubt {
+    fn latest(&self) -> Option<Time> {
+        self.blocks.values().map(|(_, since)| *since).chain(self.page).max()
+    }
 }
 
 impl Doubts {
@@ -39,19 +46,15 @@ impl Doubts {
     }
 
     pub fn is_fresh(&self, key: ExtentKey, now: Time) -> bool {
-        self.0.get(&key).is_some_and(|doubt| now - doubt.since < PATIENCE)
+        self.0.get(&key).and_then(Doubt::latest).is_some_and(|since| now - since < PATIENCE)
     }
 
     pub fn forget(&mut self, volume: VolumeId) {
         self.0.retain(|key, _| key.0 != volume);
     }
 
-    fn entry(&mut self, key: ExtentKey, since: Time) -> &mut Doubt {
-        self.0.entry(key).or_insert(Doubt { since, page: false, blocks: BTreeMap::new() })
-    }
-
     fn drop_if_empty(&mut self, key: ExtentKey) {
-        if self.0.get(&key).is_some_and(|doubt| !doubt.page && doubt.blocks.is_empty()) {
+        if self.0.get(&key).is_some_and(|doubt| doubt.latest().is_none()) {
             self.0.remove(&key);
         }
     }
@@ -59,8 +62,9 @@ impl Doubts {
 
 impl<D: Disk> LogStore<D> {
     pub(crate) fn doubt_page(&mut self, key: ExtentKey) {
-        let doubt = self.doubts.entry(key, self.upkeep.uptime());
-        if !std::mem::replace(&mut doubt.page, true) {
+        let doubt = self.doubts.0.entry(key).or_default();
+        if doubt.page.is_none() {
+            doubt.page = Some(self.upkeep.uptime());
             self.report_unreadable(key.0);
         }
     }
@@ -74,8 +78,9 @@ impl<D: Disk> LogStore<D> {
         }
         for block in blocks.iter().filter(|block| block.is_unreadable) {
             if self.state(key.0).is_some() {
-                let doubt = self.doubts.entry(key, self.upkeep.uptime());
-                if doubt.blocks.insert(block.number, block.slot).is_none() {
+                let doubt = self.doubts.0.entry(key).or_default();
+                if doubt.blocks.get(&block.number).is_none_or(|(slot, _)| *slot != block.slot) {
+                    doubt.blocks.insert(block.number, (block.slot, self.upkeep.uptime()));
                     self.report_unreadable(key.0);
                 }
             }
@@ -87,8 +92,8 @@ impl<D: Disk> LogStore<D> {
     pub(crate) fn review_doubts(&mut self, key: ExtentKey) {
         if let Some(mut doubt) = self.doubts.0.remove(&key) {
             let view = self.loaded(key);
-            doubt.page = false;
-            doubt.blocks.retain(|number, slot| view.slot(*number) == *slot);
+            doubt.page = None;
+            doubt.blocks.retain(|number, (slot, _)| view.slot(*number) == *slot);
             self.doubts.0.insert(key, doubt);
             self.doubts.drop_if_empty(key);
         }
@@ -99,7 +104,7 @@ impl<D: Disk> LogStore<D> {
         let (volume, doubt) = (self.tables.volume(id), self.doubts.0.get(&key));
         let flaws = &volume.replica.flaws;
         let gaps = match doubt {
-            Some(Doubt { page: true, .. }) => volume.gaps_without_page(extent),
+            Some(Doubt { page: Some(_), .. }) => volume.gaps_without_page(extent),
             _ => flaws.gaps(extent),
         };
         let doubted = doubt.into_iter().flat_map(|doubt| doubt.blocks.keys().copied());

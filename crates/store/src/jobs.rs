@@ -39,6 +39,13 @@ pub struct Jobs {
     next_fetch: FetchId,
 }
 
+impl Jobs {
+    /// The volume may be back before their pages are, with a history that a patch is no part of.
+    pub fn forget(&mut self, volume: VolumeId) {
+        self.waiting.retain(|_, jobs| jobs[0].key.0 != volume);
+    }
+}
+
 pub struct Job {
     key: ExtentKey,
     task: Task,
@@ -181,7 +188,7 @@ impl<D: Disk> LogStore<D> {
             self.jobs.suspect.insert(pointer);
             return self.read_page(pointer);
         }
-        let jobs = self.jobs.waiting.remove(&pointer).expect("a page is read for a job");
+        let Some(mut jobs) = self.jobs.waiting.remove(&pointer) else { return };
         let key = jobs[0].key;
         if self.tables.page_of(key) == Some(pointer) {
             match data {
@@ -195,11 +202,12 @@ impl<D: Disk> LogStore<D> {
                     self.events.push_back(StoreEvent::Damaged { volume: key.0 });
                 }
                 None => {
-                    let Some(patch) = jobs.iter().find_map(|job| self.whole_page_in(job)) else {
+                    let whole = jobs.extract_if(.., |job| self.brings_all_of_page(job)).next();
+                    let Some(Job { task: Task::Merge(ticket, patch), .. }) = whole else {
                         self.doubt_page(key);
                         return jobs.into_iter().for_each(|job| self.end_without_page(job));
                     };
-                    self.replace_page(key, patch);
+                    self.replace_page(key, ticket, patch);
                 }
             }
         }
@@ -212,9 +220,8 @@ impl<D: Disk> LogStore<D> {
         self.record(Change::PageLost { key }, None);
     }
 
-    fn whole_page_in<'a>(&self, job: &'a Job) -> Option<&'a Patch> {
-        let Task::Merge(_, patch) = &job.task else { return None };
-        self.replaces_page(job.key, patch).then_some(patch)
+    fn brings_all_of_page(&self, job: &Job) -> bool {
+        matches!(&job.task, Task::Merge(_, patch) if self.replaces_page(job.key, patch))
     }
 
     fn end_without_page(&mut self, Job { key: key @ (volume, _), task, .. }: Job) {

@@ -67,7 +67,7 @@ impl<D: Disk> LogStore<D> {
     pub(crate) fn replaces_page(&self, (id, extent): ExtentKey, patch: &Patch) -> bool {
         let volume = self.tables.volume(id);
         let is_no_worse = |block: &PatchBlock| {
-            block.content != Content::Damaged
+            from_patch(block.clone()).slot.place != Place::Damaged
                 || volume.replica.flaws.damaged(extent).any(|(ours, _)| ours == block.block)
         };
         self.space() != Space::Exhausted
@@ -77,16 +77,11 @@ impl<D: Disk> LogStore<D> {
 
     /// The page may only be unreadable for now. So it goes last, and leaves no gap: a crash at any
     /// point leaves the replica with all that it had.
-    pub(crate) fn replace_page(&mut self, key: ExtentKey, patch: &Patch) {
-        let changes = self.tables.volume(key.0).map.changes(key.1);
-        let is_outdated = |block: &Block| {
-            let is_later = |slot: &Slot| slot.version >= block.slot.version;
-            changes.iter().any(|(number, slot)| *number == block.number && is_later(slot))
-        };
-        let blocks = patch.blocks.iter().cloned().map(from_patch);
-        let blocks: Vec<_> = blocks.filter(|block| !is_outdated(block)).collect();
-        self.record_blocks(key, &blocks);
+    pub(crate) fn replace_page(&mut self, key: ExtentKey, ticket: Ticket, patch: Patch) {
+        self.take_patch(key, patch);
         self.record(Change::PageLost { key }, None);
+        self.review_doubts(key);
+        self.events.push_back(StoreEvent::Merged { ticket, volume: key.0 });
     }
 
     /// A full disk takes nothing from the patch, and so its extent stays flawed.
@@ -99,7 +94,9 @@ impl<D: Disk> LogStore<D> {
     }
 
     fn take_patch(&mut self, key: ExtentKey, patch: Patch) {
-        let (view, spoken_for) = (self.loaded(key), spoken_for(&patch));
+        let without_page = |_| self.tables.volume(key.0).map.view_without_page(key.1);
+        let view = self.tables.view(key).unwrap_or_else(without_page);
+        let spoken_for = spoken_for(&patch);
         let rank = |slot: Slot, is_doubted: bool| {
             (slot.version, slot.place != Place::Damaged, !is_doubted)
         };
@@ -107,17 +104,6 @@ impl<D: Disk> LogStore<D> {
             rank(slot, false) > rank(view.slot(number), self.doubts.has_block(key, number))
         };
         let blocks: Vec<_> = patch.blocks.into_iter().map(from_patch).filter(better).collect();
-        self.record_blocks(key, &blocks);
-
-        // This comes after the blocks in the journal, so no crash closes a gap without them.
-        let before = self.tables.volume(key.0).replica.flaws.gaps(key.1);
-        let gaps = difference(before.clone(), &spoken_for);
-        if gaps != before {
-            self.record(Change::Gaps { key, gaps }, None);
-        }
-    }
-
-    fn record_blocks(&mut self, key: ExtentKey, blocks: &[Block]) {
         for blocks in blocks.chunks(REPAIR_BLOCKS_MAX) {
             let mut slots: Vec<_> = blocks.iter().map(|block| (block.number, block.slot)).collect();
             let pointers = slots.iter_mut().filter_map(|(_, slot)| slot.pointer_mut());
@@ -125,6 +111,13 @@ impl<D: Disk> LogStore<D> {
             let payload: Vec<_> = blocks.iter().filter_map(|block| block.data.clone()).collect();
             self.stats.repaired_blocks += payload.len() as u64;
             self.record(Change::Blocks { key, slots }, payload);
+        }
+
+        // This comes after the blocks in the journal, so no crash closes a gap without them.
+        let before = self.tables.volume(key.0).replica.flaws.gaps(key.1);
+        let gaps = difference(before.clone(), &spoken_for);
+        if gaps != before {
+            self.record(Change::Gaps { key, gaps }, None);
         }
     }
 }

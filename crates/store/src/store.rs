@@ -214,6 +214,7 @@ impl<D: Disk> Store for LogStore<D> {
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
         self.record(Change::Remove { volume, up_to }, None);
         self.doubts.forget(volume);
+        self.jobs.forget(volume);
         self.sync()
     }
 

@@ -136,8 +136,8 @@ impl Map {
 
     /// The highest version of any of the extent's blocks.
     pub fn version(&self, extent: Extent) -> Index {
-        let deltas = self.deltas.get(&extent).into_iter().flatten();
-        deltas.map(|delta| delta.slot.version).fold(self.row(extent).version, Index::max)
+        let versions = self.deltas(extent).iter().map(|delta| delta.slot.version);
+        versions.fold(self.row(extent).version, Index::max)
     }
 
     /// The extents that have a block of a later version than `index`.
@@ -158,8 +158,12 @@ impl Map {
 
     /// All of the extent's slots, or else the page that must be loaded first.
     pub fn view<'a>(&'a self, extent: Extent, cache: &'a Cache) -> Result<View<'a>, Pointer> {
-        let deltas = self.deltas.get(&extent).map_or(&[][..], Vec::as_slice);
-        View::new(self.row(extent).base, deltas, cache)
+        View::new(self.row(extent).base, self.deltas(extent), cache)
+    }
+
+    /// The slots that the extent would be left with if its page were lost.
+    pub fn view_without_page(&self, extent: Extent) -> View<'_> {
+        View { page: None, blank: 0, deltas: self.deltas(extent) }
     }
 
     pub fn put(
@@ -224,7 +228,7 @@ impl Map {
 
     /// The slots that have changed since the extent's page was written.
     pub fn changes(&self, extent: Extent) -> Vec<(u8, Slot)> {
-        self.deltas.get(&extent).into_iter().flatten().map(|d| (d.block, d.slot)).collect()
+        self.deltas(extent).iter().map(|delta| (delta.block, delta.slot)).collect()
     }
 
     pub fn image(&self, from: Extent) -> MapImage {
@@ -235,7 +239,7 @@ impl Map {
                 image.until = Some(extent);
                 break;
             }
-            let deltas = self.deltas.get(&extent).cloned().unwrap_or_default();
+            let deltas = self.deltas(extent).to_vec();
             items += 1 + deltas.len();
             image.rows.push((extent, *row, deltas));
         }
@@ -255,6 +259,10 @@ impl Map {
                 self.deltas.insert(extent, deltas);
             }
         }
+    }
+
+    fn deltas(&self, extent: Extent) -> &[Delta] {
+        self.deltas.get(&extent).map_or(&[], Vec::as_slice)
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use baton_core::store::{Flawed, Store, StoreEvent};
+use baton_core::store::{Flawed, Store, StoreEvent, Vote};
 use baton_proto::peer::Want;
-use baton_proto::{Blocks, Payload, Record, VolumeId};
+use baton_proto::{Blocks, Payload, Record, ReplicaId, VolumeId};
 use baton_store::{Config, OpenError};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -137,6 +137,25 @@ fn a_gap_is_filled_with_a_later_version_where_the_sender_has_no_other_left() {
     assert_eq!(rig.read(VOLUME, SECOND), Err(Flawed));
     repair(&mut rig, &mut peer);
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(40, 4)));
+}
+
+#[test]
+fn a_patch_that_waits_for_a_page_is_not_merged_into_a_later_replica_of_the_volume() {
+    let [mut rig, mut given_up, mut salvaged] = [(); 3].map(|()| with_two_writes());
+    pass_a_checkpoint(&mut rig);
+    given_up.write(VOLUME, FIRST, 30);
+    let patch = given_up.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![1] });
+    let mut rig = rig.lose_power();
+    let ticket = rig.ticket();
+    rig.store.merge(ticket, VOLUME, patch);
+
+    // As when it hears of a salvage, which has given up the last write.
+    rig.store.remove(VOLUME, ReplicaId(1));
+    let state = salvaged.store.state(VOLUME).unwrap().clone();
+    rig.store.install(VOLUME, Vote::default(), state, &salvaged.store.changed_since(VOLUME, 0));
+    rig.flush();
+    repair(&mut rig, &mut salvaged);
+    assert!(rig.read(VOLUME, FIRST) == Ok(payload(10, 4)), "the write has come back");
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub struct MemoryDisk {
     pub misread: Option<u64>,
     /// Writes of nothing but zeros wait, for as long as this is set.
     pub holds_zeros: bool,
+    /// If set, it gets each block that is written, with its number.
+    pub history: Option<Vec<(u64, Block)>>,
     under_way: Vec<(Tag, Operation)>,
     random: Pcg64,
 }
@@ -72,6 +74,7 @@ impl MemoryDisk {
             unwritable: None,
             misread: None,
             holds_zeros: false,
+            history: None,
             under_way: Vec::new(),
             random: Pcg64::seed_from_u64(seed),
         }
@@ -147,6 +150,9 @@ impl MemoryDisk {
                         before.remove(&number);
                     } else {
                         before.entry(number).or_insert(old.unwrap_or_else(zeros));
+                    }
+                    if let Some(history) = &mut self.history {
+                        history.push((number, blocks[&number].clone()));
                     }
                 }
             }

@@ -1,10 +1,12 @@
 //! A copy that the disk fails to read is kept until a better one is in hand.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_core::store::{Flawed, Store};
-use baton_proto::Blocks;
+use baton_core::store::{Flawed, Store, Vote};
 use baton_proto::peer::{Content, Want};
+use baton_proto::{Blocks, Payload};
+use baton_store::Config;
 
 use crate::damage::{FIRST, SECOND, VOLUME};
 use crate::damage::{find_page, pass_a_checkpoint, repair, with_two_writes};
@@ -77,6 +79,16 @@ fn an_unreadable_page_is_not_given_up_for_a_patch_that_lacks_some_of_it() {
 }
 
 #[test]
+fn an_unreadable_page_is_not_given_up_for_a_patch_that_was_damaged_on_its_way() {
+    let (mut rig, mut peer) = (with_unreadable_page(), with_two_writes());
+    let mut patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
+    patch.blocks[0].content = Content::Data(Payload { data: block(99).into(), ..payload(10, 1) });
+    rig.merge(VOLUME, patch);
+    rig.store.disk_mut().unreadable = None;
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+}
+
+#[test]
 fn a_power_cut_while_an_unreadable_page_is_replaced_costs_no_copy() {
     // So many blocks that the patch takes several commits.
     let runs = [0, 64, 128, 192].map(|first| Blocks { first, count: 64 });
@@ -104,6 +116,48 @@ fn a_power_cut_while_an_unreadable_page_is_replaced_costs_no_copy() {
 }
 
 #[test]
+fn wherever_the_journal_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_closes_early() {
+    let runs = [0, 64, 128, 192].map(|first| Blocks { first, count: 64 });
+    let [mut rig, mut peer] = [(); 2].map(|()| {
+        let mut rig = Rig::tiny();
+        rig.create(VOLUME);
+        runs.into_iter().for_each(|run| rig.write(VOLUME, run, 10 + u64::from(run.first)));
+        pass_a_checkpoint(&mut rig);
+        rig
+    });
+    // It misses one write, and has the next.
+    peer.write(VOLUME, runs[3], 5000);
+    let state = peer.store.state(VOLUME).unwrap().clone();
+    rig.store.install(VOLUME, Vote::default(), state, &[0].into());
+    [&mut rig, &mut peer].into_iter().for_each(|rig| rig.write(VOLUME, SECOND, 6000));
+    rig.flush();
+    let blocks = |rig: &mut Rig| {
+        let all = Want { extent: 0, gaps: Vec::new(), damaged: (0..=u8::MAX).collect() };
+        rig.gather(VOLUME, all).blocks
+    };
+    let (old, new) = (blocks(&mut rig), blocks(&mut peer));
+
+    let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
+    assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
+    let mut platter = rig.store.disk().platter.clone();
+    rig.store.disk_mut().history = Some(Vec::new());
+    repair(&mut rig, &mut peer);
+    rig.flush();
+
+    let mut was_whole = BTreeSet::new();
+    for (number, block) in rig.store.disk_mut().history.take().unwrap() {
+        platter.blocks.insert(number, block);
+        let mut disk = MemoryDisk::new(1);
+        disk.platter = platter.clone();
+        let mut rig = Rig::open(disk, Config::tiny()).unwrap();
+        let (found, is_whole) = (blocks(&mut rig), rig.store.flawed_extents(VOLUME) == 0);
+        assert!((0..256).all(|at| found[at] == new[at] || (found[at] == old[at] && !is_whole)));
+        was_whole.insert(is_whole);
+    }
+    assert_eq!(was_whole.len(), 2);
+}
+
+#[test]
 fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unreadable() {
     let mut rig = with_unreadable_block();
     let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1] };
@@ -113,6 +167,16 @@ fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unread
     assert!(rig.gather(VOLUME, want.clone()).blocks.is_empty(), "it believed a jump of the clock");
     (0..30).for_each(|_| rig.turn(Duration::from_secs(1)));
     assert_eq!(rig.gather(VOLUME, want).blocks[0].content, Content::Damaged);
+}
+
+#[test]
+fn a_block_is_waited_for_however_long_its_neighbour_has_been_unreadable() {
+    let mut rig = with_unreadable_block();
+    (0..31).for_each(|_| rig.turn(Duration::from_secs(1)));
+    let disk = rig.store.disk_mut();
+    disk.unreadable = Some(disk.find(&block(21))[0]);
+    let patch = rig.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![5] });
+    assert_eq!((patch.applied, patch.blocks.len()), (0, 0));
 }
 
 #[test]
