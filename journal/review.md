@@ -145,3 +145,28 @@ it back: an emptied store took 6 MiB in the test, and knew of 2. Priming is now 
 
 The second lap for hot survivors was read too, and nothing was found. The store's model test seldom takes that path, so it
 was also run with every overwritten extent counted as hot, as were 15,000 fresh seeds. All passed.
+
+## A page's replacement, a replaced agent's answers, and what else must be in order
+
+Two fixes were read by someone who had written neither.
+
+- **[An unreadable page goes last](bugs-the-simulator-found.md#a-page-that-was-given-up-too-soon): sound.** A new test opens the
+  store after each block of the replacement, with a gap and a later write in the extent too. It fails if the page is dropped first,
+  or the gap closed first. The patch is now gone over once, by the code that merges any other.
+- **The fence compares sessions first: sound.** Its half for a full volume had no test, and the model check let an earlier
+  run's write be called fenced. Both now fail without it.
+
+Repair, doubts, checkpoints, the cleaner, stand-ins and catch-up were then searched for other records that a power cut could part.
+None was found, but four other faults were. Each has a test that failed first.
+
+1. **A patch could be merged into a later replica of its volume.** It waited for a map page while the volume was removed and
+   installed again. After a salvage, that brought back on one replica a write that had been given up, and served it as sound.
+   Removing a volume now drops the jobs that wait for its pages.
+2. **[A session could come back](fencing.md#an-open-says-how-far-the-last-session-got),** and a write then be acknowledged that never landed.
+   It took two live agents as one host.
+3. **An unreadable page was given up for a patch that failed its own checksums.** That cost a copy that might have been good.
+4. **[A block got no time to recover](bad-disks.md#a-read-that-fails)** if another in its extent had been unreadable for 30 s.
+
+Seen by reading, and left: an unreadable page is replaced only by a patch that has all of it. If one block of its extent is bad on both
+other replicas, this one can serve none of the extent until that block is written again. As the target it answers EIO after 30 s, even for
+blocks that the others have. To take their patch would give up the only copy of that block that may be good.
