@@ -88,6 +88,7 @@ A later review found that a session could come back. An agent whose `Open` had l
 a second agent's, opened again under the same id. A late copy of the other's `Open` then fitted once more, and the other's next write
 was `Repeated`, and so acknowledged, on the strength of this one's. Each try now has a new id. The model check had taken that for granted,
 and the simulator never runs two agents as one host, so the test is a story.
+The id is counted up. Drawing it at random shifted the simulator's dice, and seed 91179182 no longer met the bug that it is kept for.
 
 ## Partial blocks
 

@@ -90,7 +90,7 @@ impl Disk {
             // Ours may have been current unknown to us, and a late `Open` may name it as the one to
             // replace. So no id is used twice.
             (Phase::Opening, Answer::Committed { outcome: Outcome::SessionIs(current), .. }) => {
-                self.session.id = SessionId(cx.rng.random());
+                self.session.id.0 = self.session.id.0.wrapping_add(1);
                 self.send_open(*current);
             }
             _ => {
