@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, opcode, squeue, types};
 use rustc_hash::FxHashMap;
 use rustix::io::ReadWriteFlags;
 
@@ -19,12 +20,18 @@ use super::{Completion, Operation, Tag};
 
 /// The most operations in the kernel's hands. The completion queue therefore never overflows.
 const ENTRIES: u32 = 256;
+/// The kernel starts an operation on the caller's thread, which is quickest. But when the device is
+/// far behind, a file system may sleep there, and the whole shard with it. After a call this long,
+const BLOCKED_AFTER: Duration = Duration::from_millis(20);
+/// the kernel's own threads start them for this long.
+const DELEGATED_FOR: Duration = Duration::from_secs(10);
 
 pub struct Ring {
     ring: IoUring,
     files: Arc<Files>,
     queued: VecDeque<(Tag, Operation)>,
     lent: FxHashMap<Tag, Operation>,
+    delegated_until: Instant,
 }
 
 impl Ring {
@@ -39,7 +46,8 @@ impl Ring {
             return Err(io::ErrorKind::Unsupported.into());
         }
         ring.submitter().register_eventfd(signal.as_raw_fd())?;
-        Ok(Self { ring, files, queued: VecDeque::new(), lent: FxHashMap::default() })
+        let (queued, lent) = Default::default();
+        Ok(Self { ring, files, queued, lent, delegated_until: Instant::now() })
     }
 
     pub fn push(&mut self, tag: Tag, operation: Operation) {
@@ -52,13 +60,22 @@ impl Ring {
 
     /// What an error leaves in the queue goes with the next call.
     pub fn submit(&mut self) -> io::Result<()> {
+        if self.queued.is_empty() && self.ring.submission().is_empty() {
+            return Ok(());
+        }
+        let began = Instant::now();
+        let mut flags = squeue::Flags::empty();
+        flags.set(squeue::Flags::ASYNC, began < self.delegated_until);
         while self.lent.len() < ENTRIES as usize
             && let Some((tag, operation)) = self.queued.pop_front()
         {
-            self.lend(tag, operation);
+            self.lend(tag, operation, flags);
         }
         if !self.ring.submission().is_empty() {
             self.ring.submit()?;
+        }
+        if began.elapsed() >= BLOCKED_AFTER {
+            self.delegated_until = Instant::now() + DELEGATED_FOR;
         }
         Ok(())
     }
@@ -74,7 +91,7 @@ impl Ring {
         Some(Completion { tag, operation, result })
     }
 
-    fn lend(&mut self, tag: Tag, mut operation: Operation) {
+    fn lend(&mut self, tag: Tag, mut operation: Operation, flags: squeue::Flags) {
         let locate = |offset| {
             let (file, offset) = self.files.locate(offset);
             (types::Fd(file.as_raw_fd()), offset)
@@ -97,7 +114,7 @@ impl Ring {
         self.lent.insert(tag, operation);
         // SAFETY: the buffer's bytes are on the heap, where moving the operation leaves them, and
         // nothing touches them while it is in `lent`. The file stays open as long as `self.files`.
-        let pushed = unsafe { self.ring.submission().push(&entry.user_data(tag)) };
+        let pushed = unsafe { self.ring.submission().push(&entry.flags(flags).user_data(tag)) };
         pushed.expect("the queue has an entry for each operation lent");
     }
 }
