@@ -31,6 +31,7 @@ code was written.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.
 - [One link that is too small](narrow-links.md): third copies make way, and a slow peer is given longer.
+- [One disk that is short of bandwidth](one-slow-disk.md): three reasons why its targets did not leave.
 - [The queue in the VM](queues-in-the-vm.md): why large writes broke P4 under lasting overload, and what arithmetic allows.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [Redialling](redialling.md): telling a broken path from a busy peer.

@@ -223,7 +223,7 @@ controller (2); 4 partitions; a node destroyed and replaced; all disks held to 1
 
 **One slow disk stalled a VM for 9.0 s.** Its node was the target of 10 of the 12 busy volumes, and the other disks were
 sound. It handed them over only 13 s after it was slowed. That is within P4, but not by much, and the design has a slow disk delay
-nothing. In the run before, no write took over 1.1 s under that fault; where the targets were then is not known. It has not been looked into further.
+nothing. In the run before, no write took over 1.1 s under that fault; where the targets were then is not known. ([It has since been mended.](one-slow-disk.md))
 
 **Two full devices need not draw an ENOSPC.** In the first trial `fill-two-devices` drew none while they were full, and in the second
 `move-while-full` drew none in 90 s. An image of 256 MiB wrapped round within the space that the nodes had in hand. So earlier passes of that

@@ -16,6 +16,7 @@ use crate::dice::{Dice, us};
 const PAGE_BYTES: usize = 4096;
 const SECTOR_BYTES: usize = 512;
 const CAPACITY_BYTES: u64 = 1 << 30;
+const RATION_PERIOD_US: u64 = 100_000;
 
 /// `None` is a page of zeros, which takes up space like any other.
 type Page = Option<Rc<[u8]>>;
@@ -78,6 +79,9 @@ pub struct Ailments {
     pub delay: Duration,
     /// The most that it writes. Writes then wait for each other.
     pub bytes_per_s: Option<u64>,
+    /// A hypervisor's cap. This much is read or written at full speed in each tenth of a second,
+    /// and the rest waits for a later one.
+    pub ration_bytes: Option<u64>,
     /// The share of writes and flushes that fail.
     pub failing_percent: u64,
     pub failing_reads_percent: u64,
@@ -233,12 +237,20 @@ impl Device {
     }
 
     fn queue_up(&mut self, operation: &Operation) -> Time {
-        let (Operation::Write { buffer, .. }, Some(pace)) = (operation, self.ailments.bytes_per_s)
-        else {
-            return self.now;
-        };
-        self.free_at = self.free_at.max(self.now) + us(buffer.len() as u64 * 1_000_000 / pace);
-        self.free_at
+        let period_of = |time: Time| Time(time.0 - time.0 % RATION_PERIOD_US);
+        match (operation, self.ailments.bytes_per_s, self.ailments.ration_bytes) {
+            (Operation::Write { buffer, .. }, Some(pace), _) => {
+                let takes = us(buffer.len() as u64 * 1_000_000 / pace);
+                self.free_at = self.free_at.max(self.now) + takes;
+                self.free_at
+            }
+            (Operation::Write { buffer, .. } | Operation::Read { buffer, .. }, _, Some(ration)) => {
+                let takes = us(buffer.len() as u64 * RATION_PERIOD_US / ration);
+                self.free_at = self.free_at.max(period_of(self.now)) + takes;
+                period_of(self.free_at).max(self.now)
+            }
+            _ => self.now,
+        }
     }
 
     fn lose_unflushed(&mut self) {

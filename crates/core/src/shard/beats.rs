@@ -11,7 +11,7 @@ use super::Shard;
 use super::identity::Witness;
 use super::peers::Heard;
 use super::replica::Replica;
-use super::tuning::{HAND_OVERS_PER_BEAT, SLOW_FLUSH_US, SLOW_FOR};
+use super::tuning::HAND_OVERS_PER_BEAT;
 use crate::store::Store;
 
 /// The first beat at or after `time`. Alarms that need no precision are set to one, so that they
@@ -124,18 +124,11 @@ impl<S: Store + 'static> Shard<S> {
         if cx.health.space < Space::Scarce {
             cx.had_room_at = cx.now;
         }
-        // A flush is timed from one turn to another, so a shard that runs late makes its disk seem
-        // slow.
-        let may_be_us = 3 * lateness.as_micros() >= cx.health.flush_us.into();
-        if cx.health.flush_us < SLOW_FLUSH_US || may_be_us {
-            self.slow_since = None;
-        } else {
-            self.slow_since.get_or_insert(cx.now);
-            if cx.store.usage().backlog_bytes == 0 {
-                // Another flush, or an idle disk would be judged by one bad moment.
-                cx.identity.save(&mut cx.store);
-            }
+        let is_slow = self.slowness.note(cx.health.flush_us, lateness);
+        if is_slow && cx.store.usage().backlog_bytes == 0 {
+            // Another flush, or an idle disk would be judged by one bad moment.
+            cx.identity.save(&mut cx.store);
         }
-        cx.disk_is_slow = self.slow_since.is_some_and(|since| cx.now - since >= SLOW_FOR);
+        cx.disk_is_slow = is_slow && self.slowness.has_lasted();
     }
 }

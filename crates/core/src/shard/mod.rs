@@ -15,6 +15,7 @@ mod lane;
 mod lanes;
 mod peers;
 mod replica;
+mod slowness;
 mod transit;
 mod tuning;
 
@@ -32,6 +33,7 @@ use rustc_hash::FxHashMap;
 use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::replica::{Fate, Replica};
+use self::slowness::Slowness;
 pub use self::tuning::Memory;
 use self::tuning::{ADMISSIONS_PER_TURN, CALLS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
 use crate::store::{Store, StoreEvent};
@@ -69,7 +71,7 @@ pub struct Shard<S> {
     census: Option<Census>,
     next_beat: Time,
     next_report: Time,
-    slow_since: Option<Time>,
+    slowness: Slowness,
     cx: Context<S>,
 }
 
@@ -89,7 +91,7 @@ impl<S: Store + 'static> Shard<S> {
             census: None,
             next_beat: now,
             next_report: now,
-            slow_since: None,
+            slowness: Slowness::default(),
             cx: Context::new(id, store, seed, now, memory),
         };
         if shard.cx.store.has_lost_writes() {
@@ -216,7 +218,6 @@ impl<S: Store + 'static> Shard<S> {
     fn observe(&mut self, now: Time) {
         if now - self.cx.now > HICCUP {
             self.cx.peers.restart_timers(now);
-            self.slow_since = None;
         }
         self.cx.now = self.cx.now.max(now);
     }

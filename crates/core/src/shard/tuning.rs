@@ -215,8 +215,10 @@ pub const SLOW_FLUSH_US: u32 = 25_000;
 pub const SLOW_RATIO: u32 = 8;
 /// Beside a disk whose flush has taken this long, even a full one must take the writes under way.
 pub const STALLED_FLUSH_US: u32 = 1_000_000;
-/// A target hands over only when its disk has been so for this long.
-pub const SLOW_FOR: Duration = ms(1500);
+/// A target hands over only when its disk has been slow at this many beats,
+pub const SLOW_FOR_BEATS: u32 = 30;
+/// less one for every so many at which it was not.
+pub const SLOW_BEAT_WEIGHT: u32 = 3;
 
 // Repair.
 

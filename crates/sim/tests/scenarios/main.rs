@@ -14,6 +14,7 @@ mod queues;
 mod quiet;
 mod races;
 mod saturation;
+mod slow_disks;
 
 use std::time::Duration;
 

@@ -33,10 +33,13 @@ impl Target {
         }
     }
 
-    /// Our disk is slow or full. Hands over if that would help, at the shard's pace.
+    /// Hands over, at the shard's pace, if our disk is slow or full and that would help.
     pub(super) fn seek_better_disk(&mut self, cx: &mut Context, group: &mut Group) {
         let (own, is_slow) = (cx.health, cx.disk_is_slow);
         let is_full = own.space != Space::Ample;
+        if !is_slow && !is_full {
+            return;
+        }
         let is_better = move |peer: &Peer| {
             let is_faster = peer.worst_flush_us < own.flush_us / SLOW_RATIO;
             peer.health.space == Space::Ample && (is_full || (is_slow && is_faster))

@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 
 use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
-use baton_proto::peer::{Body, Envelope, Space};
+use baton_proto::peer::{Body, Envelope};
 use baton_proto::planted::Bug;
 use baton_proto::{
     Answer, Epoch, Index, Message, Op, Party, Record, Refusal, Request, ShardId, Time,
@@ -292,9 +292,7 @@ impl Target {
 
     fn count_request(&mut self, cx: &mut Context, group: &mut Group) {
         self.requests = self.requests.saturating_add(1);
-        if cx.disk_is_slow || cx.health.space != Space::Ample {
-            self.seek_better_disk(cx, group);
-        }
+        self.seek_better_disk(cx, group);
     }
 
     fn mark_dirty(&mut self, cx: &mut Context, group: &Group) {

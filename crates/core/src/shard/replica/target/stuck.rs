@@ -11,7 +11,7 @@ use crate::shard::tuning::STUCK_AFTER;
 
 impl Target {
     /// Called each second. Whatever it drops, the sender inquires about, and repeats.
-    pub fn watch_progress(&mut self, cx: &mut Context, group: &Group) {
+    pub fn watch_progress(&mut self, cx: &mut Context, group: &mut Group) {
         if self.awaited.is_none_or(|(index, _)| index <= group.applied) {
             let has_unapplied = group.applied < group.log().last().index;
             self.awaited = has_unapplied.then_some((group.applied + 1, cx.now));
@@ -21,6 +21,11 @@ impl Target {
             self.queries.drop_stale(cx);
         }
         self.shed_if_stuck(cx, group);
+        // A VM whose requests all wait for our disk sends no other that would make us look.
+        if self.has_work(group) {
+            self.seek_better_disk(cx, group);
+            self.press_hand_over(cx, group);
+        }
     }
 
     pub(super) fn is_stuck(&self, cx: &Context, group: &Group) -> bool {
