@@ -38,6 +38,8 @@ const WIDTH_MAX: usize = 1024;
 /// The reads that all background work together may have in the device.
 const READS_MIN: usize = 4;
 const READS_MAX: usize = 32;
+/// The faster the cleaner must go, the more of the device's queue it may take.
+const READS_PER_PACE: f64 = 3.0;
 
 pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
@@ -94,6 +96,10 @@ impl Credit {
 
     fn earn(&mut self, blocks: f64) {
         self.0 = (self.0 + blocks).min(Self::MAX);
+    }
+
+    fn cap(&mut self, blocks: f64) {
+        self.0 = self.0.min(blocks);
     }
 
     fn spend(&mut self, blocks: f64) {
@@ -160,9 +166,8 @@ impl<D: Disk> LogStore<D> {
 
         self.measure_room(turn);
         self.cool(turn);
-        // The faster the cleaner must go, the more of the device's queue it may take.
         let pace = self.cleaner_pace(self.committer.flush_time(now));
-        let reads = if self.is_pressed() { READS_MAX } else { (3.0 * pace) as usize };
+        let reads = if self.is_pressed() { READS_MAX } else { (READS_PER_PACE * pace) as usize };
         self.io.background_reads_max = reads.clamp(READS_MIN, READS_MAX);
         self.tend_pool(turn);
         self.prime(turn);
