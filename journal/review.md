@@ -170,3 +170,28 @@ None was found, but four other faults were. Each has a test that failed first.
 Seen by reading, and left: an unreadable page is replaced only by a patch that has all of it. If one block of its extent is bad on both
 other replicas, this one can serve none of the extent until that block is written again. As the target it answers EIO after 30 s, even for
 blocks that the others have. To take their patch would give up the only copy of that block that may be good.
+
+## The controller and the host's process, once more
+
+Read for late and repeated calls, and for all that moves or erases a replica. No lost write or second owner was found, and
+nothing in the host's process. Each of these has a test on real processes that failed first.
+
+1. **Asking a dead host to give up a disk kept its VM from being moved off it.** The disk was recorded as leaving, which
+   takes the host's help and holds up any migration. The call is now turned away before anything is recorded. Letting the
+   disk go without the host was the other way, but a restarted agent would claim it again, and one refused claim stops a whole VM.
+2. **A migration could be left with no way to end.** If `begin` was cut short, `finish` readied the destination and switched
+   before it recorded the socket. With the controller and then the destination gone, every call waited for that host, even
+   a detach. The socket is now recorded first.
+3. **A volume could be created on a node that had been removed,** by a controller that had yet to hear of it. Nothing would
+   ever have moved or rebuilt that replica. The creation now commits only while its nodes' rows say that they stay.
+4. **A catalog from a backup never learnt of later moves.** So `node remove` said that a node was empty while it held a
+   voter. The audit now records a placement that is newer than the catalog's, and a node is audited before its removal ends.
+5. **Salvage refused a replica that was on its way out,** though it may be the only whole one. It now takes any that a move is leaving.
+
+Seen by reading, and left:
+
+- A host that dies in the middle of adding or removing a disk still holds up a migration. Detaching works, and the guide says so.
+- An unavailable volume is shown with its placed replicas only, and so without one that is on its way out.
+- A restored catalog can't find a volume whose three replicas have all moved since. And if it starts a move of its own
+  before the audit has been, the replicas ignore that placement, and the move may never end.
+- A steward that has been replaced without knowing could still move a replica to a node that has just been removed.

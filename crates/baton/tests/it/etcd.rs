@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
-use baton_api::{Attachment, Migration, MigrationState, Node, Page};
+use baton_api::{Attachment, Migration, MigrationState, Node, NodeMode, Page, Volume};
 use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
@@ -60,11 +60,26 @@ impl Etcd {
 }
 
 pub fn cluster_on(etcd: &Etcd) -> (TestCluster, Vec<Api>) {
-    let shape = Shape { controllers: 3, etcd: etcd.urls.clone(), ..Shape::default() };
-    let cluster = TestCluster::with(shape);
+    cluster_of(Shape::default(), etcd)
+}
+
+fn cluster_of(shape: Shape, etcd: &Etcd) -> (TestCluster, Vec<Api>) {
+    let cluster = TestCluster::with(Shape { controllers: 3, etcd: etcd.urls.clone(), ..shape });
     let urls = cluster.with_role(Role::Control).map(|it| it.entry().api.unwrap());
     let apis = urls.map(|url| Api::new(&url, cluster.token())).collect();
     (cluster, apis)
+}
+
+/// Its index among the controllers.
+fn steward_of(cluster: &TestCluster) -> usize {
+    let mut steward = None;
+    wait_until("there was a steward", || {
+        steward = cluster.with_role(Role::Control).position(|controller| {
+            fetch(&controller.url("/metrics")).is_some_and(|it| it.contains("_steward 1\n"))
+        });
+        steward.is_some()
+    });
+    steward.unwrap()
 }
 
 /// Moves a VM to and fro, sending each call to the next controller, as a load balancer would.
@@ -183,14 +198,8 @@ fn with_every_controller_and_etcd_down_io_failover_and_a_begun_switch_go_on() {
 fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() {
     let etcd = Etcd::start();
     let (cluster, apis) = cluster_on(&etcd);
-    let mut steward = None;
-    wait_until("there was a steward", || {
-        steward = cluster.with_role(Role::Control).position(|controller| {
-            fetch(&controller.url("/metrics")).is_some_and(|it| it.contains("_steward 1\n"))
-        });
-        steward.is_some()
-    });
-    let (steward, aloof) = (steward.unwrap(), (steward.unwrap() + 1) % 3);
+    let steward = steward_of(&cluster);
+    let aloof = (steward + 1) % 3;
     reconfigure(&cluster, "n3", |config| {
         let mut config: baton_node::Config = toml::from_str(&config).unwrap();
         config.controllers.remove(aloof);
@@ -213,4 +222,31 @@ fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() 
         }
         wait_until("the replicas were gone", || all_hold(0));
     }
+}
+
+#[test]
+fn a_controller_that_has_yet_to_hear_of_a_nodes_removal_places_no_volume_on_it() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_of(Shape { nodes: 4, ..Shape::default() }, &etcd);
+    let steward = steward_of(&cluster);
+    let (steward, late) = (&apis[steward], (steward + 1) % 3);
+    let (sleeper, late) = (cluster.process(&format!("c{}", late + 1)), &apis[late]);
+    wait_until("it knew every node", || late.get("nodes/n4").body["up"] == true);
+
+    sleeper.pause().unwrap();
+    thread::scope(|scope| {
+        let create = |index| {
+            let new = json!({ "name": format!("v{index}"), "size_bytes": GIB });
+            scope.spawn(move || late.post("volumes", new).ok::<Volume>())
+        };
+        let creations: Vec<_> = (0..8).map(create).collect();
+        steward.post("nodes/n4/remove", Value::Null).ok::<Node>();
+        wait_until("n4 was removed", || {
+            steward.get("nodes/n4").ok::<Node>().mode == NodeMode::Removed
+        });
+        sleeper.resume().unwrap();
+        for volume in creations.into_iter().map(|creation| creation.join().unwrap()) {
+            assert!(volume.replicas.iter().all(|replica| replica.node != "n4"), "{volume:?}");
+        }
+    });
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{Attachment, Change, Exports, History, Migration, MigrationState};
 use baton_api::{Page, Status, Volume};
+use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
@@ -220,6 +221,52 @@ fn a_migration_to_a_dead_host_is_refused_as_retryable_and_holds_nothing_up() {
 }
 
 #[test]
+fn asking_a_dead_host_to_give_up_a_disk_does_not_keep_its_vm_from_moving() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["root", "extra"], GIB);
+    cluster.process("h1").kill().unwrap();
+    wait_until("h1 was missed", || api.get("hosts/h1").body["up"] == false);
+    assert_eq!(api.send("DELETE", "attachments/vm/volumes/extra", "").status, 503);
+
+    api.begin("rescue", "vm", "h2");
+    api.step("rescue", "finish").ok::<Value>();
+    let moved: Attachment = api.delete("attachments/vm/volumes/extra").ok();
+    assert_eq!(moved.volumes, ["root"]);
+    assert!(writes(&moved.exports["root"]));
+}
+
+#[test]
+fn a_switch_whose_beginning_was_cut_short_can_be_finished_without_its_destination() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    // A stopped host holds the call up, which leaves time to kill the controller under it.
+    let cut_short = |host: &str, path: &str, body: Value, has_begun: &dyn Fn() -> bool| {
+        cluster.process(host).pause().unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| api.send("POST", path, &body.to_string()));
+            wait_until("the call had begun", has_begun);
+            cluster.process("c1").kill().unwrap();
+        });
+        cluster.process(host).resume().unwrap();
+    };
+    let begin = json!({ "id": "m", "attachment": "vm", "to": "h2" });
+    cut_short("h2", "migrations", begin, &|| api.get("migrations/m").status == 200);
+    cluster.revive("c1");
+    for host in ["hosts/h1", "hosts/h2"] {
+        wait_until("the host was back", || api.get(host).body["up"] == true);
+    }
+    let has_switched = || api.volume("disk").owner.as_deref() == Some("h2");
+    cut_short("h1", "migrations/m/finish", Value::Null, &has_switched);
+    cluster.process("h2").kill().unwrap();
+    cluster.revive("c1");
+
+    assert_eq!(api.step("m", "finish").ok::<Migration>().state, MigrationState::Finished);
+    assert!(writes(&api.begin("back", "vm", "h1").exports["disk"]));
+}
+
+#[test]
 fn a_controller_that_has_lost_its_catalog_erases_and_closes_nothing() {
     let cluster = TestCluster::start();
     let vm = cluster.api.vm("vm", "h1", &["disk"], GIB);
@@ -292,4 +339,20 @@ fn a_catalog_from_a_backup_never_gives_a_new_volume_the_data_of_one_that_it_lack
     assert_ne!(new.id, secret.id);
     let uri = &api.vm("other", "h2", &["new"], GIB).exports["new"];
     assert_eq!(Client::connect(uri).unwrap().read(0, 4096).unwrap(), [0; 4096]);
+}
+
+#[test]
+fn a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_backup() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let api = &cluster.api;
+    assert!(writes(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]));
+    let is_on = |node: &str| api.volume("disk").replicas.iter().any(|it| it.node == node);
+    // These two share a rack.
+    let [old, new] = if is_on("n1") { ["n1", "n4"] } else { ["n4", "n1"] };
+    copy_catalog(&cluster, false);
+    cluster.baton(&format!("node remove {old} --timeout 60")).ok();
+    copy_catalog(&cluster, true);
+
+    cluster.baton(&format!("node remove {new} --timeout 60")).ok();
+    assert_eq!((is_on(old), is_on(new)), (true, false));
 }

@@ -254,3 +254,22 @@ fn replicas_that_share_a_rack_spread_out_once_there_is_a_third() {
     };
     wait_until("every volume was in three racks", || before.iter().all(|it| racks(it) == 3));
 }
+
+#[test]
+fn a_volume_can_be_salvaged_from_a_replica_that_was_on_its_way_out() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let api = &cluster.api;
+    let is_on_n1 = nodes_of(&create(&cluster, 1)[0]).contains("n1");
+    let [old, new] = if is_on_n1 { ["n1", "n4"] } else { ["n4", "n1"] };
+    Client::connect(&attach(&cluster, "v0")).unwrap().write(0, &[7; 4096]).unwrap();
+    api.wait_healthy("v0");
+    // The old replica stays for as long as one of the others is away.
+    cluster.process("n2").kill().unwrap();
+    cluster.baton(&format!("node remove {old} --timeout 1"));
+    wait_until("the move had begun", || nodes_of(&api.volume("v0")).contains(new));
+    ["n3", new].iter().for_each(|name| cluster.process(name).kill().unwrap());
+
+    cluster.baton(&format!("volume salvage v0 --node {old} --accept-data-loss")).ok();
+    assert_eq!(api.delete("attachments/v0").status, 204);
+    assert_eq!(Client::connect(&attach(&cluster, "v0")).unwrap().read(0, 4096).unwrap(), [7; 4096]);
+}

@@ -99,6 +99,8 @@ impl Controller {
             return Err(Failure::LeadDisk(volume.to_owned()));
         }
         if let Some(disk) = attachment.disks.iter_mut().find(|disk| disk.name == volume) {
+            // No migration begins while a disk is leaving, and it leaves only with its host's help.
+            self.ready_host(&attachment.host).await?;
             disk.stage = DiskStage::Leaving;
             record_unsettled(&mut transaction, &attachment).await?;
         }

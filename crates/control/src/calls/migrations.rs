@@ -177,7 +177,7 @@ struct Handoff<'a> {
 
 impl Handoff<'_> {
     async fn carry_out(&mut self, wish: Wish) -> Result<()> {
-        let before = (self.migration.state, self.migration.socket.is_some());
+        let before = self.migration.state;
         if self.migration.state == State::Open {
             match self.verdict(wish).await? {
                 Some(Verdict::Switched) => self.complete_switch().await?,
@@ -188,7 +188,7 @@ impl Handoff<'_> {
         if self.migration.state == State::Switched && wish == Wish::Finish {
             self.detach_source().await?;
         }
-        if before != (self.migration.state, self.migration.socket.is_some()) {
+        if self.migration.state != before {
             self.transaction.put(&self.migration);
             self.transaction.commit().await?;
         }
@@ -212,6 +212,8 @@ impl Handoff<'_> {
         }
     }
 
+    /// Its socket is recorded at once: the destination may die after the switch, and the migration
+    /// must still end.
     async fn ready_destination(&mut self) -> Result<()> {
         let (controller, name) = (self.controller, &self.attachment.name);
         let offer = Record::Offer(self.destination());
@@ -221,7 +223,8 @@ impl Handoff<'_> {
         }
         let export = controller.export_of(name, self.destination(), false, &self.volumes);
         self.migration.socket = Some(controller.export(export).await?);
-        Ok(())
+        self.transaction.put(&self.migration);
+        Ok(self.transaction.commit().await?)
     }
 
     async fn look_at_lead(&self) -> Result<Option<Verdict>> {

@@ -9,10 +9,10 @@ use baton_proto::{Condition, Identity, Party, Role, ShardId};
 use futures_util::future::try_join_all;
 
 use super::known;
-use crate::catalog::Row;
 use crate::catalog::rows::{Host, Node, Placed, RosterVersion, Volume};
+use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
-use crate::failure::{Failure, Result, check_name};
+use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::members::Roster;
 
 /// How many volumes a drain asks at a time whether they can spare the node.
@@ -104,6 +104,22 @@ impl Controller {
 
     pub async fn placed_on(&self, node: &Node) -> Result<Vec<Placed>> {
         Ok(self.catalog.all(&format!("{}/", node.id())).await?)
+    }
+
+    /// The placer may have yet to hear of a removal, and nothing moves a replica off a node whose
+    /// removal is complete. So the transaction commits only while these shards' nodes are to stay.
+    pub(super) async fn check_staying(
+        &self,
+        transaction: &mut Transaction,
+        shards: &[ShardId],
+    ) -> Result<()> {
+        let roster = self.fleet.roster();
+        let names: Vec<_> = shards.iter().map(|&shard| roster.node_name(shard)).collect();
+        if transaction.get_each::<Node>(&names).await?.iter().flatten().all(Node::is_staying) {
+            return Ok(());
+        }
+        self.refresh_roster().await?;
+        Err(CONTENDED)
     }
 
     /// Every volume on the node must have a majority elsewhere that is current, and here to stay.

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use super::known;
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Attachment, DELETED, DiskStage, Happening, Volume, VolumeName};
-use crate::catalog::rows::{Work, event};
+use crate::catalog::rows::{Move, Work, event};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::members::Described;
@@ -48,6 +48,7 @@ impl Controller {
         size_blocks: u64,
     ) -> Result<Volume> {
         let shards = self.fleet.placer().place()?;
+        self.check_staying(transaction, &shards).await?;
         // A catalog from a backup lacks the latest volumes, and an id of theirs would bring its
         // data.
         let id = VolumeId(self.volume_ids.next_above(self.fleet.last_volume().0).await?);
@@ -254,11 +255,13 @@ impl Controller {
             return Err(Failure::LossNotAccepted);
         }
         let roster = self.fleet.roster();
-        let survivor =
-            volume.placement.shards.into_iter().find(|&s| roster.node_name(s) == salvage.node);
-        let Some(survivor) = survivor else {
+        // A replica that is on its way out may be the only whole one.
+        let leaving = self.catalog.get::<Move>(&volume.id.to_string()).await?.map(|it| it.from);
+        let mut holders = volume.placement.shards.into_iter().chain(leaving.into_iter().flatten());
+        let Some(survivor) = holders.find(|&s| roster.node_name(s) == salvage.node) else {
             return Err(Failure::NoReplica { node: salvage.node.clone(), volume: volume.name });
         };
+        self.targets.note(volume.id, survivor);
         if let Ok(described) = self.targets.describe(&volume).await {
             let mut voters = described.description.state.members.iter().filter(|m| m.voter);
             return match voters.all(|voter| voter.shard == survivor) {

@@ -239,6 +239,10 @@ impl Node {
         NodeId::named(&self.name)
     }
 
+    pub fn is_staying(&self) -> bool {
+        matches!(self.mode, NodeMode::Active | NodeMode::Draining)
+    }
+
     pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + Clone {
         let node = self.id();
         self.shards.keys().map(move |&index| ShardId { node, index })

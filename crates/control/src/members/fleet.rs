@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_api::NodeMode;
 use baton_proto::admin::{Cause, Report, Takeover};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
@@ -215,7 +214,7 @@ impl Inner {
 /// The nodes that are here to stay, and whose shards have all joined.
 fn sites(roster: &Roster) -> Vec<Site> {
     let mut nodes: Vec<_> = roster.nodes.values().collect();
-    nodes.retain(|node| matches!(node.mode, NodeMode::Active | NodeMode::Draining));
+    nodes.retain(|node| node.is_staying());
     nodes.retain(|node| (0..node.shard_count).all(|index| node.shards.contains_key(&index)));
     nodes.sort_by_key(|node| (node.joined_ms, &node.name));
     let site =

@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
+use super::moves::record_placement;
 use crate::catalog::Row;
 use crate::catalog::rows::{DELETED, Ended, Migration, Placed, Volume, VolumeName};
 use crate::catalog::rows::{WRITES_MAX, now_ms};
@@ -66,13 +67,16 @@ impl Controller {
         due.sort_by_key(|(shard, _)| audited.get(shard).map(|last| last.at));
         let due: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(|(shard, _)| shard).collect();
         let at = Instant::now();
-        let audits: Vec<_> =
-            due.iter().map(|&shard| timeout(AUDIT_TIMEOUT, self.audit_shard(shard))).collect();
+        let audits: Vec<_> = due.iter().map(|&shard| self.audit_shard_in_time(shard)).collect();
         for (&shard, is_clean) in due.iter().zip(join_all(audits).await) {
-            let again_after =
-                if is_clean == Ok(Ok(true)) { SHARD_INTERVAL } else { RETRY_INTERVAL };
+            let again_after = if is_clean { SHARD_INTERVAL } else { RETRY_INTERVAL };
             audited.insert(shard, Audited { at, again_after });
         }
+    }
+
+    /// Says whether the audit ended, and left nothing to do.
+    pub(super) async fn audit_shard_in_time(&self, shard: ShardId) -> bool {
+        timeout(AUDIT_TIMEOUT, self.audit_shard(shard)).await == Ok(Ok(true))
     }
 
     /// Notes whether the shard is crowded, removes its leftovers, and says whether none remains.
@@ -115,19 +119,27 @@ impl Controller {
     }
 
     /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
-    /// returns the version of the placement that shows it.
+    /// returns the version of the placement that shows it. A placement that is newer than the
+    /// catalog's, as after a restore, is recorded on the way.
     async fn leftover_as_of(&self, id: VolumeId, shard: ShardId) -> Result<Option<u64>> {
         let name = match self.catalog.get::<VolumeName>(&id.to_string()).await? {
             Some(VolumeName { deleted: false, name, .. }) => name,
             row => return Ok(row.map(|_| DELETED)),
         };
-        let volume = self.catalog.get::<Volume>(&name).await?;
-        let Some(volume) = volume.filter(|v| v.id == id && !v.placement.shards.contains(&shard))
+        let mut transaction = self.catalog.transaction();
+        let volume = transaction.get::<Volume>(&name).await?;
+        let Some(mut volume) =
+            volume.filter(|v| v.id == id && !v.placement.shards.contains(&shard))
         else {
             return Ok(None);
         };
-        let described = self.targets.describe(&volume).await?;
-        Ok(described.description.has_come_to(&volume.placement).then_some(volume.placement.version))
+        let description = self.targets.describe(&volume).await?.description;
+        if description.state.placement.version > volume.placement.version {
+            record_placement(&mut transaction, &mut volume, description.state.placement);
+            transaction.commit().await?;
+            return Ok(None);
+        }
+        Ok(description.has_come_to(&volume.placement).then_some(volume.placement.version))
     }
 
     async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use baton_api::{Change, NodeMode};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Condition, Record, ShardId};
+use baton_proto::{Condition, Placement, Record, ShardId};
 use futures_util::future::join_all;
 
 use super::balance::{is_worth_moving, overfull};
-use crate::catalog::Row;
 use crate::catalog::rows::{DELETED, Happening, Move, Node, Placed, Volume, Work, event};
+use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -197,12 +197,9 @@ impl Controller {
             return Ok(false);
         }
 
-        volume.placed().iter().for_each(|placed| transaction.delete(placed));
-        volume.placement.shards = shards;
-        volume.placement.version += 1;
-        volume.placed().iter().for_each(|placed| transaction.put(placed));
-        transaction.put(&volume);
-        let (roster, version) = (self.fleet.roster(), volume.placement.version);
+        let version = volume.placement.version + 1;
+        record_placement(&mut transaction, &mut volume, Placement { version, shards });
+        let roster = self.fleet.roster();
         let why = match cause {
             Cause::Lost => "was away for too long",
             Cause::Removed => "is being removed",
@@ -253,9 +250,12 @@ impl Controller {
     async fn complete_removals(&self) -> Result<()> {
         let roster = self.fleet.roster();
         for node in roster.nodes.values().filter(|node| node.mode == NodeMode::Removing) {
-            let is_left = |one: &Move| one.from.iter().any(|shard| shard.node == node.id());
-            let placed = self.catalog.page::<Placed>(&format!("{}/", node.id()), None, 1).await?;
-            if !placed.is_empty() || self.catalog.all::<Move>("").await?.iter().any(is_left) {
+            if !self.is_vacated(node).await? {
+                continue;
+            }
+            // It may hold replicas that a catalog from a backup has yet to learn of.
+            join_all(node.shard_ids().map(|shard| self.audit_shard_in_time(shard))).await;
+            if !self.is_vacated(node).await? {
                 continue;
             }
             let mut transaction = self.catalog.transaction();
@@ -267,4 +267,17 @@ impl Controller {
         }
         Ok(())
     }
+
+    async fn is_vacated(&self, node: &Node) -> Result<bool> {
+        let is_left = |one: &Move| one.from.iter().any(|shard| shard.node == node.id());
+        let placed = self.catalog.page::<Placed>(&format!("{}/", node.id()), None, 1).await?;
+        Ok(placed.is_empty() && !self.catalog.all::<Move>("").await?.iter().any(is_left))
+    }
+}
+
+pub fn record_placement(transaction: &mut Transaction, volume: &mut Volume, placement: Placement) {
+    volume.placed().iter().for_each(|placed| transaction.delete(placed));
+    volume.placement = placement;
+    volume.placed().iter().for_each(|placed| transaction.put(placed));
+    transaction.put(volume);
 }
