@@ -1,7 +1,7 @@
 //! Races too narrow for the swarm to meet often. The checkers judge most of them by themselves.
 
 use baton_core::store::Store;
-use baton_proto::State;
+use baton_proto::{Record, State};
 use baton_sim::{Ailments, Fault, Kind, Verb, shard_of};
 
 use super::*;
@@ -93,6 +93,36 @@ fn a_leftover_is_kept_while_a_power_cut_could_make_its_vote_needed_again() {
         world.run_for(ms(150))?;
         world.inflict(Fault::PowerOff(TARGET), FOREVER);
         [1, SPARE].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(100)));
+        world.request(Verb::Write, LEAD, 0..8);
+        drain(world, ms(10_000))
+    });
+}
+
+/// Whether the node has logged the removal of the member on `leaver`, and has yet to apply it.
+fn has_logged_removal(world: &World, node: Pid, leaver: Pid) -> bool {
+    let store = world.shard(node).expect("it runs").store();
+    let removes = |record: &Record| match record {
+        Record::Members(members) => members.iter().all(|it| it.shard != shard_of(leaver)),
+        _ => false,
+    };
+    store.state(LEAD).is_some() && store.unapplied(LEAD).iter().any(|it| removes(&it.record))
+}
+
+#[test]
+fn a_target_that_commits_its_own_removal_stays_until_the_rest_know() {
+    let (leaver, rest_of_them) = (2, [1, SPARE]);
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        rest(world)?;
+        world.place(LEAD, [TARGET, 1, SPARE]);
+        assert!(world.run_until(ms(5000), |world| has_logged_removal(world, TARGET, leaver))?);
+        // The leaver alone gets that entry, and so has the longest log.
+        world.cut(&[TARGET], &rest_of_them, FOREVER);
+        world.run_for(ms(10))?;
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        let have_it = |w: &World| rest_of_them.iter().all(|&it| has_logged_removal(w, it, leaver));
+        assert!(world.run_until(ms(5000), have_it)?);
+        world.cut(&[leaver], &rest_of_them, ms(2000));
+        world.run_for(ms(2000))?;
         world.request(Verb::Write, LEAD, 0..8);
         drain(world, ms(10_000))
     });

@@ -173,10 +173,18 @@ impl Group {
         }
     }
 
+    /// Whether the next entry to apply is committed, and removes this replica. That one is never
+    /// applied: the rest may not know of it, and would then need our vote.
+    pub fn is_removed(&self) -> bool {
+        let next = self.log().get(self.applied + 1).filter(|_| self.applied < self.committed());
+        matches!(next.map(|entry| &entry.record), Some(Record::Members(members))
+            if members.iter().all(|member| member.id != self.me))
+    }
+
     /// Applies the next committed entry, up to `limit`. This waits for no local flush, so a
     /// target's own slow disk delays nothing that its two followers have committed.
     pub fn apply_next(&mut self, cx: &mut Context, limit: Index) -> Option<Outcome> {
-        if self.applied >= self.committed().min(limit) {
+        if self.applied >= self.committed().min(limit) || self.is_removed() {
             return None;
         }
         self.applied += 1;
@@ -262,9 +270,7 @@ impl Group {
         self.logged_at = cx.store.sync();
         let old = std::mem::replace(&mut self.members, members);
         let change = library::conf_change(&old, &self.members);
-        if self.member(self.me).is_none() {
-            self.fate = Fate::Dismissed;
-        } else if self.raft.apply_conf_change(&change).is_err() {
+        if self.raft.apply_conf_change(&change).is_err() {
             self.fate = Fate::Reload;
         }
         self.need_peers(cx);

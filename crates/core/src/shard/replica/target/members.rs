@@ -9,6 +9,7 @@ use baton_proto::{Condition, Index, Member, Position, Record, ReplicaId};
 use super::{Target, announce};
 use crate::shard::context::{Context, Held};
 use crate::shard::peers::Touch;
+use crate::shard::replica::Fate;
 use crate::shard::replica::group::Group;
 use crate::shard::tuning::HAND_OVER_TIME;
 
@@ -53,6 +54,9 @@ impl Target {
     }
 
     pub(super) fn reshape(&mut self, cx: &mut Context, group: &mut Group) {
+        if group.is_removed() {
+            return self.leave(cx, group);
+        }
         self.press_hand_over(cx, group);
         if !self.reshaping.removed.is_empty() && self.is_reshaped(cx, group) {
             for member in self.reshaping.removed.drain(..) {
@@ -78,6 +82,18 @@ impl Target {
         }
         self.reshaping.last = group.propose(cx, Record::Members(members));
         self.mark_dirty(cx, group);
+    }
+
+    /// We were elected with our own removal in the log, and have committed it. Like any other
+    /// removed member, we go once a majority knows.
+    fn leave(&mut self, cx: &mut Context, group: &mut Group) {
+        let removal = group.applied + 1;
+        if std::mem::replace(&mut self.reshaping.last, removal) != removal {
+            self.followers.remind(cx, group, None);
+        }
+        if self.majority_has_applied(group, removal) {
+            group.fate = Fate::Dismissed;
+        }
     }
 
     /// A replica that is no longer placed is removed only once the three that are placed are
@@ -116,10 +132,14 @@ impl Target {
     pub(super) fn is_reshaped(&self, cx: &Context, group: &Group) -> bool {
         let index = self.reshaping.last.max(self.first);
         let mut in_touch = self.followers.iter().filter(|f| cx.peers.reach(&f.member).is_some());
-        let knows = |id| self.followers.get(id).is_some_and(|follower| follower.has_applied(index));
         group.applied >= index
             && cx.store.flushed() >= self.reshaping.applied_at
             && in_touch.all(|follower| follower.has_applied(index))
-            && group.has_majority(|fellow| knows(fellow.id))
+            && self.majority_has_applied(group, index)
+    }
+
+    fn majority_has_applied(&self, group: &Group, index: Index) -> bool {
+        let knows = |id| self.followers.get(id).is_some_and(|follower| follower.has_applied(index));
+        group.has_majority(|fellow| knows(fellow.id))
     }
 }
