@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ShardId, State, Time, VolumeId,
+    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, Salvage, ShardId, State, Time,
+    VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,7 +148,7 @@ pub enum Command {
     /// To a shard: go on from this replica alone, with no owner. Acknowledged writes may be lost.
     /// It names the shard's latest report, and is refused long after that: the other replicas may
     /// be back by then.
-    Salvage { volume: VolumeId, report_sent: Time },
+    Salvage { volume: VolumeId, report_sent: Time, salvage: Salvage },
     /// To a host: serve this attachment, or take in new sizes, disks and limits. It is answered
     /// once the exports would survive a restart and their sessions are open.
     Export(Box<Export>),

@@ -10,6 +10,8 @@ use crate::{
 
 /// How many epochs' first entries are remembered.
 const EPOCHS_MAX: usize = 16;
+/// The part of a member's id above this counts the volume's salvages.
+const SALVAGES_SHIFT: u32 = 32;
 
 /// One replica. It is bound to a disk: another disk in the same shard is another member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +36,14 @@ impl Placement {
         let nodes = self.shards.map(|shard| shard.node);
         (1..nodes.len()).all(|i| !nodes[..i].contains(&nodes[i]))
     }
+}
+
+/// What the catalog knows of a volume that is to be salvaged, and the survivor may have missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// How many salvages have been ordered, with this one.
+    pub count: u16,
+    pub size_blocks: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,15 +82,21 @@ impl State {
     /// The state of a volume that goes on from one replica alone, with no owner.
     ///
     /// The lost members may have got further than this one, and may yet return. So the epoch, the
-    /// index and the member's id each leap far past anything that those can have reached.
-    pub fn salvaged(&self, epoch: Epoch, shard: ShardId, disk: DiskId) -> Self {
+    /// index and the member's id each leap far past anything that those can have reached. One of
+    /// them may have been salvaged itself, so there is a leap for each salvage that this one lacks.
+    pub fn salvaged(&self, salvage: Salvage, epoch: Epoch, shard: ShardId, disk: DiskId) -> Self {
+        let had = self.last_member.0 >> SALVAGES_SHIFT;
+        let leaps = u64::from(salvage.count).saturating_sub(had).max(1);
         let mut ownership = Ownership::default();
         ownership.withdraw(self.ownership.highest);
-        let applied = Stamp { epoch: Epoch(epoch.0 + 1000), index: self.applied.index + (1 << 36) };
-        let id = ReplicaId(self.last_member.0 + 1000);
+        let applied = Stamp {
+            epoch: Epoch(epoch.0 + 1000 * leaps),
+            index: self.applied.index + (leaps << 36),
+        };
+        let id = ReplicaId(self.last_member.0 + (leaps << SALVAGES_SHIFT));
         Self {
             applied,
-            size_blocks: self.size_blocks,
+            size_blocks: self.size_blocks.max(salvage.size_blocks),
             ownership,
             placement: self.placement.clone(),
             members: vec![Member { id, shard, disk, voter: true }],

@@ -5,7 +5,8 @@ use std::time::Duration;
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
 use baton_proto::admin::{Command, CommandError, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
-use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, ShardId, State, VolumeId};
+use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, Salvage, ShardId};
+use baton_proto::{State, VolumeId};
 use futures_util::future::join_all;
 
 use super::known;
@@ -67,6 +68,7 @@ impl Controller {
             attachment: None,
             highest: Generation::default(),
             owner_changes: 0,
+            salvages: 0,
         };
         transaction.put(&volume);
         transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false });
@@ -272,7 +274,8 @@ impl Controller {
         let node = format!("node {}", salvage.node);
         let sighting = self.fleet.sighting(survivor).filter(|sighting| sighting.up);
         let report_sent = sighting.ok_or(Failure::Silent(node.clone()))?.report.sent;
-        let command = Command::Salvage { volume: volume.id, report_sent };
+        let counted = self.count_salvage(name).await?;
+        let command = Command::Salvage { volume: volume.id, report_sent, salvage: counted };
         let answer = self.links.command_if_alive(Party::Shard(survivor), command).await;
         answer
             .ok_or(Failure::Silent(node.clone()))?
@@ -286,6 +289,16 @@ impl Controller {
         transaction.put(&Happening::new(volume.id, described.epoch.0, salvaged));
         transaction.commit().await?;
         Ok(self.volume_as_described(volume, &described))
+    }
+
+    /// It is counted before it is ordered, since an order may be carried out unanswered.
+    async fn count_salvage(&self, name: &str) -> Result<Salvage> {
+        let mut transaction = self.catalog.transaction();
+        let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
+        volume.salvages = volume.salvages.saturating_add(1);
+        transaction.put(&volume);
+        transaction.commit().await?;
+        Ok(Salvage { count: volume.salvages, size_blocks: volume.size_blocks })
     }
 
     pub async fn delete_volume(&self, name: &str) -> Result<()> {

@@ -70,6 +70,9 @@ pub struct Volume {
     /// not write a row for each volume.
     pub highest: Generation,
     pub owner_changes: u64,
+    /// How many have been ordered, whether or not they were carried out.
+    #[serde(default)]
+    pub salvages: u16,
 }
 
 /// The index from a volume's id to its name. The row outlives its volume: replicas are erased only

@@ -42,6 +42,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             attachment: Some(name.clone()),
             highest: Generation(0),
             owner_changes: 0,
+            salvages: 0,
         };
         transaction.get::<Volume>(&volume.name).await?;
         transaction.put(&volume);

@@ -2,7 +2,7 @@
 
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{ControlId, ReplicaId, State, VolumeId};
+use baton_proto::{ControlId, ReplicaId, Salvage, State, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
@@ -41,7 +41,7 @@ impl<S: Store + 'static> Shard<S> {
             Command::Salvage { report_sent, .. } if self.cx.now - report_sent > SALVAGE_WITHIN => {
                 return Err(CommandError::Late);
             }
-            Command::Salvage { volume, .. } => self.salvage(volume)?,
+            Command::Salvage { volume, salvage, .. } => self.salvage(volume, salvage)?,
             Command::List { after } => {
                 let volumes = self.cx.store.volumes().into_iter().filter(|&volume| volume > after);
                 return Ok(Done::Volumes(volumes.take(LIST_PAGE).collect()));
@@ -76,7 +76,7 @@ impl<S: Store + 'static> Shard<S> {
         store.remove(volume, up_to);
     }
 
-    fn salvage(&mut self, volume: VolumeId) -> Result<(), CommandError> {
+    fn salvage(&mut self, volume: VolumeId, salvage: Salvage) -> Result<(), CommandError> {
         let (shard, disk) = (self.cx.id, self.cx.identity.disk());
         self.cx.store.state(volume).ok_or(CommandError::NoReplica)?;
         self.unload(volume);
@@ -86,7 +86,7 @@ impl<S: Store + 'static> Shard<S> {
             store.apply(volume);
         }
         let old = store.state(volume).expect("checked above");
-        let state = old.salvaged(store.vote(volume).epoch, shard, disk);
+        let state = old.salvaged(salvage, store.vote(volume).epoch, shard, disk);
         tracing::warn!(%volume, from = old.applied.index, "going on from this replica alone");
         let vote = Vote { me: state.last_member, epoch: state.applied.epoch, voted_for: None };
         store.install(volume, vote, state, &RoaringBitmap::new());

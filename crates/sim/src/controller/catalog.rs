@@ -31,6 +31,7 @@ pub struct Volume {
     pub is_created: bool,
     /// The members have yet to be seen where they are placed.
     pub is_moving: bool,
+    pub salvages: u16,
 }
 
 pub struct Vm {

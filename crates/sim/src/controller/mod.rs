@@ -14,8 +14,8 @@ use std::task::{Context, Poll, Waker};
 use baton_proto::admin::{AdminMessage, Command, Limits, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
-    ControlId, Generation, Grant, HostId, Link, Message, Op, Party, Placement, ShardId, Time,
-    VolumeId,
+    ControlId, Generation, Grant, HostId, Link, Message, Op, Party, Placement, Salvage, ShardId,
+    Time, VolumeId,
 };
 
 use self::calls::{Call, Calls, Response};
@@ -75,6 +75,7 @@ impl Controller {
                 founding: None,
                 is_created: false,
                 is_moving: false,
+                salvages: 0,
             };
             self.desk.borrow_mut().catalog.volumes.insert(id, volume);
             self.run(|script| script.create(id));
@@ -108,6 +109,15 @@ impl Controller {
 
     pub fn remove_leftover(&mut self, id: VolumeId, shard: ShardId) {
         self.run(|script| script.remove_leftover(id, shard));
+    }
+
+    pub fn salvage(&mut self, id: VolumeId, shard: ShardId, report_sent: Time) {
+        let mut desk = self.desk.borrow_mut();
+        let volume = desk.catalog.volumes.get_mut(&id).expect("the volume exists");
+        volume.salvages += 1;
+        let salvage = Salvage { count: volume.salvages, size_blocks: volume.size_blocks };
+        drop(desk);
+        self.tell(shard, Command::Salvage { volume: id, report_sent, salvage });
     }
 
     pub fn change(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume)) {

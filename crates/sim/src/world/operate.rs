@@ -114,7 +114,7 @@ impl World {
     pub fn salvage(&mut self, volume: VolumeId, node: Pid) {
         let report_sent =
             self.shard(node).expect("only a node that reports is asked").report().sent;
-        self.controller.tell(self.nodes[node].id, Command::Salvage { volume, report_sent });
+        self.controller.salvage(volume, self.nodes[node].id, report_sent);
         self.wake_all();
     }
 

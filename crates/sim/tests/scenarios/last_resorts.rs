@@ -130,3 +130,42 @@ fn a_salvage_that_reaches_its_node_after_the_others_are_back_is_refused() {
         Ok(())
     });
 }
+
+#[test]
+fn a_survivor_that_missed_the_volumes_growth_is_salvaged_at_the_full_size() {
+    let vms = vec![vec![[0, 1, 2]]];
+    tell_in(&Shape { vms, size_blocks: VOLUME_BLOCKS / 2, ..shape() }, |world| {
+        rest(world)?;
+        world.inflict(Fault::PowerOff(2), ms(1000));
+        world.grow(LEAD, VOLUME_BLOCKS / 2);
+        world.run_for(ms(900))?;
+        [0, 1].into_iter().for_each(|node| world.wipe(node, ms(500)));
+        world.run_for(ms(2000))?;
+        world.begin(0, SOURCE, Plan::Attach);
+        world.salvage(LEAD, 2);
+        world.wait_until_attached()?;
+        world.request(Verb::Write, LEAD, 8 * (VOLUME_BLOCKS - 1)..8 * VOLUME_BLOCKS);
+        drain(world, ms(10_000))
+    });
+}
+
+/// The first survivor has missed a write, and is lost in its turn before it has any followers.
+#[test]
+fn a_replica_that_returns_after_a_second_salvage_gives_up_the_history_of_the_first() {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        rest(world)?;
+        world.inflict(Fault::PowerOff(2), ms(2500));
+        world.request(Verb::Write, LEAD, 8 * 400..8 * 401);
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::PowerOff(TARGET), ms(4000));
+        world.wipe(1, ms(4000));
+        world.run_for(ms(2000))?;
+        world.salvage(LEAD, 2);
+        world.run_for(ms(1000))?;
+        world.inflict(Fault::PowerOff(2), ms(6000));
+        world.run_for(ms(3000))?;
+        world.begin(0, SOURCE, Plan::Attach);
+        world.salvage(LEAD, TARGET);
+        world.run_for(ms(6000))
+    });
+}
