@@ -195,3 +195,26 @@ Seen by reading, and left:
 - A restored catalog can't find a volume whose three replicas have all moved since. And if it starts a move of its own
   before the audit has been, the replicas ignore that placement, and the move may never end.
 - A steward that has been replaced without knowing could still move a replica to a node that has just been removed.
+
+## Removals, salvage, and the day's last changes
+
+Elections, confirmation, catch-up, repair, changes of members, witnesses and the agent were read once more, for coincidences that the
+swarm is unlikely to make. Each of these has a story that failed first.
+
+1. **A target could erase itself while the rest still needed its vote.** It had been elected with its own removal in its log, because
+   the target that proposed that was lost. It committed the removal and went at once. If its last append was lost, the other two needed
+   three votes of four for ever. It now goes once a majority knows, like any removed member. No replica applies its own removal, so
+   one that is deposed meanwhile keeps its vote too. Forbidding it to stand would not do: its log may be the longest.
+2. **A survivor that had missed a `Grow` was salvaged at the old size.** A write past that was resent for ever, and held up all behind it.
+   The order to salvage now carries the size. A `Grow` after it would be left out by a controller that died in between.
+3. **Two salvages from different replicas made the same leap.** When the first survivor returned, its data passed for a sound base
+   of the second history, and it became a whole replica that lacked an acknowledged write. The catalog now counts a volume's salvages,
+   and a later one leaps further. A catalog from a backup may have forgotten the count, so the guide still says to empty such disks.
+
+Nothing was found in the new ids for sessions, the three mends to the store's repair, the hand-over from a capped or hung disk, or the
+ring's use of the kernel's threads. Seen by reading, and left:
+
+- A disk remembers 64 runs, and bears any mark from before those. So an old disk that starts 64 times before a witness is heard passes.
+- A follower that missed its target's hand-over and removal goes on following it while that shard beats, and backs nobody else. A story
+  of this passed, since the absentee is removed before the former target is dismissed, and was not kept.
+- A backup from just after a salvage has one voter, which needs no witness. Restored, it serves until a peer or the catalog is heard.
