@@ -31,7 +31,7 @@ code was written.
 - [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.
-- [One link that is too small](narrow-links.md): third copies make way, and a slow peer is given longer.
+- [One link that is too small](narrow-links.md): third copies and targets make way, and a slow peer is given longer.
 - [One disk that is short of bandwidth](one-slow-disk.md): three reasons why its targets did not leave.
 - [The queue in the VM](queues-in-the-vm.md): why large writes broke P4 under lasting overload, and what arithmetic allows.
 - [Connections](connections.md): one non-blocking endpoint for each thread.

@@ -74,4 +74,4 @@ We then tried seven more placements of each such scenario. The change helps litt
 | A node lost, and another's link at 9 MB/s, where it is offered about 20 | 4.9 to 12.0 s | 5.6 to **12.1 s**; over 10 in three |
 
 In the two bad cases that we traced, the volumes behind the bottleneck were served evenly. On the link they were offered nearly four times what
-they got, so that is the [limit that arithmetic sets](queues-in-the-vm.md#what-arithmetic-allows).
+they got, so that is the [limit that arithmetic sets](queues-in-the-vm.md#what-arithmetic-allows). ([Part of that load has since left the link.](narrow-links.md#targets-make-way-too))

@@ -71,3 +71,30 @@ over 400 ms still loses its targets, since nothing tells that from a death.
 - Hosts' connections and lanes still share a link as TCP sees fit, as in the run at 180. A receiver could deal it out exactly, by
   slowing its own volumes to its peers' pace. But then one peer's bad uplink would slow them all.
 - When the link clears, all that were left behind return within two seconds, and may crowd it again.
+
+## Targets make way too
+
+With a node lost and another's link at 9 MB/s, where it is offered about 20, [a scenario](../crates/sim/tests/scenarios/queues.rs) broke P4 in
+six placements of sixteen. In the two that we traced, all who waited longest had their target on the narrow node. A third copy stays off that link, but a target's
+writes must come in over it, even if both its followers are sound. Those were about a third of what the link was offered, and they stood in the same four
+connections from the hosts as the volumes that had no choice.
+
+**Now such a target [hands over](../crates/core/src/shard/replica/target/hand_over.rs),** and its replica becomes surplus. All of this must hold:
+
+- Some peer is lost, so that there are volumes with no majority but through this link. Overload alone still changes no target.
+- The ways in from both followers are crowded, and the ways out to them are not. The delay is more than the shard's own lateness would explain.
+- It has been the target since before that loss. So a volume moves once for each loss at most, and can't go back and forth.
+
+| The longest wait, simulated | Placements 1 to 16 | 17 to 32, tried only afterwards |
+| --- | --- | --- |
+| Before | 5.3 to 12.1 s; over 10 in six | |
+| **The rule above** | **4.0 to 6.9 s** | 4.1 to 7.0 s in fourteen; **9.4 and 9.7 s** |
+| A looser test: any two peers' ways in are crowded | 4.0 to 6.9 s | |
+| That, and volumes that need the link move too | 3.8 to 6.4 s | |
+
+The looser test would take one node's bad uplink for our own. The last gains little, and moves targets where all need the link alike.
+In the two long cases, seven of the twenty logs need the link, where four is usual. That is [the limit that remains](queues-in-the-vm.md#what-arithmetic-allows).
+
+Real processes had the same load and a link of 72 Mbit/s, for 26 s, under three seeds. Before, one run broke P4. After, none did, 9 to 15 targets left the narrow node,
+and none moved twice. From when they were due, which counts all that a VM has not yet sent, the slowest writes took 13.9, 12.9 and 16.6 s before, and 13.1, 10.8
+and 12.5 s after. Placement is random there, so those pairs show little.

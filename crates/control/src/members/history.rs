@@ -57,7 +57,7 @@ fn reason(cause: Cause, placed: &Placed, roster: &Roster) -> String {
     match (cause, drained) {
         (Cause::HandedOver, Some(shard)) => format!("{} was drained", roster.node_name(shard)),
         (Cause::HandedOver, None) => {
-            "handed over, for a move, for balance or from a slow disk".into()
+            "handed over, for a move, for balance or from a slow disk or link".into()
         }
         (Cause::Founded, _) => "the volume was created".into(),
         (Cause::TargetLost, _) => "both other replicas lost the last target".into(),

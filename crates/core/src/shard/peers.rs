@@ -141,6 +141,12 @@ impl Peers {
         self.peers.values().any(Peer::is_crowded)
     }
 
+    /// When we last heard from any peer that is lost, and that a volume here would have needed.
+    pub fn last_loss(&self) -> Option<Time> {
+        let is_missed = |peer: &&Peer| peer.touch == Touch::Lost && peer.needed_at.is_some();
+        self.peers.values().filter(is_missed).map(|peer| peer.heard_at).max()
+    }
+
     /// That of the median disk, among ours and those in touch. Of two, it is the slower.
     pub fn usual_health(&self, own: Health) -> Health {
         let in_touch = self.peers.values().filter(|peer| peer.touch > Touch::Lost);

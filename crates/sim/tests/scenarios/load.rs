@@ -99,6 +99,16 @@ fn a_shard_that_is_short_of_cpu_does_not_take_its_disk_for_slow() {
 }
 
 #[test]
+fn a_shard_that_is_short_of_cpu_does_not_take_its_link_for_small_when_a_peer_is_lost() {
+    tell_in(&Shape { vms: vec![vec![[TARGET, 1, 2], [TARGET, 1, SPARE]]], ..shape() }, |world| {
+        world.inflict(Fault::Kill(SPARE), FOREVER);
+        starve(world, &[TARGET], ms(90), 60)?;
+        assert_eq!(changes(world), [0, 0]);
+        Ok(())
+    });
+}
+
+#[test]
 fn when_every_node_is_short_of_cpu_the_worst_off_keeps_its_targets_and_a_dead_one_loses_them() {
     tell(|world| {
         starve(world, &[TARGET, 1, 2], ms(150), 5)?;

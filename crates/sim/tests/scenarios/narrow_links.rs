@@ -121,6 +121,29 @@ fn a_target_on_a_full_link_is_given_longer_and_is_still_replaced_in_time_if_it_d
     });
 }
 
+#[test]
+fn a_target_that_could_do_without_its_full_link_leaves_it_once_to_those_that_cannot() {
+    tell_in(
+        &Shape { vms: vec![vec![[TARGET, 1, 2], [TARGET, 1, SPARE], [1, 2, SPARE]]], ..shape() },
+        |world| {
+            let crowd = |world: &mut World, to: Pid| {
+                for from in world.node_pids().filter(|&from| from != to) {
+                    world.inflict(Fault::Lag { from, to, by: ms(100) }, ms(4000));
+                }
+                world.run_for(ms(7000))
+            };
+            crowd(world, TARGET)?;
+            assert_eq!(changes(world), [0, 0, 0], "no volume needed that link");
+            world.inflict(Fault::Kill(SPARE), FOREVER);
+            crowd(world, TARGET)?;
+            assert_eq!(changes(world), [1, 0, 0]);
+            crowd(world, world.targets(LEAD)[1])?;
+            assert_eq!(changes(world), [1, 0, 0]);
+            Ok(())
+        },
+    );
+}
+
 /// So little is written that the target can keep all of it in memory for the follower.
 #[test]
 fn a_follower_that_is_seconds_behind_is_reported_until_it_has_caught_up() {

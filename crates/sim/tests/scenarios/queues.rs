@@ -11,6 +11,7 @@ use super::*;
 
 const DEPTH: usize = 32;
 const NODES: usize = 6;
+const P4_WAIT_MAX: Duration = ms(10_000);
 
 struct Class {
     volumes: usize,
@@ -68,8 +69,8 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn new(classes: &[Class], place: fn(&mut Dice) -> [Pid; 3]) -> Verdict<Self> {
-        let mut dice = Dice::new(1);
+    fn new(seed: u64, classes: &[Class], place: fn(&mut Dice) -> [Pid; 3]) -> Verdict<Self> {
+        let mut dice = Dice::new(seed);
         let queues: Vec<_> = classes.iter().flat_map(Class::queues).collect();
         let vms = queues.iter().map(|_| vec![place(&mut dice)]).collect();
         let shape = Shape { nodes: NODES, hosts: 4, vms, ..shape() };
@@ -125,12 +126,20 @@ fn anywhere(dice: &mut Dice) -> [Pid; 3] {
     [(); 3].map(|()| nodes.swap_remove(dice.index(nodes.len())))
 }
 
+/// The first placement is held to a close bound. Others load the bottleneck more or less heavily,
+/// and are held to P4.
+fn in_each_placement(first_at_most: Duration, story: impl Fn(u64) -> Verdict<Fleet>) -> Verdict {
+    story(1)?.assert_waits(first_at_most);
+    (2..=4).try_for_each(|seed| story(seed).map(|fleet| fleet.assert_waits(P4_WAIT_MAX)))
+}
+
 fn drain_on_disks_of(bytes_per_s: u64) -> Verdict {
-    let mut fleet = Fleet::new(&DRAIN, in_three_racks)?;
-    limit_disks(&mut fleet.world, bytes_per_s);
-    fleet.write_for(ms(22_000))?;
-    fleet.assert_waits(ms(6500));
-    Ok(())
+    in_each_placement(ms(6500), |seed| {
+        let mut fleet = Fleet::new(seed, &DRAIN, in_three_racks)?;
+        limit_disks(&mut fleet.world, bytes_per_s);
+        fleet.write_for(ms(22_000))?;
+        Ok(fleet)
+    })
 }
 
 #[test]
@@ -145,22 +154,29 @@ fn no_queue_is_starved_when_all_disks_are_too_slow() -> Verdict {
 
 #[test]
 fn no_queue_is_starved_when_a_node_dies_and_returns_among_slow_disks() -> Verdict {
-    let mut fleet = Fleet::new(&DRAIN, in_three_racks)?;
-    limit_disks(&mut fleet.world, 18 * MB);
-    fleet.write_for(ms(4000))?;
-    fleet.world.inflict(Fault::Kill(0), ms(10_000));
-    fleet.write_for(ms(18_000))?;
-    fleet.assert_waits(ms(7000));
-    Ok(())
+    in_each_placement(ms(7000), |seed| {
+        let mut fleet = Fleet::new(seed, &DRAIN, in_three_racks)?;
+        limit_disks(&mut fleet.world, 18 * MB);
+        fleet.write_for(ms(4000))?;
+        fleet.world.inflict(Fault::Kill(0), ms(10_000));
+        fleet.write_for(ms(18_000))?;
+        Ok(fleet)
+    })
 }
 
 #[test]
 fn queues_of_large_writes_move_in_time_on_a_small_link_that_majorities_need() -> Verdict {
-    let mut fleet = Fleet::new(&EVEN, anywhere)?;
-    fleet.world.inflict(Fault::Bottleneck { to: 1, bytes_per_s: 9 * MB }, FOREVER);
-    fleet.write_for(ms(4000))?;
-    fleet.world.inflict(Fault::PowerOff(0), FOREVER);
-    fleet.write_for(ms(18_000))?;
-    fleet.assert_waits(ms(7500));
-    Ok(())
+    in_each_placement(ms(7500), |seed| {
+        let mut fleet = Fleet::new(seed, &EVEN, anywhere)?;
+        fleet.world.inflict(Fault::Bottleneck { to: 1, bytes_per_s: 9 * MB }, FOREVER);
+        fleet.write_for(ms(4000))?;
+        fleet.world.inflict(Fault::PowerOff(0), FOREVER);
+        fleet.write_for(ms(18_000))?;
+        for volume in fleet.world.volumes() {
+            let targets = fleet.world.targets(volume);
+            let changes_max = usize::from([0, 1].contains(&targets[0]));
+            assert!(targets.len() - 1 <= changes_max, "{volume} has had the targets {targets:?}");
+        }
+        Ok(fleet)
+    })
 }

@@ -33,18 +33,24 @@ impl Target {
         }
     }
 
-    /// Hands over, at the shard's pace, if our disk is slow or full and that would help.
-    pub(super) fn seek_better_disk(&mut self, cx: &mut Context, group: &mut Group) {
-        let (own, is_slow) = (cx.health, cx.disk_is_slow);
+    /// Hands over, at the shard's pace, if our disk or link is in trouble and that would help.
+    pub(super) fn seek_better_shard(&mut self, cx: &mut Context, group: &mut Group) {
+        let (own, is_slow, slack) = (cx.health, cx.disk_is_slow, cx.peers.slack);
         let is_full = own.space != Space::Ample;
-        if !is_slow && !is_full {
+        // A volume that could do without our link makes way for those that can't. It does so once
+        // for each loss, and so never goes back and forth.
+        let may_make_way = cx.budget.vital_since.is_some_and(|since| self.began < since);
+        if !is_slow && !is_full && !may_make_way {
             return;
         }
         let is_better = move |peer: &Peer| {
             let is_faster = peer.worst_flush_us < own.flush_us / SLOW_RATIO;
-            peer.health.space == Space::Ample && (is_full || (is_slow && is_faster))
+            // A shard that is short of CPU is late to read its sockets, whatever its link.
+            let is_wider = peer.transit.inbound.is_crowded_beyond(slack) && !peer.is_crowded();
+            peer.health.space == Space::Ample
+                && (is_full || (is_slow && is_faster) || (may_make_way && is_wider))
         };
-        // With only one better disk, the new target would wait for ours all the same.
+        // With only one that is better, the new target would wait for us all the same.
         let better = group.fellows().filter_map(|m| cx.peers.reach(m)).filter(|p| is_better(p));
         let helps = group.is_majority(better.count());
         let may_go = cx.budget.hand_overs > 0 || is_full;

@@ -36,6 +36,7 @@ use crate::shard::lane::Place;
 
 pub struct Target {
     epoch: Epoch,
+    began: Time,
     /// This epoch's first entry. Until it is applied, the state may lack acknowledged writes.
     first: Index,
     /// Records not yet admitted to the log.
@@ -76,6 +77,7 @@ impl Target {
         group.wake_now(cx);
         Self {
             epoch: group.epoch(),
+            began: cx.now,
             first: group.log().last().index,
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
@@ -292,7 +294,7 @@ impl Target {
 
     fn count_request(&mut self, cx: &mut Context, group: &mut Group) {
         self.requests = self.requests.saturating_add(1);
-        self.seek_better_disk(cx, group);
+        self.seek_better_shard(cx, group);
     }
 
     fn mark_dirty(&mut self, cx: &mut Context, group: &Group) {

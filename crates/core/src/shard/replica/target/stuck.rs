@@ -23,7 +23,7 @@ impl Target {
         self.shed_if_stuck(cx, group);
         // A VM whose requests all wait for our disk sends no other that would make us look.
         if self.has_work(group) {
-            self.seek_better_disk(cx, group);
+            self.seek_better_shard(cx, group);
             self.press_hand_over(cx, group);
         }
     }
