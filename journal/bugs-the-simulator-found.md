@@ -71,6 +71,12 @@ commits. Power failed between them, and the other replica came back with an old 
 The patch's blocks now go in the journal first, and then the page is dropped with no gap at all. A test cuts the power after each commit,
 and fails without the fix. The fault was as old as the rule that keeps unreadable copies; earlier sweeps had not met it.
 
+## A trim with two edges
+
+Seed 94085127, one of 200,000, **gave a trim ENOSPC,** where trims are promised to go on without room. One of its edges was refused, because it had
+been widened from a write that the target had yet to apply. Such an edge gets one more try. But the trim's other edge was in flight behind it,
+and sending that one again had already counted as the try. Now only a piece that was itself refused counts. A story in the agent's tests fails without the fix.
+
 ## A known hole in the envelope
 
 A disk that is replaced while its reads are failing goes on failing them, but no longer counts as the

@@ -21,7 +21,7 @@ pub struct Job {
     pub pieces: u32,
     /// The bytes that it carries to or from the disk.
     pub data_bytes: u64,
-    /// It is a trim, and has been sent again because it, or a write before it, was refused.
+    /// It is a trim, and has been sent again because a piece of its own was refused.
     pub is_retried: bool,
     gathered: Result<Gathered, IoError>,
 }

@@ -131,12 +131,13 @@ impl Disk {
         while let Some(Sent { job, blocks, sequence }) = self.session.abandoned.pop() {
             // An edge that is itself refused gets one more try: it may have been widened from a
             // write that the target had yet to apply. So each is cut afresh.
-            let is_hopeless = self.session.abandoned.is_empty()
-                && (self.jobs[job].is_retried || error != IoError::NoSpace);
+            let was_refused = self.session.abandoned.is_empty();
+            let is_hopeless =
+                was_refused && (self.jobs[job].is_retried || error != IoError::NoSpace);
             if sequence < next_sequence {
                 self.jobs.finish_piece(cx, job, Ok(Part::Changed));
             } else if self.jobs[job].is_trim() && !is_hopeless {
-                self.jobs[job].is_retried = true;
+                self.jobs[job].is_retried |= was_refused;
                 let bytes = intersection(&self.jobs[job].bytes, &bytes_of(blocks));
                 let retry = |blocks, change| self.writes.push_front(Write { job, blocks, change });
                 piece::changes(&bytes, None, retry);

@@ -130,6 +130,17 @@ fn a_trim_behind_a_refused_write_succeeds_with_its_edges_and_under_a_later_write
 }
 
 #[test]
+fn a_trims_refused_edge_gets_another_try_though_its_other_edge_was_behind_it() {
+    let mut story = Story::owner(1);
+    let write = story.write(1, 0, 8 * KIB, 1);
+    let trim = story.submit(1, Io::Zero { offset: 3584, length: 1024 });
+    story.answer_one(1, NO_SPACE);
+    story.serve_all();
+    assert!(story.is_acknowledged(write) && story.is_acknowledged(trim));
+    assert_eq!(story.sectors(1, 10), [1, 1, 1, 1, 1, 1, 1, 0, 0, 1]);
+}
+
+#[test]
 fn a_write_that_was_sent_behind_a_retried_trim_fails_and_leaves_nothing() {
     let mut story = Story::owner(1);
     story.write(1, 0, 12 * KIB, 1);
