@@ -77,6 +77,13 @@ Seed 94085127, one of 200,000, **gave a trim ENOSPC,** where trims are promised 
 been widened from a write that the target had yet to apply. Such an edge gets one more try. But the trim's other edge was in flight behind it,
 and sending that one again had already counted as the try. Now only a piece that was itself refused counts. A story in the agent's tests fails without the fix.
 
+## A follower of a target that was gone
+
+Seed 95064066, one of the next 200,000, **left a volume without a target** though three of its four voters were up. One of them had been cut off while its
+target handed over and was removed. That shard stayed in touch, so the follower took its target for alive, and backed nobody when the next one died.
+A review had [suspected this](review.md) an hour before, but could not make it happen: it takes a placement that changes in mid-move.
+A candidate whose log has an entry of a later epoch now proves that the old target is gone.
+
 ## A known hole in the envelope
 
 A disk that is replaced while its reads are failing goes on failing them, but no longer counts as the

@@ -216,5 +216,5 @@ ring's use of the kernel's threads. Seen by reading, and left:
 
 - A disk remembers 64 runs, and bears any mark from before those. So an old disk that starts 64 times before a witness is heard passes.
 - A follower that missed its target's hand-over and removal goes on following it while that shard beats, and backs nobody else. A story
-  of this passed, since the absentee is removed before the former target is dismissed, and was not kept.
+  of this passed, since the absentee is removed before the former target is dismissed, and was not kept. [The simulator then found it](bugs-the-simulator-found.md#a-follower-of-a-target-that-was-gone), and it is fixed.
 - A backup from just after a salvage has one voter, which needs no witness. Restored, it serves until a peer or the catalog is heard.

@@ -146,6 +146,9 @@ impl Election {
         }
         // A target that canvasses has said that it no longer leads.
         self.lose(envelope.from);
+        // An entry of a later epoch shows that ours was replaced. If it has been removed since, it
+        // will never tell us, though its shard stays in touch.
+        self.followed.take_if(|followed| followed.epoch < canvass.last.epoch);
         let can_elect = |peer| self.can_elect_with(cx, group, peer);
         if self.target(cx, group).is_some() || !cx.peers.get(sender).is_some_and(can_elect) {
             return false;
