@@ -98,3 +98,20 @@ In the two long cases, seven of the twenty logs need the link, where four is usu
 Real processes had the same load and a link of 72 Mbit/s, for 26 s, under three seeds. Before, one run broke P4. After, none did, 9 to 15 targets left the narrow node,
 and none moved twice. From when they were due, which counts all that a VM has not yet sent, the slowest writes took 13.9, 12.9 and 16.6 s before, and 13.1, 10.8
 and 12.5 s after. Placement is random there, so those pairs show little.
+
+## A target behind a link that drops packets
+
+**This is not fixed.** The independent check's `narrow-targets-link` piles targets on one node, and then drops whatever it is sent beyond 5 MB/s, for 11.5 s.
+That is about a tenth of what it is offered, and no node is lost. Writes waited 13.6, 9.8 and 11.7 s, which breaks P4. No answer was wrong.
+
+| Tried, on a busy machine | Longest wait |
+| --- | --- |
+| Hand over from a crowded link once a host urges its writes on | 10.7 s |
+| Hand over from a crowded link at once | 13.0 s |
+| Every connection under 20 s old is given 1.5 s longer before it is [redialled](redialling.md) | 8.7 s, in two tries |
+| Only hosts' connections, and under 5 s old | 10.2, 10.3 and 10.5 s, in three tries each |
+
+Hosts gave up their connections about once a second, and sent their writes again on the next. We think that the first two failed because such a link drops
+large packets and queues nothing, so that beats pass and it never looks crowded. In the simulator, whose links queue, the first did help, but it moved targets
+where a scenario demands that overload moves none. The third makes shards slow to find each other after a glitch, which invites elections. None was kept.
+What is missing is a way for a target to tell that its own link is losing packets, without taking a host's word for it.
