@@ -25,6 +25,10 @@ const ENTRIES: u32 = 256;
 const BLOCKED_AFTER: Duration = Duration::from_millis(20);
 /// the kernel's own threads start them for this long.
 const DELEGATED_FOR: Duration = Duration::from_secs(10);
+/// Each operation may sleep once behind every thread that wants the device. So one call starts few
+/// of them, and a ring has few threads.
+const BATCH: usize = 16;
+const THREADS_MAX: u32 = 8;
 
 pub struct Ring {
     ring: IoUring,
@@ -46,6 +50,8 @@ impl Ring {
             return Err(io::ErrorKind::Unsupported.into());
         }
         ring.submitter().register_eventfd(signal.as_raw_fd())?;
+        // Since Linux 5.15.
+        let _ = ring.submitter().register_iowq_max_workers(&mut [THREADS_MAX; 2]);
         let (queued, lent) = Default::default();
         Ok(Self { ring, files, queued, lent, delegated_until: Instant::now() })
     }
@@ -60,22 +66,10 @@ impl Ring {
 
     /// What an error leaves in the queue goes with the next call.
     pub fn submit(&mut self) -> io::Result<()> {
-        if self.queued.is_empty() && self.ring.submission().is_empty() {
-            return Ok(());
-        }
-        let began = Instant::now();
-        let mut flags = squeue::Flags::empty();
-        flags.set(squeue::Flags::ASYNC, began < self.delegated_until);
-        while self.lent.len() < ENTRIES as usize
-            && let Some((tag, operation)) = self.queued.pop_front()
-        {
-            self.lend(tag, operation, flags);
-        }
-        if !self.ring.submission().is_empty() {
-            self.ring.submit()?;
-        }
-        if began.elapsed() >= BLOCKED_AFTER {
-            self.delegated_until = Instant::now() + DELEGATED_FOR;
+        while self.may_lend() || !self.ring.submission().is_empty() {
+            if self.submit_batch()? == 0 {
+                break;
+            }
         }
         Ok(())
     }
@@ -89,6 +83,27 @@ impl Ring {
             Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
         };
         Some(Completion { tag, operation, result })
+    }
+
+    fn may_lend(&self) -> bool {
+        !self.queued.is_empty() && self.lent.len() < ENTRIES as usize
+    }
+
+    /// Returns how many operations the kernel took.
+    fn submit_batch(&mut self) -> io::Result<usize> {
+        let began = Instant::now();
+        let mut flags = squeue::Flags::empty();
+        flags.set(squeue::Flags::ASYNC, began < self.delegated_until);
+        let room = BATCH.min(ENTRIES as usize - self.lent.len());
+        for _ in 0..room.min(self.queued.len()) {
+            let (tag, operation) = self.queued.pop_front().expect("they were counted");
+            self.lend(tag, operation, flags);
+        }
+        let taken = self.ring.submit()?;
+        if began.elapsed() >= BLOCKED_AFTER {
+            self.delegated_until = Instant::now() + DELEGATED_FOR;
+        }
+        Ok(taken)
     }
 
     fn lend(&mut self, tag: Tag, mut operation: Operation, flags: squeue::Flags) {
