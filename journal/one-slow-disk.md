@@ -33,6 +33,14 @@ left it, once: that disk had all the reads too, and was far slower than the othe
 [The scenarios](../crates/sim/tests/scenarios/slow_disks.rs) have a disk with a ration, and fail without the second or the third. The simulator has no
 system calls, so **no test covers the first.**
 
+## The cure broke the storm
+
+In the next run of `storm.toml`, one node lost 1,132 of its targets while everything was being read back, with no fault. The load average was 450.
+The kernel starts a thread for each delegated operation that sleeps, and a shorter run of the same reads showed **2,473 of them.** We take it that a shard
+whose 10 s had run out then started 256 reads itself, each behind all those threads, and so fell silent. We did not catch it in the act.
+
+A ring now has eight threads at most, and starts 16 operations in a call, looking at the time between calls. The shorter run then had 27 threads, and the storm changed no target.
+
 ## Wrong guesses, and options
 
 - We had put it all down to the second cause. Mending that alone still took 12 s.
