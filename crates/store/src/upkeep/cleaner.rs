@@ -26,8 +26,6 @@ use crate::store::LogStore;
 const PIECE_BLOCKS: usize = 16;
 /// What a visit costs even if it moves nothing, in blocks.
 const VISIT_COST: f64 = 0.125;
-/// What it keeps from one turn to the next. Any more would be spent in a burst, on a busy disk.
-const CREDIT_KEPT: f64 = 32.0;
 const IDLE_BLOCKS_PER_MS: f64 = 1.5;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a segment is left alone after something in it could not be read.
@@ -134,7 +132,6 @@ impl<D: Disk> LogStore<D> {
         let this = &mut self.upkeep.cleaner;
         let victim = this.victim.as_mut().expect("the cleaner is working");
         let earned = turn.written * victim.price() + turn.elapsed_ms * IDLE_BLOCKS_PER_MS;
-        this.credit.cap(CREDIT_KEPT);
         this.credit.earn(if pressed { Credit::MAX } else { pace * earned });
         while this.credit.is_left()
             && let Some((number, piece)) = victim.copy.next_read()

@@ -98,10 +98,6 @@ impl Credit {
         self.0 = (self.0 + blocks).min(Self::MAX);
     }
 
-    fn cap(&mut self, blocks: f64) {
-        self.0 = self.0.min(blocks);
-    }
-
     fn spend(&mut self, blocks: f64) {
         self.0 -= blocks;
     }
