@@ -27,7 +27,7 @@ code was written.
 - [The write cache](the-write-cache.md): what brings a slow spell on, and why we thought that no cleaner avoids them.
 - [Priming](priming.md): how the drain stays out of those spells after all.
 - [Making way](making-way.md): a cleaner that falls behind while flushes are long, in place of a ring that shrinks.
-- [Filling the lulls](filling-the-lulls.md): it stops altogether meanwhile; and I/O priorities, which did nothing.
+- [Filling the lulls](filling-the-lulls.md): a cleaner that stopped altogether, and was taken out again; and I/O priorities, which did nothing.
 - [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.

@@ -1,4 +1,6 @@
-# The cleaner fills the lulls
+# A cleaner that fills the lulls
+
+**It was built (33aa6fe), and taken out again (f7dcf90).** It won within a run, and lost in whole runs.
 
 **Problem.** The drain's write p99 was 5 to 15 ms, depending on how quick the shared disk happened to be. Its speed drifts by
 about two to one, over minutes, so two whole runs can't be compared unless they differ by more than that.
@@ -31,13 +33,13 @@ The second row's gain is within the noise, and [that flush is not promised to wo
 
 A longer ring saves less than we had guessed: with 35 segments in place of 23, the cleaner moved 280 MiB/s and not 330.
 
-## What did
+## What seemed to
 
 The cleaner [slowed in proportion](making-way.md#doing-it-later) to a flush's length. So in the very moments that make the tail
 it still went at half its pace. And while it waited for the disk it saved up credit, up to 16 MiB, which it then spent at once.
 
-Now it **stops** whenever a flush takes longer than its arrears allow, and otherwise goes at up to one and a half times the
-foreground's pace. It keeps next to no credit ([`pace.rs`](../crates/store/src/upkeep/pace.rs)). That is also less code.
+So it was made to **stop** whenever a flush took longer than its arrears allowed, and otherwise to go at up to one and a half times the
+foreground's pace. It kept next to no credit.
 
 | Write p50 / p99, ms; and MiB/s moved | In proportion | Changed |
 | --- | --- | --- |
@@ -46,15 +48,29 @@ foreground's pace. It keeps next to no credit ([`pace.rs`](../crates/store/src/u
 | As the tenth power, and no credit kept | 3.9 / 10.2; 281 | 3.5 / 8.0; 277 |
 | **Stopping, and no credit kept** | 6.1 / 22.8; 304 | **5.2 / 13.8**; 286 |
 
-The work done is about the same. [Whole runs in turns](../docs/PERFORMANCE.md#the-drain) are in the performance page.
-
 **A variant that ran away.** Letting the cleaner fall behind more readily, by the square root of a flush's length, did well on this
 disk. On [our emulation of a full write cache](making-way.md#doing-it-later) it used up the ready segments before a spell had begun in earnest.
-The journal then took new space, and the p99 was **4.9 s**, against 12.6 ms. So the allowance stays at 0.4 ms a segment, and
-once making way is futile the cleaner keeps two segments ready. That gave 14.3 ms there, on a busier machine.
+The journal then took new space, and the p99 was **4.9 s**, against 12.6 ms. So the allowance stayed at 0.4 ms a segment, and
+once making way was futile the cleaner hurried to keep two segments ready. That gave 14.3 ms there, on a busier machine.
+
+## Whole runs
+
+| Mostly in turns, on a quiet machine | In proportion | Stopping |
+| --- | --- | --- |
+| The drain's write p99, ms | 5.4, 9.5, 1,522 | 8.7, 11.8, 13.5 |
+| `rack-silent.toml`: the longest stall, ms | 1,191, 546, 416, 460 | **3,801, 6,529, 3,332,** 441 |
+
+The drain can't tell them apart. With a silent rack the cleaner that stops was worse in three runs of four, and the one that we looked at went wrong as the rack came back.
+We did not trace it. We suspect the hurry past 12 ms, which adds copying just when the disk is overrun: [the shrinking ring's mistake](making-way.md) again.
+
+**Our method misled us.** Seconds of both kinds shared one backlog, so one kind could leave its work to the other. In the row that we went by, the winner had
+moved 6% less, and on a device this full that is a lot. Nor does a second's trial ever reach the limit of the arrears, where the worst runs are made.
+The two rows with a steeper curve did equal work, and may still hold a gain.
 
 ## What is left
 
-The median does not move, since it is set by how full the device is. To lower it, less must be copied. The one way that we see is to
-keep large writes out of the ring, in a stream of their own: they are a third of its bytes. We reckon that at a fifth of the
-device's time. It needs a commit that spans two places, and has not been built.
+The median is set by how full the device is, and the bad runs by its being a little over full. So less must be copied. We see two ways, and have built neither.
+
+- Let the ring grow through all the spare space while the device is short of bandwidth, and not just by 30 segments. By our reckoning a lap of 25 s leaves 28% of its
+  blocks alive, against half. It must not do so on a device whose cache is full. Our one trial, on an emulated disk, was too mild to reach the limit.
+- Keep large writes out of the ring, in a stream of their own: they are a third of its bytes. We reckon that at a tenth to a fifth of the device's time. It needs a commit that spans two places.

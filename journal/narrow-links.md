@@ -115,3 +115,7 @@ Hosts gave up their connections about once a second, and sent their writes again
 large packets and queues nothing, so that beats pass and it never looks crowded. In the simulator, whose links queue, the first did help, but it moved targets
 where a scenario demands that overload moves none. The third makes shards slow to find each other after a glitch, which invites elections. None was kept.
 What is missing is a way for a target to tell that its own link is losing packets, without taking a host's word for it.
+
+**The check's `lossy-node` then failed in the same way,** with no overload: a node that was the target of every volume lost packets both ways, and writes waited 10.5 s.
+Its log shows the sign that we lacked. It gave up 63 connections in those seconds. The next thing to try is for a shard to say in its beats that its connections
+to most peers keep breaking, and to hand over to followers whose don't. A glitch breaks each only once, but the storms must show that it moves nothing.
