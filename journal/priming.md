@@ -91,7 +91,7 @@ another machine, with the same cache but a little quicker, so we have not shown 
 - The margin is a tenth or so. A load that overwrites more will still meet spells, and so will another disk: on our
   development machine the final code met one in each of three runs, and its p99 was 721, 35 and 1,136 ms.
 - **It does nothing for a device that is short of bandwidth as such,** as on a machine starved of CPU. There the
-  ring shrinks, which only adds copying, and the p99 was [0.07 to 9 s](../docs/PERFORMANCE.md#against-the-baseline).
+  ring shrinks, which only adds copying, and the p99 was [0.07 to 9 s](../docs/PERFORMANCE.md#on-machines-short-of-cpu).
   Telling that case from a full cache is the next thing to try.
 - On a device with no such cache, priming only spares the first lap its allocation, and the second lap only
   leaves less garbage in old segments. We would not have built either for that.

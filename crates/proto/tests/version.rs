@@ -21,6 +21,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (12, 0x75e7_1603_7aa4_9855),
     (13, 0x9d92_5505_d610_bfe2),
     (14, 0x51da_c728_ac33_e736),
+    (15, 0x91b4_d66e_ebd4_bd0c),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.
