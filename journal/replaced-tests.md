@@ -258,3 +258,12 @@ with an image of 1 GiB for 256 MiB, and then holds for the same 11.5 s. **Strict
 in 60 s fails. A deaf host now excuses only its own waits, and EPERM to a request of one piece must mean that it didn't land.
 No limit is looser, and each aim has a story in which it fails. One aim is inferred: a trim counts as caught behind a refused
 write if its EPERM comes within 50 ms of an ENOSPC, which doesn't prove that the agent held it.
+
+## Damage that is found during the last comparison
+
+Seed 97168653 failed because a store refused a read in the simulator's last comparison. Such a refusal was fair only if the store had found new trouble since it
+began on that volume. But its scrub had met the unreadable map page a moment earlier, while another volume was compared, and by then no shard hears of anything or repairs it.
+**The test was wrong,** as a reader who wrote none of it agreed.
+
+That reader found our first replacement looser: damage anywhere in a volume excused any refusal in it. It now has both things that the reader asked for. The store must have
+reported damage in that very volume during the comparison, and must list a flaw in the very extent that it refused.

@@ -22,6 +22,8 @@ pub struct Node {
     pub shard: Option<Shard<LogStore<SimDisk>>>,
     /// The disk may hold damage that nobody has found yet.
     pub is_damaged: bool,
+    /// The volumes in which the store found damage while it was being examined.
+    damage_unheard: Vec<VolumeId>,
     /// The disk has lost writes at some time, so it is right if the shard says so.
     pub has_forgotten: bool,
     /// Some disk has gone back in time unnoticed, so it is right if a target here stops.
@@ -38,6 +40,7 @@ impl Node {
             config,
             shard: None,
             is_damaged: false,
+            damage_unheard: Vec::new(),
             has_forgotten: false,
             may_halt: false,
         }
@@ -111,9 +114,10 @@ impl Node {
         self.store().map_or(0, |store| store.stats().damaged_blocks + store.stats().damaged_pages)
     }
 
-    /// The same, with what it has failed to read.
-    pub fn trouble_found(&self) -> u64 {
-        self.damage_found() + self.store().map_or(0, |store| store.stats().unreadable_blocks)
+    /// Whether these blocks' extent has a flaw, in a volume whose damage the shard was not told of.
+    pub fn has_just_found_flaw(&self, volume: VolumeId, blocks: Blocks) -> bool {
+        let flaw = self.store().and_then(|store| store.next_flaw(volume, blocks.extent()));
+        self.damage_unheard.contains(&volume) && flaw.is_some_and(|it| it.extent == blocks.extent())
     }
 
     /// Reads as the scrub would: the shard hears only of damage.
@@ -134,10 +138,16 @@ impl Node {
         self.scrub(volume, blocks);
         let store = self.shard.as_mut().expect("a healed node runs").store_mut();
         loop {
+            let mut answer = None;
             while let Some(event) = store.poll_event(clock.read(*now)) {
-                if let StoreEvent::Read { ticket: OUR_TICKET, result, .. } = event {
-                    return result;
+                match event {
+                    StoreEvent::Read { ticket: OUR_TICKET, result, .. } => answer = Some(result),
+                    StoreEvent::Damaged { volume } => self.damage_unheard.push(volume),
+                    _ => {}
                 }
+            }
+            if let Some(answer) = answer {
+                return answer;
             }
             store.submit(clock.read(*now));
             let timeout = store.poll_timeout().map(|at| clock.reaches(at));

@@ -177,7 +177,6 @@ impl World {
     }
 
     fn compare(&mut self, pid: Pid, volume: VolumeId) -> Verdict {
-        let damage_known = self.nodes[pid].trouble_found();
         for blocks in self.written(volume) {
             self.logbook.last_id += 1;
             let (id, history) = (self.logbook.last_id, &mut self.logbook.history);
@@ -188,7 +187,7 @@ impl World {
                 node.examine(&mut self.now, &self.machines[pid].clock, volume, blocks)
             else {
                 // Rot in a map page stays hidden for as long as the page is in the cache.
-                let is_news = node.is_damaged && node.trouble_found() > damage_known;
+                let is_news = node.is_damaged && node.has_just_found_flaw(volume, blocks);
                 require!(Agreement, is_news, "node {pid} can't read {blocks:?} of {volume}");
                 continue;
             };
