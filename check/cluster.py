@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import ctypes
 import json
 import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
@@ -14,6 +16,7 @@ from pathlib import Path
 
 READY_S = 60
 DEVICE_SIZE = "3g"
+PIDFD_GETFD = 438  # The system call.
 
 
 class Process:
@@ -25,7 +28,7 @@ class Process:
         self.metrics = entry["metrics"]
         self.should_run = True
         self._argv, self._log = entry["argv"], logs / f"{self.name}.log"
-        self._pidfd, self._child = os.pidfd_open(entry["pid"]), None
+        self._pid, self._pidfd, self._child = entry["pid"], os.pidfd_open(entry["pid"]), None
 
     def has_exited(self, wait_s=0):
         poll = select.poll()
@@ -50,10 +53,29 @@ class Process:
         with open(self._log, "a") as log:
             self._child = subprocess.Popen(self._argv, stdout=log, stderr=log)
         os.close(self._pidfd)
-        self._pidfd, self.should_run = os.pidfd_open(self._child.pid), True
+        self._pid = self._child.pid
+        self._pidfd, self.should_run = os.pidfd_open(self._pid), True
 
     def last_words(self):
         return self._log.read_text(errors="replace").splitlines()[-1:]
+
+    @contextlib.contextmanager
+    def connections_kept(self):
+        """Yields their pairs of ports. What they have yet to deliver outlives the process."""
+        with contextlib.ExitStack() as kept:
+            pairs = []
+            for number in os.listdir(f"/proc/{self._pid}/fd"):
+                copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, self._pidfd, int(number), 0)
+                if copy < 0:  # It has just been closed.
+                    continue
+                with contextlib.ExitStack() as undo, contextlib.suppress(OSError):
+                    undo.callback(os.close, copy)
+                    link = socket.socket(fileno=copy)
+                    undo.callback(link.detach)
+                    if link.family == socket.AF_INET:
+                        pairs.append((link.getsockname()[1], link.getpeername()[1]))
+                        kept.push(undo.pop_all())
+            yield pairs
 
     def counters(self):
         """Returns its metrics by name, summed over their labels."""

@@ -1,4 +1,4 @@
-"""The faults. Each starts from a healthy cluster, and keeps within docs/PROMISES.md."""
+"""The faults. Each starts from a healthy cluster, and all but one keep within docs/PROMISES.md."""
 
 import asyncio
 import contextlib
@@ -14,11 +14,14 @@ from .vm import Vm
 
 GLITCH_S = 3
 GRACE_S = 25
+POLICED = "limit rate over 5 mbytes/second burst 1 mbytes drop"
 FAULTS = {}
 CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
-              "outlast-grace", "lose-claims-answer", "grow-unheard", "move-while-full")
+              "outlast-grace", "lose-claims-answer", "grow-unheard", "move-while-full",
+              "crash-loop-agent", "delay-old-agent")
+BEYOND_LIMITS = ("narrow-targets-link",)  # Dealt only when named, since they can break P4.
 
 
 def fault(most_changes):
@@ -115,10 +118,15 @@ class Nemesis(Means):
         """It is a follower, and gets a tenth of what is sent. The others must do without it."""
         node = self._node()
         await self._watch.drain(node.name)
-        policed = "limit rate over 5 mbytes/second burst 1 mbytes drop"
-        await self._hold(self._cut([node], ways=[-1], harm=policed), LONG_S)
+        await self._hold(self._cut([node], ways=[-1], harm=POLICED), LONG_S)
         await self._api.require("POST", f"/nodes/{node.name}/undrain")
         return [node]
+
+    @fault(None)  # Each drain moves targets too.
+    async def narrow_targets_link(self):
+        """The same link, under a node that is the target of nearly all its volumes."""
+        await self._watch.pile_targets((node := self._node()).name)
+        return await self._hold(self._cut([node], ways=[-1], harm=POLICED), LONG_S)
 
     @fault(None)
     async def miss_creation(self):
@@ -370,6 +378,30 @@ class Nemesis(Means):
         host = self._host()
         with self._outage([host]):
             return await self._hold(self._killed([host]), self._rng.choice((0, 2)))
+
+    @fault(0)
+    async def crash_loop_agent(self):
+        """Its runs are so short that some die while they open their sessions."""
+        with self._outage([host := self._host()]):
+            for _ in range(12):
+                await self._hold(self._killed([host]), 0)
+                await sleep(0.4 * self._rng.random() ** 3)
+        return [host]
+
+    @fault(0)
+    async def delay_old_agent(self):
+        """What it sent last stays in the network, and arrives once its next run is at work."""
+        for host in self._hosts:
+            with host.connections_kept() as pairs:  # Else the kernel would discard it.
+                ports = ", ".join(f"{a} . {b}, {b} . {a}" for a, b in pairs)
+                harm = f"tcp sport . tcp dport {{ {ports} }} drop"
+                async with self._cut([host], self._nodes, harm=harm):
+                    with self._outage([host]):
+                        await sleep(self._rng.uniform(0.02, 0.15))
+                        await self._hold(self._killed([host]), 0)
+                    await sleep(self._rng.uniform(0.1, 0.6))
+                await sleep(2)
+        return self._hosts
 
     @fault(0)
     async def pause_agent(self):

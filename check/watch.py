@@ -51,6 +51,12 @@ class Watch:
                 raise RuntimeError(f"draining {node} gave {status}, and these targets: {targets}")
             await asyncio.sleep(0.2)
 
+    async def pile_targets(self, node):
+        """Drains the others in turn, twice. A target that comes to this node stays there."""
+        for other in [other for other in await self.nodes() if other != node] * 2:
+            await self.drain(other)
+            await self._api.require("POST", f"/nodes/{other}/undrain")
+
     async def note_histories(self):
         for name in self.volumes:
             history = await self._api.require("GET", f"/volumes/{name}/history")
