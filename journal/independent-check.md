@@ -245,3 +245,47 @@ The same check ran once more, unchanged and with `--heavy`. No request got EIO.
 The second shows less than the earlier ones. Only two of its faults fell under the main load: power lost on one node, and on all. The
 other three losses of power, and the partition, came while the image was being copied or read back. The stall of 5.9 s was not traced.
 Neither run makes reads fail, so only the simulator and the store's own test reach the fix itself.
+
+## Hung disks, piled targets, and a node that loses packets
+
+Another reader without the source listed the promises again, and added three faults. `crash-loop-agent` kills an agent as it opens its sessions.
+`delay-old-agent` lets a dead agent's last writes arrive after its next run is at work. Its first version missed its aim, since the kernel
+discards them, so the check now keeps those connections open. `narrow-targets-link` piles targets on a node by draining the others, and
+then gives it 5 MB/s. The judge and the old faults are unchanged. All runs had `--heavy`, and "one machine" was a virtual one of 8 cores, on its disk.
+
+| Commit | Where, and seed | Minutes | Faults | Requests | Moves | Longest stall | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Trial | In memory on busy cores, 174179 | 2 | The new three | 543,857 | 425 | **13.6 s** | **Failed:** `narrow-targets-link` |
+| 617b836 | One machine, 689114 | 1.3 | `narrow-targets-link`, 3 times | 592,530 | 394 | **9.9 s** | Passed, with only 6 to 10 of 27 targets on that node |
+| 617b836 | One machine, 550303 | 31.5 | 133 of 41 kinds | 12,511,594 | 9,258 | **10.5 s** | **Failed:** `lossy-node` |
+| 617b836 | Six machines, 8818 | 12.5 | 21 | 4,599,694 | 3,109 | 7.3 s | Passed |
+| affe498 | Six machines, 8818 | 9.5 | 15 | 3,352,331 | 2,297 | 6.3 s | Passed |
+| affe498 | One machine, 543718 | 4.6 | Loss for 25 s, 5 times | 1,610,461 | 1,034 | **24.2 s** | **Failed:** loss of 30% |
+| affe498 | One machine, 550303 | 31 | 128 of 41 kinds | 12,177,713 | 8,834 | **11.6 s** | **Failed:** `lossy-node` |
+| **f7dcf90** | One machine, 747950 | 11 | 47 of 41 kinds | 4,296,798 | 3,062 | 1.5 s | Passed |
+
+Only P4's 10 s was ever broken. No answer was wrong, and no request got EIO. Some trials of under a minute are left out.
+
+**A node that loses many packets keeps its targets, and that breaks P4. It is not fixed.** In the first long run, the lossy node was the
+target of all 27 volumes. None left it in the 11.5 s, its connections were redialled throughout, and 69 requests waited over 10 s. No other fault
+of that run stalled anything for over 1.6 s. In the second, 315 requests waited over 10 s, and the other faults stayed within 2.2 s.
+The record doesn't hold the rate of loss, so a throwaway variant tried each for 25 s, with all targets on the node.
+The longest wait was 1.0 s at 2%, and 3.5 s at 10%. **At 30% it was 24 s in both tries: as long as the loss.** Only 6 and 18 targets left.
+The fault draws its node and its rate, so a run that passes shows no cure. See [narrow-links.md](narrow-links.md#a-target-behind-a-link-that-drops-packets).
+
+On six machines every fault fell under the main load. Power was lost on one node (3 times, and then once), on all (4 and 3) and on the
+controller (2 and 2). There were 5 and 2 partitions, of which 2 and 1 were one way, and each run had a node destroyed and replaced.
+Before the faults below, drains made the victim the target of all 12 busy volumes, or of the 6 that it held.
+
+| Fault | Busy targets there | They left after | Longest wait: 617b836 | affe498 |
+| --- | --- | --- | --- | --- |
+| One disk at 25 MiB/s, which had taken 9.0 s | 12 | 1.7 to 2.5 s | 1.3 s | 2.2 s |
+| One disk at 200 operations a second | 12 | 1.9 to 2.7 s | 1.9 s | 2.2 s |
+| One file system frozen for 15 s | 12 | 1.7 to 2.5 s | 1.9 s | 1.8 s |
+| One file system shut down, so that reads and writes fail | 6 | 1.9 to 3.7 s | 0.6 s | 0.7 s |
+| One link at 400 Mbit/s each way | 12 | **They stayed** | 6.9 s | 6.3 s |
+| The same, with another node off | 12 | **They stayed** | 7.3 s | Not run |
+
+No volume changed its target twice in any of these. The last row showed that the limits promised too much: a target leaves only a link that is short on the way in.
+
+**Not covered:** 30 minutes, or separate machines, on f7dcf90; that hand-over itself; two agents that run as one host; single blocks that can't be read; a drive's volatile cache; and the rest of the list in the check's README.
