@@ -1,13 +1,13 @@
 //! Every way in which a call can fail, with what to do about it.
 
 use baton_api::{ApiError, Code};
+use baton_plan::placement::NoPlace;
 use baton_proto::admin::CommandError;
 use baton_proto::limits::{BLOCK_BYTES, VOLUME_BLOCKS_MAX};
 use baton_proto::{Identity, NAME_RULE, Refusal};
 
 use crate::catalog::CatalogError;
 use crate::catalog::rows::DISKS_MAX;
-use crate::placement::NoPlace;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 

@@ -1,4 +1,4 @@
-//! The controller: the catalog, placement, migrations and the HTTP API.
+//! The controller: the catalog, migrations and the HTTP API.
 //!
 //! ```text
 //!  http ──▶ calls ──┬──▶ catalog     what should be, and what has been begun
@@ -16,7 +16,6 @@ mod failure;
 mod http;
 mod members;
 mod metrics;
-pub mod placement;
 mod process;
 mod tls;
 mod upkeep;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baton_control::placement::{Load, Placer, Site};
+use baton_plan::placement::{Load, Placer, Site};
 use baton_sim::check::Verdict;
 use baton_sim::{Dice, Fleet, ms};
 use cap::Cap;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use baton_plan::placement::{Load, Placer, Site};
 use baton_proto::admin::{Cause, Report, Takeover};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
@@ -13,7 +14,6 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use super::Roster;
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
-use crate::placement::{Load, Placer, Site};
 
 /// A shard that has missed this many reports counts as down.
 const REPORTS_MISSED_MAX: u32 = 3;

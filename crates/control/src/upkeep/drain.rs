@@ -1,18 +1,18 @@
 //! Moving targets: off nodes that are drained, and off the busiest shards.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use baton_plan::balance::{hot, shed};
+use baton_plan::placement::Load;
 use baton_proto::{Op, ShardId, VolumeId};
 use futures_util::future::join_all;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
-use super::balance::{hot, shed};
 use crate::catalog::rows::Placed;
 use crate::controller::Controller;
 use crate::failure::Result;
-use crate::placement::Load;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
 /// Each hand-over costs an election. With only a few at a time, the shard's other I/O flows on.
@@ -56,7 +56,7 @@ impl Controller {
     }
 
     pub(super) async fn keep_balancing_targets(&self) {
-        let mut moved = HashMap::<VolumeId, Instant>::new();
+        let mut moved = BTreeMap::<VolumeId, Instant>::new();
         loop {
             sleep(BALANCE_INTERVAL.min(Duration::from_secs(self.upkeep.hold_down_s.max(1)))).await;
             moved.retain(|_, at| at.elapsed() < COOL_DOWN);
@@ -68,7 +68,7 @@ impl Controller {
     }
 
     /// Each hot shard sheds one target at most.
-    async fn balance_targets(&self, moved: &mut HashMap<VolumeId, Instant>) -> Result<()> {
+    async fn balance_targets(&self, moved: &mut BTreeMap<VolumeId, Instant>) -> Result<()> {
         let mut loads = self.loads();
         for shard in hot(&loads) {
             let Some(sighting) = self.fleet.sighting(shard) else { continue };
@@ -89,7 +89,7 @@ impl Controller {
     }
 
     /// The load of each shard that is up, on a node that is active.
-    pub(super) fn loads(&self) -> HashMap<ShardId, Load> {
+    pub(super) fn loads(&self) -> BTreeMap<ShardId, Load> {
         let roster = self.fleet.roster();
         let active =
             self.fleet.sightings().into_iter().filter(|(shard, _)| roster.is_active(*shard));

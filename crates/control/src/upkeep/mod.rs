@@ -4,7 +4,6 @@
 //! balances and audits. Having only one merely limits the pace: two at once would do no harm.
 
 mod audit;
-mod balance;
 mod drain;
 mod moves;
 mod steward;

@@ -8,11 +8,11 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use baton_api::{Change, NodeMode};
+use baton_plan::balance::{is_worth_moving, overfull};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Condition, Placement, Record, ShardId};
 use futures_util::future::join_all;
 
-use super::balance::{is_worth_moving, overfull};
 use crate::catalog::rows::{DELETED, Happening, Move, Node, Placed, Volume, Work, event};
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;

@@ -1,7 +1,7 @@
 //! When balancing is worth its cost. A move is made only if it leaves the receiver no more loaded
 //! than the giver. So the reverse move is never worth making, and nothing moves back and forth.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use baton_proto::ShardId;
 
@@ -15,7 +15,7 @@ const HOT_REQUESTS_MIN: u64 = 2_000;
 const FULLNESS_GAP: f64 = 0.1;
 
 /// The hottest first.
-pub fn hot(loads: &HashMap<ShardId, Load>) -> Vec<ShardId> {
+pub fn hot(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
     let mean =
         loads.values().map(|load| load.requests_per_s as f64).sum::<f64>() / loads.len() as f64;
     let floor = HOT_REQUESTS_MIN.max((HOT_RATIO * mean) as u64);
@@ -28,7 +28,7 @@ pub fn hot(loads: &HashMap<ShardId, Load>) -> Vec<ShardId> {
 /// The replica, if any, that should take over a target that serves `requests` a second on `from`.
 /// The loads are changed as if it had.
 pub fn shed(
-    loads: &mut HashMap<ShardId, Load>,
+    loads: &mut BTreeMap<ShardId, Load>,
     from: ShardId,
     replicas: &[ShardId],
     requests: u64,
@@ -45,7 +45,7 @@ pub fn shed(
 }
 
 /// The shards that are so much fuller than some other that a move may be worth it.
-pub fn overfull(loads: &HashMap<ShardId, Load>) -> Vec<ShardId> {
+pub fn overfull(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
     let emptiest = loads.values().map(Load::fullness).fold(f64::INFINITY, f64::min);
     loads
         .keys()
@@ -72,7 +72,7 @@ mod tests {
         ShardId { node: NodeId(node), index: 0 }
     }
 
-    fn serving(rates: [u64; 3]) -> HashMap<ShardId, Load> {
+    fn serving(rates: [u64; 3]) -> BTreeMap<ShardId, Load> {
         (0..)
             .map(shard)
             .zip(rates.map(|requests_per_s| Load { requests_per_s, ..Load::default() }))

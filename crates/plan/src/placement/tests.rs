@@ -1,4 +1,4 @@
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 
@@ -30,17 +30,17 @@ fn place(placer: &mut Placer, volumes: usize) -> Vec<[ShardId; 3]> {
     (0..volumes).map(|_| placer.place().unwrap()).collect()
 }
 
-fn counts(shards: impl IntoIterator<Item = ShardId>) -> HashMap<ShardId, usize> {
-    let mut counts = HashMap::new();
+fn counts(shards: impl IntoIterator<Item = ShardId>) -> BTreeMap<ShardId, usize> {
+    let mut counts = BTreeMap::new();
     shards.into_iter().for_each(|shard| *counts.entry(shard).or_default() += 1);
     counts
 }
 
-fn least_and_most(counts: &HashMap<ShardId, usize>) -> (usize, usize) {
+fn least_and_most(counts: &BTreeMap<ShardId, usize>) -> (usize, usize) {
     (*counts.values().min().unwrap(), *counts.values().max().unwrap())
 }
 
-fn peers(volumes: &[[ShardId; 3]]) -> HashMap<ShardId, usize> {
+fn peers(volumes: &[[ShardId; 3]]) -> BTreeMap<ShardId, usize> {
     let pairs =
         volumes.iter().flat_map(|&[a, b, c]| [(a, b), (a, c), (b, a), (b, c), (c, a), (c, b)]);
     counts(pairs.collect::<BTreeSet<_>>().into_iter().map(|(shard, _)| shard))

@@ -5,7 +5,7 @@
 //! index as the anchor. So a shard has a bounded number of peers however large the cluster is, and
 //! yet a failed node's load spreads over many.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use baton_proto::limits::REPLICAS;
 use baton_proto::{NodeId, ShardId};
@@ -84,7 +84,7 @@ struct Slot {
 
 pub struct Placer {
     slots: Vec<Slot>,
-    slot_of: HashMap<ShardId, usize>,
+    slot_of: BTreeMap<ShardId, usize>,
     /// Each rack's nodes, and the slots of each node's shards.
     racks: Vec<Vec<std::ops::Range<usize>>>,
     random: Pcg64Mcg,
@@ -95,7 +95,7 @@ impl Placer {
     /// Every shard counts as down until [`set_load`](Self::set_load).
     pub fn new(sites: &[Site], seed: u64) -> Self {
         let (mut slots, mut racks) = (Vec::new(), Vec::<Vec<_>>::new());
-        let mut rack_numbers = HashMap::new();
+        let mut rack_numbers = BTreeMap::new();
         for site in sites {
             let rack = *rack_numbers.entry(&site.rack).or_insert(racks.len());
             racks.resize(rack_numbers.len(), Vec::new());

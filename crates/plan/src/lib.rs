@@ -1,0 +1,7 @@
+//! The controller's decisions: where replicas go, and when they and their targets move.
+//!
+//! Nothing here does I/O, reads a clock or draws an unseeded number, and every map is ordered. So
+//! the simulator runs the same decisions as the controller, and one seed gives one outcome.
+
+pub mod balance;
+pub mod placement;
