@@ -267,3 +267,10 @@ began on that volume. But its scrub had met the unreadable map page a moment ear
 
 That reader found our first replacement looser: damage anywhere in a volume excused any refusal in it. It now has both things that the reader asked for. The store must have
 reported damage in that very volume during the comparison, and must list a flaw in the very extent that it refused.
+
+## A target that commits its own removal
+
+A voter is now demoted before it is removed ([failure domains](failure-domains.md)), so it can no longer be elected with its
+own removal in its log. `a_target_that_commits_its_own_removal_stays_until_the_rest_know` waited for just that, and failed.
+Two stories replace it, with the same faults and the same 10 s. In one the leaver alone gets its demotion, is elected, and is cut off
+as it commits. In the other it alone gets its removal, as before, and the rest must elect a target without it.

@@ -11,7 +11,7 @@ use baton_proto::{
     Answer, Blocks, ControlId, Epoch, Generation, Grant, HostId, Link, Message, NodeId,
 };
 use baton_proto::{
-    Op, Outcome, Output, Party, Payload, Placement, Record, Reply, Request, SessionId,
+    Op, Outcome, Output, Party, Payload, Placement, RackId, Record, Reply, Request, SessionId,
 };
 use baton_proto::{ShardId, Stamp, State, Time, VolumeId, Writer};
 use baton_sim::{Dice, Image, SimDisk, ms};
@@ -36,6 +36,10 @@ pub struct Trio {
     now: Time,
 }
 
+fn rack_id(node: usize) -> RackId {
+    RackId(node as u64)
+}
+
 impl Trio {
     /// Shard 0 is the target of both volumes.
     pub fn new() -> Self {
@@ -48,7 +52,8 @@ impl Trio {
         let mut trio =
             Self { shards, overheard: Vec::new(), is_listening: false, cut_off: None, now };
         trio.run_ms(10);
-        let founders = std::array::from_fn(|n| (shard_id(n), trio.shards[n].report().disk));
+        let founders =
+            std::array::from_fn(|n| (shard_id(n), rack_id(n), trio.shards[n].report().disk));
         for (volume, to) in
             [VOLUME, NEIGHBOUR].into_iter().flat_map(|v| (0..3).map(move |to| (v, to)))
         {
@@ -96,7 +101,12 @@ impl Trio {
             trio.ask(HOST, VOLUME, op);
         }
         trio.run_ms(500);
-        let place = Record::Place(Placement { version: 1, shards: [2, 1, 0].map(shard_id) });
+        let order = [2, 1, 0];
+        let place = Record::Place(Placement {
+            version: 1,
+            shards: order.map(shard_id),
+            racks: order.map(rack_id),
+        });
         for op in [Op::Commit(place), Op::Describe, Op::HandOver { to: None }] {
             trio.ask(CONTROL, VOLUME, op);
         }

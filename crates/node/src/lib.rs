@@ -23,7 +23,7 @@ pub use self::config::{Config, ConfigError};
 use self::driver::Driver;
 
 /// The version of the data folder's layout. Each store has a version of its own.
-const FOLDER_FORMAT: u32 = 3;
+const FOLDER_FORMAT: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

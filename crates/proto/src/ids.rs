@@ -29,6 +29,8 @@ ids! {
     VolumeId = "v{}";
     /// A storage node: the hash of the name in its certificate.
     NodeId = "node-{:x}";
+    /// A rack: the hash of the name in its nodes' configuration.
+    RackId = "rack-{:x}";
     /// A host agent: the hash of the name in its certificate.
     HostId = "host-{:x}";
     /// A controller: the hash of the name in its certificate.
@@ -61,7 +63,7 @@ macro_rules! named {
     )*};
 }
 
-named!(NodeId, HostId, ControlId);
+named!(NodeId, RackId, HostId, ControlId);
 
 /// The number of an entry in a volume's log, counted from 1.
 pub type Index = u64;

@@ -6,7 +6,7 @@ const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
 /// Checked when a connection opens. It rises with every incompatible change to a message.
-pub const PROTOCOL_VERSION: u32 = 15;
+pub const PROTOCOL_VERSION: u32 = 16;
 
 /// The unit of checksums and versions. Nodes see only whole blocks; agents widen the rest.
 pub const BLOCK_BYTES: usize = 4 * KIB;

@@ -105,6 +105,9 @@ pub enum Body {
     Ballot {
         round: Round,
         granted: bool,
+        /// With a refusal, the last entry that the sender knows to be committed. A demoted member
+        /// never stands, so this is its only way to tell a candidate that its vote is not needed.
+        committed: Stamp,
     },
     /// The target hands over: stand now.
     TakeOver,

@@ -12,6 +12,7 @@ pub enum Bug {
     ResendAppliedTwice,
     DroppedRequest,
     AbortSwitchesOneDisk,
+    VotersShareADomain,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

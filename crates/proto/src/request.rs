@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
-use crate::{Placement, State, VolumeId};
+use crate::{MemberRole, Placement, State, VolumeId};
 
 /// The low bits of a host's tag change each time that it resends its requests. So two tags that
 /// differ only in this many low bits belong to copies of one request.
@@ -115,7 +115,7 @@ impl Description {
     pub fn is_whole(&self) -> bool {
         let is_settled = |(member, condition): &(Member, Condition)| {
             let is_placed = self.state.placement.shards.contains(&member.shard);
-            member.voter && is_placed && *condition == Condition::Current
+            member.role == MemberRole::Voter && is_placed && *condition == Condition::Current
         };
         self.replicas.len() == REPLICAS && self.replicas.iter().all(is_settled)
     }

@@ -4,39 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Blocks, DiskId, Entry, Epoch, Index, Outcome, Ownership, Record, ReplicaId, ShardId, Stamp,
-    Writer,
+    Blocks, DiskId, Entry, Epoch, Index, Member, MemberRole, Outcome, Ownership, Placement, RackId,
+    Record, ReplicaId, ShardId, Stamp, Writer,
 };
 
 /// How many epochs' first entries are remembered.
 const EPOCHS_MAX: usize = 16;
 /// The part of a member's id above this counts the volume's salvages.
 const SALVAGES_SHIFT: u32 = 32;
-
-/// One replica. It is bound to a disk: another disk in the same shard is another member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Member {
-    pub id: ReplicaId,
-    pub shard: ShardId,
-    pub disk: DiskId,
-    /// A learner has no vote, and counts toward no majority.
-    pub voter: bool,
-}
-
-/// Where the catalog wants a volume's replicas.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Placement {
-    /// Rises with each change, so that a late record changes nothing.
-    pub version: u64,
-    pub shards: [ShardId; REPLICAS],
-}
-
-impl Placement {
-    pub fn is_well_formed(&self) -> bool {
-        let nodes = self.shards.map(|shard| shard.node);
-        (1..nodes.len()).all(|i| !nodes[..i].contains(&nodes[i]))
-    }
-}
 
 /// What the catalog knows of a volume that is to be salvaged, and the survivor may have missed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,13 +40,16 @@ pub struct State {
 
 impl State {
     /// A new volume, whose first target will be the first of these shards.
-    pub fn new(size_blocks: u64, founders: [(ShardId, DiskId); REPLICAS]) -> Self {
-        let member = |(id, (shard, disk))| Member { id: ReplicaId(id), shard, disk, voter: true };
+    pub fn new(size_blocks: u64, founders: [(ShardId, RackId, DiskId); REPLICAS]) -> Self {
+        let role = MemberRole::Voter;
+        let member =
+            |(id, (shard, rack, disk))| Member { id: ReplicaId(id), shard, rack, disk, role };
+        let (shards, racks) = (founders.map(|it| it.0), founders.map(|it| it.1));
         Self {
             applied: Stamp::default(),
             size_blocks,
             ownership: Ownership::default(),
-            placement: Placement { version: 0, shards: founders.map(|(shard, _)| shard) },
+            placement: Placement { version: 0, shards, racks },
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),
             salvaged_at: 0,
@@ -94,12 +72,14 @@ impl State {
             index: self.applied.index + (leaps << 36),
         };
         let id = ReplicaId(self.last_member.0 + (leaps << SALVAGES_SHIFT));
+        let rack = self.members.iter().find(|it| it.shard == shard).map(|it| it.rack);
+        let (rack, role) = (rack.unwrap_or_default(), MemberRole::Voter);
         Self {
             applied,
             size_blocks: self.size_blocks.max(salvage.size_blocks),
             ownership,
             placement: self.placement.clone(),
-            members: vec![Member { id, shard, disk, voter: true }],
+            members: vec![Member { id, shard, rack, disk, role }],
             last_member: id,
             salvaged_at: applied.index,
             epochs: vec![applied],

@@ -6,7 +6,7 @@ use baton_proto::admin::{AdminMessage, Cause, Command, CommandError, Done};
 use baton_proto::limits::PROTOCOL_VERSION;
 use baton_proto::peer::{Body, Content, PeerMessage, Round, Snapshot, Space};
 use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
-use baton_proto::{Refusal, Role, ShardId, State};
+use baton_proto::{MemberRole, RackId, Refusal, Role, ShardId, State};
 use crc_fast::{CrcAlgorithm, checksum};
 use serde_reflection::{Registry, Result, Samples, Tracer, TracerConfig};
 
@@ -22,6 +22,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (13, 0x9d92_5505_d610_bfe2),
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
+    (16, 0xdd52_ea5f_b426_1977),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.
@@ -31,9 +32,10 @@ fn layout() -> Result<Registry> {
     macro_rules! trace {
         ($($kind:ty),+) => { $(tracer.trace_type::<$kind>(&samples)?;)+ };
     }
-    trace!(Party, Role, Record, Outcome, Op, Refusal, Condition, Answer);
+    trace!(Party, Role, MemberRole, Record, Outcome, Op, Refusal, Condition, Answer);
     // The tracer can't make up a valid bitmap.
-    let state = Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, DiskId(1)); 3]));
+    let state =
+        Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, RackId(1), DiskId(1)); 3]));
     tracer.trace_value(&mut samples, &Snapshot { state, since: 0, changed: [1].into() })?;
     trace!(Space, Round, Content, Body, PeerMessage);
     trace!(SocketAddr, Cause, Command, Done, CommandError, std::result::Result<Done, CommandError>);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode, Page, Paging};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
-use baton_proto::{Condition, Identity, Party, Role, ShardId};
+use baton_proto::{Condition, Identity, Member, Party, Role, ShardId, is_quorum};
 use futures_util::future::try_join_all;
 
 use super::known;
@@ -136,10 +136,10 @@ impl Controller {
                 let is_last_look = Instant::now() >= deadline;
                 let described = self.targets.describe(&volume).await;
                 let replicas = described.map(|it| it.description.replicas).unwrap_or_default();
-                let voters = || replicas.iter().filter(|(member, _)| member.voter);
-                let spare = voters()
-                    .filter(|(m, condition)| stays(m.shard) && *condition == Condition::Current);
-                if 2 * spare.count() > voters().count() {
+                let members: Vec<_> = replicas.iter().map(|(member, _)| *member).collect();
+                let is_current =
+                    |member: &Member| replicas.contains(&(*member, Condition::Current));
+                if is_quorum(&members, |member| stays(member.shard) && is_current(member)) {
                     break;
                 }
                 if is_last_look {

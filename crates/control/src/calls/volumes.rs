@@ -6,7 +6,7 @@ use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
 use baton_proto::admin::{Command, CommandError, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
 use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, Salvage, ShardId};
-use baton_proto::{State, VolumeId};
+use baton_proto::{RackId, State, VolumeId};
 use futures_util::future::join_all;
 
 use super::known;
@@ -56,8 +56,9 @@ impl Controller {
         // Guards against a copy of this commit that arrives after the volume's deletion.
         transaction.get::<VolumeName>(&id.to_string()).await?;
         let roster = self.fleet.roster();
-        let founders =
-            shards.map(|shard| (shard, roster.shard(shard).expect("it has joined").disk));
+        let founders = shards.map(|shard| {
+            (shard, roster.rack(shard), roster.shard(shard).expect("it has joined").disk)
+        });
         let volume = Volume {
             name: name.to_owned(),
             id,
@@ -113,7 +114,7 @@ impl Controller {
     async fn create_replicas(
         &self,
         volume: &Volume,
-        founders: [(ShardId, DiskId); REPLICAS],
+        founders: [(ShardId, RackId, DiskId); REPLICAS],
     ) -> Vec<Option<Result<(), CommandError>>> {
         let state = Box::new(State::new(volume.size_blocks, founders));
         let create = async |shard| {
@@ -121,7 +122,7 @@ impl Controller {
             let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
             answer.map(|result| result.map(drop))
         };
-        let [first, others @ ..] = founders.map(|(shard, _)| shard);
+        let [first, others @ ..] = founders.map(|(shard, ..)| shard);
         let mut answers = join_all(others.map(&create)).await;
         answers.push(create(first).await);
         answers
@@ -148,7 +149,7 @@ impl Controller {
         let owner = ownership.owner.as_ref().map(|owner| owner.grant);
         let replica = |(member, condition): &(baton_proto::Member, Condition)| {
             let state = match condition {
-                Condition::Current if member.voter => ReplicaState::Current,
+                Condition::Current if member.is_voter() => ReplicaState::Current,
                 Condition::Current | Condition::CatchingUp => ReplicaState::CatchingUp,
                 Condition::Unreachable => ReplicaState::Unreachable,
                 Condition::Lost => ReplicaState::Lost,
@@ -265,7 +266,7 @@ impl Controller {
         };
         self.targets.note(volume.id, survivor);
         if let Ok(described) = self.targets.describe(&volume).await {
-            let mut voters = described.description.state.members.iter().filter(|m| m.voter);
+            let mut voters = described.description.state.members.iter().filter(|m| m.is_voter());
             return match voters.all(|voter| voter.shard == survivor) {
                 true => Ok(self.volume_as_described(volume, &described)),
                 false => Err(Failure::HasMajority(volume.name)),

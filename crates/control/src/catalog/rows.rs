@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use baton_api::{Change, Event, NodeMode};
 use baton_proto::admin::Limits;
 use baton_proto::limits::REPLICAS;
-use baton_proto::{DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement};
+use baton_proto::{DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId};
 use baton_proto::{ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +62,7 @@ pub struct Volume {
     pub size_blocks: u64,
     pub placement: Placement,
     /// Kept until the volume has a target, since every copy of `Create` must say the same.
-    pub founders: Option<[(ShardId, DiskId); REPLICAS]>,
+    pub founders: Option<[(ShardId, RackId, DiskId); REPLICAS]>,
     pub limits: Limits,
     pub attachment: Option<String>,
     /// The highest generation that it had seen when it was last detached. While it is attached,
@@ -287,5 +287,5 @@ pub struct Steward {
 pub struct Format(pub u32);
 
 impl Format {
-    pub const CURRENT: Self = Self(1);
+    pub const CURRENT: Self = Self(2);
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use baton_api::Change;
 use baton_proto::admin::Limits;
-use baton_proto::{Generation, Grant, HostId, NodeId, Placement, ShardId, VolumeId};
+use baton_proto::{Generation, Grant, HostId, NodeId, Placement, RackId, ShardId, VolumeId};
 use futures_util::{StreamExt, stream};
 
 use super::rows::*;
@@ -36,7 +36,11 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             name: format!("{name}-{}", number % DISKS),
             id,
             size_blocks: 100 << 18,
-            placement: Placement { version: 0, shards: [0, 1, 2].map(|i| shard(number + i)) },
+            placement: Placement {
+                version: 0,
+                shards: [0, 1, 2].map(|i| shard(number + i)),
+                racks: [0, 1, 2].map(RackId),
+            },
             founders: None,
             limits: Limits::default(),
             attachment: Some(name.clone()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_api::NodeMode;
 use baton_proto::admin::{AdminMessage, Listing};
-use baton_proto::{HostId, Identity, NodeId, Party, Role, ShardId};
+use baton_proto::{HostId, Identity, NodeId, Party, RackId, Role, ShardId};
 
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Host, Node, RosterVersion, Shard};
@@ -29,6 +29,10 @@ pub struct Roster {
 impl Roster {
     pub fn node_name(&self, shard: ShardId) -> String {
         self.nodes.get(&shard.node).map_or_else(|| shard.node.to_string(), |node| node.name.clone())
+    }
+
+    pub fn rack(&self, shard: ShardId) -> RackId {
+        self.nodes.get(&shard.node).map(|node| RackId::named(&node.rack)).unwrap_or_default()
     }
 
     pub fn host_name(&self, host: HostId) -> String {

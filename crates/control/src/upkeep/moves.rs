@@ -198,8 +198,9 @@ impl Controller {
         }
 
         let version = volume.placement.version + 1;
-        record_placement(&mut transaction, &mut volume, Placement { version, shards });
         let roster = self.fleet.roster();
+        let racks = shards.map(|shard| roster.rack(shard));
+        record_placement(&mut transaction, &mut volume, Placement { version, shards, racks });
         let why = match cause {
             Cause::Lost => "was away for too long",
             Cause::Removed => "is being removed",

@@ -185,7 +185,7 @@ impl Volume {
     fn overhear(&mut self, envelope: &Envelope) -> Verdict {
         let Envelope { volume, from, to, epoch, body } = envelope;
         require!(NoAmnesia, !(is_promise(body) && self.amnesiacs.contains(from)), "{envelope:?}");
-        if let Body::Ballot { round: Round::Vote, granted: true } = body {
+        if let Body::Ballot { round: Round::Vote, granted: true, .. } = body {
             let first = *self.votes.entry((*epoch, *from)).or_insert(*to);
             require!(NoAmnesia, first == *to, "{volume}: {from} voted twice in {epoch}");
         }

@@ -24,6 +24,7 @@ use self::catalog::{Move, Vm};
 use self::scripts::Script;
 use crate::check::Verdict;
 use crate::dice::Dice;
+use crate::world::rack_of;
 
 pub const CONTROL: Party = Party::Control(ControlId(0));
 
@@ -66,7 +67,7 @@ impl Controller {
         let mut volumes = Vec::new();
         for &shards in placements {
             let id = VolumeId(self.catalog().volumes.len() as u64 + 1);
-            let placement = Placement { version: 0, shards };
+            let placement = Placement { version: 0, shards, racks: shards.map(rack_of) };
             let volume = Volume {
                 size_blocks,
                 wanted_blocks: size_blocks,
@@ -101,7 +102,11 @@ impl Controller {
 
     pub fn place(&mut self, id: VolumeId, shards: [ShardId; REPLICAS]) {
         self.desk.borrow_mut().catalog.volumes.entry(id).and_modify(|volume| {
-            volume.placement = Placement { version: volume.placement.version + 1, shards };
+            volume.placement = Placement {
+                version: volume.placement.version + 1,
+                shards,
+                racks: shards.map(rack_of),
+            };
             volume.is_moving = true;
         });
         self.run(|script| script.place(id));

@@ -18,6 +18,7 @@ use super::calls::{Call, Response};
 use super::catalog::{Catalog, Move, Plan, Volume};
 use crate::check::{Verdict, require};
 use crate::dice::ms;
+use crate::world::rack_of;
 
 const POLL: Duration = ms(100);
 
@@ -145,7 +146,7 @@ impl Script {
                 self.call(Call::Ask(id, Op::Describe)).await
                 && let members = described.state.members
                 && members.len() == placement.shards.len()
-                && members.iter().all(|m| m.voter && placement.shards.contains(&m.shard))
+                && members.iter().all(|m| m.is_voter() && placement.shards.contains(&m.shard))
             {
                 let settle =
                     |volume: &mut Volume| volume.is_moving &= volume.placement != placement;
@@ -212,7 +213,8 @@ impl Script {
     fn founding(&self, id: VolumeId) -> Option<State> {
         let Catalog { volumes, disks, .. } = &mut *self.catalog();
         let volume = volumes.get_mut(&id)?;
-        let [a, b, c] = volume.placement.shards.map(|shard| Some((shard, *disks.get(&shard)?)));
+        let [a, b, c] =
+            volume.placement.shards.map(|shard| Some((shard, rack_of(shard), *disks.get(&shard)?)));
         let state = State::new(volume.size_blocks, [a?, b?, c?]);
         Some(volume.founding.get_or_insert(state).clone())
     }

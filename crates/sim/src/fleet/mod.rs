@@ -24,6 +24,7 @@ use crate::guest::{Load, Logbook, VOLUME_BLOCKS, VOLUME_SECTORS};
 use crate::host::Host;
 use crate::network::{Input, Pid};
 use crate::node::Node;
+use crate::world::rack_of;
 
 const STEP: Duration = us(500);
 /// One host in this many has busy guests. The rest are idle.
@@ -143,8 +144,9 @@ impl Fleet {
 
     fn create(&mut self, shards: [ShardId; REPLICAS], grant: Grant) -> ExportedVolume {
         let volume = VolumeId(self.targets.len() as u64 + 1);
-        let founder =
-            |shard: ShardId| (shard, self.nodes[shard.node.0 as Pid].running().report().disk);
+        let founder = |shard: ShardId| {
+            (shard, rack_of(shard), self.nodes[shard.node.0 as Pid].running().report().disk)
+        };
         let mut state = State::new(VOLUME_BLOCKS, shards.map(founder));
         state.ownership.offer(grant);
         state.ownership.claim(grant);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use baton_core::store::Store;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Beat, Echo, PeerMessage};
-use baton_proto::{DiskId, Mark, Member, Message, ReplicaId, VolumeId};
+use baton_proto::{DiskId, Mark, Member, MemberRole, Message, ReplicaId, VolumeId};
 
 use super::{Fault, World, pid_of};
 use crate::check::{SECTOR_BYTES, is_promise, origin};
@@ -105,7 +105,8 @@ impl World {
                         && store.flawed_extents(volume) == 0
                 })
         };
-        members.len() >= REPLICAS && members.iter().all(|member| member.voter && is_whole(member))
+        members.len() >= REPLICAS
+            && members.iter().all(|member| member.role == MemberRole::Voter && is_whole(member))
     }
 
     pub fn back_up(&self, node: Pid) -> Option<Backup> {
@@ -113,7 +114,11 @@ impl World {
         let (store, report) = (shard.store(), shard.report());
         let fellows = |volume| {
             let members = store.state(volume).into_iter().flat_map(|state| &state.members);
-            members.filter(|m| m.voter).map(|m| pid_of(m.shard)).filter(|&n| n != node).collect()
+            members
+                .filter(|m| m.is_voter())
+                .map(|m| pid_of(m.shard))
+                .filter(|&n| n != node)
+                .collect()
         };
         Some(Backup {
             node,

@@ -8,7 +8,7 @@ mod operate;
 use std::time::Duration;
 
 use baton_proto::limits::FRAME_BYTES_MAX;
-use baton_proto::{HostId, Message, NodeId, Output, Party, ShardId, Time};
+use baton_proto::{HostId, Message, NodeId, Output, Party, RackId, ShardId, Time};
 use baton_store::Config;
 
 pub use self::faults::Fault;
@@ -265,6 +265,11 @@ impl World {
 
 fn pid_of(shard: ShardId) -> Pid {
     shard.node.0 as Pid
+}
+
+/// Each node has a rack of its own.
+pub fn rack_of(shard: ShardId) -> RackId {
+    RackId(shard.node.0)
 }
 
 pub fn shard_of(node: Pid) -> ShardId {

@@ -1,7 +1,7 @@
 //! Races too narrow for the swarm to meet often. The checkers judge most of them by themselves.
 
 use baton_core::store::Store;
-use baton_proto::{Record, State};
+use baton_proto::{MemberRole, Record, State};
 use baton_sim::{Ailments, Fault, Kind, Verb, shard_of};
 
 use super::*;
@@ -60,7 +60,10 @@ fn a_power_cut_while_a_follower_takes_in_two_changes_of_members_leaves_it_at_mos
             // A member is added and promoted while node 2 hears nothing. It then gets both changes
             // at once, and so many entries after them that its journal can be torn in between.
             let has_third = move |state: &State| {
-                state.members.iter().any(|member| member.voter && member.shard == shard_of(third))
+                state
+                    .members
+                    .iter()
+                    .any(|member| member.is_voter() && member.shard == shard_of(third))
             };
             world.cut(&[TARGET], &[2], ms(100));
             world.place(LEAD, [TARGET, 2, third]);
@@ -98,31 +101,50 @@ fn a_leftover_is_kept_while_a_power_cut_could_make_its_vote_needed_again() {
     });
 }
 
-/// Whether the node has logged the removal of the member on `leaver`, and has yet to apply it.
-fn has_logged_removal(world: &World, node: Pid, leaver: Pid) -> bool {
+/// Whether the node has logged, and has yet to apply, a change that leaves the member on `of` with
+/// this role. `None` is its removal.
+fn has_logged_role(world: &World, node: Pid, of: Pid, role: Option<MemberRole>) -> bool {
     let store = world.shard(node).expect("it runs").store();
-    let removes = |record: &Record| match record {
-        Record::Members(members) => members.iter().all(|it| it.shard != shard_of(leaver)),
+    let gives_it = |record: &Record| match record {
+        Record::Members(all) => {
+            all.iter().find(|m| m.shard == shard_of(of)).map(|m| m.role) == role
+        }
         _ => false,
     };
-    store.state(LEAD).is_some() && store.unapplied(LEAD).iter().any(|it| removes(&it.record))
+    store.state(LEAD).is_some() && store.unapplied(LEAD).iter().any(|it| gives_it(&it.record))
+}
+
+/// Moves node 2's replica, and lets that replica alone get the change of members that gives it
+/// this role, or with `None` removes it. So it has the longest log when the target is lost.
+fn leave_the_leaver_alone_with(world: &mut World, role: Option<MemberRole>) -> Verdict {
+    rest(world)?;
+    world.place(LEAD, [TARGET, 1, SPARE]);
+    assert!(world.run_until(ms(5000), |world| has_logged_role(world, TARGET, 2, role))?);
+    world.cut(&[TARGET], &[1, SPARE], FOREVER);
+    world.run_for(ms(10))?;
+    world.inflict(Fault::PowerOff(TARGET), FOREVER);
+    Ok(())
 }
 
 #[test]
-fn a_target_that_commits_its_own_removal_stays_until_the_rest_know() {
-    let (leaver, rest_of_them) = (2, [1, SPARE]);
+fn a_target_that_commits_its_own_demotion_stays_until_the_rest_know() {
+    let (leaver, rest_of_them, role) = (2, [1, SPARE], Some(MemberRole::Demoted));
     tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
-        rest(world)?;
-        world.place(LEAD, [TARGET, 1, SPARE]);
-        assert!(world.run_until(ms(5000), |world| has_logged_removal(world, TARGET, leaver))?);
-        // The leaver alone gets that entry, and so has the longest log.
-        world.cut(&[TARGET], &rest_of_them, FOREVER);
-        world.run_for(ms(10))?;
-        world.inflict(Fault::PowerOff(TARGET), FOREVER);
-        let have_it = |w: &World| rest_of_them.iter().all(|&it| has_logged_removal(w, it, leaver));
+        leave_the_leaver_alone_with(world, role)?;
+        let have_it =
+            |w: &World| rest_of_them.iter().all(|&it| has_logged_role(w, it, leaver, role));
         assert!(world.run_until(ms(5000), have_it)?);
         world.cut(&[leaver], &rest_of_them, ms(2000));
         world.run_for(ms(2000))?;
+        world.request(Verb::Write, LEAD, 0..8);
+        drain(world, ms(10_000))
+    });
+}
+
+#[test]
+fn a_demoted_member_with_the_longest_log_tells_the_voters_that_they_do_not_need_it() {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        leave_the_leaver_alone_with(world, None)?;
         world.request(Verb::Write, LEAD, 0..8);
         drain(world, ms(10_000))
     });

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use baton_core::store::{Store, StoreEvent, Vote};
 use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
-use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Outcome};
+use baton_proto::{
+    Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Outcome, RackId,
+};
 use baton_proto::{Payload, Position, Record, SessionId, ShardId, Stamp, State, Time};
 use baton_proto::{VolumeId, Writer};
 use baton_store::LogStore;
@@ -58,7 +60,7 @@ impl Shard {
     }
 
     pub fn fill(&mut self, load: &Load, sparse_extents: u32) {
-        let founder = |node| (ShardId { node: NodeId(node), index: 0 }, DiskId(node));
+        let founder = |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
         let mut state = State::new(1 << 32, [1, 2, 3].map(founder));
         let open = Record::Open { grant: GRANT, previous: None, session: SESSION };
         for (index, record) in (1..).zip([Record::Offer(GRANT), Record::Claim(GRANT), open]) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use baton_core::store::{Flawed, Store, StoreEvent, Ticket, Vote};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Patch, Want};
-use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index, NodeId};
+use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index, NodeId, RackId};
 use baton_proto::{Outcome, Payload, Record, SessionId, ShardId, Stamp, State, Time};
 use baton_proto::{VolumeId, Writer};
 use baton_store::disk::Disk;
@@ -57,7 +57,7 @@ pub fn zero_entry(index: Index, blocks: Blocks) -> Entry {
 
 /// A volume with an owner, which has made `writes` writes.
 pub fn owned_state(writes: u64) -> State {
-    let founder = |node| (ShardId { node: NodeId(node), index: 0 }, DiskId(node));
+    let founder = |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
     let mut state = State::new(1 << 32, [1, 2, 3].map(founder));
     let open = Record::Open { grant: GRANT, previous: None, session: SESSION };
     for (index, record) in (1..).zip([Record::Offer(GRANT), Record::Claim(GRANT), open]) {

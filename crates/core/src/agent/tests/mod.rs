@@ -67,7 +67,10 @@ impl Story {
             limits: Limits::default(),
         };
         let volumes: Vec<_> = (1..=volumes).map(volume).collect();
-        let state = State::new(SIZE_BLOCKS, [1, 2, 3].map(|node| (shard(node), DiskId(node))));
+        let state = State::new(
+            SIZE_BLOCKS,
+            [1, 2, 3].map(|node| (shard(node), RackId(node), DiskId(node))),
+        );
         let empty = || Volume { state: state.clone(), blocks: BTreeMap::new() };
         let now = Time(0) + Duration::from_secs(1);
         let mut story = Self {

@@ -68,8 +68,11 @@ impl Replica {
             (Body::Canvass(Canvass { round: Round::PreVote, .. }), Some(target)) => {
                 target.handle_stray(cx, group, from);
             }
-            (Body::Canvass(Canvass { round: Round::PreVote, committed, .. }), None)
-                if group.learn_members(cx, committed) => {}
+            (
+                Body::Canvass(Canvass { round: Round::PreVote, committed, .. })
+                | Body::Ballot { round: Round::PreVote, committed, .. },
+                None,
+            ) if group.learn_members(cx, committed) => {}
             (body @ Body::Canvass(canvass), _) => {
                 let envelope = Envelope { body, ..envelope };
                 if canvass.round == Round::Vote {
@@ -79,7 +82,7 @@ impl Replica {
                 }
                 group.receive(cx, envelope);
             }
-            (Body::Ballot { round, granted }, _)
+            (Body::Ballot { round, granted, .. }, _)
                 if !election.hear_ballot(cx, group, round, granted) => {}
 
             (body, Some(target)) if epoch == group.epoch() => {

@@ -14,6 +14,7 @@ mod election;
 mod group;
 mod inbox;
 mod log;
+mod reconfiguration;
 mod repair;
 mod target;
 

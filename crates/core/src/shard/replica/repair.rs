@@ -5,7 +5,7 @@
 //! is sound or nobody has any more to give.
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
-use baton_proto::{Extent, Index, ReplicaId, Time};
+use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
 
 use super::group::Group;
 use crate::shard::context::Context;
@@ -85,7 +85,7 @@ impl Repair {
     pub fn next(&mut self, cx: &mut Context, group: &mut Group) {
         let Pass::At(from) = self.pass else { return };
         let can_fetch = cx.health.space == Space::Ample
-            && group.fellows().any(|fellow| cx.peers.reach(fellow).is_some());
+            && sources(group).any(|fellow| cx.peers.reach(fellow).is_some());
         match cx.store.next_flaw(group.volume, from) {
             Some(want) if can_fetch => {
                 self.pass = Pass::At(want.extent + 1);
@@ -213,10 +213,10 @@ impl Repair {
         if want != job.want {
             job = Job { want, applied: group.applied, asked: Vec::new(), answered: 0, ..job };
         }
-        let sources = group.fellows().filter(|fellow| !job.asked.contains(&fellow.id));
-        let sources = sources.filter_map(|fellow| Some((fellow.id, cx.peers.reach(fellow)?)));
+        let unasked = sources(group).filter(|fellow| !job.asked.contains(&fellow.id));
+        let unasked = unasked.filter_map(|fellow| Some((fellow.id, cx.peers.reach(fellow)?)));
         // Of the sound disks, the target's is the surest to have applied all that we lack.
-        let best = sources.min_by_key(|(id, peer)| {
+        let best = unasked.min_by_key(|(id, peer)| {
             (peer.health.flush_us >= SLOW_FLUSH_US, id.0 != group.raft.leader_id)
         });
         match best {
@@ -229,7 +229,7 @@ impl Repair {
                 group.wake_by(cx, until);
                 self.jobs.push(job);
             }
-            None if job.answered == group.fellows().count()
+            None if job.answered == sources(group).count()
                 && !cx.store.may_yet_read(group.volume, extent) =>
             {
                 tracing::error!(volume = %group.volume, extent, "no replica has a good copy");
@@ -266,11 +266,16 @@ impl Repair {
     }
 }
 
+/// The other members that may hold one of the two copies of an acknowledged write.
+fn sources(group: &Group) -> impl Iterator<Item = &Member> {
+    group.members.iter().filter(|m| m.id != group.me && m.role != MemberRole::Learner)
+}
+
 /// How many times over a patch counts against the pace. A replica that has its vote already makes
 /// way for the writes that a link or a disk can hardly carry. One that is being rebuilt can't wait.
 fn cost_of_patch(cx: &Context, group: &Group, from: ReplicaId) -> usize {
     let source = group.member(from).and_then(|member| cx.peers.reach(member));
-    if !group.member(group.me).is_some_and(|me| me.voter) {
+    if !group.member(group.me).is_some_and(Member::is_voter) {
         1
     } else if source.is_some_and(|peer| peer.transit.inbound.is_crowded()) {
         CROWDED_REPAIR_COST

@@ -4,8 +4,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 
 use baton_proto::peer::{Appended, Body, Canvass, Envelope, Round};
-use baton_proto::{Entry, Epoch, Index, Member, Record, ReplicaId, Stamp, State, VolumeId};
-use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
+use baton_proto::{Entry, Epoch, Index, Member, MemberRole, Record, ReplicaId, Stamp, State};
+use baton_proto::{VolumeId, is_joint};
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
+use raft::eraftpb::{ConfState, MessageType};
 use raft::{Raft, RaftState};
 
 use super::Group;
@@ -19,7 +21,6 @@ static NO_LOGGER: LazyLock<slog::Logger> =
 
 /// Starts the library from what the store has.
 pub fn start(cx: &Context, volume: VolumeId, state: &State, vote: Vote) -> Option<Raft<Log>> {
-    let ids = |voter| state.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
     let initial = RaftState {
         hard_state: eraftpb::HardState {
             term: vote.epoch.0,
@@ -27,7 +28,7 @@ pub fn start(cx: &Context, volume: VolumeId, state: &State, vote: Vote) -> Optio
             commit: state.applied.index,
             ..Default::default()
         },
-        conf_state: (ids(true), ids(false)).into(),
+        conf_state: conf_state(&state.members),
     };
     let config = raft::Config {
         id: vote.me.0,
@@ -42,8 +43,24 @@ pub fn start(cx: &Context, volume: VolumeId, state: &State, vote: Vote) -> Optio
     Raft::new(&config, log, &NO_LOGGER).ok()
 }
 
+fn conf_state(members: &[Member]) -> ConfState {
+    let ids =
+        |test: fn(&Member) -> bool| members.iter().filter(|m| test(m)).map(|m| m.id.0).collect();
+    ConfState {
+        voters: ids(Member::is_new_voter),
+        voters_outgoing: if is_joint(members) { ids(Member::is_old_voter) } else { Vec::new() },
+        learners: ids(|member| !member.is_voter()),
+        learners_next: ids(|member| member.role == MemberRole::Outgoing),
+        ..Default::default()
+    }
+}
+
 /// The difference between two lists of members.
 pub fn conf_change(old: &[Member], new: &[Member]) -> ConfChangeV2 {
+    if is_joint(old) {
+        // The only change to a joint configuration is to leave it, and that one is empty.
+        return ConfChangeV2::default();
+    }
     let change = |member: &Member, change_type| ConfChangeSingle {
         change_type,
         node_id: member.id.0,
@@ -51,12 +68,15 @@ pub fn conf_change(old: &[Member], new: &[Member]) -> ConfChangeV2 {
     };
     let removed = old.iter().filter(|member| new.iter().all(|kept| kept.id != member.id));
     let removed = removed.map(|member| change(member, ConfChangeType::RemoveNode));
-    let added = new.iter().filter(|member| !old.contains(member)).map(|member| {
-        let kind =
-            if member.voter { ConfChangeType::AddNode } else { ConfChangeType::AddLearnerNode };
-        change(member, kind)
+    let is_changed =
+        |member: &&Member| old.iter().all(|m| (m.id, m.role) != (member.id, member.role));
+    let changed = new.iter().filter(is_changed).map(|member| match member.is_new_voter() {
+        true => change(member, ConfChangeType::AddNode),
+        false => change(member, ConfChangeType::AddLearnerNode),
     });
-    ConfChangeV2 { changes: removed.chain(added).collect(), ..Default::default() }
+    let transition =
+        if is_joint(new) { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+    ConfChangeV2 { transition, changes: removed.chain(changed).collect(), ..Default::default() }
 }
 
 impl Group {
@@ -83,7 +103,7 @@ impl Group {
                 (message.log_term, message.index) = (last.epoch.0, last.index);
                 request_type(round)
             }
-            Body::Ballot { round, granted } => {
+            Body::Ballot { round, granted, .. } => {
                 message.reject = !granted;
                 raft::vote_resp_msg_type(request_type(round))
             }
@@ -96,7 +116,7 @@ impl Group {
         }
     }
 
-    /// Takes a candidate's word for what is committed, if that changes the members, and returns
+    /// Takes another member's word for what is committed, if that changes the members, and returns
     /// whether it does. With no target to say so, we might seek a majority of the old ones for ever.
     pub fn learn_members(&mut self, cx: &mut Context, committed: Stamp) -> bool {
         let log = self.log();
@@ -142,8 +162,8 @@ impl Group {
 
     fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
         let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
+        let committed = Stamp { epoch: Epoch(message.commit_term), index: message.commit };
         let canvass = |round| {
-            let committed = Stamp { epoch: Epoch(message.commit_term), index: message.commit };
             Body::Canvass(Canvass {
                 round,
                 last: stamp(message.index),
@@ -151,7 +171,7 @@ impl Group {
                 committed,
             })
         };
-        let ballot = |round| Body::Ballot { round, granted: !message.reject };
+        let ballot = |round| Body::Ballot { round, granted: !message.reject, committed };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 // One that has just been removed would erase itself before the others knew.

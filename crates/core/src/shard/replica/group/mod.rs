@@ -13,7 +13,7 @@ use std::time::Duration;
 use baton_proto::limits::REPLICAS;
 use baton_proto::planted::Bug;
 use baton_proto::{Entry, Epoch, Index, Member, Outcome, Position, Record, ReplicaId, ShardId};
-use baton_proto::{Grant, Stamp, State, Time, VolumeId};
+use baton_proto::{Grant, Stamp, State, Time, VolumeId, is_quorum};
 use raft::{Raft, StateRole};
 
 use super::Fate;
@@ -108,16 +108,13 @@ impl Group {
 
     /// The other voters.
     pub fn fellows(&self) -> impl Iterator<Item = &Member> + Clone {
-        self.members.iter().filter(|member| member.voter && member.id != self.me)
+        self.members.iter().filter(|member| member.is_voter() && member.id != self.me)
     }
 
-    pub fn is_majority(&self, voters: usize) -> bool {
-        2 * voters > 1 + self.fellows().count()
-    }
-
-    /// Whether this voter, with the fellows that `agree`, makes a majority.
+    /// Whether this replica, with the other voters that `agree`, makes a majority. It counts only
+    /// if it is a voter itself, which a target that is about to be removed is not.
     pub fn has_majority(&self, agree: impl Fn(&Member) -> bool) -> bool {
-        self.is_majority(1 + self.fellows().filter(|fellow| agree(fellow)).count())
+        is_quorum(&self.members, |member| member.id == self.me || agree(member))
     }
 
     /// The same, for fellows that are in touch and whose shards pass a test.

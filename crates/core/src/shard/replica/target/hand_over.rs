@@ -4,7 +4,7 @@
 //! to stand. If that takes too long it goes on serving.
 
 use baton_proto::peer::{Body, Space};
-use baton_proto::{Condition, Member, ReplicaId, ShardId, Time};
+use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
 
 use super::Target;
 use crate::shard::context::{Caller, Context};
@@ -51,8 +51,9 @@ impl Target {
                 && (is_full || (is_slow && is_faster) || (may_make_way && is_wider))
         };
         // With only one that is better, the new target would wait for us all the same.
-        let better = group.fellows().filter_map(|m| cx.peers.reach(m)).filter(|p| is_better(p));
-        let helps = group.is_majority(better.count());
+        let helps = is_quorum(&group.members, |member| {
+            member.id != group.me && cx.peers.reach(member).is_some_and(is_better)
+        });
         let may_go = cx.budget.hand_overs > 0 || is_full;
         if helps && may_go && self.begin_hand_over(cx, group, None, |_, peer| is_better(peer)) {
             cx.budget.hand_overs = cx.budget.hand_overs.saturating_sub(1);
@@ -72,7 +73,7 @@ impl Target {
         let placed = group.placed;
         let candidates = self.followers.iter().filter(|follower| {
             let member = &follower.member;
-            member.voter
+            member.is_new_voter()
                 && placed.contains(&member.shard)
                 && follower.condition(cx, group) == Condition::Current
                 && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))

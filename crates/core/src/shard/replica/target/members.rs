@@ -1,16 +1,17 @@
 //! Moving a volume's members to where its placement says.
 //!
-//! The target takes one step at a time, and each is an entry in the log. A replica on a lost disk
-//! is replaced in this way with no word from a controller.
+//! The target takes one step at a time, chosen by `reconfiguration`, and each is an entry in the
+//! log. A replica on a lost disk is replaced in this way with no word from a controller.
 
 use baton_proto::peer::Body;
-use baton_proto::{Condition, Index, Member, Position, Record, ReplicaId};
+use baton_proto::{Index, Member, Position, Record, ReplicaId};
 
 use super::{Target, announce};
 use crate::shard::context::{Context, Held};
 use crate::shard::peers::Touch;
 use crate::shard::replica::Fate;
 use crate::shard::replica::group::Group;
+use crate::shard::replica::reconfiguration::{Change, Configuration};
 use crate::shard::tuning::HAND_OVER_TIME;
 
 #[derive(Default)]
@@ -23,12 +24,6 @@ pub struct Reshaping {
     applied_at: Position,
     /// Removed members. They are told once the rest know that their votes are no longer needed.
     removed: Vec<Member>,
-}
-
-enum Step {
-    Add(Member),
-    Promote(ReplicaId),
-    Remove(ReplicaId),
 }
 
 impl Target {
@@ -69,17 +64,23 @@ impl Target {
             return;
         }
         self.reshaping.due = false;
-        let mut members = group.members.clone();
-        match self.next_step(cx, group) {
+        let state = group.state(cx);
+        let configuration =
+            Configuration::new(&state.placement, self.followers.conditions(cx, group));
+        let disk_of = |shard| {
+            cx.peers
+                .life(shard)
+                .filter(|_| cx.peers.touch(shard) > Touch::Lost)
+                .map(|life| life.disk)
+        };
+        let members = match configuration.next_change(ReplicaId(state.last_member.0 + 1), disk_of) {
             None => return,
-            Some(Step::Remove(id)) if id == group.me => {
+            Some(Change::Remove(id)) if id == group.me => {
                 self.begin_hand_over(cx, group, None, |_, _| true);
                 return group.wake_after(cx, HAND_OVER_TIME);
             }
-            Some(Step::Remove(id)) => members.retain(|member| member.id != id),
-            Some(Step::Add(member)) => members.push(member),
-            Some(Step::Promote(id)) => members.iter_mut().for_each(|m| m.voter |= m.id == id),
-        }
+            Some(change) => configuration.into_members_after(change),
+        };
         self.reshaping.last = group.propose(cx, Record::Members(members));
         self.mark_dirty(cx, group);
     }
@@ -94,37 +95,6 @@ impl Target {
         if self.majority_has_applied(group, removal) {
             group.fate = Fate::Dismissed;
         }
-    }
-
-    /// A replica that is no longer placed is removed only once the three that are placed are
-    /// current.
-    fn next_step(&self, cx: &Context, group: &Group) -> Option<Step> {
-        let state = group.state(cx);
-        let placed = group.placed;
-        let is_placed = |member: &Member| placed.contains(&member.shard);
-        let current = || self.followers.current(cx, group);
-        let is_useless = |(member, condition): &(Member, Condition)| {
-            *condition == Condition::Lost || !(member.voter || is_placed(member))
-        };
-
-        if let Some((member, _)) = self.followers.conditions(cx, group).find(is_useless) {
-            return Some(Step::Remove(member.id));
-        }
-        if let Some(learner) = current().find(|member| !member.voter) {
-            return Some(Step::Promote(learner.id));
-        }
-        for shard in placed {
-            let is_vacant = group.members.iter().all(|member| member.shard != shard);
-            if is_vacant
-                && cx.peers.touch(shard) > Touch::Lost
-                && let Some(life) = cx.peers.life(shard)
-            {
-                let id = ReplicaId(state.last_member.0 + 1);
-                return Some(Step::Add(Member { id, shard, disk: life.disk, voter: false }));
-            }
-        }
-        let spare = group.members.iter().find(|member| !is_placed(member))?;
-        (current().filter(is_placed).count() == placed.len()).then_some(Step::Remove(spare.id))
     }
 
     /// Whether every follower in touch knows of the last step, and so does a majority. If we alone

@@ -20,7 +20,7 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Answer, Epoch, Index, Message, Op, Party, Record, Refusal, Request, ShardId, Time,
+    Answer, Epoch, Index, Member, Message, Op, Party, Record, Refusal, Request, ShardId, Time,
 };
 
 pub use self::checks::check;
@@ -258,7 +258,7 @@ impl Target {
             self.waiting.shrink_to_fit();
             self.proposed.shrink_to_fit();
         }
-        let current_voters = self.followers.current(cx, group).filter(|member| member.voter);
+        let current_voters = self.followers.current(cx, group).filter(Member::is_new_voter);
         let is_whole = current_voters.count() >= REPLICAS;
         if !self.working {
             report.leaderless.add(group.volume);

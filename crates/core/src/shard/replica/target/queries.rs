@@ -238,11 +238,16 @@ impl Target {
 
     /// Asks as few as make a majority, the last to answer first; or, to `hedge`, all.
     fn send_confirms(&mut self, cx: &mut Context, group: &mut Group, hedge: bool) {
-        let can_confirm = |f: &&Follower| f.member.voter && cx.peers.reach(&f.member).is_some();
+        let can_confirm =
+            |f: &&Follower| f.member.is_voter() && cx.peers.reach(&f.member).is_some();
         let mut voters: Vec<_> = self.followers.iter().filter(can_confirm).collect();
         if !hedge {
             voters.sort_by_key(|follower| Reverse(follower.confirmed));
-            voters.truncate(group.fellows().count().div_ceil(2));
+            let suffice = |&count: &usize| {
+                group
+                    .has_majority(|member| voters[..count].iter().any(|f| f.member.id == member.id))
+            };
+            voters.truncate((0..voters.len()).find(suffice).unwrap_or(voters.len()));
         }
         for follower in voters {
             group.tell(cx, follower.member.id, Body::Confirm { round: self.queries.round });
@@ -251,7 +256,7 @@ impl Target {
     }
 
     fn confirmed_round(&self, group: &Group) -> u64 {
-        if Bug::DeposedRead.is_planted() || group.fellows().next().is_none() {
+        if Bug::DeposedRead.is_planted() || group.has_majority(|_| false) {
             return u64::MAX;
         }
         let confirmed = |id| self.followers.get(id).map_or(0, |follower| follower.confirmed);

@@ -1,7 +1,7 @@
 //! Records on their way through the log: waiting for room, proposed, and acknowledged.
 
 use baton_proto::peer::Space;
-use baton_proto::{Answer, Outcome, Record, Refusal};
+use baton_proto::{Answer, Member, Outcome, Record, Refusal, is_quorum};
 
 use super::Target;
 use super::queries::Question;
@@ -55,11 +55,12 @@ impl Target {
     /// ENOSPC pauses a VM until someone resumes it. So while only one disk is known to be full, a
     /// write is dropped, for its host to repeat once a silent peer is back or we have handed over.
     fn may_find_room(&mut self, cx: &Context, group: &Group) -> bool {
-        let peers = group.fellows().filter_map(|fellow| cx.peers.reach(fellow));
-        let disks = peers.map(|peer| peer.health.space).chain([cx.health.space]);
-        let full = disks.filter(|space| *space != Space::Ample).count();
+        let may_have_room = |member: &Member| match member.id == group.me {
+            true => cx.health.space == Space::Ample,
+            false => cx.peers.reach(member).is_none_or(|peer| peer.health.space == Space::Ample),
+        };
         let since = *self.cramped_since.get_or_insert(cx.now);
-        2 * full < 1 + group.fellows().count() && cx.now - since < STUCK_AFTER
+        is_quorum(&group.members, may_have_room) && cx.now - since < STUCK_AFTER
     }
 
     /// A change of owner waits behind nobody's writes.

@@ -3,6 +3,7 @@
 //! Such a follower is surplus. If its link is too small, it gets what others leave of that link. If
 //! its disk is nearly full, it gets no writes at all.
 
+use baton_proto::is_quorum;
 use baton_proto::peer::{Health, Space};
 
 use super::{Follower, Followers};
@@ -19,7 +20,7 @@ impl Followers {
         for follower in &mut self.all {
             let was_spared = follower.is_spared(cx);
             let is_surplus = match follower.is_short_of_room(cx) {
-                true => spares_disks || !follower.member.voter,
+                true => spares_disks || !follower.member.is_voter(),
                 false => spares_links && follower.is_narrow(cx),
             };
             follower.place.need = if is_surplus { Need::Surplus } else { Need::Pressing };
@@ -32,7 +33,7 @@ impl Followers {
 
     /// Whether a write could be committed only by a follower that is short of room.
     pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group) -> bool {
-        self.iter().any(|follower| follower.member.voter && follower.is_short_of_room(cx))
+        self.iter().any(|follower| follower.member.is_voter() && follower.is_short_of_room(cx))
             && !self.have_majority_with_room(cx, group)
     }
 
@@ -57,12 +58,14 @@ impl Followers {
                 && cx.now - follower.waited_since >= LINE_PATIENCE
         };
         let has_room = |health: Health| health.space < Space::Scarce && is_flushing(health);
-        let fellows = group.fellows().filter(|fellow| {
-            cx.peers.reach(fellow).is_some_and(|peer| has_room(peer.health))
-                && !self.get(fellow.id).is_some_and(is_stalled)
-        });
-        // The target's own disk has made room for its log already.
-        group.is_majority(usize::from(is_flushing(cx.health)) + fellows.count())
+        is_quorum(&group.members, |member| match self.get(member.id) {
+            Some(follower) => {
+                cx.peers.reach(member).is_some_and(|peer| has_room(peer.health))
+                    && !is_stalled(follower)
+            }
+            // The target's own disk has made room for its log already.
+            None => is_flushing(cx.health),
+        })
     }
 }
 

@@ -1,0 +1,209 @@
+//! The next change to a volume's members, on their way to where its placement says.
+//!
+//! This is where P1's failure domains are kept. There are never more than three voters on either
+//! side of a change, and a learner never becomes a voter beside another in its failure domain: it
+//! takes that one's place instead, by joint consensus. So every quorum spans two nodes, and two
+//! racks if the volume is placed in three, and the loss of any one domain leaves a quorum.
+
+use baton_proto::MemberRole::{Demoted, Incoming, Learner, Outgoing, Voter};
+use baton_proto::limits::REPLICAS;
+use baton_proto::planted::Bug;
+use baton_proto::{Condition, DiskId, Member, Placement, ReplicaId, ShardId, is_joint};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    Add(Member),
+    Promote(ReplicaId),
+    EnterJoint { incoming: ReplicaId, outgoing: ReplicaId },
+    LeaveJoint,
+    Remove(ReplicaId),
+}
+
+/// A volume's members as its target sees them.
+pub struct Configuration<'a> {
+    placement: &'a Placement,
+    members: Vec<Member>,
+    conditions: Vec<Condition>,
+}
+
+impl<'a> Configuration<'a> {
+    pub fn new(placement: &'a Placement, seen: impl Iterator<Item = (Member, Condition)>) -> Self {
+        let (mut members, conditions): (Vec<_>, _) = seen.unzip();
+        // A node may have been carried to another rack since its replica was added.
+        for (shard, rack) in placement.shards.iter().zip(placement.racks) {
+            members.iter_mut().filter(|m| m.shard.node == shard.node).for_each(|m| m.rack = rack);
+        }
+        Self { placement, members, conditions }
+    }
+
+    /// A member that is added gets `new_id`. `disk_of` knows the disks of the shards in touch.
+    pub fn next_change(
+        &self,
+        new_id: ReplicaId,
+        disk_of: impl Fn(ShardId) -> Option<DiskId>,
+    ) -> Option<Change> {
+        if is_joint(&self.members) {
+            return Some(Change::LeaveJoint);
+        }
+        let mut learners = self.members.iter().filter(|m| !m.is_voter() && self.is_placed(m));
+        let useless = self.members.iter().find(|member| self.is_useless(member));
+        (useless.map(|member| Change::Remove(member.id)))
+            .or_else(|| learners.find_map(|learner| self.promotion(learner)))
+            .or_else(|| self.addition(new_id, disk_of))
+            .or_else(|| self.retirement())
+    }
+
+    pub fn into_members_after(self, change: Change) -> Vec<Member> {
+        let mut members = self.members;
+        for member in &mut members {
+            member.role = match (change, member.role) {
+                (Change::Promote(id), _) if id == member.id => Voter,
+                (Change::EnterJoint { incoming, .. }, _) if incoming == member.id => Incoming,
+                (Change::EnterJoint { outgoing, .. }, _) if outgoing == member.id => Outgoing,
+                (Change::LeaveJoint, Incoming) => Voter,
+                (Change::LeaveJoint, Outgoing) => Demoted,
+                (_, role) => role,
+            };
+        }
+        match change {
+            Change::Add(member) => members.push(member),
+            Change::Remove(id) => members.retain(|member| member.id != id),
+            _ => {}
+        }
+        members
+    }
+
+    /// One of two voters is never removed, even if it seems lost: the other would commit alone.
+    fn is_useless(&self, member: &Member) -> bool {
+        let is_lost = self.condition(member) == Condition::Lost;
+        match member.role {
+            Learner => is_lost || !self.is_placed(member),
+            Demoted => is_lost,
+            _ => is_lost && self.voters().count() >= REPLICAS,
+        }
+    }
+
+    fn promotion(&self, learner: &Member) -> Option<Change> {
+        if !self.is_current(learner) {
+            return None;
+        }
+        let is_rival = |voter: &Member| self.placement.shares_failure_domain(learner, voter);
+        let has_vacancy = self.voters().count() < REPLICAS && !self.voters().any(is_rival);
+        if has_vacancy || Bug::VotersShareADomain.is_planted() {
+            return Some(Change::Promote(learner.id));
+        }
+        let may_go = |outgoing: &&Member| {
+            let staying = || self.voters().filter(|voter| voter.id != outgoing.id);
+            // With one voter in trouble already, a joint quorum would depend on all of the rest.
+            let is_no_risk = !self.is_current(outgoing) || staying().all(|v| self.is_current(v));
+            !self.is_placed(outgoing) && !staying().any(is_rival) && is_no_risk
+        };
+        let outgoing = self.voters().filter(may_go).min_by_key(|voter| self.is_current(voter))?;
+        Some(Change::EnterJoint { incoming: learner.id, outgoing: outgoing.id })
+    }
+
+    fn addition(
+        &self,
+        id: ReplicaId,
+        disk_of: impl Fn(ShardId) -> Option<DiskId>,
+    ) -> Option<Change> {
+        let placed = self.placement.shards.into_iter().zip(self.placement.racks);
+        let mut vacant = placed.filter(|(shard, _)| self.members.iter().all(|m| m.shard != *shard));
+        vacant.find_map(|(shard, rack)| {
+            Some(Change::Add(Member { id, shard, rack, disk: disk_of(shard)?, role: Learner }))
+        })
+    }
+
+    /// A replica that has voted is removed only once the three that are placed lack nothing.
+    fn retirement(&self) -> Option<Change> {
+        let settled = self.voters().filter(|voter| self.is_placed(voter) && self.is_current(voter));
+        let spare = self.members.iter().find(|member| !self.is_placed(member))?;
+        (settled.count() == REPLICAS).then_some(Change::Remove(spare.id))
+    }
+
+    fn voters(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.is_voter())
+    }
+
+    fn is_placed(&self, member: &Member) -> bool {
+        self.placement.shards.contains(&member.shard)
+    }
+
+    fn is_current(&self, member: &Member) -> bool {
+        self.condition(member) == Condition::Current
+    }
+
+    fn condition(&self, member: &Member) -> Condition {
+        let at = self.members.iter().position(|other| other.id == member.id);
+        self.conditions[at.expect("it is one of the members")]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{NodeId, RackId, State, is_quorum};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Four racks of two nodes of two shards.
+    fn site(number: u64) -> (ShardId, RackId, DiskId) {
+        let shard = ShardId { node: NodeId(number / 2), index: (number % 2) as u16 };
+        (shard, RackId(number / 4), DiskId(number))
+    }
+
+    fn volumes() -> impl Strategy<Value = State> {
+        let anywhere = [0..16u64, 0..16, 0..16].prop_map(|sites| State::new(1, sites.map(site)));
+        anywhere.prop_filter("on three nodes", |state| state.placement.is_well_formed())
+    }
+
+    fn conditions() -> impl Strategy<Value = Condition> {
+        use Condition::*;
+        prop_oneof![6 => Just(Current), 1 => Just(CatchingUp), 1 => Just(Unreachable), 1 => Just(Lost)]
+    }
+
+    /// Makes the next change, and returns whether there was one.
+    fn step(state: &mut State, conditions: impl Iterator<Item = Condition>) -> bool {
+        let seen = state.members.iter().copied().zip(conditions);
+        let configuration = Configuration::new(&state.placement, seen);
+        state.last_member.0 += 1;
+        let Some(change) = configuration.next_change(state.last_member, |_| Some(DiskId(0))) else {
+            return false;
+        };
+        state.members = configuration.into_members_after(change);
+        true
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4096))]
+
+        #[test]
+        fn no_node_or_rack_is_ever_a_quorum_and_the_members_end_up_as_placed(
+            mut state in volumes(),
+            moves in prop::collection::vec((volumes(), prop::collection::vec(conditions(), 0..48)), 1..5),
+        ) {
+            let mut spans_three_racks = state.placement.is_in_three_racks();
+            for (next, seen) in moves {
+                state.placement = next.placement;
+                spans_three_racks &= state.placement.is_in_three_racks();
+                for seen in seen.chunks(6) {
+                    step(&mut state, seen.iter().copied().cycle());
+                    let members = &state.members;
+                    let has_three = members.iter().filter(|m| m.is_new_voter()).count() == REPLICAS;
+                    for lost in members {
+                        let goes_too = |member: &Member| {
+                            member.shard.node == lost.shard.node
+                                || (spans_three_racks && member.rack == lost.rack)
+                        };
+                        prop_assert!(!is_quorum(members, goes_too), "{members:?}");
+                        prop_assert!(!has_three || is_quorum(members, |m| !goes_too(m)), "{members:?}");
+                    }
+                }
+            }
+            let ends = (0..32).any(|_| !step(&mut state, std::iter::repeat(Condition::Current)));
+            let is_settled = |m: &Member| m.role == Voter && state.placement.shards.contains(&m.shard);
+            prop_assert!(ends && state.members.len() == REPLICAS, "{:?}", state.members);
+            prop_assert!(state.members.iter().all(is_settled), "{:?}", state.members);
+        }
+    }
+}

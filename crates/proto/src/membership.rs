@@ -1,0 +1,95 @@
+//! A volume's replicas: where they should be, which of them vote, and what makes a quorum.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::REPLICAS;
+use crate::{DiskId, RackId, ReplicaId, ShardId};
+
+/// Where the catalog wants a volume's replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    /// Rises with each change, so that a late record changes nothing.
+    pub version: u64,
+    pub shards: [ShardId; REPLICAS],
+    /// The rack of each of those shards.
+    pub racks: [RackId; REPLICAS],
+}
+
+impl Placement {
+    pub fn is_well_formed(&self) -> bool {
+        are_distinct(&self.shards.map(|shard| shard.node))
+    }
+
+    pub fn is_in_three_racks(&self) -> bool {
+        are_distinct(&self.racks)
+    }
+
+    /// Whether one fault that this placement is meant to survive could take both members.
+    pub fn shares_failure_domain(&self, a: &Member, b: &Member) -> bool {
+        a.shard.node == b.shard.node || (self.is_in_three_racks() && a.rack == b.rack)
+    }
+}
+
+fn are_distinct<T: PartialEq>(all: &[T]) -> bool {
+    (1..all.len()).all(|i| !all[..i].contains(&all[i]))
+}
+
+/// One replica. It is bound to a disk: another disk in the same shard is another member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub id: ReplicaId,
+    pub shard: ShardId,
+    pub rack: RackId,
+    pub disk: DiskId,
+    pub role: MemberRole,
+}
+
+/// A voter is replaced by joint consensus (Raft, section 6). While one member is `Incoming` and
+/// another `Outgoing`, a quorum is a majority of the old voters and a majority of the new.
+///
+/// ```text
+///  Learner ──▶ Incoming ──▶ Voter ──▶ Outgoing ──▶ Demoted
+///     └── to fill a vacancy ──▲
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MemberRole {
+    /// It is being built, and counts toward no quorum.
+    Learner,
+    Incoming,
+    Voter,
+    Outgoing,
+    /// It counts toward no quorum, but may hold one of only two copies of a write that it once
+    /// acknowledged. So it is kept, and repairs draw on it, until the voters lack nothing.
+    Demoted,
+}
+
+impl Member {
+    pub fn is_voter(&self) -> bool {
+        self.is_old_voter() || self.is_new_voter()
+    }
+
+    /// It is a voter on the old side of a joint configuration. Outside one, the sides are the same.
+    pub fn is_old_voter(&self) -> bool {
+        matches!(self.role, MemberRole::Voter | MemberRole::Outgoing)
+    }
+
+    pub fn is_new_voter(&self) -> bool {
+        matches!(self.role, MemberRole::Voter | MemberRole::Incoming)
+    }
+}
+
+/// Whether the members are in a joint configuration.
+pub fn is_joint(members: &[Member]) -> bool {
+    members.iter().any(|member| member.is_old_voter() != member.is_new_voter())
+}
+
+/// Whether the members that `agree` can commit an entry or elect a target.
+pub fn is_quorum(members: &[Member], agree: impl Fn(&Member) -> bool) -> bool {
+    let (mut old_lead, mut new_lead) = (0, 0);
+    for member in members.iter().filter(|member| member.is_voter()) {
+        let vote = if agree(member) { 1 } else { -1 };
+        old_lead += vote * i32::from(member.is_old_voter());
+        new_lead += vote * i32::from(member.is_new_voter());
+    }
+    old_lead > 0 && new_lead > 0
+}
