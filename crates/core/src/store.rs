@@ -49,6 +49,9 @@ pub trait Store {
     ) -> Position;
     /// Erases the volume, if the store has it, and raises its tombstone to `up_to`.
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
+    /// Gives all of a volume another id, which the store must lack, and raises the tombstone of
+    /// `from` to its replica's id. A restart finds both done, or neither. It copies no data.
+    fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position;
     /// No replica of the volume with an id up to this one may live here again. 0 if there is none.
     fn tombstone(&self, volume: VolumeId) -> ReplicaId;
 
@@ -84,7 +87,8 @@ pub trait Store {
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
     /// Keeps the higher version of each block, and a good copy over a damaged one. The extent's
     /// gaps lose whatever was asked for and the sender could speak for: the want's gaps, up to
-    /// the patch's `applied`, less the patch's own gaps. Ends in [`StoreEvent::Merged`].
+    /// the patch's `applied`, less the patch's own gaps. A gap goes too if every block of the
+    /// extent that lies in the volume has been written since. Ends in [`StoreEvent::Merged`].
     fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
     /// Zeroes those of the blocks whose version is no higher, ahead of the entry that did so.
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);
@@ -109,8 +113,8 @@ pub struct Vote {
     pub voted_for: Option<ReplicaId>,
 }
 
-/// The caller's number for a read, a gather or a merge. If the volume is removed meanwhile, its
-/// event may never come.
+/// The caller's number for a read, a gather or a merge. If the volume is removed or renamed
+/// meanwhile, its event may never come, or may name another volume.
 pub type Ticket = u64;
 
 #[derive(Debug)]

@@ -23,12 +23,14 @@ pub enum Change {
     },
     Install {
         volume: VolumeId,
+        name: VolumeId,
         vote: Vote,
         state: Box<State>,
         changed: RoaringBitmap,
     },
     Remove {
         volume: VolumeId,
+        name: VolumeId,
         up_to: ReplicaId,
     },
     /// A write's data is taken out of its entry, and is the payload.
@@ -94,6 +96,12 @@ pub enum Change {
         volume: VolumeId,
         blocks: Blocks,
         version: Index,
+    },
+    Rename {
+        volume: VolumeId,
+        from: VolumeId,
+        to: VolumeId,
+        up_to: ReplicaId,
     },
 }
 

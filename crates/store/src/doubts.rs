@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_core::store::{Store, StoreEvent};
+use baton_core::store::StoreEvent;
 use baton_proto::peer::Want;
 use baton_proto::{Extent, Time, VolumeId};
 
@@ -77,7 +77,7 @@ impl<D: Disk> LogStore<D> {
             }
         }
         for block in blocks.iter().filter(|block| block.is_unreadable) {
-            if self.state(key.0).is_some() {
+            if self.tables.volumes.contains_key(&key.0) {
                 let doubt = self.doubts.0.entry(key).or_default();
                 if doubt.blocks.get(&block.number).is_none_or(|(slot, _)| *slot != block.slot) {
                     doubt.blocks.insert(block.number, (block.slot, self.upkeep.uptime()));
@@ -110,6 +110,10 @@ impl<D: Disk> LogStore<D> {
         let doubted = doubt.into_iter().flat_map(|doubt| doubt.blocks.keys().copied());
         let damaged = flaws.damaged(extent).map(|(block, _)| block).chain(doubted).collect();
         Want { extent, gaps, damaged }
+    }
+
+    pub(crate) fn is_freshly_doubted(&self, key: ExtentKey) -> bool {
+        self.doubts.is_fresh(key, self.upkeep.uptime())
     }
 
     fn report_unreadable(&mut self, volume: VolumeId) {

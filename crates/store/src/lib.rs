@@ -34,6 +34,7 @@ mod jobs;
 mod journal;
 mod layout;
 mod map;
+mod names;
 mod recovery;
 mod repair;
 mod segments;

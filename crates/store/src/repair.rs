@@ -1,6 +1,7 @@
 //! The two ends of a repair: gathering a patch, and merging one.
 
-use baton_core::store::{Store, StoreEvent, Ticket};
+use baton_core::store::{StoreEvent, Ticket};
+use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
 use baton_proto::{Index, Payload, union};
 
@@ -39,7 +40,9 @@ impl<D: Disk> LogStore<D> {
         mut patch: Patch,
         mut blocks: Vec<Block>,
     ) {
-        if blocks.iter().any(|block| block.is_unreadable) && self.may_yet_read(volume, extent) {
+        if blocks.iter().any(|block| block.is_unreadable)
+            && self.is_freshly_doubted((volume, extent))
+        {
             blocks.retain(|block| !block.is_unreadable);
             patch.applied = 0;
         }
@@ -54,7 +57,7 @@ impl<D: Disk> LogStore<D> {
         ticket: Ticket,
         want: Want,
     ) {
-        let applied = match self.may_yet_read(volume, extent) {
+        let applied = match self.is_freshly_doubted((volume, extent)) {
             true => 0,
             false => self.tables.volume(volume).replica.applied(),
         };
@@ -115,10 +118,19 @@ impl<D: Disk> LogStore<D> {
 
         // This comes after the blocks in the journal, so no crash closes a gap without them.
         let before = self.tables.volume(key.0).replica.flaws.gaps(key.1);
-        let gaps = difference(before.clone(), &spoken_for);
+        let mut gaps = difference(before.clone(), &spoken_for);
+        gaps.retain(|gap| !self.is_written_since(key, gap.end));
         if gaps != before {
             self.record(Change::Gaps { key, gaps }, None);
         }
+    }
+
+    /// Whether each block of the extent that lies in the volume has this version or a later one.
+    fn is_written_since(&self, key: ExtentKey, version: Index) -> bool {
+        let size_blocks = self.tables.volume(key.0).replica.state.size_blocks;
+        let blocks = size_blocks.saturating_sub(u64::from(key.1) * EXTENT_BLOCKS) as usize;
+        let is_new = |(_, slot): (u8, Slot)| slot.version >= version;
+        self.tables.view(key).is_ok_and(|view| view.slots().take(blocks).all(is_new))
     }
 }
 

@@ -17,6 +17,7 @@ use crate::jobs::{Jobs, Task};
 use crate::journal::{Committer, Journal};
 use crate::layout::{ExtentKey, Superblock, blocks, bytes};
 use crate::map::View;
+use crate::names::Names;
 use crate::recovery::{Recovered, recover};
 use crate::stand_ins::StandIns;
 use crate::tables::Tables;
@@ -36,6 +37,7 @@ pub struct LogStore<D> {
     pub(crate) upkeep: Upkeep,
     pub(crate) events: VecDeque<StoreEvent>,
     pub(crate) stats: Stats,
+    names: Names,
     recovery: Recovery,
 }
 
@@ -75,6 +77,7 @@ impl<D: Disk> LogStore<D> {
             journal: Journal::new(head, superblock.inherited, &mut tables.segments),
             committer: Committer::new(&superblock, config.commit_bytes_max),
             upkeep: Upkeep::new(&tables.segments, disk.free_bytes(), &recovery),
+            names: Names::of(&tables),
             io: Io::new(disk),
             jobs: Jobs::default(),
             doubts: Doubts::default(),
@@ -180,19 +183,20 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn volumes(&self) -> Vec<VolumeId> {
-        self.tables.volumes.keys().copied().collect()
+        self.names.all()
     }
 
     fn state(&self, volume: VolumeId) -> Option<&State> {
-        self.tables.volumes.get(&volume).map(|volume| &volume.replica.state)
+        self.names.get(volume).map(|key| &self.tables.volume(key).replica.state)
     }
 
     fn vote(&self, volume: VolumeId) -> Vote {
+        let volume = self.names.key(volume);
         self.tables.volume(volume).replica.vote
     }
 
     fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position {
-        assert!(self.state(volume).is_some(), "the store has no {volume}");
+        let volume = self.names.key(volume);
         self.record(Change::Vote { volume, vote }, None);
         self.sync()
     }
@@ -207,14 +211,23 @@ impl<D: Disk> Store for LogStore<D> {
         let applied = self.state(volume).map_or(0, |state| state.applied.index);
         assert!(state.applied.index >= applied, "{volume} cannot go back");
         let (state, changed) = (Box::new(state), changed.clone());
-        self.record(Change::Install { volume, vote, state, changed }, None);
+        let (name, volume) = (volume, self.names.add(volume, &self.tables));
+        self.record(Change::Install { volume, name, vote, state, changed }, None);
         self.sync()
     }
 
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
-        self.record(Change::Remove { volume, up_to }, None);
+        let (name, volume) = (volume, self.names.add(volume, &self.tables));
+        self.names.remove(name);
+        self.record(Change::Remove { volume, name, up_to }, None);
         self.doubts.forget(volume);
         self.jobs.forget(volume);
+        self.sync()
+    }
+
+    fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position {
+        let (up_to, volume) = (self.vote(from).me, self.names.rename(from, to));
+        self.record(Change::Rename { volume, from, to, up_to }, None);
         self.sync()
     }
 
@@ -223,10 +236,12 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn unapplied(&self, volume: VolumeId) -> Vec<Entry> {
+        let volume = self.names.key(volume);
         self.tables.volume(volume).replica.unapplied.iter().map(Logged::whole).collect()
     }
 
     fn append(&mut self, volume: VolumeId, mut entry: Entry) -> Position {
+        let volume = self.names.key(volume);
         let offset = self.tables.volume(volume).replica.offset(entry.stamp.index);
         assert!(offset.is_some(), "{:?} does not follow the log of {volume}", entry.stamp);
         let payload = match &mut entry.record {
@@ -247,6 +262,7 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn apply(&mut self, volume: VolumeId) -> Outcome {
+        let volume = self.names.key(volume);
         let next = self.tables.volume(volume).replica.unapplied.front();
         let Logged { entry, .. } = next.expect("there is an entry to apply");
         let (version, written, before) = (entry.stamp.index, written(entry), self.tables.size.data);
@@ -261,48 +277,58 @@ impl<D: Disk> Store for LogStore<D> {
     }
 
     fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks) {
+        let volume = self.names.key(volume);
         assert!(blocks.in_one_extent(), "a read lies within one extent");
         self.start((volume, blocks.extent()), Task::Read(ticket, blocks));
     }
 
     fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks> {
+        let volume = self.names.key(volume);
         self.tables.volume(volume).allocated(blocks, &self.tables.cache)
     }
 
     fn used_bytes(&self, volume: VolumeId) -> u64 {
+        let volume = self.names.key(volume);
         bytes(self.tables.volume(volume).map.size().data)
     }
 
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap {
+        let volume = self.names.key(volume);
         let volume = self.tables.volume(volume);
         RoaringBitmap::from_iter(volume.map.changed_since(index)) | volume.replica.flaws.extents()
     }
 
     fn flawed_extents(&self, volume: VolumeId) -> u64 {
+        let volume = self.names.key(volume);
         let flawed = self.tables.volume(volume).replica.flaws.extents();
         let doubted = self.doubts.extents(volume, 0).filter(|extent| !flawed.contains(*extent));
         flawed.len() + doubted.count() as u64
     }
 
     fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want> {
+        let volume = self.names.key(volume);
         let flawed = self.tables.volume(volume).replica.flaws.extents().range(from..).take(1);
         let extent = flawed.chain(self.doubts.extents(volume, from).take(1)).min()?;
         Some(self.want((volume, extent)))
     }
 
     fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
-        self.doubts.is_fresh((volume, extent), self.upkeep.uptime())
+        let volume = self.names.key(volume);
+        self.is_freshly_doubted((volume, extent))
     }
 
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want) {
+        let volume = self.names.key(volume);
         self.start((volume, want.extent), Task::Gather(ticket, want));
     }
 
     fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch) {
+        let volume = self.names.key(volume);
         self.start((volume, patch.want.extent), Task::Merge(ticket, patch));
     }
 
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index) {
+        let volume = self.names.key(volume);
         self.upkeep.note_zeroing(blocks);
         self.record(Change::Trim { volume, blocks, version }, None);
     }
@@ -312,7 +338,13 @@ impl<D: Disk> Store for LogStore<D> {
             let (purpose, done) = self.io.poll()?;
             self.finish(purpose, done, now);
         }
-        self.events.pop_front()
+        let mut event = self.events.pop_front()?;
+        let (StoreEvent::Read { volume, .. }
+        | StoreEvent::Gathered { volume, .. }
+        | StoreEvent::Merged { volume, .. }
+        | StoreEvent::Damaged { volume }) = &mut event;
+        *volume = self.tables.volumes.get(volume).map_or(*volume, |it| it.replica.name);
+        Some(event)
     }
 
     fn submit(&mut self, now: Time) {

@@ -51,16 +51,20 @@ impl Tables {
             }
             Change::ColdClosed(summary) => self.segments.close_cold(summary),
             Change::Image(Image::Cold(head)) => self.segments.cold = head,
-            Change::Remove { volume, up_to } => {
-                self.raise_tombstone(volume, up_to);
+            Change::Rename { volume, from, to, up_to } => {
+                self.raise_tombstone(from, up_to);
+                self.volumes.get_mut(&volume)?.replica.name = to;
+            }
+            Change::Remove { volume, name, up_to } => {
+                self.raise_tombstone(name, up_to);
                 let size = self.volumes.remove(&volume)?.map.size();
                 self.size -= size;
                 self.segments.drift += size.total();
             }
-            Change::Install { volume, vote, state, changed }
+            Change::Install { volume, name, vote, state, changed }
                 if !self.volumes.contains_key(&volume) =>
             {
-                self.volumes.insert(volume, Box::new(Volume::new(vote, *state, changed)));
+                self.volumes.insert(volume, Box::new(Volume::new(name, vote, *state, changed)));
             }
             Change::Image(Image::Replica(volume, replica))
                 if !self.volumes.contains_key(&volume) =>

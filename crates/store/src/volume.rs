@@ -6,7 +6,7 @@ use std::ops::Range;
 use baton_core::store::Vote;
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::Gaps;
-use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, State, union};
+use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, State, VolumeId, union};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub struct Volume {
 /// All of a volume but its map.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replica {
+    /// The id that the shard knows it by. See `names`.
+    pub name: VolumeId,
     pub vote: Vote,
     pub state: State,
     pub unapplied: VecDeque<Logged>,
@@ -62,10 +64,10 @@ impl Replica {
 }
 
 impl Volume {
-    pub fn new(vote: Vote, state: State, changed: RoaringBitmap) -> Self {
+    pub fn new(name: VolumeId, vote: Vote, state: State, changed: RoaringBitmap) -> Self {
         let mut flaws = Flaws::default();
         flaws.add_gap(1..state.applied.index + 1, changed);
-        let replica = Replica { vote, state, unapplied: VecDeque::new(), flaws };
+        let replica = Replica { name, vote, state, unapplied: VecDeque::new(), flaws };
         Self { replica, map: Map::default() }
     }
 

@@ -6,6 +6,7 @@ mod files;
 mod memory_disk;
 mod model;
 mod random;
+mod renaming;
 mod rig;
 mod ring;
 mod space;

@@ -103,7 +103,13 @@ impl Model {
                 }
             }
             Step::CloseGaps(volume, extent, indexes) => {
-                self.volume(volume).missing.retain(|(e, i)| *e != extent || !indexes.contains(i));
+                let volume = self.volume(volume);
+                volume.missing.retain(|(e, i)| *e != extent || !indexes.contains(i));
+                // A gap goes as a whole, once it ends before the extent's oldest block.
+                let blocks = extent * EXTENT_BLOCKS as u32..(extent + 1) * EXTENT_BLOCKS as u32;
+                let oldest = blocks.map(|block| volume.version(block).0).min().unwrap();
+                let outside = (0..=oldest).rfind(|i| !volume.missing.contains(&(extent, *i)));
+                volume.missing.retain(|(e, i)| *e != extent || Some(*i) > outside);
             }
         }
     }
