@@ -7,6 +7,7 @@ mod bench;
 mod command_line;
 mod deployment;
 mod etcd;
+mod failure_domains;
 mod fencing;
 mod garbage;
 mod guest;
