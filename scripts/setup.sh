@@ -14,6 +14,7 @@ test_packages=(
     fio libnbd-bin qemu-utils                         # real NBD clients
     libvirt-clients libvirt-daemon                    # the libvirt recipe
     chromium curl etcd-server jq prometheus systemd   # what an operator uses
+    fuse3                                             # a disk that loses power
     python3                                           # the independent check
 )
 rehearse_packages=(

@@ -13,6 +13,10 @@ pub enum Bug {
     DroppedRequest,
     AbortSwitchesOneDisk,
     VotersShareADomain,
+    SnapshotOmitsGaps,
+    VoteBeforeDurable,
+    WholeBeforeDurable,
+    NoFlush,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

@@ -109,6 +109,14 @@ impl Node {
         self.shard.as_ref().map(Shard::store)
     }
 
+    /// The store that it would start with if it lost power now, unless its disk is damaged.
+    pub fn after_power_loss(&self) -> Option<impl Store + use<>> {
+        (!self.is_damaged).then(|| {
+            let disk = SimDisk::new(Dice::new(0), self.disk.device().image());
+            LogStore::open(disk, self.config.clone(), 0).expect("a sound disk opens")
+        })
+    }
+
     /// How much damage the store has come upon in this run.
     fn damage_found(&self) -> u64 {
         self.store().map_or(0, |store| store.stats().damaged_blocks + store.stats().damaged_pages)

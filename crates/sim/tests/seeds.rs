@@ -81,3 +81,18 @@ fn a_dropped_request_is_caught() {
 fn an_abort_that_switches_one_disk_is_caught() {
     assert_caught(Bug::AbortSwitchesOneDisk, Promise::SafeAbort);
 }
+
+#[test]
+fn a_snapshot_that_omits_the_senders_gaps_is_caught() {
+    assert_caught(Bug::SnapshotOmitsGaps, Promise::CompleteSnapshots);
+}
+
+#[test]
+fn a_vote_that_is_sent_before_it_is_durable_is_caught() {
+    assert_caught(Bug::VoteBeforeDurable, Promise::DurableVotes);
+}
+
+#[test]
+fn a_replica_that_is_called_whole_before_its_patches_are_durable_is_caught() {
+    assert_caught(Bug::WholeBeforeDurable, Promise::DurableCopies);
+}

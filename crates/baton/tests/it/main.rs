@@ -19,6 +19,7 @@ mod live_migration;
 mod maintenance;
 mod outside_clients;
 mod page;
+mod power_loss;
 mod up;
 mod upkeep;
 mod volumes;

@@ -28,6 +28,12 @@ pub enum Promise {
     WholeVms,
     /// P7.
     NoAmnesia,
+    /// A vote is flushed before it is sent.
+    DurableVotes,
+    /// A replica that says that it is whole has flushed all of its data.
+    DurableCopies,
+    /// A catch-up snapshot lists every extent that the receiver may lack a write in.
+    CompleteSnapshots,
     ExactlyOnce,
     /// No request fails for a reason that isn't so.
     TrueRefusals,

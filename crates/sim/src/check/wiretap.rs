@@ -2,11 +2,12 @@
 //! even if it is then lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use baton_proto::limits::FORMER_MAX;
 use baton_proto::peer::{Body, Envelope, PeerMessage, Round};
 use baton_proto::{Answer, Epoch, Generation, Index, Message, Op, Outcome, Party, Record};
-use baton_proto::{Refusal, ReplicaId, Reply, Request, ShardId, VolumeId, Writer};
+use baton_proto::{Extent, Refusal, ReplicaId, Reply, Request, ShardId, VolumeId, Writer};
 use rustc_hash::FxHashMap;
 
 use super::{Verdict, require};
@@ -67,6 +68,17 @@ impl Wiretap {
     pub fn targets(&self, volume: VolumeId) -> Vec<(Epoch, ShardId)> {
         let targets = self.volumes.get(&volume).into_iter().flat_map(|volume| &volume.targets);
         targets.map(|(&epoch, &shard)| (epoch, shard)).collect()
+    }
+
+    /// The acknowledged writes in this span of the volume's log, each with its extent.
+    pub fn writes(&self, volume: VolumeId, span: Range<Index>) -> Vec<(Index, Extent)> {
+        let log = self.volumes.get(&volume).filter(|_| !span.is_empty()).map(|it| &it.log);
+        let entries = log.into_iter().flat_map(|log| log.range(span.clone()));
+        let write = |(&index, entry): (&Index, &(Record, Outcome))| match entry {
+            (Record::Write { blocks, .. }, Outcome::Applied) => Some((index, blocks.extent())),
+            _ => None,
+        };
+        entries.filter_map(write).collect()
     }
 
     /// From now on, this replica must neither vote nor vouch for anything.

@@ -1,5 +1,6 @@
 //! The processes, and the loop that always runs whichever is due first.
 
+mod claims;
 mod faults;
 mod finish;
 mod losses;
@@ -11,6 +12,7 @@ use baton_proto::limits::FRAME_BYTES_MAX;
 use baton_proto::{HostId, Message, NodeId, Output, Party, RackId, ShardId, Time};
 use baton_store::Config;
 
+use self::claims::Claims;
 pub use self::faults::Fault;
 pub use self::losses::Backup;
 use self::losses::Losses;
@@ -62,6 +64,7 @@ pub struct World {
     /// The faults in force, each with when it ends.
     faults: Vec<(Time, Fault)>,
     losses: Losses,
+    claims: Claims,
     logbook: Logbook,
     wiretap: Wiretap,
     traffic: Traffic,
@@ -97,6 +100,7 @@ impl World {
             load: Load::IDLE,
             faults: Vec::new(),
             losses: Losses::default(),
+            claims: Claims::default(),
             logbook: Logbook { trace: trace.clone(), ..Logbook::default() },
             wiretap: Wiretap::default(),
             traffic: Traffic::default(),
@@ -252,6 +256,7 @@ impl World {
         }
         let verdict = self.wiretap.observe(self.machines[from].party, party, &message);
         verdict
+            .and_then(|()| self.check_claim(from, &message))
             .inspect_err(|_| self.trace.note(self.now, format_args!("{from} sends {message:?}")))?;
         self.losses.overhear(from, &message);
         self.traffic.count(&message);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use baton_proto::planted::Bug;
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::files::Files;
@@ -71,7 +72,10 @@ impl FileDisk {
 }
 
 impl Disk for FileDisk {
-    fn push(&mut self, tag: Tag, operation: Operation) {
+    fn push(&mut self, tag: Tag, mut operation: Operation) {
+        if let Operation::Write { durable, .. } = &mut operation {
+            *durable &= !Bug::NoFlush.is_planted();
+        }
         match (&mut self.ring, &operation) {
             (Some(ring), Operation::Read { .. } | Operation::Write { .. }) => {
                 ring.push(tag, operation);

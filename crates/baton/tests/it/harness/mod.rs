@@ -3,18 +3,20 @@
 mod api;
 mod command;
 mod load;
+mod volatile;
 
 use std::ops::Deref;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use baton_local::{Cluster, Program, Shape};
+use baton_local::{Cluster, Program, Role, Shape};
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 pub use api::Api;
 pub use command::{Background, Ran, baton, run};
 pub use load::Load;
+pub use volatile::VolatileFolder;
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 pub const MIB: u64 = 1 << 20;
@@ -27,6 +29,8 @@ pub struct TestCluster {
     /// With the admin token.
     pub api: Api,
     cluster: Cluster,
+    /// The nodes' data folders, if they can lose power. They are unmounted after the nodes end.
+    pub disks: Vec<VolatileFolder>,
     _dir: TempDir,
 }
 
@@ -40,7 +44,18 @@ impl TestCluster {
         let dir = temporary_folder();
         let cluster = Cluster::start(dir.path(), &shape, &Program::at(BATON));
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}"));
-        Self { api: Api::new(&cluster.api(), cluster.token()), cluster, _dir: dir }
+        Self { api: Api::new(&cluster.api(), cluster.token()), cluster, disks: vec![], _dir: dir }
+    }
+
+    pub fn on_volatile_disks(shape: &Shape, program: &Program) -> Self {
+        let dir = temporary_folder();
+        let cluster = Cluster::lay_out(dir.path(), shape, program).unwrap();
+        let nodes = cluster.with_role(Role::Node);
+        let disks = nodes.map(|node| VolatileFolder::mount(&node.entry().data)).collect();
+        let api = Api::new(&cluster.api(), cluster.token());
+        let laid_out = Self { api, cluster, disks, _dir: dir };
+        laid_out.launch().unwrap_or_else(|error| panic!("{error}"));
+        laid_out
     }
 
     /// Runs the command line, which finds this cluster through the environment.

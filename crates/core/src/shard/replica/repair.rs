@@ -5,6 +5,7 @@
 //! is sound or nobody has any more to give.
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
+use baton_proto::planted::Bug;
 use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
 
 use super::group::Group;
@@ -253,7 +254,7 @@ impl Repair {
         let is_sound = cx.store.flawed_extents(group.volume) == 0;
         // What nobody has must not keep a rebuilt replica from ever taking its place.
         let whole = is_sound || !self.postponed;
-        if whole && !group.whole {
+        if whole && !group.whole && !Bug::WholeBeforeDurable.is_planted() {
             group.logged_at = cx.store.sync();
         }
         group.whole = whole;

@@ -2,6 +2,7 @@
 
 use baton_proto::limits::APPEND_BYTES_MAX;
 use baton_proto::peer::{Body, Snapshot};
+use baton_proto::planted::Bug;
 use baton_proto::{Index, Time};
 use raft::ProgressState;
 
@@ -116,7 +117,12 @@ impl Follower {
     pub(super) fn send_snapshot(&mut self, cx: &mut Context, group: &mut Group) {
         let state = Box::new(group.state(cx).clone());
         let since = if self.applied < state.salvaged_at { 0 } else { self.applied };
-        let changed = cx.store.changed_since(group.volume, since);
+        let mut changed = cx.store.changed_since(group.volume, since);
+        if Bug::SnapshotOmitsGaps.is_planted()
+            && let Some(flaw) = cx.store.next_flaw(group.volume, 0)
+        {
+            changed.remove(flaw.extent);
+        }
         (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
         (self.whole, self.prodded_at) = (false, cx.now);
         self.progress_mut(group).become_snapshot(state.applied.index);

@@ -1,0 +1,116 @@
+//! P1 on the real disk backends: every node loses power at once, and with it all that it had not
+//! asked the kernel to flush. Nothing here knows how the store lays out or flushes its files.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use baton_local::{Program, Role, Shape};
+use baton_nbd_client::Client;
+use rand::{RngExt, SeedableRng};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+use crate::harness::{BATON, MIB, PATIENCE, TestCluster, VolatileFolder, noise};
+
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
+/// Small enough that the writes make a store reuse its space.
+const CAPACITY_BYTES: u64 = 128 * MIB;
+const VOLUME_BYTES: u64 = 32 * MIB;
+/// For each power loss, how many writes come before it, and their size.
+const ROUNDS: [(u32, u64); 4] = [(1, 4096), (96, MIB), (1000, 32 * 1024), (500, 4096)];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Backend {
+    IoUring,
+    Threads,
+}
+
+/// Fails if an acknowledged write is not read back in time after a power loss.
+fn lose_power(backend: Backend, program: &Program, patience: Duration) -> Result<(), String> {
+    if backend == Backend::Threads {
+        forbid_io_uring();
+    }
+    let shape = Shape { hosts: 1, capacity_bytes: Some(CAPACITY_BYTES), ..Shape::default() };
+    let mut cluster = TestCluster::on_volatile_disks(&shape, program);
+    let uri = cluster.api.vm("vm", "h1", &["disk"], VOLUME_BYTES).exports["disk"].clone();
+    for node in cluster.with_role(Role::Node) {
+        let has_ring = uses_io_uring(node.entry().pid);
+        assert_eq!(has_ring, backend == Backend::IoUring, "{} has the other backend", node.name());
+    }
+
+    let mut random = rand_pcg::Pcg64::seed_from_u64(1);
+    let mut expected = vec![0; VOLUME_BYTES as usize];
+    for (round, (writes, bytes)) in ROUNDS.into_iter().enumerate() {
+        let mut disk = Client::connect(&uri).unwrap();
+        for _ in 0..writes {
+            let offset = random.random_range(0..VOLUME_BYTES / bytes) * bytes;
+            let data = noise(random.random(), bytes as usize);
+            disk.write(offset, &data).unwrap();
+            expected[offset as usize..][..data.len()].copy_from_slice(&data);
+        }
+        cluster.disks.iter().for_each(VolatileFolder::cut_power);
+        NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
+        cluster.disks.iter_mut().for_each(VolatileFolder::restore_power);
+        NODES.iter().for_each(|node| cluster.process(node).start().unwrap());
+
+        let (answer, answered) = mpsc::channel();
+        let read = move |offset| disk.read(offset, MIB as u32);
+        let reads = (0..VOLUME_BYTES).step_by(MIB as usize).map(read);
+        thread::spawn(move || answer.send(reads.collect::<Result<Vec<_>, _>>()));
+        let found = answered.recv_timeout(patience).map_err(|_| format!("{round}: no answer"))?;
+        let found = found.map_err(|error| format!("{round}: {error}"))?.concat();
+        if let Some(at) = found.iter().zip(&expected).position(|(found, due)| found != due) {
+            return Err(format!("{round}: byte {at} is wrong"));
+        }
+        NODES.iter().for_each(|node| cluster.process(node).wait_ready(PATIENCE).unwrap());
+    }
+    Ok(())
+}
+
+/// As a container does: for this thread, and for whatever it starts.
+fn forbid_io_uring() {
+    let calls = BTreeMap::from([(libc::SYS_io_uring_setup, Vec::new())]);
+    let refuse = SeccompAction::Errno(libc::EPERM as u32);
+    let machine = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(calls, SeccompAction::Allow, refuse, machine).unwrap();
+    seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+}
+
+fn uses_io_uring(pid: u32) -> bool {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let mut files = descriptors.filter_map(|it| fs::read_link(it.path()).ok());
+    files.any(|file| file.as_os_str() == "anon_inode:[io_uring]")
+}
+
+#[test]
+fn acknowledged_writes_survive_power_loss_with_io_uring() {
+    lose_power(Backend::IoUring, &Program::at(BATON), PATIENCE).unwrap();
+}
+
+#[test]
+fn acknowledged_writes_survive_power_loss_where_io_uring_is_forbidden() {
+    lose_power(Backend::Threads, &Program::at(BATON), PATIENCE).unwrap();
+}
+
+#[cfg(feature = "planted-bugs")]
+mod planted {
+    use super::*;
+
+    /// Nodes that have lost everything serve nothing, so P4's limit is as long as it need wait.
+    fn is_caught(backend: Backend) {
+        let env = vec![("BATON_PLANTED_BUG".into(), "no-flush".into())];
+        let program = Program { env, ..Program::at(BATON) };
+        println!("{}", lose_power(backend, &program, Duration::from_secs(10)).unwrap_err());
+    }
+
+    #[test]
+    fn a_ring_that_never_flushes_is_caught() {
+        is_caught(Backend::IoUring);
+    }
+
+    #[test]
+    fn threads_that_never_flush_are_caught() {
+        is_caught(Backend::Threads);
+    }
+}

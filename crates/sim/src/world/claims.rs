@@ -1,0 +1,128 @@
+//! Holds what a replica says to the others against the truth, at the moment that it says it.
+//!
+//! A false claim loses data only if a rare chain of faults follows it, so it is judged without
+//! waiting for one. What is durable is learnt by opening a copy of the disk, as a power loss would
+//! leave it. All of this goes through the [`Store`] trait.
+
+use std::collections::BTreeMap;
+
+use baton_core::store::Store;
+use baton_proto::peer::{Appended, Body, Canvass, Envelope, PeerMessage, Round, Snapshot};
+use baton_proto::{Extent, Index, Message, ReplicaId, State, VolumeId};
+
+use super::World;
+use crate::check::{Verdict, require};
+use crate::network::Pid;
+
+#[derive(Default)]
+pub struct Claims {
+    /// What each replica has last said about being whole, since it was last sent a snapshot. Only a
+    /// change is checked, as it would be too slow to do for every answer.
+    whole: BTreeMap<(VolumeId, ReplicaId), bool>,
+}
+
+impl World {
+    pub(super) fn check_claim(&mut self, from: Pid, message: &Message) -> Verdict {
+        let Message::Peer(PeerMessage::Replica(envelope)) = message else { return Ok(()) };
+        let volume = envelope.volume;
+        match &envelope.body {
+            Body::Ballot { round: Round::Vote, granted: true, .. } => {
+                self.check_vote(from, envelope, envelope.to)
+            }
+            Body::Canvass(Canvass { round: Round::Vote, .. }) => {
+                self.check_vote(from, envelope, envelope.from)
+            }
+            Body::Snapshot(Snapshot { state, since, changed })
+            | Body::Introduce(Snapshot { state, since, changed }) => {
+                self.claims.whole.remove(&(volume, envelope.to));
+                self.check_changes(from, volume, state, *since, |it| changed.contains(it))
+            }
+            &Body::Appended(Appended { whole, applied, .. }) => {
+                match self.claims.whole.insert((volume, envelope.from), whole) {
+                    Some(before) if before == whole => Ok(()),
+                    _ if whole => self.check_whole(from, envelope, applied),
+                    _ => self.check_unsent_snapshot(from, volume),
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A replica that forgot its vote could give another in the same epoch.
+    fn check_vote(&self, node: Pid, envelope: &Envelope, candidate: ReplicaId) -> Verdict {
+        let &Envelope { volume, from, epoch, .. } = envelope;
+        let Some(store) = self.nodes[node].after_power_loss() else { return Ok(()) };
+        let vote = store.state(volume).map(|_| store.vote(volume));
+        let is_kept = vote.is_some_and(|vote| {
+            (vote.me, vote.epoch) > (from, epoch)
+                || (vote.me, vote.epoch, vote.voted_for) == (from, epoch, Some(candidate))
+        });
+        require!(
+            DurableVotes,
+            is_kept || store.tombstone(volume) >= from,
+            "{volume}: {from} voted for {candidate} in {epoch}, and its disk has {vote:?}"
+        );
+        Ok(())
+    }
+
+    /// A replica that is whole lets another be erased.
+    fn check_whole(&self, node: Pid, envelope: &Envelope, applied: Index) -> Verdict {
+        let &Envelope { volume, from, .. } = envelope;
+        let Some(durable) = self.nodes[node].after_power_loss() else { return Ok(()) };
+        if durable.tombstone(volume) >= from {
+            return Ok(());
+        }
+        let is_installed = durable.state(volume).is_some() && durable.vote(volume).me >= from;
+        require!(DurableCopies, is_installed, "{volume}: {from} is whole, and not on its disk");
+        // It may still lack what no other replica has.
+        let may_be_lost = self.nodes.iter().any(|node| node.is_damaged);
+        let running = self.nodes[node].store().expect("it has just spoken");
+        let is_hopeless = |extent: Extent| {
+            may_be_lost
+                && running.state(volume).is_some()
+                && running.next_flaw(volume, extent).is_some_and(|flaw| flaw.extent == extent)
+        };
+        let first = durable.next_flaw(volume, 0);
+        for flaw in std::iter::successors(first, |it| durable.next_flaw(volume, it.extent + 1)) {
+            // A later gap is from a snapshot that came while this answer waited for its flush.
+            let has_gap = flaw.gaps.iter().any(|gap| gap.start <= applied);
+            require!(
+                DurableCopies,
+                !has_gap || is_hopeless(flaw.extent),
+                "{volume}: {from} is whole up to {applied}, and its disk has {flaw:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// A replica with gaps seldom sends a snapshot, so this judges one that it might send.
+    fn check_unsent_snapshot(&self, node: Pid, volume: VolumeId) -> Verdict {
+        let store = self.nodes[node].store().expect("it has just spoken");
+        let Some(state) = store.state(volume) else { return Ok(()) };
+        let gap = store.next_flaw(volume, 0).and_then(|flaw| flaw.gaps.first().cloned());
+        let since = gap.map_or(state.applied.index, |gap| gap.start.saturating_sub(1));
+        let changed = store.changed_since(volume, since);
+        self.check_changes(node, volume, state, since, |extent| changed.contains(extent))
+    }
+
+    /// The receiver of a snapshot takes any extent that is not listed for current.
+    fn check_changes(
+        &self,
+        node: Pid,
+        volume: VolumeId,
+        state: &State,
+        since: Index,
+        is_listed: impl Fn(Extent) -> bool,
+    ) -> Verdict {
+        // A salvage may have given up any write before it.
+        let span = since.max(state.salvaged_at) + 1..state.applied.index + 1;
+        for (index, extent) in self.wiretap.writes(volume, span) {
+            require!(
+                CompleteSnapshots,
+                is_listed(extent),
+                "{volume}: {node}'s changes since {since} omit extent {extent}, written at {index}"
+            );
+        }
+        Ok(())
+    }
+}
