@@ -25,8 +25,8 @@ pub enum Effect {
     Away,
     /// The hosts can't reach the nodes; with no hosts, the nodes can't reach each other.
     Cut,
-    /// The nodes have lost their data. Nobody outside can tell when they have caught up, so they
-    /// count as away for good. That excuses a stall only while another replica is away too.
+    /// The nodes have lost their data. They count as away until their volumes report them rebuilt,
+    /// which excuses a stall only while another replica is away too.
     Amnesia,
     /// Everything that I/O needs still works.
     Harmless,

@@ -215,6 +215,16 @@ fn only_a_fault_that_leaves_no_majority_in_reach_excuses_a_stall() {
     }
 }
 
+#[test]
+fn a_wiped_node_excuses_a_stall_beside_another_fault_only_until_it_is_rebuilt() {
+    for (rebuilt_at, is_excused) in [(5, false), (25, true)] {
+        let mut story = Story::new();
+        story.outage(1..rebuilt_at, Effect::Amnesia, &[], &[0]);
+        story.outage(8..40, Effect::Away, &[], &[1]).write(10..30, Done);
+        assert_eq!(story.breaks().is_empty(), is_excused);
+    }
+}
+
 /// Whether some order of the ops that respects their times explains every read, by trying all.
 fn has_an_order(left: &[(Range<u64>, Kind, Seen)], held: Seen) -> bool {
     left.is_empty()

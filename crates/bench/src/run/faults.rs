@@ -2,14 +2,18 @@
 //! excuses a stall. `holds`, `network` and `old_disks` do the actual harm.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::convert::Infallible;
+use std::time::Duration;
 
+use baton_api::{Replica, ReplicaState, VolumeHealth};
 use baton_local::Role;
 use futures_util::future::join_all;
 use rand::SeedableRng;
 
 use super::Run;
 use super::events::Scene;
+use super::fleet::Volume;
 use super::holds::Hold;
 use super::moves::Manner;
 use super::network::{Bottleneck, Filter};
@@ -22,6 +26,7 @@ use crate::workload::{Action, Disk, Event};
 
 /// A disk this slow is as good as gone, as far as the 10 s promise goes.
 const DELAY_MS_HARMLESS: u64 = 1000;
+const REBUILD_POLL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Faults {
@@ -40,6 +45,13 @@ impl Faults {
 
     pub fn outages(&self) -> Vec<Outage> {
         self.outages.borrow().iter().map(|(outage, _)| outage.clone()).collect()
+    }
+
+    /// The nodes that have yet to be rebuilt, each with its place in the list of outages.
+    fn amnesias(&self) -> Vec<(usize, usize)> {
+        let outages = self.outages().into_iter().enumerate();
+        let open = outages.filter(|(_, it)| it.effect == Effect::Amnesia && it.span.end == NEVER);
+        open.map(|(entry, outage)| (entry, outage.nodes[0])).collect()
     }
 
     /// When the last outage that can be waited out ends.
@@ -88,6 +100,40 @@ impl Run {
             }
         };
         tokio::join!(fault, rescue).0
+    }
+
+    /// Ends each node's amnesia once all of its volumes have reported it rebuilt. It runs beside the
+    /// load, and so asks about one volume at a time, and about none again that has said so.
+    pub async fn watch_rebuilds(&self) -> Infallible {
+        let volumes: Vec<_> = self.fleet.volumes().collect();
+        // For each outage, how many of the volumes need its node's rebuild no more.
+        let mut rebuilt = HashMap::<usize, usize>::new();
+        loop {
+            tokio::time::sleep(REBUILD_POLL).await;
+            for (entry, node) in self.faults.amnesias() {
+                let count = rebuilt.entry(entry).or_default();
+                while *count < volumes.len() && self.is_rebuilt(volumes[*count], node).await {
+                    *count += 1;
+                }
+                if *count == volumes.len() {
+                    self.faults.outages.borrow_mut()[entry].0.span.end = self.clock.now();
+                }
+            }
+        }
+    }
+
+    /// A volume that another fault keeps from being healthy still tells which replicas are current.
+    async fn is_rebuilt(&self, volume: &Volume, node: usize) -> bool {
+        if !volume.replicas.borrow().contains(&node) {
+            return true;
+        }
+        let is_current =
+            |it: &Replica| it.node == self.stage.nodes[node] && it.state == ReplicaState::Current;
+        self.holds.is_node_up(node)
+            && self.stage.api.volume(&volume.name).await.is_ok_and(|described| {
+                described.health == VolumeHealth::Healthy
+                    || described.replicas.iter().any(is_current)
+            })
     }
 
     /// Whether every request can be answered, and all data read back, with this outage and those
@@ -157,9 +203,11 @@ impl Run {
             return Ok(());
         }
         if let Action::Kill { disk: disk @ (Disk::Empty | Disk::Old), .. } = scene.event.action {
-            let (span, hosts, nodes) = (self.clock.now()..NEVER, Vec::new(), scene.nodes.clone());
-            let amnesia = Outage { span, effect: Effect::Amnesia, hosts, nodes };
-            self.faults.outages.borrow_mut().push((amnesia, true));
+            for &node in &scene.nodes {
+                let (span, hosts, nodes) = (self.clock.now()..NEVER, Vec::new(), vec![node]);
+                let amnesia = Outage { span, effect: Effect::Amnesia, hosts, nodes };
+                self.faults.outages.borrow_mut().push((amnesia, true));
+            }
             self.replace_disks(scene, disk).await?;
         }
         self.clock.sleep_until(end).await;

@@ -181,7 +181,12 @@ impl Run {
         }
         let before = self.targets();
 
-        let is_answered = is_filled && self.load().await? && self.read_back().await?;
+        let requests =
+            async { Ok::<_, Error>(is_filled && self.load().await? && self.read_back().await?) };
+        let is_answered = tokio::select! {
+            is_answered = requests => is_answered?,
+            never = self.watch_rebuilds() => match never {},
+        };
         let ended = self.clock.now();
 
         self.watch.phase("checking the record");

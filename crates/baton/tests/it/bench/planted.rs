@@ -4,7 +4,12 @@ use super::Outcome;
 
 #[track_caller]
 fn is_caught(bug: &str, by_one_of: &[&str]) {
-    let workload = format!("planted/{bug}");
+    is_caught_in(bug, bug, by_one_of);
+}
+
+#[track_caller]
+fn is_caught_in(workload: &str, bug: &str, by_one_of: &[&str]) {
+    let workload = format!("planted/{workload}");
     Outcome::clean(&workload);
 
     let run = Outcome::of(&workload, &[("BATON_PLANTED_BUG", bug)]);
@@ -38,6 +43,11 @@ fn a_resend_that_is_applied_twice_is_caught() {
 #[test]
 fn a_dropped_request_is_caught() {
     is_caught("dropped-request", &["P4"]);
+}
+
+#[test]
+fn a_node_that_has_been_rebuilt_excuses_no_stall() {
+    is_caught_in("stall-after-rebuild", "dropped-request", &["P4"]);
 }
 
 #[test]
