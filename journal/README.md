@@ -45,6 +45,7 @@ code was written.
 - [Controllers](controllers.md): no locks, no leader, and the lead volume's log as the judge.
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
+- [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.

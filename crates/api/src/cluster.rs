@@ -88,6 +88,10 @@ pub struct Status {
     /// Volumes that have a working target.
     pub volumes: u64,
     pub degraded: Sample,
+    /// Those of them that can't get a third copy until an operator acts. `problems` says how. The
+    /// count is an estimate if more are degraded than are listed.
+    #[serde(default)]
+    pub stranded: Sample,
     /// Volumes with no working target. The count is an estimate.
     pub unavailable: Sample,
     /// Volumes with a replica that is moving to another node.

@@ -36,6 +36,7 @@ fn describe(status: &Status) -> String {
     let troubled = [
         ("unavailable", &status.unavailable),
         ("degraded", &status.degraded),
+        ("stranded", &status.stranded),
         ("rebuilding", &status.rebuilding),
     ];
     let troubled = troubled.into_iter().filter(|(_, sample)| sample.count > 0);

@@ -48,10 +48,21 @@ pub type Tokens = std::collections::BTreeMap<String, String>;
 pub struct Upkeep {
     /// How long a node may be away before its replicas are rebuilt elsewhere.
     pub grace_s: u64,
-    /// How long after start-up, or after any fault, nothing is balanced.
+    /// How long after start-up, or after any fault, nothing is balanced. A full node is relieved
+    /// all the same.
     pub hold_down_s: u64,
     /// The most replicas that are copied to one shard at a time.
     pub rebuilds_per_shard: usize,
+}
+
+impl Upkeep {
+    pub(crate) fn policy(&self) -> baton_plan::cluster::Policy {
+        baton_plan::cluster::Policy {
+            grace: std::time::Duration::from_secs(self.grace_s),
+            hold_down: std::time::Duration::from_secs(self.hold_down_s),
+            copies_per_shard: self.rebuilds_per_shard,
+        }
+    }
 }
 
 impl Default for Upkeep {

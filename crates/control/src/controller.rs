@@ -1,12 +1,9 @@
 //! A controller's parts. Nothing here is lost with the process: the truth is in the volumes' logs
 //! and in the catalog, and any number of controllers may act on it at once.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_proto::ShardId;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Upkeep;
@@ -32,8 +29,6 @@ pub struct Controller {
     pub marks: Marks,
     pub waits: Waits,
     pub stuck: Stuck,
-    /// Shards that the audit has found to share a rack with another replica of some volume.
-    pub crowded: Mutex<HashSet<ShardId>>,
     pub metrics: Metrics,
     pub reading_roster: tokio::sync::Mutex<()>,
 }
@@ -56,7 +51,6 @@ impl Controller {
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),
             stuck: Stuck::default(),
-            crowded: Mutex::default(),
             reading_roster: tokio::sync::Mutex::default(),
             catalog,
             links,

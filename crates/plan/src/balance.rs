@@ -2,9 +2,11 @@
 //! than the giver. So the reverse move is never worth making, and nothing moves back and forth.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use baton_proto::ShardId;
+use baton_proto::{ShardId, Time, VolumeId};
 
+use crate::cluster::Cluster;
 use crate::placement::Load;
 
 /// A shard is hot if it serves this many times the mean,
@@ -13,9 +15,46 @@ const HOT_RATIO: f64 = 1.5;
 const HOT_REQUESTS_MIN: u64 = 2_000;
 /// How much fuller than another a shard must be, as a share of its capacity, to give it a replica.
 const FULLNESS_GAP: f64 = 0.1;
+/// A target that was moved for balance stays for this long, whatever the loads do.
+const COOL_DOWN: Duration = Duration::from_secs(30 * 60);
+
+/// Moves targets off the busiest shards.
+#[derive(Default)]
+pub struct TargetBalancer {
+    now: Time,
+    loads: BTreeMap<ShardId, Load>,
+    moved: BTreeMap<VolumeId, Time>,
+}
+
+impl TargetBalancer {
+    /// Begins a round. Returns the shards that should each shed one target, the hottest first.
+    pub fn observe(&mut self, now: Time, cluster: &Cluster) -> Vec<ShardId> {
+        (self.now, self.loads) = (now, cluster.loads());
+        self.moved.retain(|_, at| now - *at < COOL_DOWN);
+        // A full shard seems idle, but would hand any target straight back.
+        self.loads.retain(|_, load| !load.cramped);
+        if cluster.is_calm() { hot(&self.loads) } else { Vec::new() }
+    }
+
+    /// The replica, if any, that is to take over a target that serves `requests` a second.
+    pub fn heir(
+        &mut self,
+        volume: VolumeId,
+        from: ShardId,
+        replicas: &[ShardId],
+        requests: u64,
+    ) -> Option<ShardId> {
+        if self.moved.contains_key(&volume) {
+            return None;
+        }
+        let heir = shed(&mut self.loads, from, replicas, requests)?;
+        self.moved.insert(volume, self.now);
+        Some(heir)
+    }
+}
 
 /// The hottest first.
-pub fn hot(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
+fn hot(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
     let mean =
         loads.values().map(|load| load.requests_per_s as f64).sum::<f64>() / loads.len() as f64;
     let floor = HOT_REQUESTS_MIN.max((HOT_RATIO * mean) as u64);
@@ -27,7 +66,7 @@ pub fn hot(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
 
 /// The replica, if any, that should take over a target that serves `requests` a second on `from`.
 /// The loads are changed as if it had.
-pub fn shed(
+fn shed(
     loads: &mut BTreeMap<ShardId, Load>,
     from: ShardId,
     replicas: &[ShardId],
@@ -45,7 +84,7 @@ pub fn shed(
 }
 
 /// The shards that are so much fuller than some other that a move may be worth it.
-pub fn overfull(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
+pub(crate) fn overfull(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
     let emptiest = loads.values().map(Load::fullness).fold(f64::INFINITY, f64::min);
     loads
         .keys()
@@ -54,7 +93,7 @@ pub fn overfull(loads: &BTreeMap<ShardId, Load>) -> Vec<ShardId> {
         .collect()
 }
 
-pub fn is_worth_moving(bytes: u64, from: Load, to: Load) -> bool {
+pub(crate) fn is_worth_moving(bytes: u64, from: Load, to: Load) -> bool {
     let left = Load { used_bytes: from.used_bytes.saturating_sub(bytes), ..from };
     let filled = Load { used_bytes: to.used_bytes.saturating_add(bytes), ..to };
     bytes > 0

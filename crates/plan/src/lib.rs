@@ -4,4 +4,6 @@
 //! the simulator runs the same decisions as the controller, and one seed gives one outcome.
 
 pub mod balance;
+pub mod cluster;
+pub mod moves;
 pub mod placement;

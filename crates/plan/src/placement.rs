@@ -18,7 +18,7 @@ const NEIGHBOUR_RACKS: usize = 3;
 /// In a large cluster the anchor is the best of this many shards, drawn at random.
 const ANCHOR_DRAWS: usize = 64;
 /// A shard that is fuller than this gets no new replica: those that it has need room to grow.
-const FULL: f64 = 0.9;
+pub(crate) const FULL: f64 = 0.9;
 /// Requests a second that make a shard count double.
 const BUSY_REQUESTS: u64 = 20_000;
 
@@ -87,6 +87,8 @@ pub struct Placer {
     slot_of: BTreeMap<ShardId, usize>,
     /// Each rack's nodes, and the slots of each node's shards.
     racks: Vec<Vec<std::ops::Range<usize>>>,
+    /// How many shards in each rack are up and have room.
+    open: Vec<usize>,
     random: Pcg64Mcg,
 }
 
@@ -107,12 +109,21 @@ impl Placer {
             }));
         }
         let slot_of = slots.iter().enumerate().map(|(at, slot)| (slot.shard, at)).collect();
-        Self { slots, slot_of, racks, random: Pcg64Mcg::seed_from_u64(seed) }
+        Self {
+            slots,
+            slot_of,
+            open: vec![0; racks.len()],
+            racks,
+            random: Pcg64Mcg::seed_from_u64(seed),
+        }
     }
 
     pub fn set_load(&mut self, shard: ShardId, load: Load) {
         if let Some(&at) = self.slot_of.get(&shard) {
-            self.slots[at].load = load;
+            let (slot, is_open) = (&mut self.slots[at], |load: Load| load.up && load.has_room());
+            self.open[slot.rack] += usize::from(is_open(load));
+            self.open[slot.rack] -= usize::from(is_open(slot.load));
+            slot.load = load;
         }
     }
 
@@ -130,24 +141,26 @@ impl Placer {
         Ok(shards)
     }
 
-    /// A new shard for a volume that stays on the `kept` ones. It is up, and is not `avoided`.
-    pub fn replacement(&mut self, kept: &[ShardId], avoided: &[ShardId]) -> Option<ShardId> {
+    /// A new shard for a volume that stays on the `kept` ones. It is up, and `suits`.
+    pub fn replacement(
+        &mut self,
+        kept: &[ShardId],
+        suits: impl Fn(ShardId) -> bool,
+    ) -> Option<ShardId> {
         let known: Vec<_> = kept.iter().filter_map(|s| self.slot_of.get(s).copied()).collect();
+        // When a rack is down or full, thousands of volumes ask in vain. They search nothing.
+        let is_free =
+            |rack| self.racks() < REPLICAS || known.iter().all(|&at| self.slots[at].rack != rack);
+        if !(0..self.racks()).any(|rack| self.open[rack] > 0 && is_free(rack)) {
+            return None;
+        }
         let near = known.iter().flat_map(|&at| self.neighbours(at)).collect();
-        let allowed = |slot: &Slot| slot.load.up && !avoided.contains(&slot.shard);
-        let at = self.cheapest_of_all(near, &known, allowed)?;
+        let at = self.cheapest_of_all(near, &known, |slot| slot.load.up && suits(slot.shard))?;
         Some(self.slots[at].shard)
     }
 
     pub fn racks(&self) -> usize {
         self.racks.len()
-    }
-
-    /// Whether `shard` shares its rack with another of a volume's `shards`, and need not.
-    pub fn is_crowded(&self, shard: ShardId, shards: &[ShardId]) -> bool {
-        let rack = |shard: &ShardId| self.slot_of.get(shard).map(|&at| self.slots[at].rack);
-        let in_its_rack = shards.iter().filter(|other| rack(other) == rack(&shard)).count();
-        self.racks() >= REPLICAS && rack(&shard).is_some() && in_its_rack > 1
     }
 
     pub fn count_replica(&mut self, shard: ShardId) {
@@ -195,8 +208,8 @@ impl Placer {
         let shares_rack = |at: usize| taken.iter().any(|&t| slots[t].rack == slots[at].rack);
         candidates
             .into_iter()
-            .filter(|&at| slots[at].load.has_room() && allowed(&slots[at]) && !shares_node(at))
             .filter(|&at| racks.len() < REPLICAS || !shares_rack(at))
+            .filter(|&at| slots[at].load.has_room() && !shares_node(at) && allowed(&slots[at]))
             .min_by_key(|&at| {
                 let load = &slots[at].load;
                 (shares_rack(at), !load.up, load.replica_cost(), random.random::<u32>())

@@ -273,3 +273,102 @@ fn a_volume_can_be_salvaged_from_a_replica_that_was_on_its_way_out() {
     assert_eq!(api.delete("attachments/v0").status, 204);
     assert_eq!(Client::connect(&attach(&cluster, "v0")).unwrap().read(0, 4096).unwrap(), [7; 4096]);
 }
+
+/// Lets `name` store only `bytes`, so that it is full long before the others.
+fn shrink(cluster: &TestCluster, name: &str, bytes: u64) {
+    reconfigure(cluster, name, |config| {
+        let rest = config.lines().filter(|line| !line.starts_with("capacity"));
+        format!("capacity = {bytes}\n{}\n", rest.collect::<Vec<_>>().join("\n"))
+    });
+}
+
+/// Writes to each of the volumes in turn, until n1 has filled up and fallen behind on them all.
+fn overfill_n1(cluster: &TestCluster, volumes: &[Volume]) {
+    let connect = |volume: &Volume| Client::connect(&attach(cluster, &volume.name)).unwrap();
+    let mut disks: Vec<_> = volumes.iter().map(connect).collect();
+    let each = node(cluster, "n1").capacity_bytes * 5 / 4 / volumes.len() as u64;
+    for offset in (0..each).step_by(MIB as usize) {
+        disks.iter_mut().for_each(|disk| disk.write(offset, &noise(offset, MIB as _)).unwrap());
+    }
+    wait_until("they were degraded", || volumes.iter().all(|it| !is_healthy(cluster, it)));
+}
+
+fn is_healthy(cluster: &TestCluster, volume: &Volume) -> bool {
+    cluster.api.volume(&volume.name).health == VolumeHealth::Healthy
+}
+
+/// The advice on the volumes that can't get a third copy, and their names.
+fn stranded(cluster: &TestCluster) -> Option<(String, serde_json::Value)> {
+    let status: serde_json::Value = cluster.api.get("status").ok();
+    let problems = status["problems"].as_array().unwrap();
+    let problem = problems.iter().find(|it| it["message"].to_string().contains("third copy"))?;
+    Some((problem["advice"].to_string(), status["stranded"]["first"].clone()))
+}
+
+#[test]
+fn a_full_node_is_relieved_at_once_though_its_volumes_are_degraded() {
+    let cluster = TestCluster::with(Shape { capacity_bytes: Some(2 * GIB), ..Shape::default() });
+    let filled = create(&cluster, 4);
+    shrink(&cluster, "n1", GIB / 2);
+    overfill_n1(&cluster, &filled);
+
+    // The hold-down, of ten minutes, has just begun again.
+    let _newcomer = add_node(&cluster, "n4");
+    wait_until("every volume was healthy, and n1 had room", || {
+        let n1 = node(&cluster, "n1");
+        filled.iter().all(|it| is_healthy(&cluster, it)) && n1.used_bytes < n1.capacity_bytes
+    });
+    let moved = |it: &&Volume| reasons(&cluster, &it.name, Change::Replica) == ["n1 was full"];
+    assert!((1..filled.len()).contains(&filled.iter().filter(moved).count()));
+    assert_eq!(stranded(&cluster), None);
+}
+
+#[test]
+fn two_copies_beside_a_full_node_are_reported_with_the_remedy() {
+    let cluster = TestCluster::with(Shape { capacity_bytes: Some(2 * GIB), ..Shape::default() });
+    let filled = create(&cluster, 1);
+    shrink(&cluster, "n1", GIB / 2);
+    overfill_n1(&cluster, &filled);
+
+    wait_until("status said so", || stranded(&cluster).is_some());
+    let (advice, names) = stranded(&cluster).unwrap();
+    assert_eq!(names, json!(["v0"]));
+    let reason = cluster.api.volume("v0").reason.unwrap();
+    for text in [advice, reason, cluster.baton("status").stdout] {
+        assert!(text.contains("n1 is full") && text.contains("outside racks r2 and r3"), "{text}");
+    }
+}
+
+#[test]
+fn a_volume_that_cannot_be_healed_is_reported_and_holds_up_no_balancing() {
+    let shape = Shape { nodes: 4, racks: 4, capacity_bytes: Some(4 * GIB), ..Shape::default() };
+    let cluster = TestCluster::with(Shape { repair_grace_s: Some(3), ..shape });
+    let all = create(&cluster, 16);
+    let without = |node: &'static str| all.iter().filter(move |it| !nodes_of(it).contains(node));
+    let (large, small) = (without("n1").next().unwrap(), without("n4").take(3).collect::<Vec<_>>());
+    shrink(&cluster, "n1", GIB / 2);
+    let room = node(&cluster, "n1").capacity_bytes;
+    for (volume, bytes) in small.iter().map(|&it| (it, room / 6)).chain([(large, GIB / 2)]) {
+        let mut disk = Client::connect(&attach(&cluster, &volume.name)).unwrap();
+        for offset in (0..bytes).step_by(MIB as usize) {
+            disk.write(offset, &noise(offset, MIB as usize)).unwrap();
+        }
+    }
+
+    // Only rack r1 could replace n4, and the large volume fits on neither of its nodes.
+    cluster.process("n4").kill().unwrap();
+    let _newcomer = add_node(&cluster, "n5");
+    reconfigure(&cluster, "c1", |config| config.replace("[upkeep]", "[upkeep]\nhold_down_s = 2"));
+    wait_until("n5 had taken some of n1's data", || {
+        small.iter().any(|it| {
+            is_healthy(&cluster, it) && nodes_of(&cluster.api.volume(&it.name)).contains("n5")
+        })
+    });
+    wait_until("status named the large one alone", || {
+        stranded(&cluster).is_some_and(|(_, names)| names == json!([large.name]))
+    });
+    let shown = cluster.api.volume(&large.name);
+    assert_eq!(nodes_of(&shown), nodes_of(large));
+    let reason = shown.reason.unwrap();
+    assert!(reason.contains("n4 is away") && reason.contains("Bring it back"), "{reason}");
+}

@@ -9,6 +9,7 @@ mod exports;
 mod migrations;
 mod nodes;
 mod status;
+mod stranded;
 mod volumes;
 
 use baton_api::{Page, Paging};

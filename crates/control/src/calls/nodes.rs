@@ -108,7 +108,7 @@ impl Controller {
 
     /// The placer may have yet to hear of a removal, and nothing moves a replica off a node whose
     /// removal is complete. So the transaction commits only while these shards' nodes are to stay.
-    pub(super) async fn check_staying(
+    pub async fn check_staying(
         &self,
         transaction: &mut Transaction,
         shards: &[ShardId],

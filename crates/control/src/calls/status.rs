@@ -18,7 +18,7 @@ use crate::failure::Result;
 /// The longest list of volumes or migrations.
 const LISTED_MAX: usize = 50;
 /// The most names in one problem's message.
-const NAMED_MAX: usize = 8;
+pub(super) const NAMED_MAX: usize = 8;
 /// Status is needed most when the catalog is slow or down.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_FLUSH_US: u64 = 40_000;
@@ -46,6 +46,7 @@ impl Controller {
             or_else(async { self.rebuilding().await.unwrap_or_default() }, api::Sample::default),
             or_else(async { self.migrations_under_way().await.unwrap_or_default() }, Vec::new),
         );
+        let (stranded, remedies) = self.stranded(&degraded).await;
         let mut status = api::Status {
             health: Severity::Ok,
             problems: Vec::new(),
@@ -54,12 +55,14 @@ impl Controller {
             volumes: nodes.iter().map(|node| node.targets).sum(),
             nodes,
             degraded,
+            stranded,
             unavailable,
             rebuilding,
             migrations,
             latency: self.waits.summary(),
         };
         let mut problems = self.volume_problems(&status);
+        problems.extend(remedies);
         problems.extend(self.node_problems(&status.nodes));
         problems.extend(self.control_problems());
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
@@ -130,7 +133,7 @@ impl Controller {
                  `baton volume salvage` goes on from the third, and may lose acknowledged writes.",
             ));
         }
-        if degraded.count > 0 {
+        if degraded.count > status.stranded.count {
             let (count, names) = (degraded.count, list(&degraded.first));
             problems.push(warning(
                 format!("{count} volumes have a replica that is not current: {names}"),
@@ -248,11 +251,11 @@ fn describe(work: Work) -> &'static str {
     }
 }
 
-async fn or_else<T>(lookup: impl Future<Output = T>, fallback: impl FnOnce() -> T) -> T {
+pub(super) async fn or_else<T>(lookup: impl Future<Output = T>, fallback: impl FnOnce() -> T) -> T {
     tokio::time::timeout(CATALOG_TIMEOUT, lookup).await.unwrap_or_else(|_| fallback())
 }
 
-fn list(names: &[String]) -> String {
+pub(super) fn list(names: &[String]) -> String {
     let more = if names.len() > NAMED_MAX { ", …" } else { "" };
     names[..names.len().min(NAMED_MAX)].join(", ") + more
 }

@@ -158,8 +158,10 @@ impl Controller {
         };
         let replicas: Vec<_> = description.replicas.iter().map(replica).collect();
         let current = replicas.iter().filter(|r| r.state == ReplicaState::Current).count();
-        let reason =
-            (current < REPLICAS).then(|| format!("only {current} of its replicas are current"));
+        let reason = (current < REPLICAS).then(|| {
+            let remedy = self.remedy(description).map(|it| format!(": {it}")).unwrap_or_default();
+            format!("only {current} of its replicas are current{remedy}")
+        });
         api::Volume {
             size_bytes: description.state.size_blocks * BLOCK_BYTES as u64,
             used_bytes: description.used_bytes,

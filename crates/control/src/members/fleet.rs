@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use baton_api::NodeMode;
+use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::placement::{Load, Placer, Site};
 use baton_proto::admin::{Cause, Report, Takeover};
 use baton_proto::limits::REPORT_INTERVAL;
@@ -20,7 +22,10 @@ const REPORTS_MISSED_MAX: u32 = 3;
 /// How many reports a shard's load is averaged over, roughly.
 const SMOOTHING: f64 = 10.0;
 
-pub struct Fleet(Mutex<Inner>);
+pub struct Fleet {
+    inner: Mutex<Inner>,
+    recent: Mutex<Option<(Instant, Cluster)>>,
+}
 
 struct Inner {
     roster: Arc<Roster>,
@@ -62,7 +67,7 @@ impl Sighting {
 
 impl Fleet {
     pub fn new() -> Self {
-        Self(Mutex::new(Inner {
+        let inner = Inner {
             roster: Arc::default(),
             sightings: HashMap::new(),
             placer: Placer::new(&[], 0),
@@ -71,17 +76,18 @@ impl Fleet {
             turned_away: BTreeMap::new(),
             catalog_failure: None,
             last_generation: Generation::default(),
-        }))
+        };
+        Self { inner: Mutex::new(inner), recent: Mutex::default() }
     }
 
     pub fn roster(&self) -> Arc<Roster> {
-        self.0.lock().roster.clone()
+        self.inner.lock().roster.clone()
     }
 
     /// `announce` runs before anyone can see the new roster, so that no member is asked to reach
     /// a shard that it has not been told of.
     pub fn set_roster(&self, roster: Arc<Roster>, announce: impl FnOnce()) {
-        let mut inner = self.0.lock();
+        let mut inner = self.inner.lock();
         announce();
         let old = std::mem::replace(&mut inner.roster, roster);
         if old.nodes != inner.roster.nodes {
@@ -92,11 +98,11 @@ impl Fleet {
     }
 
     pub fn placer(&self) -> MappedMutexGuard<'_, Placer> {
-        MutexGuard::map(self.0.lock(), |inner| &mut inner.placer)
+        MutexGuard::map(self.inner.lock(), |inner| &mut inner.placer)
     }
 
     pub fn note_report(&self, shard: ShardId, report: Arc<Report>) {
-        let (mut inner, now) = (self.0.lock(), Instant::now());
+        let (mut inner, now) = (self.inner.lock(), Instant::now());
         let last = inner.sightings.get(&shard).filter(|last| last.up);
         let (since, smoothed) =
             last.map_or((now, 0.0), |last| (last.since, last.smoothed_requests));
@@ -112,16 +118,16 @@ impl Fleet {
     /// A failover is a sign of a fault, even one that this controller can't see.
     pub fn note_takeovers(&self, takeovers: &[Takeover]) {
         if takeovers.iter().any(|t| !matches!(t.cause, Cause::Founded | Cause::HandedOver)) {
-            self.0.lock().unsettled = Instant::now();
+            self.inner.lock().unsettled = Instant::now();
         }
     }
 
     pub fn note_gone(&self, shard: ShardId) {
-        self.0.lock().mark_down(shard);
+        self.inner.lock().mark_down(shard);
     }
 
     pub fn note_silences(&self) {
-        let mut inner = self.0.lock();
+        let mut inner = self.inner.lock();
         let is_silent =
             |s: &Sighting| s.up && s.at.elapsed() > REPORTS_MISSED_MAX * REPORT_INTERVAL;
         let silent: Vec<_> =
@@ -131,7 +137,7 @@ impl Fleet {
 
     /// Why a member could not join, or `None` once it has.
     pub fn note_join(&self, member: &Identity, failure: Option<Failure>) {
-        let turned_away = &mut self.0.lock().turned_away;
+        let turned_away = &mut self.inner.lock().turned_away;
         match failure {
             Some(failure) if turned_away.get(member) == Some(&failure) => {}
             Some(failure) => {
@@ -143,37 +149,37 @@ impl Fleet {
     }
 
     pub fn turned_away(&self) -> Vec<Failure> {
-        self.0.lock().turned_away.values().cloned().collect()
+        self.inner.lock().turned_away.values().cloned().collect()
     }
 
     pub fn note_catalog(&self, failure: Option<Failure>) {
-        self.0.lock().catalog_failure = failure;
+        self.inner.lock().catalog_failure = failure;
     }
 
     /// Why the latest look at the catalog failed.
     pub fn catalog_failure(&self) -> Option<Failure> {
-        self.0.lock().catalog_failure.clone()
+        self.inner.lock().catalog_failure.clone()
     }
 
     pub fn sighting(&self, shard: ShardId) -> Option<Sighting> {
-        self.0.lock().sightings.get(&shard).cloned()
+        self.inner.lock().sightings.get(&shard).cloned()
     }
 
     /// The shards that are up.
     pub fn sightings(&self) -> Vec<(ShardId, Sighting)> {
-        let inner = self.0.lock();
+        let inner = self.inner.lock();
         inner.sightings.iter().filter(|(_, s)| s.up).map(|(&shard, s)| (shard, s.clone())).collect()
     }
 
     /// The highest volume id in any shard's latest report.
     pub fn last_volume(&self) -> VolumeId {
-        let inner = self.0.lock();
+        let inner = self.inner.lock();
         inner.sightings.values().map(|last| last.report.last_volume).max().unwrap_or_default()
     }
 
     /// The highest generation that any shard has reported.
     pub fn last_generation(&self) -> Generation {
-        self.0.lock().last_generation
+        self.inner.lock().last_generation
     }
 
     pub fn is_up(&self, shard: ShardId) -> bool {
@@ -182,20 +188,57 @@ impl Fleet {
 
     /// How long this controller has missed the shard. `None` if it is up.
     pub fn away_for(&self, shard: ShardId) -> Option<Duration> {
-        let inner = self.0.lock();
-        match inner.sightings.get(&shard) {
-            Some(sighting) => (!sighting.up).then(|| sighting.at.elapsed()),
-            None => Some(inner.started.elapsed()),
-        }
+        self.inner.lock().away_for(shard)
     }
 
-    /// The time since start-up, or since the last sign of a fault.
-    pub fn settled_for(&self) -> Duration {
-        self.0.lock().unsettled.elapsed()
+    /// All that the planner goes by, as it is now.
+    pub fn cluster(&self, policy: Policy) -> Cluster {
+        let inner = self.inner.lock();
+        let mut nodes: Vec<_> = inner.roster.nodes_in_use().collect();
+        nodes.sort_by_key(|node| (node.joined_ms, &node.name));
+        let nodes = nodes.into_iter().map(|node| inner.node_state(node)).collect();
+        let settled_for = inner.unsettled.elapsed();
+        drop(inner);
+        Cluster::new(policy, nodes, settled_for, rand::random())
+    }
+
+    /// The same, but up to one report old, for calls that ask about each of many volumes.
+    pub fn recent_cluster(&self, policy: Policy) -> MappedMutexGuard<'_, Cluster> {
+        MutexGuard::map(self.recent.lock(), |recent| {
+            recent.take_if(|(at, _)| at.elapsed() > REPORT_INTERVAL);
+            &mut recent.get_or_insert_with(|| (Instant::now(), self.cluster(policy))).1
+        })
     }
 }
 
 impl Inner {
+    fn away_for(&self, shard: ShardId) -> Option<Duration> {
+        match self.sightings.get(&shard) {
+            Some(sighting) => (!sighting.up).then(|| sighting.at.elapsed()),
+            None => Some(self.started.elapsed()),
+        }
+    }
+
+    fn node_state(&self, node: &Node) -> NodeState {
+        let (id, indexes) = (node.id(), 0..node.shard_count);
+        let mode = match node.mode {
+            NodeMode::Removing | NodeMode::Removed => Mode::Removing,
+            _ if !indexes.clone().all(|index| node.shards.contains_key(&index)) => Mode::Joining,
+            NodeMode::Draining => Mode::Draining,
+            NodeMode::Active => Mode::Active,
+        };
+        let state = |index| {
+            let shard = ShardId { node: id, index };
+            let sighting = self.sightings.get(&shard);
+            ShardState {
+                load: sighting.map(Sighting::load).unwrap_or_default(),
+                away: self.away_for(shard),
+                missing_extents: sighting.map_or(0, |it| it.report.flawed_extents),
+            }
+        };
+        NodeState { id, rack: node.rack.clone(), mode, shards: indexes.map(state).collect() }
+    }
+
     fn mark_down(&mut self, shard: ShardId) {
         if let Some(sighting) = self.sightings.get_mut(&shard) {
             sighting.up = false;

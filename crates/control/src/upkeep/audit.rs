@@ -4,7 +4,6 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use baton_proto::admin::{Command, Done};
-use baton_proto::limits::REPLICAS;
 use baton_proto::{HostId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
@@ -38,15 +37,10 @@ struct Audited {
 
 impl Controller {
     pub(super) async fn keep_auditing(&self) {
-        let (mut audited, mut racks) = (HashMap::new(), 0);
+        let mut audited = HashMap::new();
         // Whatever fails in one round is found again in a later one.
         for round in 0_u64.. {
             sleep(ROUND_INTERVAL).await;
-            // A new rack may give replicas that share one a better place.
-            let new_racks = self.fleet.placer().racks().min(REPLICAS);
-            if std::mem::replace(&mut racks, new_racks) < new_racks {
-                audited.clear();
-            }
             self.audit_shards(&mut audited).await;
             drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
             let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
@@ -79,13 +73,10 @@ impl Controller {
         timeout(AUDIT_TIMEOUT, self.audit_shard(shard)).await == Ok(Ok(true))
     }
 
-    /// Notes whether the shard is crowded, removes its leftovers, and says whether none remains.
+    /// Removes the shard's leftovers, and says whether none remains.
     async fn audit_shard(&self, shard: ShardId) -> Result<bool> {
         let held = self.list(shard).await?;
         let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
-        if placed.iter().any(|placed| self.fleet.placer().is_crowded(shard, &placed.shards)) {
-            self.crowded.lock().insert(shard);
-        }
         let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
         let mut is_clean = true;
         for id in held.into_iter().filter(|id| !placed.contains(id)) {
@@ -99,8 +90,8 @@ impl Controller {
         Ok(is_clean)
     }
 
-    /// A replica that missed its volume's deletion reports that the others are gone. Balancing and
-    /// the return of a node wait for such reports to end, so it can't wait for its shard's turn.
+    /// A replica that missed its volume's deletion reports that the others are gone. The return of
+    /// a node waits for such reports to end, so it can't wait for its shard's turn.
     async fn audit_troubled_replicas(&self) {
         let sightings = self.fleet.sightings();
         let troubled = sightings.iter().flat_map(|(shard, sighting)| {

@@ -1,11 +1,9 @@
 //! Moving targets: off nodes that are drained, and off the busiest shards.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use baton_plan::balance::{hot, shed};
-use baton_plan::placement::Load;
-use baton_proto::{Op, ShardId, VolumeId};
+use baton_plan::balance::TargetBalancer;
+use baton_proto::{Op, ShardId, Time, VolumeId};
 use futures_util::future::join_all;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
@@ -19,8 +17,6 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVERS_AT_ONCE: usize = 16;
 /// Long enough for the last hand-over to show in the smoothed loads.
 const BALANCE_INTERVAL: Duration = Duration::from_secs(30);
-/// A target that was moved for balance stays for this long, whatever the loads do.
-const COOL_DOWN: Duration = Duration::from_secs(30 * 60);
 
 impl Controller {
     pub(super) async fn keep_draining(&self) {
@@ -56,44 +52,30 @@ impl Controller {
     }
 
     pub(super) async fn keep_balancing_targets(&self) {
-        let mut moved = BTreeMap::<VolumeId, Instant>::new();
+        let (mut balancer, began) = (TargetBalancer::default(), Instant::now());
         loop {
             sleep(BALANCE_INTERVAL.min(Duration::from_secs(self.upkeep.hold_down_s.max(1)))).await;
-            moved.retain(|_, at| at.elapsed() < COOL_DOWN);
-            if self.is_calm() {
+            let now = Time(0) + began.elapsed();
+            let hot = balancer.observe(now, &self.fleet.cluster(self.upkeep.policy()));
+            for shard in hot {
                 // What fails is looked at afresh in the next round.
-                drop(self.balance_targets(&mut moved).await);
+                drop(self.shed_a_target(&mut balancer, shard).await);
             }
         }
     }
 
-    /// Each hot shard sheds one target at most.
-    async fn balance_targets(&self, moved: &mut BTreeMap<VolumeId, Instant>) -> Result<()> {
-        let mut loads = self.loads();
-        for shard in hot(&loads) {
-            let Some(sighting) = self.fleet.sighting(shard) else { continue };
-            for &(id, requests) in &sighting.report.busiest {
-                let key = format!("{shard}/{id}");
-                if !moved.contains_key(&id)
-                    && let Some(placed) = self.catalog.get::<Placed>(&key).await?
-                    && let Some(heir) = shed(&mut loads, shard, &placed.shards, requests.into())
-                {
-                    tracing::info!(volume = placed.name, from = %shard, to = %heir, "balancing");
-                    moved.insert(id, Instant::now());
-                    self.hand_over(id, shard, heir).await;
-                    break;
-                }
+    async fn shed_a_target(&self, balancer: &mut TargetBalancer, shard: ShardId) -> Result<()> {
+        let Some(sighting) = self.fleet.sighting(shard) else { return Ok(()) };
+        for &(id, requests) in &sighting.report.busiest {
+            if let Some(placed) = self.catalog.get::<Placed>(&format!("{shard}/{id}")).await?
+                && let Some(heir) = balancer.heir(id, shard, &placed.shards, requests.into())
+            {
+                tracing::info!(volume = placed.name, from = %shard, to = %heir, "balancing");
+                self.hand_over(id, shard, heir).await;
+                break;
             }
         }
         Ok(())
-    }
-
-    /// The load of each shard that is up, on a node that is active.
-    pub(super) fn loads(&self) -> BTreeMap<ShardId, Load> {
-        let roster = self.fleet.roster();
-        let active =
-            self.fleet.sightings().into_iter().filter(|(shard, _)| roster.is_active(*shard));
-        active.map(|(shard, sighting)| (shard, sighting.load())).collect()
     }
 
     async fn hand_over(&self, volume: VolumeId, from: ShardId, to: ShardId) {

@@ -1,251 +1,132 @@
-//! Moving replicas: off nodes that are lost or being removed, out of shared racks, and off the
-//! fullest shards.
-//!
-//! The steward only says where a volume's replicas should be. Its target copies the data and
-//! changes the members.
+//! Moving replicas: carries facts to the planner, and its decisions to the catalog and the targets.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use baton_api::{Change, NodeMode};
-use baton_plan::balance::{is_worth_moving, overfull};
-use baton_proto::limits::REPLICAS;
-use baton_proto::{Condition, Placement, Record, ShardId};
+use baton_plan::cluster::Cause;
+use baton_plan::moves::{self as plan, Decision, Page, Planner};
+use baton_proto::{Placement, Record, Time, VolumeId};
 use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
 
+use crate::catalog::Transaction;
 use crate::catalog::rows::{DELETED, Happening, Move, Node, Placed, Volume, Work, event};
-use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::Result;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
-/// How many of a shard's volumes a round looks at.
-const LOOKED_AT: usize = 64;
-/// The most moves under way in the cluster.
-const MOVES_MAX: usize = 4096;
-
-/// Why a shard's replicas should move, the most urgent first: a lost node's volumes are a copy
-/// short, and the others are not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Cause {
-    Lost,
-    Removed,
-    /// They were placed when there were too few racks.
-    Crowded,
-    Overfull,
-}
-
-struct Plan {
-    placed: Placed,
-    shards: [ShardId; REPLICAS],
-    cause: Cause,
-}
+const PAGES_AT_ONCE: usize = 16;
 
 impl Controller {
-    pub(super) async fn keep_moving(&self) {
-        let mut cursors = HashMap::new();
+    pub(super) async fn keep_moving(self: &Arc<Self>) {
+        let planner = Arc::new(Mutex::new(Planner::new(self.upkeep.policy())));
+        // Each volume has a task of its own, so that one with no target delays no round.
+        let (mut tasks, mut looks) = (JoinSet::new(), HashMap::<VolumeId, AbortHandle>::new());
+        let began = Instant::now();
         loop {
-            let under_way = self.move_round(&mut cursors).await.unwrap_or(0);
-            self.metrics.moves.set(under_way as i64);
-            tokio::time::sleep(if under_way > 0 { BUSY_INTERVAL } else { IDLE_INTERVAL }).await;
+            let due = self.volumes_due(&planner, Time(0) + began.elapsed()).await;
+            while tasks.try_join_next().is_some() {}
+            looks.retain(|_, look| !look.is_finished());
+            // What fails is looked at afresh in a later round.
+            for (id, name) in due.unwrap_or_default() {
+                let (this, planner) = (self.clone(), planner.clone());
+                let look = async move { drop(this.look_at(&planner, id, &name).await) };
+                looks.entry(id).or_insert_with(|| tasks.spawn(look));
+            }
+            sleep(BUSY_INTERVAL).await;
+            if !planner.lock().is_busy() {
+                sleep(IDLE_INTERVAL - BUSY_INTERVAL).await;
+            }
         }
     }
 
-    /// Returns how many moves are under way. `cursors` holds how far each shard's volumes have
-    /// been looked through, so that those which can't move do not hold up the rest.
-    async fn move_round(&self, cursors: &mut HashMap<ShardId, String>) -> Result<usize> {
-        let moves = self.advance_moves().await?;
-        let plans = self.plan_moves(&moves, cursors).await?;
-        let starts: Vec<_> = plans.iter().map(|plan| self.start_move(plan)).collect();
-        let started =
-            join_all(starts).await.into_iter().filter(|started| *started == Ok(true)).count();
-        self.complete_removals().await?;
-        Ok(moves.len() + started)
-    }
-
-    /// Returns the moves that are still under way.
-    async fn advance_moves(&self) -> Result<Vec<Move>> {
+    /// The volumes that are moving, and then those that perhaps should, the most urgent first.
+    async fn volumes_due(
+        &self,
+        planner: &Mutex<Planner>,
+        now: Time,
+    ) -> Result<Vec<(VolumeId, String)>> {
         let moves = self.catalog.all::<Move>("").await?;
-        let advances: Vec<_> = moves.iter().map(|one| self.advance_move(one)).collect();
-        let done = join_all(advances).await;
-        let unfinished = moves.into_iter().zip(done).filter(|(_, done)| *done != Ok(true));
-        Ok(unfinished.map(|(one, _)| one).collect())
-    }
-
-    /// Picks the moves to start, beside the `moves` that are under way.
-    async fn plan_moves(
-        &self,
-        moves: &[Move],
-        cursors: &mut HashMap<ShardId, String>,
-    ) -> Result<Vec<Plan>> {
-        let mut arriving = HashMap::<ShardId, usize>::new();
-        moves.iter().flat_map(|one| &one.to).for_each(|&to| *arriving.entry(to).or_default() += 1);
-        let mut plans: Vec<Plan> = Vec::new();
-        for (cause, shard) in self.shards_to_relieve(moves.is_empty()) {
-            for placed in self.next_candidates(cause, shard, cursors).await? {
-                let is_moving = cause != Cause::Lost && moves.iter().any(|one| one.id == placed.id);
-                let is_planned = plans.iter().any(|plan| plan.placed.id == placed.id);
-                if !is_moving && !is_planned && moves.len() + plans.len() < MOVES_MAX {
-                    plans.extend(self.plan(placed, cause, &mut arriving));
-                }
+        self.metrics.moves.set(moves.len() as i64);
+        let cluster = self.fleet.cluster(self.upkeep.policy());
+        let pages =
+            planner.lock().observe(now, cluster, moves.iter().map(|it| (it.id, it.shards())));
+        let mut due: Vec<_> = moves.into_iter().map(|it| (it.id, it.name)).collect();
+        for some in pages.chunks(PAGES_AT_ONCE) {
+            let reads: Vec<_> = some.iter().map(|&page| self.read_page(page)).collect();
+            for (&page, rows) in some.iter().zip(join_all(reads).await) {
+                let Ok(rows) = rows else { continue };
+                let volumes: Vec<_> = rows.iter().map(|row| (row.id, row.shards)).collect();
+                let picks = planner.lock().pick(page, &volumes);
+                let picked = rows.into_iter().filter(|row| picks.contains(&row.id));
+                due.extend(picked.map(|row| (row.id, row.name)));
             }
         }
-        Ok(plans)
+        Ok(due)
     }
 
-    async fn next_candidates(
-        &self,
-        cause: Cause,
-        shard: ShardId,
-        cursors: &mut HashMap<ShardId, String>,
-    ) -> Result<Vec<Placed>> {
-        let (prefix, after) = (format!("{shard}/"), cursors.remove(&shard));
-        if cause == Cause::Crowded {
-            let mut all = self.catalog.all::<Placed>(&prefix).await?;
-            all.retain(|placed| self.fleet.placer().is_crowded(shard, &placed.shards));
-            if all.is_empty() {
-                self.crowded.lock().remove(&shard);
-            }
-            return Ok(all);
-        }
-        let limit = if cause == Cause::Overfull { 1 } else { LOOKED_AT };
-        let page = self.catalog.page::<Placed>(&prefix, after.as_deref(), limit).await?;
-        if page.len() == limit {
-            cursors.extend(page.last().map(|last| (shard, last.key())));
-        }
-        Ok(page)
+    async fn read_page(&self, Page { shard, after, limit, .. }: Page) -> Result<Vec<Placed>> {
+        let after = after.map(|id| format!("{shard}/{id}"));
+        Ok(self.catalog.page(&format!("{shard}/"), after.as_deref(), limit).await?)
     }
 
-    fn shards_to_relieve(&self, is_idle: bool) -> Vec<(Cause, ShardId)> {
-        let mut shards = Vec::new();
-        for node in self.fleet.roster().nodes_in_use() {
-            for shard in node.shard_ids() {
-                if self.is_lost(shard) {
-                    shards.push((Cause::Lost, shard));
-                } else if node.mode == NodeMode::Removing {
-                    shards.push((Cause::Removed, shard));
-                }
-            }
-        }
-        if is_idle && self.is_calm() {
-            shards.extend(self.crowded.lock().iter().map(|&shard| (Cause::Crowded, shard)));
-            shards
-                .extend(overfull(&self.loads()).into_iter().map(|shard| (Cause::Overfull, shard)));
-        }
-        shards.sort();
-        shards
-    }
-
-    /// New shards for this replica, and for any other of the volume's that is lost: its target
-    /// would wait for that one for ever. `None` if there is no place, or that place is busy.
-    fn plan(
-        &self,
-        placed: Placed,
-        cause: Cause,
-        arriving: &mut HashMap<ShardId, usize>,
-    ) -> Option<Plan> {
-        let leaves = |shard: ShardId| shard == placed.shard || self.is_lost(shard);
-        let (leaving, mut kept): (Vec<ShardId>, Vec<ShardId>) =
-            placed.shards.iter().partition(|&&s| leaves(s));
-        if kept.is_empty() {
-            return None;
-        }
-        let mut shards = placed.shards;
-        for shard in shards.iter_mut().filter(|shard| leaving.contains(shard)) {
-            *shard = self.fleet.placer().replacement(&kept, &leaving)?;
-            kept.push(*shard);
-        }
-        let new = &kept[REPLICAS - leaving.len()..];
-        if new.iter().any(|to| arriving.get(to) >= Some(&self.upkeep.rebuilds_per_shard)) {
-            return None;
-        }
-        for &to in new {
-            *arriving.entry(to).or_default() += 1;
-            self.fleet.placer().count_replica(to);
-        }
-        Some(Plan { placed, shards, cause })
-    }
-
-    /// Records the new placement, unless the volume's target gives a reason not to.
-    async fn start_move(&self, &Plan { ref placed, shards, cause }: &Plan) -> Result<bool> {
+    /// Asks the volume's target how it is, and does what the planner then decides.
+    async fn look_at(&self, planner: &Mutex<Planner>, id: VolumeId, name: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        let volume = transaction.get::<Volume>(&placed.name).await?;
-        let Some(mut volume) =
-            volume.filter(|v| v.id == placed.id && v.placement.shards == placed.shards)
-        else {
-            return Ok(false);
+        let volume = transaction.get::<Volume>(name).await?.filter(|volume| volume.id == id);
+        let moving = transaction.get::<Move>(&id.to_string()).await?;
+        let Some(mut volume) = volume else {
+            let Some(moving) = moving else { return Ok(()) };
+            transaction.delete(&moving);
+            transaction.commit().await?;
+            self.remove_replicas(id, DELETED, &moving.from).await;
+            return Ok(());
         };
-        let from: Vec<_> = placed.shards.into_iter().filter(|s| !shards.contains(s)).collect();
-        let to: Vec<_> = shards.into_iter().filter(|s| !placed.shards.contains(s)).collect();
-        let described = self.targets.describe(&volume).await?;
-        let description = &described.description;
-        let is_due = match cause {
-            // Perhaps only this controller has lost touch with the shard, so the target must agree.
-            Cause::Lost => description.replicas.iter().all(|(member, condition)| {
-                member.shard != placed.shard || *condition == Condition::Unreachable
-            }),
-            Cause::Removed => true,
-            Cause::Crowded => description.is_whole(),
-            Cause::Overfull => {
-                let load = |shard| self.fleet.sighting(shard).map(|s| s.load()).unwrap_or_default();
-                description.is_whole()
-                    && is_worth_moving(description.used_bytes, load(placed.shard), load(to[0]))
+        if volume.founders.is_some() {
+            return Ok(());
+        }
+        let description = self.targets.describe(&volume).await?.description;
+        let shards = moving.as_ref().map(Move::shards);
+        let decision = planner.lock().decide(id, &volume.placement, shards.as_ref(), &description);
+        match decision {
+            Decision::Wait => return Ok(()),
+            Decision::Finish { leftovers } => {
+                // A host that was down through enough moves would know none of the members.
+                volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
+                moving.iter().for_each(|moving| transaction.delete(moving));
+                transaction.commit().await?;
+                self.remove_replicas(id, volume.placement.version, &leftovers).await;
+                return Ok(());
             }
-        };
-        if !is_due || volume.founders.is_some() {
-            return Ok(false);
+            Decision::Resend => {}
+            Decision::Start { placement, next, cause, from, to } => {
+                let mut new = placement.shards.to_vec();
+                new.retain(|shard| !volume.placement.shards.contains(shard));
+                self.check_staying(&mut transaction, &new).await?;
+                let (roster, version) = (self.fleet.roster(), placement.version);
+                record_placement(&mut transaction, &mut volume, placement);
+                let reason = format!("{} {}", roster.node_name(from), explain(cause));
+                let moved = event(Change::Replica, Some(&roster.node_name(to)), version, reason);
+                transaction.put(&Happening::new(id, version, moved));
+                let next = Move { id, name: name.to_owned(), from: next.from, to: next.to };
+                transaction.put(&next);
+                transaction.commit().await?;
+                tracing::info!(volume = name, ?cause, from = ?next.from, to = ?next.to, "moving");
+            }
         }
-
-        let version = volume.placement.version + 1;
-        let roster = self.fleet.roster();
-        let racks = shards.map(|shard| roster.rack(shard));
-        record_placement(&mut transaction, &mut volume, Placement { version, shards, racks });
-        let why = match cause {
-            Cause::Lost => "was away for too long",
-            Cause::Removed => "is being removed",
-            Cause::Crowded => "shared its rack with another replica",
-            Cause::Overfull => "was fuller than others",
-        };
-        let reason = format!("{} {why}", roster.node_name(placed.shard));
-        let moved = event(Change::Replica, Some(&roster.node_name(to[0])), version, reason);
-        transaction.put(&Happening::new(volume.id, version, moved));
-        let mut next = Move { id: volume.id, name: volume.name.clone(), from, to };
-        if let Some(earlier) = transaction.get::<Move>(&next.key()).await? {
-            next.from.extend(earlier.from.into_iter().filter(|s| !shards.contains(s)));
-            next.to.extend(earlier.to.into_iter().filter(|s| shards.contains(s)));
-        }
-        transaction.put(&next);
-        transaction.commit().await?;
-        tracing::info!(volume = volume.name, ?cause, from = ?next.from, to = ?next.to, "moving");
-        self.targets.commit(&volume, Record::Place(volume.placement.clone())).await?;
-        Ok(true)
+        self.targets.commit(&volume, Record::Place(volume.placement.clone())).await.map(drop)
     }
 
-    /// Takes the move a step further, and says whether it is over.
-    async fn advance_move(&self, one: &Move) -> Result<bool> {
-        let mut transaction = self.catalog.transaction();
-        let volume =
-            transaction.get::<Volume>(&one.name).await?.filter(|volume| volume.id == one.id);
-        let mut leftovers = one.from.clone();
-        let as_of = volume.as_ref().map_or(DELETED, |volume| volume.placement.version);
-        if let Some(volume) = volume {
-            let described = self.targets.describe(&volume).await?;
-            if described.description.state.placement != volume.placement {
-                self.targets.commit(&volume, Record::Place(volume.placement.clone())).await?;
-                return Ok(false);
-            }
-            if !described.description.has_come_to(&volume.placement) {
-                return Ok(false);
-            }
-            leftovers.retain(|shard| !volume.placement.shards.contains(shard));
-            // A host that was down through enough moves would know none of the members.
-            volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
+    pub(super) async fn keep_completing_removals(&self) {
+        loop {
+            sleep(BUSY_INTERVAL).await;
+            drop(self.complete_removals().await);
         }
-        transaction.delete(one);
-        transaction.commit().await?;
-        self.remove_replicas(one.id, as_of, &leftovers).await;
-        Ok(true)
     }
 
     async fn complete_removals(&self) -> Result<()> {
@@ -270,9 +151,26 @@ impl Controller {
     }
 
     async fn is_vacated(&self, node: &Node) -> Result<bool> {
-        let is_left = |one: &Move| one.from.iter().any(|shard| shard.node == node.id());
         let placed = self.catalog.page::<Placed>(&format!("{}/", node.id()), None, 1).await?;
-        Ok(placed.is_empty() && !self.catalog.all::<Move>("").await?.iter().any(is_left))
+        let moves = self.catalog.all::<Move>("").await?;
+        Ok(plan::is_vacated(node.id(), !placed.is_empty(), moves.iter().map(Move::shards)))
+    }
+}
+
+impl Move {
+    fn shards(&self) -> plan::Move {
+        plan::Move { from: self.from.clone(), to: self.to.clone() }
+    }
+}
+
+fn explain(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Lost => "was away for too long",
+        Cause::Starved => "was full",
+        Cause::Full => "was running out of room",
+        Cause::Removed => "is being removed",
+        Cause::Crowded => "shared its rack with another replica",
+        Cause::Uneven => "was fuller than others",
     }
 }
 

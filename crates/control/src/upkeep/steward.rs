@@ -19,6 +19,7 @@ impl Controller {
         self.metrics.steward.set(1);
         tokio::join!(
             self.keep_moving(),
+            self.keep_completing_removals(),
             self.keep_draining(),
             self.keep_auditing(),
             self.keep_balancing_targets()
@@ -61,19 +62,5 @@ impl Controller {
         transaction.put(&Steward { controller: self.name.clone(), beat });
         transaction.commit().await?;
         Ok(true)
-    }
-
-    /// Whether the cluster has been free of faults for long enough to be balanced.
-    pub(super) fn is_calm(&self) -> bool {
-        let roster = self.fleet.roster();
-        let mut shards = roster.nodes_in_use().flat_map(|node| node.shard_ids());
-        self.fleet.settled_for().as_secs() >= self.upkeep.hold_down_s
-            && shards.all(|shard| self.fleet.is_up(shard) || self.is_lost(shard))
-            && self.tally(|report| &report.degraded).count == 0
-            && self.tally(|report| &report.leaderless).count == 0
-    }
-
-    pub(super) fn is_lost(&self, shard: baton_proto::ShardId) -> bool {
-        self.fleet.away_for(shard).is_some_and(|away| away.as_secs() >= self.upkeep.grace_s)
     }
 }

@@ -124,13 +124,13 @@ fn a_lost_nodes_replicas_spread_over_several_others_and_keep_to_three_racks() {
     let mut heirs = Vec::new();
     for shards in place(&mut placer, 3000).into_iter().filter(|shards| shards.contains(&lost)) {
         let kept: Vec<_> = shards.into_iter().filter(|&shard| shard != lost).collect();
-        let heir = placer.replacement(&kept, &[lost]).unwrap();
+        let heir = placer.replacement(&kept, |to| to != lost).unwrap();
         assert!(heir != lost && heir.node.0 % 3 == lost.node.0 % 3);
         placer.count_replica(heir);
         heirs.push(heir);
     }
     assert!(counts(heirs).len() >= 4);
-    assert_eq!(cluster(3, 3, 1).replacement(&[shard(0), shard(1)], &[shard(2)]), None);
+    assert_eq!(cluster(3, 3, 1).replacement(&[shard(0), shard(1)], |to| to != shard(2)), None);
 }
 
 #[test]

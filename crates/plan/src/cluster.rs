@@ -1,0 +1,308 @@
+//! The cluster at one moment, and where it has a place for a replica.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Condition, Description, NodeId, ShardId};
+
+use crate::balance::is_worth_moving;
+use crate::placement::{FULL, Load, Placer, Site};
+
+/// A full node gives a replica only to one that is then this much emptier than it was itself. So
+/// nodes that are all about to be full don't pass replicas around.
+const RELIEF_GAP: f64 = 0.05;
+
+/// The operator's settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// How long a shard may be away before its replicas are rebuilt elsewhere.
+    pub grace: Duration,
+    /// How long after a fault nothing is balanced.
+    pub hold_down: Duration,
+    /// The most replicas that are copied to one shard at a time.
+    pub copies_per_shard: usize,
+}
+
+/// What a controller knows of a node that has not been removed.
+#[derive(Clone, Debug)]
+pub struct NodeState {
+    pub id: NodeId,
+    pub rack: String,
+    pub mode: Mode,
+    /// By their index.
+    pub shards: Vec<ShardState>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Some of its shards have never been heard from.
+    Joining,
+    Active,
+    Draining,
+    Removing,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShardState {
+    /// As it last reported. `up` is ignored, since it follows from `away` and the node's mode.
+    pub load: Load,
+    /// How long it has been missed. `None` if it is up.
+    pub away: Option<Duration>,
+    /// Extents that its replicas have yet to fetch.
+    pub missing_extents: u64,
+}
+
+/// Why a replica should move, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// Its shard has been away for longer than the grace time.
+    Lost,
+    /// It has fallen behind on a shard that refuses writes, and can't catch up there.
+    Starved,
+    /// Its shard is full, or nearly.
+    Full,
+    /// Its node is being removed.
+    Removed,
+    /// It shares a rack with another, having been placed when there were too few.
+    Crowded,
+    /// Its shard is much fuller than some other.
+    Uneven,
+}
+
+/// A replica that can neither become current where it is, nor go anywhere else.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stranded {
+    pub shard: ShardId,
+    /// Its shard is up, but refuses writes. Otherwise it is away.
+    pub is_full: bool,
+    /// The racks in which a new node would be of no use.
+    pub taken_racks: Vec<String>,
+}
+
+/// A node's space, and what the moves under way will add to it and take from it.
+#[derive(Clone, Copy, Default)]
+struct Space {
+    total: Load,
+    incoming: u64,
+    outgoing: u64,
+}
+
+pub struct Cluster {
+    policy: Policy,
+    settled_for: Duration,
+    nodes: BTreeMap<NodeId, (NodeState, Space)>,
+    /// In a cell, since choosing a place draws numbers while it consults the rest.
+    placer: RefCell<Placer>,
+    racks: usize,
+}
+
+impl Cluster {
+    /// Give the nodes in the order in which they joined. `settled_for` is the time since the last
+    /// sign of a fault, or since the controller started.
+    pub fn new(policy: Policy, nodes: Vec<NodeState>, settled_for: Duration, seed: u64) -> Self {
+        let staying = nodes.iter().filter(|it| matches!(it.mode, Mode::Active | Mode::Draining));
+        let site = |node: &NodeState| Site {
+            node: node.id,
+            rack: node.rack.clone(),
+            shards: node.shards.len() as u16,
+        };
+        let mut placer = Placer::new(&staying.map(site).collect::<Vec<_>>(), seed);
+        let mut by_id = BTreeMap::new();
+        for mut node in nodes {
+            let mut total = Load::default();
+            for (index, ShardState { load, away, .. }) in (0..).zip(&mut node.shards) {
+                load.up = away.is_none() && node.mode == Mode::Active;
+                placer.set_load(ShardId { node: node.id, index }, *load);
+                if load.cramped {
+                    load.used_bytes = load.used_bytes.max(load.capacity_bytes);
+                }
+                total.used_bytes = total.used_bytes.saturating_add(load.used_bytes);
+                total.capacity_bytes = total.capacity_bytes.saturating_add(load.capacity_bytes);
+            }
+            by_id.insert(node.id, (node, Space { total, ..Space::default() }));
+        }
+        Self { policy, settled_for, nodes: by_id, racks: placer.racks(), placer: placer.into() }
+    }
+
+    /// Why a volume has fewer than three current copies and will get no more, if that is so.
+    pub fn stranded(&self, description: &Description) -> Option<Stranded> {
+        let current = description.replicas.iter().filter(|(_, it)| *it == Condition::Current);
+        if current.count() >= REPLICAS {
+            return None;
+        }
+        let shards = description.state.placement.shards;
+        shards.into_iter().find_map(|shard| {
+            let cause = self.trouble(shard, description)?;
+            let is_up = self.is_up(shard);
+            if (cause == Cause::Removed && is_up)
+                || self.place(cause, shard, &shards, description.used_bytes, &[]).is_some()
+            {
+                return None;
+            }
+            let others = shards.iter().filter(|&&other| other != shard && self.racks >= REPLICAS);
+            let mut taken_racks: Vec<_> =
+                others.filter_map(|&other| self.rack(other)).map(str::to_owned).collect();
+            taken_racks.sort();
+            taken_racks.dedup();
+            Some(Stranded { shard, is_full: is_up, taken_racks })
+        })
+    }
+
+    /// Whether any volume can be [`stranded`](Self::stranded).
+    pub fn may_strand(&self) -> bool {
+        self.shards().any(|(shard, state)| match state.away {
+            Some(_) => self.is_lost(shard) || self.is_removing(shard),
+            None => state.load.cramped,
+        })
+    }
+
+    /// What keeps the volume's replica from staying on `shard` at all.
+    pub(crate) fn trouble(&self, shard: ShardId, description: &Description) -> Option<Cause> {
+        let condition = condition(description, shard);
+        let is_cramped = self.is_up(shard) && self.load(shard).cramped;
+        // Perhaps only this controller has lost touch with the shard, so the target must agree.
+        if self.is_lost(shard) && condition.is_none_or(|it| it == Condition::Unreachable) {
+            Some(Cause::Lost)
+        } else if self.is_removing(shard) {
+            Some(Cause::Removed)
+        } else {
+            (is_cramped && condition != Some(Condition::Current)).then_some(Cause::Starved)
+        }
+    }
+
+    /// The shard that should take a replica of `bytes` off `from`, one of the volume's `shards`.
+    pub(crate) fn place(
+        &self,
+        cause: Cause,
+        from: ShardId,
+        shards: &[ShardId; REPLICAS],
+        bytes: u64,
+        avoided: &[ShardId],
+    ) -> Option<ShardId> {
+        let kept: Vec<_> = shards.iter().copied().filter(|&shard| shard != from).collect();
+        let suits = |to: ShardId| {
+            let (giver, mut taker) = self.weigh(from, to);
+            taker.used_bytes = taker.used_bytes.saturating_add(bytes);
+            let limit = match cause {
+                Cause::Lost | Cause::Removed => 1.0,
+                Cause::Full => FULL.min(giver.fullness() - RELIEF_GAP),
+                Cause::Starved | Cause::Crowded | Cause::Uneven => FULL,
+            };
+            to != from
+                && taker.fullness() < limit
+                && !avoided.contains(&to)
+                && self.is_apart(to, &kept)
+        };
+        let to = self.placer.borrow_mut().replacement(&kept, suits)?;
+        let (giver, taker) = self.weigh(from, to);
+        (cause != Cause::Uneven || is_worth_moving(bytes, giver, taker)).then_some(to)
+    }
+
+    /// The space on each side of a move, once the moves under way are over. It is that of the two
+    /// nodes, since a node's shards may share it. Only within a node are shards compared.
+    fn weigh(&self, from: ShardId, to: ShardId) -> (Load, Load) {
+        let (giver, taker) = (self.space(from), self.space(to));
+        let (mut left, mut filled) = match from.node == to.node {
+            true => (self.load(from), self.load(to)),
+            false => (giver.total, taker.total),
+        };
+        left.used_bytes = left.used_bytes.saturating_sub(giver.outgoing);
+        filled.used_bytes = filled.used_bytes.saturating_add(taker.incoming);
+        (left, filled)
+    }
+
+    /// Counts a move's bytes ahead of the reports. Reports that already show some of them make a
+    /// giver seem emptier and a taker fuller, which only delays further moves.
+    pub(crate) fn expect(&mut self, from: &[ShardId], to: &[ShardId], bytes: u64) {
+        for shard in from.iter().chain(to) {
+            let Some((_, space)) = self.nodes.get_mut(&shard.node) else { continue };
+            let sum = if from.contains(shard) { &mut space.outgoing } else { &mut space.incoming };
+            *sum = sum.saturating_add(bytes);
+        }
+    }
+
+    pub(crate) fn count_replica(&mut self, shard: ShardId) {
+        self.placer.get_mut().count_replica(shard);
+    }
+
+    /// Whether `shard` is on another node than the `others`, and in another rack if there are three.
+    pub(crate) fn is_apart(&self, shard: ShardId, others: &[ShardId]) -> bool {
+        let shares_rack = |other| self.racks >= REPLICAS && self.rack(other) == self.rack(shard);
+        others.iter().all(|&other| other.node != shard.node && !shares_rack(other))
+    }
+
+    pub(crate) fn is_crowded(&self, shard: ShardId, shards: &[ShardId]) -> bool {
+        shards.iter().any(|&other| other != shard && !self.is_apart(shard, &[other]))
+    }
+
+    /// Whether the shard has no room, and will have none when the moves under way are over.
+    pub(crate) fn is_full(&self, shard: ShardId) -> bool {
+        let (load, Space { total, outgoing, .. }) = (self.load(shard), self.space(shard));
+        let relief = Load { used_bytes: outgoing, ..total }.fullness();
+        self.is_up(shard) && load.fullness() - relief >= FULL
+    }
+
+    pub(crate) fn is_lost(&self, shard: ShardId) -> bool {
+        self.shard(shard).and_then(|it| it.away).is_some_and(|away| away >= self.policy.grace)
+    }
+
+    pub(crate) fn is_removing(&self, shard: ShardId) -> bool {
+        self.nodes.get(&shard.node).is_some_and(|(node, _)| node.mode == Mode::Removing)
+    }
+
+    pub(crate) fn is_up(&self, shard: ShardId) -> bool {
+        self.shard(shard).is_some_and(|it| it.away.is_none())
+    }
+
+    /// Whether the cluster has been free of new faults for long enough to be balanced. Old ones
+    /// don't count, since they may never be mended.
+    pub(crate) fn is_calm(&self) -> bool {
+        self.settled_for >= self.policy.hold_down
+    }
+
+    pub(crate) fn policy(&self) -> Policy {
+        self.policy
+    }
+
+    /// Whether some volume may be crowded now that was not in the `earlier` cluster.
+    pub(crate) fn has_other_racks_than(&self, earlier: &Self) -> bool {
+        let has_moved = |(id, (node, _)): (&NodeId, &(NodeState, Space))| {
+            earlier.nodes.get(id).is_some_and(|(old, _)| old.rack != node.rack)
+        };
+        self.racks >= REPLICAS && (earlier.racks < REPLICAS || self.nodes.iter().any(has_moved))
+    }
+
+    pub(crate) fn load(&self, shard: ShardId) -> Load {
+        self.shard(shard).map(|it| it.load).unwrap_or_default()
+    }
+
+    /// The load of each shard that is up, on a node that is active.
+    pub(crate) fn loads(&self) -> BTreeMap<ShardId, Load> {
+        self.shards().filter(|(_, it)| it.load.up).map(|(shard, it)| (shard, it.load)).collect()
+    }
+
+    pub(crate) fn shards(&self) -> impl Iterator<Item = (ShardId, &ShardState)> {
+        self.nodes.iter().flat_map(|(&node, (state, _))| {
+            (0..).map(move |index| ShardId { node, index }).zip(&state.shards)
+        })
+    }
+
+    fn shard(&self, shard: ShardId) -> Option<&ShardState> {
+        self.nodes.get(&shard.node)?.0.shards.get(usize::from(shard.index))
+    }
+
+    fn space(&self, shard: ShardId) -> Space {
+        self.nodes.get(&shard.node).map(|(_, space)| *space).unwrap_or_default()
+    }
+
+    pub(crate) fn rack(&self, shard: ShardId) -> Option<&str> {
+        self.nodes.get(&shard.node).map(|(node, _)| node.rack.as_str())
+    }
+}
+
+/// How the target sees the volume's member on `shard`, if it has one.
+pub(crate) fn condition(description: &Description, shard: ShardId) -> Option<Condition> {
+    description.replicas.iter().find(|(member, _)| member.shard == shard).map(|&(_, it)| it)
+}

@@ -1,0 +1,462 @@
+//! When replicas move. The planner only says where a volume's replicas should be: its target copies
+//! the data and changes the members.
+//!
+//! A controller goes round like this, and a round never waits for the volumes of the last:
+//!
+//! ```text
+//!  observe(cluster, moves) ──▶ pages to read ──▶ pick(page, volumes) ──▶ volumes to look at
+//!                                                                        (and each that moves)
+//!  decide(volume, its target's description) ──▶ start a move, resend it, finish it, or wait
+//! ```
+//!
+//! Each volume is judged by its own replicas, and a move counts against any limit only while it
+//! gets on. So one that can't be healed holds up no other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Condition, Description, NodeId, Placement, RackId, ShardId, Time, VolumeId};
+
+use crate::balance::overfull;
+use crate::cluster::{Cause, Cluster, Policy, condition};
+
+/// The most shards whose volumes a round reads, for each cause.
+const PAGES_MAX: usize = 128;
+/// How many volumes a page has.
+const PAGE_LENGTH: usize = 64;
+/// The most replicas that are being copied in the cluster.
+const COPIES_MAX: usize = 4096;
+/// A move counts for this long after it was last seen to copy, or ended. By then the shards'
+/// reports show what it did.
+const REPORT_LAG: Duration = Duration::from_secs(5);
+/// Copies have stalled once their shard has fetched nothing for this long.
+const STALL: Duration = Duration::from_secs(30);
+/// A volume keeps off a shard for this long after it found no room there.
+const AVOIDANCE: Duration = Duration::from_secs(30 * 60);
+
+/// A volume whose members are not yet where its placement says. The catalog keeps it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Move {
+    pub from: Vec<ShardId>,
+    pub to: Vec<ShardId>,
+}
+
+/// Asks for the first `limit` volumes that are placed on `shard`, by their ids, from `after` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub shard: ShardId,
+    pub after: Option<VolumeId>,
+    pub limit: usize,
+    cause: Cause,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Wait,
+    /// Record the placement and the move in the catalog, and then commit `Record::Place`. The move
+    /// replaces any earlier one. `cause`, `from` and `to` are those of its most urgent part.
+    Start {
+        placement: Placement,
+        next: Move,
+        cause: Cause,
+        from: ShardId,
+        to: ShardId,
+    },
+    /// The target has yet to hear of the catalog's placement.
+    Resend,
+    /// Delete the move from the catalog, and then erase these replicas, as of that placement.
+    Finish {
+        leftovers: Vec<ShardId>,
+    },
+}
+
+/// What has been seen of a move.
+struct Progress {
+    shards: Move,
+    bytes: u64,
+    /// Since when it has had something to copy, and a shard to copy to.
+    copying_since: Option<Time>,
+    /// When it was last seen to copy, or ended.
+    active_at: Time,
+    is_stalled: bool,
+}
+
+/// How far a shard's volumes have been looked through, so that those which can't move do not hide
+/// the rest.
+#[derive(Clone, Copy, Default)]
+struct Scan {
+    after: Option<VolumeId>,
+    round: u64,
+    /// This pass has met a crowded volume.
+    has_found: bool,
+}
+
+/// Nothing here need outlive the process: a new planner learns it again.
+pub struct Planner {
+    now: Time,
+    round: u64,
+    cluster: Cluster,
+    moves: BTreeMap<VolumeId, Progress>,
+    /// The volumes that have a move in the catalog.
+    listed: BTreeSet<VolumeId>,
+    /// The copies under way to each shard, and in all.
+    arriving: BTreeMap<ShardId, usize>,
+    copies: usize,
+    /// The shards that are giving up a replica.
+    giving: BTreeSet<ShardId>,
+    scans: BTreeMap<(Cause, ShardId), Scan>,
+    /// Shards that may have crowded volumes.
+    suspects: BTreeSet<ShardId>,
+    /// Each shard's missing extents, and since when that number has stood.
+    fetching: BTreeMap<ShardId, (u64, Time)>,
+    /// Where volumes have found no room, and when.
+    starved: BTreeMap<VolumeId, Vec<(ShardId, Time)>>,
+}
+
+impl Planner {
+    pub fn new(policy: Policy) -> Self {
+        Self {
+            now: Time(0),
+            round: 0,
+            cluster: Cluster::new(policy, Vec::new(), Duration::ZERO, 0),
+            moves: BTreeMap::new(),
+            listed: BTreeSet::new(),
+            arriving: BTreeMap::new(),
+            copies: 0,
+            giving: BTreeSet::new(),
+            scans: BTreeMap::new(),
+            suspects: BTreeSet::new(),
+            fetching: BTreeMap::new(),
+            starved: BTreeMap::new(),
+        }
+    }
+
+    /// Begins a round, given the catalog's moves. Returns the pages to read, the most urgent first.
+    pub fn observe(
+        &mut self,
+        now: Time,
+        cluster: Cluster,
+        moves: impl IntoIterator<Item = (VolumeId, Move)>,
+    ) -> Vec<Page> {
+        if cluster.has_other_racks_than(&self.cluster) {
+            self.suspects = cluster.shards().map(|(shard, _)| shard).collect();
+        }
+        let fetching = cluster.shards().map(|(shard, state)| {
+            let last = self.fetching.get(&shard).filter(|(it, _)| *it == state.missing_extents);
+            (shard, last.copied().unwrap_or((state.missing_extents, now)))
+        });
+        self.fetching = fetching.collect();
+        (self.now, self.round, self.cluster) = (now, self.round + 1, cluster);
+        self.starved.retain(|_, shards| {
+            shards.retain(|(_, at)| now - *at < AVOIDANCE);
+            !shards.is_empty()
+        });
+        self.recount(moves);
+        self.next_pages()
+    }
+
+    /// Given a page, with where each volume is placed, returns those that are worth a look.
+    pub fn pick(
+        &mut self,
+        page: Page,
+        volumes: &[(VolumeId, [ShardId; REPLICAS])],
+    ) -> Vec<VolumeId> {
+        let Page { shard, cause, limit, .. } = page;
+        let (mut picks, mut is_cut_short, mut has_found) = (Vec::new(), false, false);
+        // Each page has its own count, or one shard's hopeless volumes could hide another's.
+        let mut picked = BTreeMap::<ShardId, usize>::new();
+        for &(volume, shards) in volumes {
+            if cause == Cause::Crowded && !self.cluster.is_crowded(shard, &shards) {
+                continue;
+            }
+            has_found = true;
+            if self.listed.contains(&volume) {
+                continue;
+            }
+            // Only its target knows its size, so this is where it would go if it were tiny.
+            let Some(to) = self.cluster.place(cause, shard, &shards, 1, &[]) else { continue };
+            let free = self.free_slots(cause, shard, to);
+            let picked = picked.entry(to).or_default();
+            if *picked < free {
+                *picked += 1;
+                picks.push(volume);
+            } else if !picks.is_empty() {
+                is_cut_short = true;
+                break;
+            }
+        }
+        let scan = self.scans.entry((cause, shard)).or_default();
+        scan.has_found |= has_found;
+        scan.after = match is_cut_short {
+            true => picks.last().copied(),
+            false => volumes.last().filter(|_| volumes.len() >= limit).map(|&(last, _)| last),
+        };
+        if scan.after.is_none() && !std::mem::take(&mut scan.has_found) && cause == Cause::Crowded {
+            self.suspects.remove(&shard);
+        }
+        picks
+    }
+
+    /// What to do about a volume, given its placement and any move as the catalog has them now.
+    pub fn decide(
+        &mut self,
+        volume: VolumeId,
+        placement: &Placement,
+        moving: Option<&Move>,
+        description: &Description,
+    ) -> Decision {
+        if description.state.placement.version > placement.version {
+            // The catalog is from a backup. The audit brings it up to date.
+            return Decision::Wait;
+        }
+        if let Some(start) = self.replan(volume, placement, moving, description) {
+            return start;
+        }
+        let Some(moving) = moving else { return Decision::Wait };
+        let is_over = description.has_come_to(placement);
+        self.follow(volume, moving, description, is_over);
+        if is_over {
+            let leftovers = moving.from.iter().filter(|shard| !placement.shards.contains(shard));
+            Decision::Finish { leftovers: leftovers.copied().collect() }
+        } else if description.state.placement != *placement {
+            Decision::Resend
+        } else {
+            Decision::Wait
+        }
+    }
+
+    /// Whether some move is getting on, so that the next round should come soon.
+    pub fn is_busy(&self) -> bool {
+        self.moves.values().any(|progress| progress.is_active(self.now))
+    }
+
+    /// Finds a new shard for each replica that should move and can.
+    fn replan(
+        &mut self,
+        volume: VolumeId,
+        placement: &Placement,
+        moving: Option<&Move>,
+        description: &Description,
+    ) -> Option<Decision> {
+        let cause = |shard| Some((self.cause(shard, placement, moving, description)?, shard));
+        let mut due: Vec<_> = placement.shards.into_iter().filter_map(cause).collect();
+        due.sort_by(|a, b| self.by_urgency(a, b));
+        let starved = self.starved.get(&volume).into_iter().flatten();
+        let avoided: Vec<_> = starved.map(|&(shard, _)| shard).chain(placement.shards).collect();
+        let (mut shards, mut first) = (placement.shards, None);
+        for (cause, from) in due {
+            if cause >= Cause::Crowded && first.is_some() {
+                break;
+            }
+            let to = self.way_back(from, &shards, moving, description).or_else(|| {
+                let to = self.cluster.place(cause, from, &shards, description.used_bytes, &avoided);
+                to.filter(|&to| self.free_slots(cause, from, to) > 0)
+            });
+            let Some(to) = to else { continue };
+            shards = shards.map(|shard| if shard == from { to } else { shard });
+            first.get_or_insert((cause, from, to));
+            if cause == Cause::Starved {
+                self.starved.entry(volume).or_default().push((from, self.now));
+            }
+        }
+        let (cause, from, to) = first?;
+
+        let mut next = moving.cloned().unwrap_or_default();
+        let left: Vec<_> = placement.shards.into_iter().filter(|it| !shards.contains(it)).collect();
+        let new: Vec<_> = shards.into_iter().filter(|it| !placement.shards.contains(it)).collect();
+        next.from.retain(|shard| !shards.contains(shard));
+        next.to.retain(|shard| shards.contains(shard));
+        next.from.extend(&left);
+        next.to.extend(&new);
+        new.iter().for_each(|&shard| self.cluster.count_replica(shard));
+        self.count(&Move { from: left, to: new }, description.used_bytes, true);
+        let progress = Progress::new(next.clone(), description.used_bytes, self.now);
+        self.moves.insert(volume, progress);
+        let racks =
+            shards.map(|shard| self.cluster.rack(shard).map(RackId::named).unwrap_or_default());
+        let placement = Placement { version: placement.version + 1, shards, racks };
+        Some(Decision::Start { placement, next, cause, from, to })
+    }
+
+    /// Why the volume's replica should leave `shard`.
+    fn cause(
+        &self,
+        shard: ShardId,
+        placement: &Placement,
+        moving: Option<&Move>,
+        description: &Description,
+    ) -> Option<Cause> {
+        let (cluster, trouble) = (&self.cluster, self.cluster.trouble(shard, description));
+        if moving.is_some() {
+            // It would wait for ever for a replica that can't become current.
+            return trouble;
+        }
+        match trouble {
+            // Enough is leaving already, and then this one has room to catch up.
+            Some(Cause::Starved) if !cluster.is_full(shard) => None,
+            Some(cause) => Some(cause),
+            // The old replica stays until all the others are current, so nothing would be gained.
+            None if !description.is_whole() => None,
+            None if cluster.is_full(shard) && description.used_bytes > 0 => Some(Cause::Full),
+            None if !cluster.is_calm() || !cluster.load(shard).up => None,
+            None if cluster.is_crowded(shard, &placement.shards) => Some(Cause::Crowded),
+            None => Some(Cause::Uneven),
+        }
+    }
+
+    /// The shard that a move was leaving, if its destination `shard` has failed and the old replica
+    /// is still good. Going back to it copies nothing, and needs no room.
+    fn way_back(
+        &self,
+        shard: ShardId,
+        shards: &[ShardId; REPLICAS],
+        moving: Option<&Move>,
+        description: &Description,
+    ) -> Option<ShardId> {
+        let kept: Vec<_> = shards.iter().copied().filter(|&other| other != shard).collect();
+        moving.filter(|it| it.to.contains(&shard))?.from.iter().copied().find(|&old| {
+            condition(description, old) == Some(Condition::Current)
+                && self.cluster.load(old).up
+                && self.cluster.is_apart(old, &kept)
+        })
+    }
+
+    /// How many more copies may begin. What can wait leaves slots free for what can't.
+    fn free_slots(&self, cause: Cause, from: ShardId, to: ShardId) -> usize {
+        let all = self.cluster.policy().copies_per_shard;
+        let (slots, in_cluster) = match cause {
+            Cause::Lost | Cause::Starved | Cause::Full => (all, COPIES_MAX),
+            Cause::Removed if !self.cluster.is_up(from) => (all, COPIES_MAX),
+            Cause::Removed | Cause::Crowded => (all.div_ceil(2), COPIES_MAX / 2),
+            Cause::Uneven => {
+                // A shard that is being rebuilt is not as empty as it seems.
+                let is_rebuilding = !self.has_stood_still(to) && self.fetching[&to].0 > 0;
+                (usize::from(!is_rebuilding && !self.giving.contains(&from)), COPIES_MAX / 2)
+            }
+        };
+        let arriving = self.arriving.get(&to).copied().unwrap_or(0);
+        slots.saturating_sub(arriving).min(in_cluster.saturating_sub(self.copies))
+    }
+
+    fn has_stood_still(&self, shard: ShardId) -> bool {
+        self.fetching.get(&shard).is_none_or(|&(_, since)| self.now - since >= STALL)
+    }
+
+    /// Notes how a move is getting on.
+    fn follow(
+        &mut self,
+        volume: VolumeId,
+        moving: &Move,
+        description: &Description,
+        is_over: bool,
+    ) {
+        let is_copying = moving.to.iter().any(|&to| {
+            let is_due = !matches!(
+                condition(description, to),
+                Some(Condition::Current | Condition::Unreachable)
+            );
+            is_due && self.cluster.is_up(to) && !self.cluster.load(to).cramped
+        });
+        let (now, stands_still) = (self.now, moving.to.iter().all(|&to| self.has_stood_still(to)));
+        let new = || Progress::new(moving.clone(), 0, now);
+        let progress = self.moves.entry(volume).or_insert_with(new);
+        progress.bytes = description.used_bytes;
+        progress.copying_since = is_copying.then(|| progress.copying_since.unwrap_or(now));
+        let is_long = progress.copying_since.is_some_and(|since| now - since >= STALL);
+        progress.is_stalled = is_copying && (progress.is_stalled || (is_long && stands_still));
+        if is_copying || is_over {
+            progress.active_at = now;
+        }
+    }
+
+    /// Takes in the catalog's moves, and counts those that are getting on.
+    fn recount(&mut self, listed: impl IntoIterator<Item = (VolumeId, Move)>) {
+        let (now, mut moves) = (self.now, std::mem::take(&mut self.moves));
+        self.listed.clear();
+        for (volume, shards) in listed {
+            self.listed.insert(volume);
+            let new = || Progress::new(Move::default(), 0, now);
+            moves.entry(volume).or_insert_with(new).shards = shards;
+        }
+        // One that is not listed has just ended, or is about to be recorded.
+        moves.retain(|volume, progress| self.listed.contains(volume) || progress.is_active(now));
+        self.copies = 0;
+        self.arriving.clear();
+        self.giving.clear();
+        for progress in moves.values().filter(|progress| progress.is_active(now)) {
+            self.count(&progress.shards, progress.bytes, progress.copying_since.is_some());
+        }
+        self.moves = moves;
+    }
+
+    fn count(&mut self, Move { from, to }: &Move, bytes: u64, is_copying: bool) {
+        self.cluster.expect(from, to, bytes);
+        if is_copying {
+            self.copies += to.len();
+            self.giving.extend(from);
+            to.iter().for_each(|&to| *self.arriving.entry(to).or_default() += 1);
+        }
+    }
+
+    /// For each cause, the shards that have waited longest.
+    fn next_pages(&mut self) -> Vec<Page> {
+        let cluster = &self.cluster;
+        let urgency = |shard| match () {
+            () if cluster.is_lost(shard) => Some((Cause::Lost, shard)),
+            () if cluster.is_removing(shard) => Some((Cause::Removed, shard)),
+            () if !cluster.is_full(shard) => None,
+            () if cluster.load(shard).cramped => Some((Cause::Starved, shard)),
+            () => Some((Cause::Full, shard)),
+        };
+        let mut due: Vec<_> = cluster.shards().filter_map(|(shard, _)| urgency(shard)).collect();
+        if cluster.is_calm() {
+            let suspects = self.suspects.iter().filter(|&&shard| cluster.load(shard).up);
+            due.extend(suspects.map(|&shard| (Cause::Crowded, shard)));
+            due.extend(overfull(&cluster.loads()).into_iter().map(|shard| (Cause::Uneven, shard)));
+        }
+        // A shard that is relieved in steps goes on from where it was.
+        self.scans.retain(|(_, shard), _| self.fetching.contains_key(shard));
+        let scan = |key: &(Cause, ShardId)| self.scans.get(key).copied().unwrap_or_default();
+        due.sort_by_cached_key(|key| (key.0, scan(key).round));
+        let by_cause = due.chunk_by(|a, b| a.0 == b.0);
+        let mut due: Vec<_> =
+            by_cause.flat_map(|some| some.iter().take(PAGES_MAX)).copied().collect();
+        due.sort_by(|a, b| self.by_urgency(a, b));
+        let page = |(cause, shard)| {
+            let scan = self.scans.entry((cause, shard)).or_default();
+            scan.round = self.round;
+            // Balancing takes one at a time, and some shards are uneven for good.
+            let limit = if cause == Cause::Uneven { PAGE_LENGTH / 8 } else { PAGE_LENGTH };
+            Page { shard, after: scan.after, limit, cause }
+        };
+        due.into_iter().map(page).collect()
+    }
+
+    /// By cause, and then the fullest first.
+    fn by_urgency(&self, a: &(Cause, ShardId), b: &(Cause, ShardId)) -> std::cmp::Ordering {
+        let fullness = |shard| self.cluster.load(shard).fullness();
+        a.0.cmp(&b.0).then_with(|| fullness(b.1).total_cmp(&fullness(a.1)))
+    }
+}
+
+impl Progress {
+    fn new(shards: Move, bytes: u64, now: Time) -> Self {
+        Self { shards, bytes, copying_since: Some(now), active_at: now, is_stalled: false }
+    }
+
+    fn is_active(&self, now: Time) -> bool {
+        !self.is_stalled && now - self.active_at < REPORT_LAG
+    }
+}
+
+/// Whether a node's removal is complete: nothing is placed on it, and no volume may still need a
+/// replica that it holds.
+pub fn is_vacated(node: NodeId, has_placed: bool, moves: impl IntoIterator<Item = Move>) -> bool {
+    !has_placed && moves.into_iter().flat_map(|it| it.from).all(|shard| shard.node != node)
+}
+
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,255 @@
+//! A cluster in outline, for the planner's tests: nodes with one pool of space each, and targets
+//! that copy and swap members as real ones do. It checks each decision as it carries it out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_proto::{Condition, Description, DiskId, Member, MemberRole, NodeId, Placement, RackId};
+use baton_proto::{ReplicaId, ShardId, State, Time, VolumeId};
+
+use super::{Decision, Move, Planner, is_vacated};
+use crate::cluster::{Cause, Cluster, Mode, NodeState, Policy, ShardState, Stranded};
+use crate::placement::Load;
+
+pub const POLICY: Policy = Policy {
+    grace: Duration::from_secs(20),
+    hold_down: Duration::from_secs(60),
+    copies_per_shard: 2,
+};
+/// What a replica fetches in a second.
+const COPY_RATE: u64 = 20;
+
+pub struct Node {
+    pub rack: u64,
+    pub shards: u16,
+    pub capacity: u64,
+    pub mode: Mode,
+    pub down_since: Option<Time>,
+    /// Space that belongs to no volume.
+    pub ballast: u64,
+}
+
+pub struct Volume {
+    pub bytes: u64,
+    pub placement: Placement,
+    /// The placement as its target knows it.
+    heard: Placement,
+    /// The bytes that each member has.
+    pub members: BTreeMap<ShardId, u64>,
+    pub moving: Option<Move>,
+    /// Its target never answers.
+    pub is_silent: bool,
+    /// Its target answers, but no copy gets anywhere.
+    pub is_uncopyable: bool,
+}
+
+pub struct Model {
+    pub now: Time,
+    pub nodes: BTreeMap<u64, Node>,
+    pub volumes: Vec<Volume>,
+    pub started: Vec<(usize, Cause, ShardId, ShardId)>,
+    pub unsettled: Time,
+    pub planner: Planner,
+}
+
+pub fn shard(node: u64) -> ShardId {
+    ShardId { node: NodeId(node), index: 0 }
+}
+
+impl Model {
+    /// Node `n` is in rack `n % racks`, has one shard, and holds 1,000 bytes.
+    pub fn new(nodes: u64, racks: u64) -> Self {
+        let mut model = Self {
+            now: Time(0),
+            nodes: BTreeMap::new(),
+            volumes: Vec::new(),
+            started: Vec::new(),
+            unsettled: Time(0),
+            planner: Planner::new(POLICY),
+        };
+        (0..nodes).for_each(|node| model.add_node(node, node % racks));
+        model
+    }
+
+    pub fn add_node(&mut self, id: u64, rack: u64) {
+        let mode = Mode::Active;
+        let node = Node { rack, shards: 1, capacity: 1000, mode, down_since: None, ballast: 0 };
+        self.nodes.insert(id, node);
+        self.unsettled = self.now;
+    }
+
+    pub fn node(&mut self, id: u64) -> &mut Node {
+        self.nodes.get_mut(&id).unwrap()
+    }
+
+    pub fn set_up(&mut self, id: u64, is_up: bool) {
+        self.node(id).down_since = (!is_up).then_some(self.now);
+        self.unsettled = self.now;
+    }
+
+    pub fn add(&mut self, shards: [ShardId; 3], bytes: u64) -> usize {
+        let racks = shards.map(|shard| self.rack(shard));
+        let placement = Placement { version: 0, shards, racks };
+        self.volumes.push(Volume {
+            bytes,
+            heard: placement.clone(),
+            placement,
+            members: shards.into_iter().map(|shard| (shard, bytes)).collect(),
+            moving: None,
+            is_silent: false,
+            is_uncopyable: false,
+        });
+        self.volumes.len() - 1
+    }
+
+    pub fn used(&self, node: u64) -> u64 {
+        let members = self.volumes.iter().flat_map(|volume| &volume.members);
+        let held = members.filter(|(shard, _)| shard.node.0 == node).map(|(_, bytes)| bytes);
+        held.sum::<u64>() + self.nodes[&node].ballast
+    }
+
+    pub fn is_whole(&self, volume: usize) -> bool {
+        self.describe(volume).is_some_and(|it| it.has_come_to(&self.volumes[volume].placement))
+    }
+
+    pub fn is_on(&self, volume: usize, node: u64) -> bool {
+        self.volumes[volume].placement.shards.iter().any(|shard| shard.node.0 == node)
+    }
+
+    pub fn stranded(&self, volume: usize) -> Option<Stranded> {
+        self.cluster().stranded(&self.describe(volume)?)
+    }
+
+    pub fn is_vacated(&self, node: u64) -> bool {
+        let has_placed = (0..self.volumes.len()).any(|volume| self.is_on(volume, node));
+        is_vacated(NodeId(node), has_placed, self.volumes.iter().filter_map(|it| it.moving.clone()))
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now = self.now + Duration::from_secs(1);
+            self.plan();
+            self.copy();
+        }
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        let mut counts = BTreeMap::<ShardId, (u32, u64)>::new();
+        for volume in &self.volumes {
+            for (&shard, has) in &volume.members {
+                let (replicas, missing) = counts.entry(shard).or_default();
+                (*replicas, *missing) = (*replicas + 1, *missing + volume.bytes - has);
+            }
+        }
+        let node = |(&id, node): (&u64, &Node)| {
+            let (used, shares) = (self.used(id), u64::from(node.shards));
+            let shard = |index| {
+                let counts = counts.get(&ShardId { node: NodeId(id), index });
+                let (replicas, missing_extents) = counts.copied().unwrap_or_default();
+                let load = Load {
+                    cramped: used >= node.capacity,
+                    replicas,
+                    used_bytes: used / shares,
+                    capacity_bytes: node.capacity / shares,
+                    ..Load::default()
+                };
+                ShardState { load, away: node.down_since.map(|at| self.now - at), missing_extents }
+            };
+            let (rack, shards) = (format!("r{}", node.rack), (0..node.shards).map(shard).collect());
+            NodeState { id: NodeId(id), rack, mode: node.mode, shards }
+        };
+        let nodes = self.nodes.iter().map(node).collect();
+        Cluster::new(POLICY, nodes, self.now - self.unsettled, self.now.0)
+    }
+
+    fn plan(&mut self) {
+        let ids = || (1..).map(VolumeId).zip(&self.volumes);
+        let moves: Vec<_> = ids().filter_map(|(id, it)| Some((id, it.moving.clone()?))).collect();
+        let mut due: Vec<_> = moves.iter().map(|&(id, _)| id).collect();
+        let cluster = self.cluster();
+        for page in self.planner.observe(self.now, cluster, moves) {
+            let rows = ids().map(|(id, volume)| (id, volume.placement.shards));
+            let rows = rows.filter(|(id, it)| it.contains(&page.shard) && Some(*id) > page.after);
+            due.extend(self.planner.pick(page, &rows.take(page.limit).collect::<Vec<_>>()));
+        }
+        let mut seen = BTreeSet::new();
+        due.into_iter().filter(|&id| seen.insert(id)).for_each(|id| self.look_at(id));
+    }
+
+    fn look_at(&mut self, id: VolumeId) {
+        let at = id.0 as usize - 1;
+        let Some(description) = self.describe(at) else { return };
+        let Volume { placement, moving, .. } = &self.volumes[at];
+        match self.planner.decide(id, placement, moving.as_ref(), &description) {
+            Decision::Wait => {}
+            Decision::Resend => self.volumes[at].heard = placement.clone(),
+            // The record is lost, so that each move needs a resend.
+            Decision::Start { placement: new, next, cause, from, to } => {
+                assert!(new.is_well_formed() && new.version == placement.version + 1);
+                assert_eq!(new.racks, new.shards.map(|shard| self.rack(shard)));
+                let staying = self.nodes.values().filter(|node| node.mode != Mode::Removing);
+                let racks = staying.map(|node| node.rack).collect::<BTreeSet<_>>().len();
+                assert!(racks < 3 || !placement.is_in_three_racks() || new.is_in_three_racks());
+                assert!(self.is_up(to) && self.nodes[&to.node.0].mode == Mode::Active);
+                self.started.push((at, cause, from, to));
+                (self.volumes[at].placement, self.volumes[at].moving) = (new, Some(next));
+            }
+            Decision::Finish { leftovers } => {
+                assert!(self.is_whole(at));
+                assert!(leftovers.iter().all(|it| !self.volumes[at].members.contains_key(it)));
+                self.volumes[at].moving = None;
+            }
+        }
+    }
+
+    fn copy(&mut self) {
+        let mut used: BTreeMap<_, _> = self.nodes.keys().map(|&id| (id, self.used(id))).collect();
+        for at in 0..self.volumes.len() {
+            if self.describe(at).is_none() || self.volumes[at].is_uncopyable {
+                continue;
+            }
+            let (placed, bytes) = (self.volumes[at].heard.shards, self.volumes[at].bytes);
+            let up: Vec<_> = placed.into_iter().filter(|&shard| self.is_up(shard)).collect();
+            let members = &mut self.volumes[at].members;
+            for shard in &up {
+                let used = used.get_mut(&shard.node.0).unwrap();
+                let room = self.nodes[&shard.node.0].capacity.saturating_sub(*used);
+                let has = members.entry(*shard).or_default();
+                let fetched = (bytes - *has).min(COPY_RATE).min(room);
+                (*has, *used) = (*has + fetched, *used + fetched);
+            }
+            let is_done = up.len() == 3 && placed.iter().all(|shard| members[shard] == bytes);
+            members.retain(|shard, has| placed.contains(shard) || (!is_done && *has == bytes));
+        }
+    }
+
+    /// `None` unless two members are current.
+    fn describe(&self, at: usize) -> Option<Description> {
+        let volume = &self.volumes[at];
+        let replica = |(id, (&shard, &has))| {
+            let condition = match () {
+                () if !self.is_up(shard) => Condition::Unreachable,
+                () if has < volume.bytes => Condition::CatchingUp,
+                () => Condition::Current,
+            };
+            let (rack, disk, role) = (self.rack(shard), DiskId(1), MemberRole::Voter);
+            (Member { id: ReplicaId(id), shard, rack, disk, role }, condition)
+        };
+        let replicas: Vec<_> = (1..).zip(&volume.members).map(replica).collect();
+        let current = replicas.iter().filter(|(_, it)| *it == Condition::Current).count();
+        let founders = volume.heard.shards.map(|shard| (shard, self.rack(shard), DiskId(1)));
+        let mut state = State::new(1, founders);
+        state.placement = volume.heard.clone();
+        let description =
+            Description { state, replicas, used_bytes: volume.bytes, is_reshaped: true };
+        (current >= 2 && !volume.is_silent).then_some(description)
+    }
+
+    fn is_up(&self, shard: ShardId) -> bool {
+        self.nodes[&shard.node.0].down_since.is_none()
+    }
+
+    fn rack(&self, shard: ShardId) -> RackId {
+        RackId::named(&format!("r{}", self.nodes[&shard.node.0].rack))
+    }
+}
