@@ -214,7 +214,7 @@ swarm is unlikely to make. Each of these has a story that failed first.
 Nothing was found in the new ids for sessions, the three mends to the store's repair, the hand-over from a capped or hung disk, or the
 ring's use of the kernel's threads. Seen by reading, and left:
 
-- A disk remembers 64 runs, and bears any mark from before those. So an old disk that starts 64 times before a witness is heard passes.
+- A disk remembers 64 runs, and bears any mark from before those. So an old disk that starts 64 times before a witness is heard passes. [That is now fixed.](blind-spots.md#an-old-disk-that-kept-restarting)
 - A follower that missed its target's hand-over and removal goes on following it while that shard beats, and backs nobody else. A story
   of this passed, since the absentee is removed before the former target is dismissed, and was not kept. [The simulator then found it](bugs-the-simulator-found.md#a-follower-of-a-target-that-was-gone), and it is fixed.
 - A backup from just after a salvage has one voter, which needs no witness. Restored, it serves until a peer or the catalog is heard.

@@ -17,7 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
 
-const RUNS_MAX: usize = 64;
+/// How many runs are kept once the catalog and a peer have vouched for the disk. Only then are the
+/// oldest forgotten, since any mark from before the list is taken on trust.
+const RUNS_KEPT: usize = 64;
+/// A shard that keeps restarting unheard forgets runs from the middle of the list. A mark from one
+/// of those is not borne, which errs on the safe side.
+const RUNS_MAX: usize = 1024;
 
 /// The part that is kept on the disk.
 #[derive(Default, Serialize, Deserialize)]
@@ -27,6 +32,26 @@ struct Notes {
     runs: Vec<Mark>,
     /// The highest mark that we have seen on each other disk.
     witnessed: BTreeMap<DiskId, Mark>,
+}
+
+impl Notes {
+    /// `found` is where the last run ended.
+    fn begin_run(&mut self, boot: BootId, found: Position) {
+        let mut run = 1;
+        if let Some(last) = self.runs.last_mut() {
+            last.position = found;
+            run = last.run + 1;
+        }
+        self.runs.push(Mark { run, boot, position: Position(u64::MAX) });
+        if self.runs.len() > RUNS_MAX {
+            self.runs.remove(RUNS_MAX - RUNS_KEPT);
+        }
+    }
+
+    fn bears(&self, mark: Mark) -> bool {
+        let covers = |run: &Mark| run.boot == mark.boot && run.position >= mark.position;
+        mark.run < self.runs[0].run || self.runs.iter().any(covers)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,13 +77,7 @@ impl Identity {
         let found = postcard::from_bytes::<Notes>(store.notes()).ok();
         let fresh = found.is_none();
         let mut notes = found.unwrap_or(Notes { disk: spare, ..Notes::default() });
-        let mut run = 1;
-        if let Some(last) = notes.runs.last_mut() {
-            last.position = store.flushed();
-            run = last.run + 1;
-        }
-        notes.runs.push(Mark { run, boot, position: Position(u64::MAX) });
-        notes.runs.drain(..notes.runs.len().saturating_sub(RUNS_MAX));
+        notes.begin_run(boot, store.flushed());
         let vouchers = BTreeSet::new();
         let mut identity = Self { notes, boot, durable_at: Position(0), fresh, vouchers };
         // One change does both, since the store reports its loss only until it has made one.
@@ -91,13 +110,16 @@ impl Identity {
 
     /// Whether this disk still holds all that it held when it was marked.
     pub fn bears(&self, mark: Mark) -> bool {
-        let covers = |run: &Mark| run.boot == mark.boot && run.position >= mark.position;
-        mark.run < self.notes.runs[0].run || self.notes.runs.iter().any(covers)
+        self.notes.bears(mark)
     }
 
     /// Records that the disk bears this witness's mark. Returns whether that is news.
     pub fn vouch(&mut self, witness: Witness) -> bool {
-        self.vouchers.insert(witness)
+        let is_news = self.vouchers.insert(witness);
+        if self.vouchers.contains(&Witness::Catalog) && self.vouchers.len() > 1 {
+            self.notes.runs.drain(..self.notes.runs.len().saturating_sub(RUNS_KEPT));
+        }
+        is_news
     }
 
     /// Whether a replica may vote and answer, given the disks of its volume's other voters. Either
@@ -130,5 +152,20 @@ impl Identity {
 
     pub fn testimony(&self, disk: DiskId) -> Option<Mark> {
         self.notes.witnessed.get(&disk).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_restarts_keep_the_list_bounded_and_bear_no_mark_that_was_lost() {
+        let mut notes = Notes::default();
+        (1..=5000).for_each(|boot| notes.begin_run(BootId(boot), Position(10)));
+        assert_eq!(notes.runs.len(), RUNS_MAX);
+        let bears = |run, at| notes.bears(Mark { run, boot: BootId(run), position: Position(at) });
+        assert!(bears(1, 10) && bears(4999, 10));
+        assert!((1..5000).all(|run| !bears(run, 11)));
     }
 }

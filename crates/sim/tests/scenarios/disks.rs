@@ -54,6 +54,38 @@ fn peers_know_an_old_disk_even_after_they_have_all_lost_power() {
     });
 }
 
+/// Node 1 is restarted a hundred times with no witness in reach. Returns how often it was then
+/// found to have an old disk.
+fn restart_unheard(world: &mut World) -> Verdict<u64> {
+    world.partition(&[1], &world.everyone(), FOREVER);
+    for _ in 0..100 {
+        world.inflict(Fault::Kill(1), ms(10));
+        world.run_for(ms(50))?;
+    }
+    world.heal()?;
+    world.run_for(ms(3000))?;
+    Ok(world.shard(1).expect("it is running").stats().quarantines)
+}
+
+#[test]
+fn an_old_disk_is_found_out_however_often_it_has_started_unheard() {
+    tell(|world| {
+        let backup = world.back_up(1).expect("it has reported");
+        world.run_for(ms(2500))?;
+        world.restore(&backup, ms(10));
+        assert_eq!(restart_unheard(world)?, 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_current_disk_is_trusted_however_often_it_has_started_unheard() {
+    tell(|world| {
+        assert_eq!(restart_unheard(world)?, 0);
+        Ok(())
+    });
+}
+
 pub fn fill(world: &mut World) -> Verdict {
     for extent in 0..3 {
         world.request(Verb::Write, LEAD, extent * EXTENT_SECTORS..(extent + 1) * EXTENT_SECTORS);
