@@ -54,6 +54,7 @@ code was written.
 
 - [The simulator](simulator.md), with the model check.
 - [Bugs that the simulator found](bugs-the-simulator-found.md).
+- [Blind spots](blind-spots.md): four breakages that passed every test, and what catches them now.
 - [The benchmark](benchmark.md), and its checker.
 - [The baseline](baseline.md), against which speed is measured.
 - [The independent check](independent-check.md).
