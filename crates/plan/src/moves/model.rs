@@ -133,6 +133,14 @@ impl Model {
         }
     }
 
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline = self.now + 2 * POLICY.hold_down;
+        while !condition(self) {
+            assert!(self.now < deadline, "waited in vain");
+            self.run(1);
+        }
+    }
+
     pub fn cluster(&self) -> Cluster {
         let mut counts = BTreeMap::<ShardId, (u32, u64)>::new();
         for volume in &self.volumes {

@@ -116,9 +116,7 @@ fn moves_that_are_stuck_give_up_their_slots() {
         let other = model.add(FIRST_THREE.map(shard), 100);
         (model.node(0).mode, model.node(1).mode) = (Mode::Removing, Mode::Draining);
         for volume in stuck {
-            while !model.is_on(volume, 3) {
-                model.run(1);
-            }
+            model.run_until(|model| model.is_on(volume, 3));
             breakage(&mut model, volume);
         }
         model.run(90);
@@ -155,9 +153,7 @@ fn a_move_whose_destination_fills_up_or_dies_goes_back() {
         [|model| model.node(3).ballast = 1000, |model| model.set_up(3, false)];
     for failure in failures {
         let mut model = with_a_spare(&[300, 300]);
-        while model.used(3) == 0 {
-            model.run(1);
-        }
+        model.run_until(|model| model.used(3) > 0);
         failure(&mut model);
         model.run(200);
         assert!(all_are_whole(&model) && model.started.len() == 2 && model.used(0) == 600);
@@ -302,4 +298,22 @@ fn random_fleets_come_to_rest_with_every_volume_healed_or_reported() {
 fn one_seed_gives_one_history() {
     let [a, b] = [7, 7].map(troubled_fleet);
     assert!(!a.started.is_empty() && a.started == b.started);
+}
+
+#[test]
+fn a_target_is_shed_beside_a_lost_node_but_never_to_a_full_one_and_only_once() {
+    let node = |id: u64| {
+        let requests_per_s = [30_000, 0, 1000, 0][id as usize];
+        let load = Load { requests_per_s, cramped: id == 1, ..Load::default() };
+        let away = (id == 3).then_some(POLICY.grace);
+        let shards = vec![ShardState { load, away, missing_extents: 0 }];
+        NodeState { id: NodeId(id), rack: format!("r{id}"), mode: Mode::Active, shards }
+    };
+    let cluster = |settled_for| Cluster::new(POLICY, (0..4).map(node).collect(), settled_for, 0);
+    let mut balancer = crate::balance::TargetBalancer::default();
+    assert_eq!(balancer.observe(Time(0), &cluster(Duration::ZERO)), []);
+    for heir in [Some(shard(2)), None] {
+        assert_eq!(balancer.observe(Time(0), &cluster(POLICY.hold_down)), [shard(0)]);
+        assert_eq!(balancer.heir(VolumeId(1), shard(0), &FIRST_THREE.map(shard), 3000), heir);
+    }
 }
