@@ -64,5 +64,10 @@ find no slot. Seed 29 of the random fleets showed the old bug in a new place. On
 large to go anywhere, took every pick in every round, and hid a small one on the next shard. Each page
 now has its own count.
 
+A run of 2,400 seeds found two more. A volume was not reported if its node was both full and being
+removed. And a volume kept off a shard where it had once found no room for 30 minutes, even if that
+was the only place for its third copy. That is now 5 minutes, during which it is degraded but not
+reported as stranded.
+
 A full node still gets no relief from a volume whose third replica is lost with no replacement. A
 target keeps an old replica until three others are current.

@@ -136,7 +136,7 @@ impl Cluster {
         shards.into_iter().find_map(|shard| {
             let cause = self.trouble(shard, description)?;
             let is_up = self.is_up(shard);
-            if (cause == Cause::Removed && is_up)
+            if (is_up && !self.is_starved(shard, description))
                 || self.place(cause, shard, &shards, description.used_bytes, &[]).is_some()
             {
                 return None;
@@ -161,15 +161,19 @@ impl Cluster {
     /// What keeps the volume's replica from staying on `shard` at all.
     pub(crate) fn trouble(&self, shard: ShardId, description: &Description) -> Option<Cause> {
         let condition = condition(description, shard);
-        let is_cramped = self.is_up(shard) && self.load(shard).cramped;
         // Perhaps only this controller has lost touch with the shard, so the target must agree.
         if self.is_lost(shard) && condition.is_none_or(|it| it == Condition::Unreachable) {
             Some(Cause::Lost)
         } else if self.is_removing(shard) {
             Some(Cause::Removed)
         } else {
-            (is_cramped && condition != Some(Condition::Current)).then_some(Cause::Starved)
+            self.is_starved(shard, description).then_some(Cause::Starved)
         }
+    }
+
+    fn is_starved(&self, shard: ShardId, description: &Description) -> bool {
+        let is_current = condition(description, shard) == Some(Condition::Current);
+        self.is_up(shard) && self.load(shard).cramped && !is_current
     }
 
     /// The shard that should take a replica of `bytes` off `from`, one of the volume's `shards`.

@@ -32,8 +32,9 @@ const COPIES_MAX: usize = 4096;
 const REPORT_LAG: Duration = Duration::from_secs(5);
 /// Copies have stalled once their shard has fetched nothing for this long.
 const STALL: Duration = Duration::from_secs(30);
-/// A volume keeps off a shard for this long after it found no room there.
-const AVOIDANCE: Duration = Duration::from_secs(30 * 60);
+/// A volume keeps off a shard for this long after it found no room there. It is short, since
+/// that may be the only place for a third copy.
+const AVOIDANCE: Duration = Duration::from_secs(5 * 60);
 
 /// A volume whose members are not yet where its placement says. The catalog keeps it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

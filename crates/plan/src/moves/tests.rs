@@ -260,7 +260,8 @@ fn troubled_fleet(seed: u64) -> Model {
 
 #[test]
 fn random_fleets_come_to_rest_with_every_volume_healed_or_reported() {
-    for seed in 0..100 {
+    // The last few once found bugs.
+    for seed in (0..100).chain([795, 1106, 1264, 1717, 2228]) {
         let mut model = troubled_fleet(seed);
         model.run(700);
         let started = model.started.len();
