@@ -111,6 +111,9 @@ pub enum Body {
     },
     /// The target hands over: stand now.
     TakeOver,
+    /// From a demoted member that knows of no target: it is not the target itself, in this epoch or
+    /// an earlier one. A voter says the same by standing.
+    Resigned,
 
     /// Is the sender's epoch still the latest that the receiver knows?
     Confirm {

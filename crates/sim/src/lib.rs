@@ -2,7 +2,7 @@
 //! and clocks. All chance comes from one seed, so any run can be replayed exactly.
 //!
 //! ```text
-//!  swarm, or a scenario ──faults──▶ World ─┬─ nodes:  Shard + LogStore ── disk
+//!  swarm, or a scenario ──faults──▶ World ─┬─ nodes:  Shards + stores ── drives
 //!                                          ├─ hosts:  Agent ── guests ──▶ check::History
 //!                                          ├─ controller (scripted)
 //!                                          └─ network ──────────────────▶ check::Wiretap
@@ -18,8 +18,10 @@ mod disk;
 mod fleet;
 mod guest;
 mod host;
+mod layout;
 mod network;
 mod node;
+mod recorder;
 pub mod swarm;
 mod trace;
 mod traffic;
@@ -30,7 +32,9 @@ pub use dice::{Dice, ms, us};
 pub use disk::{Ailments, Image, SimDisk};
 pub use fleet::Fleet;
 pub use guest::{Load, VOLUME_BLOCKS, Verb};
+pub use layout::Layout;
 pub use network::Pid;
+pub use node::SimStore;
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};
 pub use world::{Backup, Fault, Shape, World, shard_of};

@@ -6,8 +6,9 @@ use std::time::Instant;
 
 use baton_proto::planted::Bug;
 use baton_sim::Trace;
-use baton_sim::swarm::{self, Tally};
-use clap::Parser;
+use baton_sim::check::Verdict;
+use baton_sim::swarm::{self, Clusters, Tally};
+use clap::{Args, Parser};
 use rayon::prelude::*;
 use strum::VariantNames;
 
@@ -23,16 +24,32 @@ enum Command {
         from: u64,
         #[arg(long, default_value_t = 1000)]
         seeds: u64,
-        /// Plant a deliberate bug, such as no-fence
-        #[arg(long, value_parser = parse_bug)]
-        plant: Option<Bug>,
+        #[command(flatten)]
+        setup: Setup,
     },
     /// Print all that happens in one seed's run
     Replay {
         seed: u64,
-        #[arg(long, value_parser = parse_bug)]
-        plant: Option<Bug>,
+        #[command(flatten)]
+        setup: Setup,
     },
+}
+
+#[derive(Args, Clone, Copy)]
+struct Setup {
+    /// Plant a deliberate bug, such as no-fence
+    #[arg(long, value_parser = parse_bug)]
+    plant: Option<Bug>,
+    /// One shard to a node and one node to a rack, as for tests/failed-flat-seeds.txt
+    #[arg(long)]
+    flat: bool,
+}
+
+impl Setup {
+    fn run(self, seed: u64, trace: Trace) -> Verdict<Tally> {
+        Bug::plant_in_thread(self.plant);
+        swarm::run_in(if self.flat { Clusters::Flat } else { Clusters::Any }, seed, trace)
+    }
 }
 
 fn parse_bug(name: &str) -> Result<Bug, String> {
@@ -41,19 +58,18 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 
 fn main() -> ExitCode {
     let failures = match Command::parse() {
-        Command::Run { from, seeds, plant } => run(from, seeds, plant),
-        Command::Replay { seed, plant } => replay(seed, plant),
+        Command::Run { from, seeds, setup } => run(from, seeds, setup),
+        Command::Replay { seed, setup } => replay(seed, setup),
     };
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(from: u64, seeds: u64, plant: Option<Bug>) -> u64 {
+fn run(from: u64, seeds: u64, setup: Setup) -> u64 {
     // A panic is reported with its seed, like any other violation.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
     let one = |seed| {
-        Bug::plant_in_thread(plant);
-        let verdict = swarm::run(seed, Trace::default());
+        let verdict = setup.run(seed, Trace::default());
         verdict
             .inspect_err(|violation| println!("seed {seed}: {violation}"))
             .map_or((1, Tally::default()), |tally| (0, tally))
@@ -66,11 +82,10 @@ fn run(from: u64, seeds: u64, plant: Option<Bug>) -> u64 {
     failures
 }
 
-fn replay(seed: u64, plant: Option<Bug>) -> u64 {
-    Bug::plant_in_thread(plant);
+fn replay(seed: u64, setup: Setup) -> u64 {
     // Whoever reads the trace may stop early.
     let trace = Trace::to(|line| _ = writeln!(std::io::stdout(), "{line}"));
-    match swarm::run(seed, trace) {
+    match setup.run(seed, trace) {
         Ok(tally) => println!("every promise held. {tally:?}"),
         Err(violation) => {
             println!("{violation}");

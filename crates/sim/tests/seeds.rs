@@ -5,25 +5,33 @@ use std::rc::Rc;
 
 use baton_proto::planted::Bug;
 use baton_sim::check::Promise;
+use baton_sim::swarm::Clusters;
 use baton_sim::{Trace, swarm};
 use rayon::prelude::*;
 
-fn assert_all_hold(seeds: impl ParallelIterator<Item = u64>) {
-    let run = |seed| Some(format!("seed {seed}: {}", swarm::run(seed, Trace::default()).err()?));
+fn assert_all_hold(clusters: Clusters, seeds: impl ParallelIterator<Item = u64>) {
+    let run = |seed| {
+        Some(format!("seed {seed}: {}", swarm::run_in(clusters, seed, Trace::default()).err()?))
+    };
     let failures: Vec<_> = seeds.filter_map(run).collect();
     assert!(failures.is_empty(), "see `baton-sim replay SEED` for {failures:#?}");
 }
 
 #[test]
 fn two_thousand_seeds_keep_every_promise() {
-    assert_all_hold((0..2000).into_par_iter());
+    assert_all_hold(Clusters::Any, (0..2000).into_par_iter());
+}
+
+fn listed(text: &str) -> impl ParallelIterator<Item = u64> {
+    let lists = text.lines().filter(|line| !line.starts_with('#'));
+    let seeds = lists.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
+    seeds.collect::<Vec<_>>().into_par_iter()
 }
 
 #[test]
 fn every_seed_that_has_ever_failed_keeps_every_promise() {
-    let lists = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    let seeds = lists.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
-    assert_all_hold(seeds.collect::<Vec<_>>().into_par_iter());
+    assert_all_hold(Clusters::Any, listed(include_str!("failed-seeds.txt")));
+    assert_all_hold(Clusters::Flat, listed(include_str!("failed-flat-seeds.txt")));
 }
 
 #[test]
@@ -60,6 +68,7 @@ fn a_missing_fence_is_caught() {
 #[test]
 fn an_acknowledgement_before_the_majority_is_caught() {
     assert_caught(Bug::AckBeforeMajority, Promise::FreshReads);
+    assert_caught(Bug::AckBeforeMajority, Promise::Durable);
 }
 
 #[test]
@@ -70,6 +79,16 @@ fn a_read_from_a_deposed_target_is_caught() {
 #[test]
 fn a_resend_applied_twice_is_caught() {
     assert_caught(Bug::ResendAppliedTwice, Promise::ExactlyOnce);
+}
+
+#[test]
+fn a_write_acknowledged_by_one_node_or_rack_is_caught() {
+    assert_caught(Bug::VotersShareADomain, Promise::Durable);
+}
+
+#[test]
+fn a_move_that_puts_a_majority_in_one_node_or_rack_is_caught() {
+    assert_caught(Bug::VotersShareADomain, Promise::SpareDomain);
 }
 
 #[test]

@@ -1,12 +1,14 @@
-//! The promises, checked from outside as a run goes: [`History`] sees what guests see, and
-//! [`Wiretap`] what travels between processes.
+//! The promises, checked from outside as a run goes: [`History`] sees what guests see,
+//! [`Wiretap`] what travels between processes, and [`Copies`] what the stores have flushed.
 
+mod copies;
 mod history;
 mod sectors;
 mod wiretap;
 
 use std::fmt;
 
+pub use copies::Copies;
 pub use history::{Author, Fate, History, Operation};
 pub use sectors::{SECTOR_BYTES, origin, stamped};
 pub use wiretap::{Wiretap, is_promise};
@@ -14,6 +16,10 @@ pub use wiretap::{Wiretap, is_promise};
 /// P1 to P7 are as in `docs/PROMISES.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
+    /// P1: an acknowledged write is flushed on two nodes, and in two racks.
+    Durable,
+    /// P1: no step of a move leaves a volume that the loss of one node or rack would stop.
+    SpareDomain,
     /// P1 and P3. A guest can't tell a lost write from a stale read.
     FreshReads,
     /// P2.

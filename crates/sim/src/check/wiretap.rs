@@ -7,7 +7,7 @@ use std::ops::Range;
 use baton_proto::limits::FORMER_MAX;
 use baton_proto::peer::{Body, Envelope, PeerMessage, Round};
 use baton_proto::{Answer, Epoch, Generation, Index, Message, Op, Outcome, Party, Record};
-use baton_proto::{Extent, Refusal, ReplicaId, Reply, Request, ShardId, VolumeId, Writer};
+use baton_proto::{Extent, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, VolumeId, Writer};
 use rustc_hash::FxHashMap;
 
 use super::{Verdict, require};
@@ -49,7 +49,13 @@ pub struct Wiretap {
 }
 
 impl Wiretap {
-    pub fn observe(&mut self, from: Party, to: Party, message: &Message) -> Verdict {
+    /// Returns the entry of the write that the message acknowledges, if it does.
+    pub fn observe(
+        &mut self,
+        from: Party,
+        to: Party,
+        message: &Message,
+    ) -> Verdict<Option<(VolumeId, Stamp)>> {
         match (from, message) {
             (_, Message::Request(request)) => self.ask(from, request),
             (Party::Shard(shard), Message::Reply(reply)) => return self.answer(shard, to, reply),
@@ -57,11 +63,11 @@ impl Wiretap {
                 return self.answer(shard, *origin, reply);
             }
             (_, Message::Peer(PeerMessage::Replica(envelope))) => {
-                return self.volumes.entry(envelope.volume).or_default().overhear(envelope);
+                self.volumes.entry(envelope.volume).or_default().overhear(envelope)?;
             }
             _ => {}
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Each epoch that has served the volume, with its target.
@@ -143,9 +149,16 @@ impl Wiretap {
         self.asked.insert((origin, request.tag), Asked { request: request.clone(), after });
     }
 
-    fn answer(&mut self, sender: ShardId, origin: Party, reply: &Reply) -> Verdict {
+    fn answer(
+        &mut self,
+        sender: ShardId,
+        origin: Party,
+        reply: &Reply,
+    ) -> Verdict<Option<(VolumeId, Stamp)>> {
         let Reply { tag, volume: id, epoch, target, answer } = reply;
-        let Some(Asked { request, after }) = self.asked.get(&(origin, *tag)) else { return Ok(()) };
+        let Some(Asked { request, after }) = self.asked.get(&(origin, *tag)) else {
+            return Ok(None);
+        };
         let is_passed_on = request.relay && *target != Some(sender);
         let is_final = match answer {
             Answer::Route { .. } => false,
@@ -153,7 +166,7 @@ impl Wiretap {
             _ => true,
         };
         if is_passed_on || !is_final {
-            return Ok(());
+            return Ok(None);
         }
         let volume = self.volumes.entry(*id).or_default();
         let known = *volume.targets.entry(*epoch).or_insert(target.unwrap_or(sender));
@@ -162,9 +175,12 @@ impl Wiretap {
         require!(OneTarget, epoch >= after, "{epoch} of {id} served {request:?}, sent in {after}");
         match (&request.op, answer) {
             (Op::Commit(record), &Answer::Committed { index, outcome }) => {
-                volume.commit(*id, index, record, outcome)
+                volume.commit(*id, index, record, outcome)?;
+                let is_write = matches!(record, Record::Write { .. } | Record::Zero { .. });
+                let has_landed = matches!(outcome, Outcome::Applied | Outcome::Repeated);
+                Ok((is_write && has_landed).then_some((*id, Stamp { epoch: *epoch, index })))
             }
-            _ => Ok(()),
+            _ => Ok(None),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::{Answer, Message, Op, Party, Reply, Request, ShardId, Stamp, Time, VolumeId};
 
+use super::Catalog;
 use crate::dice::{Dice, ms};
 
 const PATIENCE: Duration = ms(300);
@@ -111,7 +112,16 @@ impl Calls {
     }
 
     /// Sends what is due. A guess at a target that goes unanswered isn't tried twice.
-    pub fn dispatch(&mut self, now: Time, dice: &mut Dice, sent: &mut Vec<(Party, Message)>) {
+    /// It may go anywhere, but where nodes have several shards, most go to where the volume is
+    /// placed.
+    pub fn dispatch(
+        &mut self,
+        now: Time,
+        catalog: &Catalog,
+        dice: &mut Dice,
+        sent: &mut Vec<(Party, Message)>,
+    ) {
+        let is_sharded = self.shards.iter().any(|shard| shard.index > 0);
         for (&tag, (call, send_at)) in self.pending.iter_mut().filter(|(_, (_, at))| *at <= now) {
             let is_unanswered = *send_at > Time(0);
             *send_at = now + PATIENCE;
@@ -124,7 +134,12 @@ impl Calls {
                         true => self.targets.remove(&volume),
                         false => self.targets.get(&volume).copied(),
                     };
-                    let to = known.unwrap_or_else(|| dice.pick(&self.shards));
+                    let to = known.unwrap_or_else(|| match catalog.volumes.get(&volume) {
+                        Some(volume) if is_sharded && dice.percent(60) => {
+                            dice.pick(&volume.placement.shards)
+                        }
+                        _ => dice.pick(&self.shards),
+                    });
                     let (seen, relay) = (Stamp::default(), known.is_none() && dice.percent(50));
                     (Party::Shard(to), Message::Request(Request { tag, volume, seen, relay, op }))
                 }

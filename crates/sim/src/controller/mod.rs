@@ -24,7 +24,7 @@ use self::catalog::{Move, Vm};
 use self::scripts::Script;
 use crate::check::Verdict;
 use crate::dice::Dice;
-use crate::world::rack_of;
+use crate::layout::Layout;
 
 pub const CONTROL: Party = Party::Control(ControlId(0));
 
@@ -32,11 +32,18 @@ pub const CONTROL: Party = Party::Control(ControlId(0));
 pub struct Desk {
     now: Time,
     dice: Dice,
+    layout: Layout,
     catalog: Catalog,
     calls: Calls,
     alarms: BTreeSet<Time>,
     /// Moves that have been declared aborted since the last turn.
     aborted: Vec<Generation>,
+}
+
+impl Desk {
+    fn placement(&self, version: u64, shards: [ShardId; REPLICAS]) -> Placement {
+        Placement { version, shards, racks: shards.map(|shard| self.layout.rack_id(shard)) }
+    }
 }
 
 pub struct Controller {
@@ -46,10 +53,12 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub fn new(dice: Dice, shards: Vec<ShardId>) -> Self {
+    pub fn new(dice: Dice, layout: Layout) -> Self {
+        let shards = layout.shard_pids().map(|pid| layout.shard_of(pid)).collect();
         let desk = Desk {
             now: Time(0),
             dice,
+            layout,
             catalog: Catalog::default(),
             calls: Calls::new(shards),
             alarms: BTreeSet::new(),
@@ -67,7 +76,7 @@ impl Controller {
         let mut volumes = Vec::new();
         for &shards in placements {
             let id = VolumeId(self.catalog().volumes.len() as u64 + 1);
-            let placement = Placement { version: 0, shards, racks: shards.map(rack_of) };
+            let placement = self.desk.borrow().placement(0, shards);
             let volume = Volume {
                 size_blocks,
                 wanted_blocks: size_blocks,
@@ -101,13 +110,10 @@ impl Controller {
     }
 
     pub fn place(&mut self, id: VolumeId, shards: [ShardId; REPLICAS]) {
+        let placement =
+            self.desk.borrow().placement(self.catalog().volumes[&id].placement.version + 1, shards);
         self.desk.borrow_mut().catalog.volumes.entry(id).and_modify(|volume| {
-            volume.placement = Placement {
-                version: volume.placement.version + 1,
-                shards,
-                racks: shards.map(rack_of),
-            };
-            volume.is_moving = true;
+            (volume.placement, volume.is_moving) = (placement, true);
         });
         self.run(|script| script.place(id));
     }
@@ -218,8 +224,8 @@ impl Controller {
                 Poll::Pending => self.scripts.push(script),
             }
         }
-        let Desk { calls, dice, aborted, .. } = &mut *self.desk.borrow_mut();
-        calls.dispatch(now, dice, &mut self.sent);
+        let Desk { calls, catalog, dice, aborted, .. } = &mut *self.desk.borrow_mut();
+        calls.dispatch(now, catalog, dice, &mut self.sent);
         Ok(std::mem::take(aborted))
     }
 

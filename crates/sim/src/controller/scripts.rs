@@ -18,7 +18,6 @@ use super::calls::{Call, Response};
 use super::catalog::{Catalog, Move, Plan, Volume};
 use crate::check::{Verdict, require};
 use crate::dice::ms;
-use crate::world::rack_of;
 
 const POLL: Duration = ms(100);
 
@@ -211,10 +210,13 @@ impl Script {
     }
 
     fn founding(&self, id: VolumeId) -> Option<State> {
+        let layout = self.0.borrow().layout;
         let Catalog { volumes, disks, .. } = &mut *self.catalog();
         let volume = volumes.get_mut(&id)?;
-        let [a, b, c] =
-            volume.placement.shards.map(|shard| Some((shard, rack_of(shard), *disks.get(&shard)?)));
+        let [a, b, c] = volume
+            .placement
+            .shards
+            .map(|shard| Some((shard, layout.rack_id(shard), *disks.get(&shard)?)));
         let state = State::new(volume.size_blocks, [a?, b?, c?]);
         Some(volume.founding.get_or_insert(state).clone())
     }

@@ -11,9 +11,9 @@ use std::time::Duration;
 use baton_core::shard::{Memory, Shard};
 use baton_proto::admin::{AdminMessage, Command, Export, ExportedVolume, Limits};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Generation, Grant, HostId, Link, Message, NodeId, Output, Party};
+use baton_proto::{Generation, Grant, HostId, Link, Message, NodeId, Output, Party, RackId};
 use baton_proto::{ShardId, State, Time, VolumeId};
-use baton_store::{Config, LogStore};
+use baton_store::Config;
 
 use self::fabric::Fabric;
 use crate::check::{Verdict, Wiretap};
@@ -23,8 +23,7 @@ use crate::dice::{Dice, ms, us};
 use crate::guest::{Load, Logbook, VOLUME_BLOCKS, VOLUME_SECTORS};
 use crate::host::Host;
 use crate::network::{Input, Pid};
-use crate::node::Node;
-use crate::world::rack_of;
+use crate::node::{Node, SimStore};
 
 const STEP: Duration = us(500);
 /// One host in this many has busy guests. The rest are idle.
@@ -67,10 +66,10 @@ impl Fleet {
         };
         for (pid, local) in fleet.clocks.iter().map(|clock| clock.read(now)).enumerate() {
             if pid < nodes {
-                let mut node =
-                    Node::new(Self::shard_id(pid), dice.fork(), Memory::DEFAULT, Config::default());
-                node.start(local, &mut dice)?;
-                node.running().handle_link(local, CONTROL, Link::Up);
+                let id = NodeId(pid as u64);
+                let mut node = Node::new(id, 1, &mut dice, Memory::DEFAULT, Config::default());
+                node.start(now, local, &mut dice)?;
+                node.handle(0, local, CONTROL, Input::Link(Link::Up));
                 fleet.nodes.push(node);
             } else {
                 fleet.hosts.push_mut(Host::new(HostId(pid as u64), dice.fork())).start(now, local);
@@ -98,7 +97,7 @@ impl Fleet {
     /// Cuts every path for a while. The `lost` nodes never come back.
     pub fn glitch(&mut self, span: Duration, lost: &[Pid]) {
         self.fabric.glitch(self.now, self.now + span, |pid| !lost.contains(&pid));
-        lost.iter().for_each(|&node| self.nodes[node].shard = None);
+        lost.iter().for_each(|&node| drop(self.take_shard(node)));
     }
 
     pub fn run_for(&mut self, span: Duration) -> Verdict {
@@ -138,15 +137,14 @@ impl Fleet {
     }
 
     /// Takes a node's shard away, so that its memory can be weighed. Its disk stays.
-    pub fn take_shard(&mut self, node: Pid) -> Option<Shard<LogStore<crate::SimDisk>>> {
-        self.nodes[node].shard.take()
+    pub fn take_shard(&mut self, node: Pid) -> Option<Shard<SimStore>> {
+        self.nodes[node].stop(self.now, false).pop()
     }
 
     fn create(&mut self, shards: [ShardId; REPLICAS], grant: Grant) -> ExportedVolume {
         let volume = VolumeId(self.targets.len() as u64 + 1);
-        let founder = |shard: ShardId| {
-            (shard, rack_of(shard), self.nodes[shard.node.0 as Pid].running().report().disk)
-        };
+        let running = |shard: ShardId| self.nodes[shard.node.0 as Pid].shard(0).expect("it runs");
+        let founder = |shard: ShardId| (shard, RackId(shard.node.0), running(shard).report().disk);
         let mut state = State::new(VOLUME_BLOCKS, shards.map(founder));
         state.ownership.offer(grant);
         state.ownership.claim(grant);
@@ -169,7 +167,7 @@ impl Fleet {
         let local = self.clocks[to].read(self.now);
         self.wake_at[to] = self.now;
         match to.checked_sub(self.nodes.len()) {
-            None => self.nodes[to].handle(local, from, input),
+            None => self.nodes[to].handle(0, local, from, input),
             Some(host) => self.hosts[host].handle(self.now, local, from, input),
         }
     }
@@ -177,7 +175,10 @@ impl Fleet {
     fn turn(&mut self, pid: Pid) -> Verdict {
         let (now, clock) = (self.now, &self.clocks[pid]);
         let (outputs, wake_at) = match pid.checked_sub(self.nodes.len()) {
-            None => self.nodes[pid].turn(now, clock)?,
+            None => {
+                self.nodes[pid].take_facts(0);
+                self.nodes[pid].turn(0, now, clock)?
+            }
             Some(host) => {
                 let load = if host % BUSY_HOSTS == 0 { &BUSY } else { &Load::IDLE };
                 self.hosts[host].turn((now, clock), load, &mut self.logbook, &mut self.wiretap)?
@@ -214,6 +215,10 @@ impl Fleet {
     }
 
     fn party(&self, pid: Pid) -> Party {
-        self.nodes.get(pid).map_or(Party::Host(HostId(pid as u64)), |node| Party::Shard(node.id))
+        if pid < self.nodes.len() {
+            Party::Shard(Self::shard_id(pid))
+        } else {
+            Party::Host(HostId(pid as u64))
+        }
     }
 }

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use baton_proto::admin::Limits;
+use baton_proto::limits::REPLICAS;
 use baton_proto::{Op, VolumeId};
 use strum::VariantArray;
 
-use super::{Swarm, some_nodes};
+use super::{Swarm, any_placement};
 use crate::check::Verdict;
 use crate::dice::{ms, us};
 use crate::guest::{BLOCK_SECTORS, VOLUME_BLOCKS};
-use crate::{Ailments, Fault, Load, Pid, Plan, Verb, shard_of};
+use crate::{Ailments, Fault, Kind, Load, Pid, Plan, Verb};
 
 #[derive(Clone, Copy, Debug, PartialEq, VariantArray)]
 pub enum Act {
@@ -49,15 +50,26 @@ pub enum Act {
     Limit,
     /// Any VM but the first is detached, and its volumes are deleted.
     Delete,
+    // Flat clusters have none of the rest.
+    Stall,
+    Blackhole,
+    RackOff,
+    RackCut,
+    EmptyRack,
+    /// One replica moves to another shard of its node, or another node of its rack.
+    Shift,
+    /// A replica shifts while a second is wiped. That one is killed in mid-rebuild, and then maybe
+    /// the third.
+    Pileup,
 }
 
 impl Swarm {
     pub(super) fn act(&mut self, act: Act, victim: Pid, other: Pid) -> Verdict {
-        let (volume, node) = (self.volume(), victim % self.world.node_pids().end);
+        let (volume, node) = (self.volume(), victim % self.world.shard_pids().end);
         let Self { dice, world, longest, .. } = self;
         let shortest = if dice.percent(30) { ms(1) } else { *longest / 4 };
         let (span, everyone) = (dice.span(shortest, *longest), world.everyone());
-        let (from, to) = (victim, other);
+        let (from, to, layout) = (victim, other, world.layout());
         match act {
             Act::CutLink if dice.percent(50) => world.cut(&[from], &[to], span),
             Act::CutLink => world.partition(&[from], &[to], span),
@@ -74,7 +86,7 @@ impl Swarm {
             Act::Maroon => {
                 let vm = world.vm_of(volume);
                 let mut island = Vec::from_iter(world.home(vm));
-                island.extend(world.targets(volume).last());
+                island.extend(world.targets(volume).last().map(|&it| layout.machine_of(it)));
                 let rest: Vec<_> =
                     everyone.into_iter().filter(|pid| !island.contains(pid)).collect();
                 world.partition(&island, &rest, span + ms(500));
@@ -112,7 +124,24 @@ impl Swarm {
                     }
                 }
             }
-            Act::Kill | Act::PowerOff => {}
+            Act::Stall => world.inflict(Fault::Stall(node), span),
+            Act::Blackhole => world.inflict(Fault::Blackhole { from, to }, span),
+            Act::RackOff => {
+                for node in layout.rack(node) {
+                    if world.may_crash(node) {
+                        world.inflict(Fault::PowerOff(node), span);
+                    }
+                }
+            }
+            Act::RackCut => {
+                let rack = layout.rack(node);
+                let rest: Vec<_> = everyone.into_iter().filter(|it| !rack.contains(it)).collect();
+                world.partition(&rack, &rest, span);
+            }
+            Act::EmptyRack if world.may_wipe_a_rack() => world.wipe_rack(node, span),
+            Act::Kill | Act::PowerOff | Act::EmptyRack => {}
+            Act::Shift => _ = self.shift(volume),
+            Act::Pileup => self.pile_up(volume, span)?,
             Act::Clock if dice.percent(50) => {
                 world.inflict(Fault::ClockJump(victim, dice.span(ms(50), ms(1_000_000))), span);
             }
@@ -137,7 +166,9 @@ impl Swarm {
             Act::FailingDisk => ailments.failing_percent = dice.pick(&[5, 50, 100]),
             _ => ailments.free_bytes = Some(dice.pick(&[0, 64 << 10, 1 << 20])),
         }
-        self.world.inflict(Fault::Disk(node, ailments), span);
+        let is_one_drive = !self.is_flat && dice.percent(50);
+        let fault = if is_one_drive { Fault::Drive } else { Fault::Disk };
+        self.world.inflict(fault(node, ailments), span);
     }
 
     fn harm(&mut self, act: Act, node: Pid, span: Duration) {
@@ -168,6 +199,37 @@ impl Swarm {
             world.restore(&backup, ms(1));
         } else if world.may_harm(forgetter) {
             world.wipe(forgetter, ms(1));
+        }
+        Ok(())
+    }
+
+    /// Returns the two shards that stay.
+    fn shift(&mut self, volume: VolumeId) -> [Pid; 2] {
+        let Self { dice, world, .. } = self;
+        let (layout, mut placed) = (world.layout(), world.placement(volume));
+        placed.rotate_left(dice.index(REPLICAS));
+        let [from, stay @ ..] = placed;
+        let is_free = |&node: &Pid| stay.iter().all(|&it| layout.machine_of(it) != node);
+        let near = layout.rack(from).into_iter().filter(is_free).flat_map(|it| layout.siblings(it));
+        if let Some(to) = dice.choose(near.filter(|&to| to != from)) {
+            world.place(volume, [to, stay[0], stay[1]]);
+        }
+        stay
+    }
+
+    fn pile_up(&mut self, volume: VolumeId, span: Duration) -> Verdict {
+        let [second, third] = self.shift(volume);
+        let Self { dice, world, .. } = self;
+        world.run_for(dice.span(us(100), ms(30)))?;
+        if world.may_harm(second) {
+            world.wipe(second, dice.span(ms(1), ms(100)));
+        }
+        world.run_until_sent(ms(500), dice.pick(&[Kind::Members, Kind::Snapshot, Kind::Patch]))?;
+        for node in [second, third].into_iter().take(dice.pick(&[1, 2])) {
+            if world.may_crash(node) {
+                world.inflict(Fault::Kill(node), span);
+            }
+            world.run_for(dice.span(ms(1), ms(300)))?;
         }
         Ok(())
     }
@@ -209,9 +271,10 @@ impl Swarm {
                 world.begin(vm, host, Plan::Migrate { finish_after, abort_after });
             }
             Act::Reattach => world.begin(vm, host, Plan::Attach),
-            Act::Place => world.place(volume, some_nodes(dice, world.node_pids().end)),
+            Act::Place => world.place(volume, any_placement(dice, world.layout())),
             Act::HandOver => {
-                world.ask(volume, Op::HandOver { to: dice.percent(50).then_some(shard_of(node)) });
+                let to = dice.percent(50).then_some(world.layout().shard_of(node));
+                world.ask(volume, Op::HandOver { to });
             }
             Act::Grow => world.grow(volume, dice.pick(&[1, 3, 100])),
             Act::Limit => {

@@ -15,7 +15,7 @@ use strum::VariantArray;
 use self::acts::Act;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
-use crate::{Backup, Kind, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World};
+use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World};
 
 /// The moments at which a fault may lie in wait.
 const AMBUSHES: [Kind; 11] = {
@@ -52,8 +52,22 @@ impl std::ops::Add for Tally {
     }
 }
 
+/// Which clusters a seed may pick from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clusters {
+    Any,
+    /// One shard to a node, and one node to a rack, with the acts that there were before the
+    /// simulator had more. A seed that failed then still draws the same cluster, load and acts.
+    Flat,
+}
+
 pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
-    catch_unwind(AssertUnwindSafe(|| Swarm::new(seed, trace)?.run())).unwrap_or_else(|panic| {
+    run_in(Clusters::Any, seed, trace)
+}
+
+pub fn run_in(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Tally> {
+    let run = AssertUnwindSafe(|| Swarm::new(clusters, seed, trace)?.run());
+    catch_unwind(run).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
         let detail = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
         Err(Violation { promise: Promise::NoPanic, detail })
@@ -61,6 +75,7 @@ pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
 }
 
 struct Swarm {
+    is_flat: bool,
     dice: Dice,
     world: World,
     vms: usize,
@@ -72,26 +87,37 @@ struct Swarm {
 }
 
 impl Swarm {
-    fn new(seed: u64, trace: Trace) -> Verdict<Self> {
-        let mut dice = Dice::new(seed);
-        let (nodes, hosts) = (dice.pick(&[3, 3, 4, 4, 5]), dice.pick(&[2, 2, 3]));
+    fn new(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Self> {
+        let (mut dice, is_flat) = (Dice::new(seed), clusters == Clusters::Flat);
+        let layout = choose_layout(&mut dice, is_flat);
+        let (Layout { nodes, shards, racks }, hosts) = (layout, dice.pick(&[2, 2, 3]));
         let disks: &[usize] = dice.pick(&[&[1][..], &[1], &[2], &[3], &[1, 1], &[2, 1], &[2, 2]]);
-        let vm = |&disks: &usize| (0..disks).map(|_| some_nodes(&mut dice, nodes)).collect();
+        let vm = |&disks: &usize| (0..disks).map(|_| any_placement(&mut dice, layout)).collect();
         let vms = disks.iter().map(vm).collect();
         let memory = dice.pick(&[Memory::DEFAULT, Memory::TINY]);
 
         let share = dice.pick(&[15, 30, 50, 100]);
-        let mut acts = vec![dice.pick(Act::VARIANTS)];
-        for &act in Act::VARIANTS {
+        let known = if is_flat { &Act::VARIANTS[..=Act::Delete as usize] } else { Act::VARIANTS };
+        let mut acts = vec![dice.pick(known)];
+        for &act in known {
             let copies = if dice.percent(share) { dice.pick(&[1, 1, 3]) } else { 0 };
             acts.extend(std::iter::repeat_n(act, copies));
         }
         let longest = dice.pick(&[ms(300), ms(1200), ms(1200), ms(4000)]);
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
-        let shape = Shape { nodes, hosts, memory, size_blocks, vms };
+        let shape = Shape { nodes, shards, racks, hosts, memory, size_blocks, vms };
         let world = World::new(dice.fork(), &shape, trace)?;
-        Ok(Self { dice, world, vms: disks.len(), load, acts, backups: Vec::new(), longest })
+        Ok(Self {
+            is_flat,
+            dice,
+            world,
+            vms: disks.len(),
+            load,
+            acts,
+            backups: Vec::new(),
+            longest,
+        })
     }
 
     fn run(mut self) -> Verdict<Tally> {
@@ -123,9 +149,11 @@ impl Swarm {
             self.world.set_load(Load::IDLE);
         }
         if self.dice.percent(60) {
-            let node = self.victim() % self.world.node_pids().end;
-            let filled = self.dice.percent(30).then(|| self.dice.index(self.world.node_pids().end));
-            self.world.demand_progress_without(node, filled)?;
+            let (layout, victim) = (self.world.layout(), self.victim());
+            let node = victim % layout.nodes;
+            let filled = self.dice.percent(30).then(|| self.dice.index(layout.shard_pids().end));
+            let lost = if self.world.are_volumes_spread() { layout.rack(node) } else { vec![node] };
+            self.world.demand_progress_without(&lost, filled)?;
         }
         let mut world = self.world.finish()?;
         let traffic = world.take_traffic();
@@ -149,15 +177,35 @@ impl Swarm {
         let volume = self.volume();
         match (self.dice.below(3), self.world.targets(volume).last()) {
             (0, Some(&target)) => target,
-            (1, _) => self.dice.index(self.world.node_pids().end),
+            (1, _) if self.is_flat || self.dice.percent(30) => {
+                self.dice.index(self.world.shard_pids().end)
+            }
+            (1, _) => self.dice.pick(&self.world.placement(volume)),
             _ => self.dice.pick(&self.world.everyone()),
         }
     }
 }
 
-fn some_nodes(dice: &mut Dice, nodes: usize) -> [Pid; REPLICAS] {
-    let mut left: Vec<Pid> = (0..nodes).collect();
-    std::array::from_fn(|_| left.swap_remove(dice.index(left.len())))
+fn choose_layout(dice: &mut Dice, is_flat: bool) -> Layout {
+    if is_flat {
+        let nodes = dice.pick(&[3, 3, 4, 4, 5]);
+        return Layout { nodes, shards: 1, racks: nodes };
+    }
+    let nodes = dice.pick(&[3, 3, 4, 4, 4, 5, 6]);
+    let racks = dice.pick(&[1, 2, 3, 3, 3, 3, 4]).min(nodes);
+    Layout { nodes, shards: dice.pick(&[1, 2, 2, 3]), racks }
+}
+
+/// Three shards on three nodes, which is all that replicas may count on. More often than not they
+/// are in as many racks as can be.
+fn any_placement(dice: &mut Dice, layout: Layout) -> [Pid; REPLICAS] {
+    let spreads = layout.racks < layout.nodes && layout.racks >= REPLICAS && dice.percent(70);
+    let mut left: Vec<Pid> = (0..layout.nodes).collect();
+    std::array::from_fn(|_| {
+        let node = left.swap_remove(dice.index(left.len()));
+        left.retain(|&other| !spreads || layout.rack_of(other) != layout.rack_of(node));
+        if layout.shards == 1 { node } else { dice.pick(&Vec::from_iter(layout.siblings(node))) }
+    })
 }
 
 fn choose_load(dice: &mut Dice) -> Load {

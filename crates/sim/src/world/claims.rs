@@ -8,17 +8,23 @@ use std::collections::BTreeMap;
 
 use baton_core::store::Store;
 use baton_proto::peer::{Appended, Body, Canvass, Envelope, PeerMessage, Round, Snapshot};
-use baton_proto::{Extent, Index, Message, ReplicaId, State, VolumeId};
+use baton_proto::{Extent, Index, Message, ReplicaId, Stamp, State, VolumeId};
 
 use super::World;
 use crate::check::{Verdict, require};
 use crate::network::Pid;
+
+/// At first, one flushed entry in this many is looked for on its drive. That costs as much as the
+/// drive holds, so it gets rarer as a run goes on.
+const FLUSHES_PER_CHECK: u64 = 4;
 
 #[derive(Default)]
 pub struct Claims {
     /// What each replica has last said about being whole, since it was last sent a snapshot. Only a
     /// change is checked, as it would be too slow to do for every answer.
     whole: BTreeMap<(VolumeId, ReplicaId), bool>,
+    flushed_entries: u64,
+    next_flush_check: u64,
 }
 
 impl World {
@@ -48,10 +54,36 @@ impl World {
         }
     }
 
+    /// The check of P1 takes a store's word that it has flushed an entry.
+    pub(super) fn check_flushed(&mut self, shard: Pid, volume: VolumeId, entry: Stamp) -> Verdict {
+        let has_it = |store: &dyn Store| {
+            store.state(volume).is_some_and(|state| {
+                state.epoch_at(entry.index) == Some(entry.epoch)
+                    || store.unapplied(volume).iter().any(|it| it.stamp == entry)
+            })
+        };
+        self.claims.flushed_entries += 1;
+        let is_due = self.claims.flushed_entries >= self.claims.next_flush_check;
+        // A later change may have replaced the entry, or erased its replica.
+        if is_due
+            && self.store(shard).is_some_and(|running| has_it(running))
+            && let Some(durable) = self.after_power_loss(shard)
+            && (durable.state(volume).is_some() || durable.tombstone(volume) == ReplicaId(0))
+        {
+            self.claims.next_flush_check = self.claims.flushed_entries * 5 / 4 + FLUSHES_PER_CHECK;
+            require!(Durable, has_it(&durable), "{volume}: {shard} has not flushed {entry:?}");
+        }
+        Ok(())
+    }
+
+    fn after_power_loss(&self, shard: Pid) -> Option<impl Store + use<>> {
+        self.node(shard).after_power_loss(self.layout.shard_of(shard).index)
+    }
+
     /// A replica that forgot its vote could give another in the same epoch.
     fn check_vote(&self, node: Pid, envelope: &Envelope, candidate: ReplicaId) -> Verdict {
         let &Envelope { volume, from, epoch, .. } = envelope;
-        let Some(store) = self.nodes[node].after_power_loss() else { return Ok(()) };
+        let Some(store) = self.after_power_loss(node) else { return Ok(()) };
         let vote = store.state(volume).map(|_| store.vote(volume));
         let is_kept = vote.is_some_and(|vote| {
             (vote.me, vote.epoch) > (from, epoch)
@@ -68,15 +100,15 @@ impl World {
     /// A replica that is whole lets another be erased.
     fn check_whole(&self, node: Pid, envelope: &Envelope, applied: Index) -> Verdict {
         let &Envelope { volume, from, .. } = envelope;
-        let Some(durable) = self.nodes[node].after_power_loss() else { return Ok(()) };
+        let Some(durable) = self.after_power_loss(node) else { return Ok(()) };
         if durable.tombstone(volume) >= from {
             return Ok(());
         }
         let is_installed = durable.state(volume).is_some() && durable.vote(volume).me >= from;
         require!(DurableCopies, is_installed, "{volume}: {from} is whole, and not on its disk");
         // It may still lack what no other replica has.
-        let may_be_lost = self.nodes.iter().any(|node| node.is_damaged);
-        let running = self.nodes[node].store().expect("it has just spoken");
+        let may_be_lost = self.nodes.iter().any(|node| node.is_damaged());
+        let running = self.store(node).expect("it has just spoken");
         let is_hopeless = |extent: Extent| {
             may_be_lost
                 && running.state(volume).is_some()
@@ -97,7 +129,7 @@ impl World {
 
     /// A replica with gaps seldom sends a snapshot, so this judges one that it might send.
     fn check_unsent_snapshot(&self, node: Pid, volume: VolumeId) -> Verdict {
-        let store = self.nodes[node].store().expect("it has just spoken");
+        let store = self.store(node).expect("it has just spoken");
         let Some(state) = store.state(volume) else { return Ok(()) };
         let gap = store.next_flaw(volume, 0).and_then(|flaw| flaw.gaps.first().cloned());
         let since = gap.map_or(state.applied.index, |gap| gap.start.saturating_sub(1));

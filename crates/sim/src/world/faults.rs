@@ -1,4 +1,6 @@
 //! The faults that destroy nothing. Any number of them may overlap, on any processes.
+//!
+//! A fault strikes a whole machine, which any of its shards names, unless it says otherwise.
 
 use std::time::Duration;
 
@@ -18,12 +20,17 @@ pub enum Fault {
         from: Pid,
         to: Pid,
     },
+    /// The same, for the connection between these two shards or processes alone.
+    Blackhole {
+        from: Pid,
+        to: Pid,
+    },
     Lag {
         from: Pid,
         to: Pid,
         by: Duration,
     },
-    /// The machine takes in no more than this, from all senders together.
+    /// This shard or process takes in no more than this, from all senders together.
     Bottleneck {
         to: Pid,
         bytes_per_s: u64,
@@ -40,11 +47,15 @@ pub enum Fault {
         peer: Pid,
     },
     Pause(Pid),
+    /// One shard's thread is stuck.
+    Stall(Pid),
     /// The process dies, and is started again when the fault ends.
     Kill(Pid),
     /// The same, but its connections aren't closed, and its disk loses what isn't flushed.
     PowerOff(Pid),
     Disk(Pid, Ailments),
+    /// The same, for one drive of this shard's.
+    Drive(Pid, Ailments),
     ClockJump(Pid, Duration),
     /// The clock runs at this percentage of the true rate.
     Drift(Pid, u64),
@@ -56,27 +67,26 @@ impl World {
         self.trace.note(now, format_args!("FAULT {fault:?} for {span:?}"));
         self.faults.push((now + span, fault));
         match fault {
-            Fault::Cut { from, to } => self.network.cut(from, to),
-            Fault::Lag { from, to, by } => self.network.set_lag(from, to, by),
+            Fault::Cut { from, to } => {
+                self.paths(from, to).for_each(|(a, b)| self.network.cut(a, b))
+            }
+            Fault::Blackhole { from, to } => self.network.cut(from, to),
+            Fault::Lag { from, to, by } => self.set_lag(from, to, by),
             Fault::Bottleneck { to, bytes_per_s } => {
                 self.network.set_bottleneck(to, Some(bytes_per_s));
             }
-            Fault::Garble { from, to, percent } => {
-                self.network.set_garbling(now, from, to, percent)
-            }
+            Fault::Garble { from, to, percent } => self.set_garbling(from, to, percent),
             Fault::Reset { at, peer } => self.network.reset(now, at, peer),
-            Fault::Pause(pid) if self.network.presence(pid) == Presence::Running => {
-                self.network.set_presence(now, pid, Presence::Paused);
-            }
-            Fault::Pause(_) => {}
+            Fault::Pause(pid) => self.layout.siblings(pid).for_each(|pid| self.pause(pid)),
+            Fault::Stall(pid) => self.pause(pid),
             Fault::Kill(pid) => self.stop(pid, Presence::Dead),
             Fault::PowerOff(pid) => self.stop(pid, Presence::Off),
-            Fault::Disk(node, ailments) => {
+            Fault::Disk(_, ailments) | Fault::Drive(_, ailments) => {
                 self.logbook.space_was_short |= ailments.free_bytes.is_some();
-                self.nodes[node].disk.device().afflict(ailments);
+                self.afflict(fault, ailments);
             }
-            Fault::ClockJump(pid, by) => self.machines[pid].clock.jump(now, by),
-            Fault::Drift(pid, percent) => self.machines[pid].clock.run_at(now, percent),
+            Fault::ClockJump(pid, by) => self.set_clock(pid, |clock| clock.jump(now, by)),
+            Fault::Drift(pid, percent) => self.set_clock(pid, |clock| clock.run_at(now, percent)),
         }
         self.wake_all();
     }
@@ -95,8 +105,9 @@ impl World {
         self.cut(b, a, span);
     }
 
+    /// Every machine. A node is named by its first shard.
     pub fn everyone(&self) -> Vec<Pid> {
-        (0..self.machines.len()).collect()
+        self.node_pids().chain(self.shard_pids().end..self.processes.len()).collect()
     }
 
     /// Ends every fault now.
@@ -111,13 +122,18 @@ impl World {
             let (_, fault) = self.faults.remove(due);
             self.trace.note(now, format_args!("MEND {fault:?}"));
             match fault {
-                Fault::Cut { from, to } => self.network.mend(now, from, to),
-                Fault::Lag { from, to, .. } => self.network.set_lag(from, to, Duration::ZERO),
+                Fault::Cut { from, to } => {
+                    self.paths(from, to).for_each(|(a, b)| self.network.mend(now, a, b));
+                }
+                Fault::Blackhole { from, to } => self.network.mend(now, from, to),
+                Fault::Lag { from, to, .. } => self.set_lag(from, to, Duration::ZERO),
                 Fault::Bottleneck { to, .. } => self.network.set_bottleneck(to, None),
-                Fault::Garble { from, to, .. } => self.network.set_garbling(now, from, to, 0),
-                Fault::Pause(pid) | Fault::Kill(pid) | Fault::PowerOff(pid) => self.revive(pid)?,
-                Fault::Disk(node, _) => self.nodes[node].disk.device().afflict(Ailments::default()),
-                Fault::Drift(pid, _) => self.machines[pid].clock.run_at(now, 100),
+                Fault::Garble { from, to, .. } => self.set_garbling(from, to, 0),
+                Fault::Pause(pid) | Fault::Stall(pid) | Fault::Kill(pid) | Fault::PowerOff(pid) => {
+                    self.revive(pid)?
+                }
+                Fault::Disk(..) | Fault::Drive(..) => self.afflict(fault, Ailments::default()),
+                Fault::Drift(pid, _) => self.set_clock(pid, |clock| clock.run_at(now, 100)),
                 Fault::Reset { .. } | Fault::ClockJump(..) => {}
             }
         }
@@ -125,54 +141,100 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn boot(&mut self, pid: Pid) -> Verdict {
+    pub(super) fn boot(&mut self, machine: Pid) -> Verdict {
         let (now, controller) = (self.now, self.controller_pid());
         // After a reboot, a monotonic clock may show anything.
         let local = Time(0) + self.dice.span(ms(1000), ms(100_000));
-        self.machines[pid].clock = Clock::new(now, local);
-        self.machines[pid].wake_at = now;
-        self.network.set_presence(now, pid, Presence::Running);
-        match self.role(pid) {
-            Role::Node(node) => {
-                self.nodes[node].disk.device().advance(now);
-                self.nodes[node].start(local, &mut self.dice)?;
-            }
+        for pid in self.layout.siblings(machine) {
+            self.processes[pid].clock = Clock::new(now, local);
+            self.processes[pid].wake_at = now;
+            self.network.set_presence(now, pid, Presence::Running);
+        }
+        match self.role(machine) {
+            Role::Shard(node, _) => self.nodes[node].start(now, local, &mut self.dice)?,
             Role::Host(host) => self.hosts[host].start(now, local),
             Role::Controller => {
                 self.controller.restart();
                 return Ok(());
             }
         }
-        self.network.connect(now, pid, controller);
+        self.layout.siblings(machine).for_each(|pid| self.network.connect(now, pid, controller));
         Ok(())
     }
 
-    fn stop(&mut self, pid: Pid, presence: Presence) {
-        if self.network.presence(pid) != Presence::Off {
-            self.network.set_presence(self.now, pid, presence);
+    fn stop(&mut self, machine: Pid, presence: Presence) {
+        for pid in self.layout.siblings(machine) {
+            if self.network.presence(pid) != Presence::Off {
+                self.network.set_presence(self.now, pid, presence);
+            }
+            self.losses.forget_testimony(pid);
         }
-        match self.role(pid) {
-            Role::Node(node) => {
-                self.losses.forget_testimony(node);
-                let node = &mut self.nodes[node];
-                node.shard = None;
-                let mut device = node.disk.device();
-                device.advance(self.now);
-                if presence == Presence::Off { device.lose_power() } else { device.abandon() }
+        match self.role(machine) {
+            Role::Shard(node, _) => {
+                drop(self.nodes[node].stop(self.now, presence == Presence::Off))
             }
             Role::Host(host) => self.hosts[host].stop(),
             Role::Controller => {}
         }
     }
 
-    /// Lets the process run, unless another fault still holds it.
-    fn revive(&mut self, pid: Pid) -> Verdict {
-        let holds = |(_, fault): &(Time, Fault)| matches!(*fault, Fault::Pause(p) | Fault::Kill(p) | Fault::PowerOff(p) if p == pid);
-        match self.network.presence(pid) {
-            _ if self.faults.iter().any(holds) => {}
-            Presence::Dead | Presence::Off => self.boot(pid)?,
-            _ => self.network.set_presence(self.now, pid, Presence::Running),
+    fn pause(&mut self, pid: Pid) {
+        if self.network.presence(pid) == Presence::Running {
+            self.network.set_presence(self.now, pid, Presence::Paused);
+        }
+    }
+
+    /// Lets the machine run, unless another fault still holds it.
+    fn revive(&mut self, machine: Pid) -> Verdict {
+        let layout = self.layout;
+        for pid in layout.siblings(machine) {
+            let presence = self.network.presence(pid);
+            let holds = |&(_, fault): &(Time, Fault)| match fault {
+                Fault::Pause(it) | Fault::Kill(it) | Fault::PowerOff(it) => {
+                    layout.machine_of(it) == layout.machine_of(pid)
+                }
+                Fault::Stall(it) => it == pid && presence == Presence::Paused,
+                _ => false,
+            };
+            match presence {
+                _ if self.faults.iter().any(holds) => {}
+                Presence::Dead | Presence::Off => self.boot(pid)?,
+                _ => self.network.set_presence(self.now, pid, Presence::Running),
+            }
         }
         Ok(())
+    }
+
+    /// Every path from one machine to another. Those within a machine never leave it.
+    fn paths(&self, from: Pid, to: Pid) -> impl Iterator<Item = (Pid, Pid)> + use<> {
+        let layout = self.layout;
+        let paths =
+            layout.siblings(from).flat_map(move |a| layout.siblings(to).map(move |b| (a, b)));
+        paths.filter(move |&(a, b)| layout.machine_of(a) != layout.machine_of(b))
+    }
+
+    fn set_lag(&mut self, from: Pid, to: Pid, lag: Duration) {
+        self.paths(from, to).for_each(|(a, b)| self.network.set_lag(a, b, lag));
+    }
+
+    fn set_garbling(&mut self, from: Pid, to: Pid, percent: u64) {
+        self.paths(from, to).for_each(|(a, b)| self.network.set_garbling(self.now, a, b, percent));
+    }
+
+    fn set_clock(&mut self, machine: Pid, set: impl Fn(&mut Clock)) {
+        self.layout.siblings(machine).for_each(|pid| set(&mut self.processes[pid].clock));
+    }
+
+    fn afflict(&mut self, fault: Fault, ailments: Ailments) {
+        match fault {
+            Fault::Disk(node, _) => {
+                self.node(node).drives().for_each(|mut it| it.afflict(ailments))
+            }
+            Fault::Drive(shard, _) => {
+                let (node, index) = self.node_mut(shard);
+                node.drive(index).afflict(ailments);
+            }
+            _ => unreachable!("{fault:?} is no fault of a drive"),
+        }
     }
 }

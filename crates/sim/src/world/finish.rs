@@ -6,7 +6,7 @@ use baton_core::store::Store;
 use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Blocks, VolumeId};
 
-use super::{Fault, World, pid_of};
+use super::{Fault, World};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
 use crate::dice::ms;
 use crate::disk::Ailments;
@@ -22,6 +22,7 @@ const SWEEPS: usize = 3;
 
 impl World {
     pub fn finish(mut self) -> Verdict<Self> {
+        self.breach.clone()?;
         self.heal()?;
         self.demand_progress()?;
         self.set_load(Load::IDLE);
@@ -30,10 +31,12 @@ impl World {
         for volume in self.volumes() {
             for blocks in self.written(volume) {
                 self.request(Verb::Read, volume, sectors(blocks));
-                let damaged = self.nodes.iter_mut().filter(|node| node.is_damaged);
-                let holders =
-                    damaged.filter(|n| n.store().is_some_and(|s| s.state(volume).is_some()));
-                holders.for_each(|node| node.scrub(volume, blocks));
+                for pid in self.shard_pids() {
+                    let (node, index) = self.node_mut(pid);
+                    if node.is_damaged() {
+                        node.scrub(index, volume, blocks);
+                    }
+                }
             }
         }
         self.demand(PROGRESS, "the data was not read back", |w| w.waiting_since().is_none())?;
@@ -42,14 +45,16 @@ impl World {
         self.sweep_deleted()?;
         self.sweep()?;
         self.wiretap.conclude()?;
+        self.breach.clone()?;
+        self.copies.conclude(&self.volumes(), |shard| self.node(shard).has_forgotten)?;
         self.compare_replicas()?;
         Ok(self)
     }
 
-    /// Heals all but one node, which is switched off, and demands progress of the rest. That is
+    /// Heals all but these nodes, which are switched off, and demands progress of the rest. That is
     /// promised only if each volume has been created, and no disk has lost anything. A disk
     /// that is `filled` beforehand may have writes refused, but none held.
-    pub fn demand_progress_without(&mut self, node: Pid, filled: Option<Pid>) -> Verdict {
+    pub fn demand_progress_without(&mut self, nodes: &[Pid], filled: Option<Pid>) -> Verdict {
         let are_created = self.controller.catalog().volumes.values().all(|v| v.is_created);
         if !are_created || self.nodes.iter().any(|node| node.has_forgotten) {
             return Ok(());
@@ -58,16 +63,17 @@ impl World {
         if let Some(filled) = filled {
             self.fill_up(filled)?;
         }
-        self.inflict(Fault::PowerOff(node), 2 * PROGRESS);
+        nodes.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 2 * PROGRESS));
         self.demand_progress()
     }
 
     /// A store needs data before it takes stand-ins, and a moment to do so.
     fn fill_up(&mut self, node: Pid) -> Verdict {
-        if self.nodes[node].store().is_some_and(|store| store.usage().used_bytes > 0) {
+        let has_data = |pid| self.store(pid).is_some_and(|store| store.usage().used_bytes > 0);
+        if has_data(node) {
             self.run_for(ms(1500))?;
             let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-            self.inflict(Fault::Disk(node, full), 3 * PROGRESS);
+            self.inflict(Fault::Drive(node, full), 3 * PROGRESS);
             let span = self.dice.span(ms(1), ms(1000));
             self.run_for(span)?;
         }
@@ -115,9 +121,8 @@ impl World {
     }
 
     fn holders(&self, volume: VolumeId) -> Vec<Pid> {
-        let holds =
-            |&node: &Pid| self.nodes[node].store().is_some_and(|s| s.state(volume).is_some());
-        self.node_pids().filter(holds).collect()
+        let holds = |&node: &Pid| self.store(node).is_some_and(|s| s.state(volume).is_some());
+        self.shard_pids().filter(holds).collect()
     }
 
     /// Removes the replicas that never heard of their dismissal, as a controller's sweep does.
@@ -132,7 +137,8 @@ impl World {
         self.wake_all();
         let is_empty = |w: &Self, node| w.shard(node).is_some_and(|s| s.buffered_bytes() == 0);
         let failure = "a shard that is at rest holds on to memory";
-        let verdict = self.demand(REPAIR, failure, |w| w.node_pids().all(|node| is_empty(w, node)));
+        let verdict =
+            self.demand(REPAIR, failure, |w| w.shard_pids().all(|node| is_empty(w, node)));
         verdict.map_err(|violation| Violation { promise: Promise::BoundedMemory, ..violation })
     }
 
@@ -151,14 +157,16 @@ impl World {
     fn is_at_rest(&self, volume: VolumeId) -> bool {
         let Some(state) = self.state(volume) else { return false };
         let placement = self.placement(volume);
-        let agrees =
-            |&node: &usize| self.nodes[node].store().and_then(|s| s.state(volume)) == Some(state);
+        let agrees = |&node: &usize| self.store(node).and_then(|s| s.state(volume)) == Some(state);
         let guest = self.owner(self.vm_of(volume));
         let size_blocks = self.controller.catalog().volumes[&volume].wanted_blocks;
         self.is_whole(volume)
             && state.size_blocks == size_blocks
             && guest.is_some_and(|guest| guest.sizes[&volume] == size_blocks * BLOCK_SECTORS)
-            && state.members.iter().all(|member| placement.contains(&pid_of(member.shard)))
+            && state
+                .members
+                .iter()
+                .all(|member| placement.contains(&self.layout.pid_of(member.shard)))
             && placement.iter().all(agrees)
     }
 
@@ -182,20 +190,19 @@ impl World {
             let (id, history) = (self.logbook.last_id, &mut self.logbook.history);
             let read = Operation { volume, sectors: sectors(blocks), ..Operation::default() };
             history.begin_read(id, read);
-            let node = &mut self.nodes[pid];
-            let Ok(payload) =
-                node.examine(&mut self.now, &self.machines[pid].clock, volume, blocks)
-            else {
+            let (node, index) = (self.layout.machine_of(pid), self.layout.shard_of(pid).index);
+            let (node, clock) = (&mut self.nodes[node], &self.processes[pid].clock);
+            let Ok(payload) = node.examine(index, (&mut self.now, clock), volume, blocks) else {
                 // Rot in a map page stays hidden for as long as the page is in the cache.
-                let is_news = node.is_damaged && node.has_just_found_flaw(volume, blocks);
-                require!(Agreement, is_news, "node {pid} can't read {blocks:?} of {volume}");
+                let is_news = node.is_damaged() && node.has_just_found_flaw(index, volume, blocks);
+                require!(Agreement, is_news, "shard {pid} can't read {blocks:?} of {volume}");
                 continue;
             };
             let verdict = history.end_read(id, &payload.data);
             require!(
                 Agreement,
                 verdict.is_ok() && payload.is_intact(),
-                "on node {pid}, {verdict:?}"
+                "on shard {pid}, {verdict:?}"
             );
         }
         Ok(())
@@ -222,7 +229,7 @@ impl World {
 
     /// Puts in the trace what each node has, for whoever must find out why it is stuck.
     fn describe(&self) {
-        for (node, shard) in self.node_pids().filter_map(|node| Some((node, self.shard(node)?))) {
+        for (node, shard) in self.shard_pids().filter_map(|node| Some((node, self.shard(node)?))) {
             let (store, report) = (shard.store(), shard.report());
             self.trace.note(self.now, format_args!("STUCK {node}: {report:?}"));
             for (volume, state) in

@@ -1,13 +1,15 @@
 //! The faults that destroy data, and the envelope within which the promises cover them.
 //!
-//! - Only one node's disk is harmed at a time. Another may be once every volume again has three
-//!   whole replicas that agree on who they are, and have flushed that. A disk with flipped bits,
+//! - Only one node's disks are harmed at a time, or one rack's if every volume is in three. Another
+//!   may be once every volume again has three whole voters that agree on who they are, and have
+//!   flushed that. A move may be under way. A disk with flipped bits,
 //!   bad sectors or garbled reads stays the harmed one until it is replaced, since the damage may
 //!   lie unnoticed. Reads that only fail for a while harm nothing, and may strike any disk.
 //! - An old disk must be one that others can tell is old: the catalog has a later mark, and so has
 //!   one fellow of each of its replicas. Until it is found out, those fellows may be silent but
 //!   don't crash, since they write their marks down only once a second.
 
+use std::cell::RefMut;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -16,35 +18,41 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Beat, Echo, PeerMessage};
 use baton_proto::{DiskId, Mark, Member, MemberRole, Message, ReplicaId, VolumeId};
 
-use super::{Fault, World, pid_of};
+use super::{Fault, World};
 use crate::check::{SECTOR_BYTES, is_promise, origin};
-use crate::disk::{Ailments, Image};
+use crate::disk::{Ailments, Device};
 use crate::network::Pid;
+use crate::node::{Images, Node, SimStore};
 
 #[derive(Default)]
 pub struct Losses {
     /// The last node to be harmed.
     harmed: Option<Pid>,
-    /// The identity of an old disk that has been put back.
-    impostor: Option<(Pid, DiskId)>,
-    /// What each node, in this run of it, has shown that it knows of other disks.
+    /// The shards whose old disks have been put back and not yet found out, with their identities.
+    impostors: BTreeMap<Pid, DiskId>,
+    /// What each shard, in this run of it, has shown that it knows of other disks.
     testimony: BTreeMap<(Pid, DiskId), Mark>,
-    /// Each node's disk, by its last beat.
+    /// Each shard's disk, by its last beat.
     disks: BTreeMap<Pid, DiskId>,
-    /// Every replica that has promised anything, with its node.
+    /// Every replica that has promised anything, with its shard.
     replicas: BTreeSet<(Pid, VolumeId, ReplicaId)>,
 }
 
-/// A copy of a node's disk.
+/// A copy of a node's disks.
 #[derive(Clone)]
 pub struct Backup {
     pub node: Pid,
-    image: Image,
+    images: Images,
+    shards: Vec<ShardBackup>,
+}
+
+#[derive(Clone, Debug)]
+struct ShardBackup {
+    pid: Pid,
     disk: DiskId,
     mark: Mark,
-    /// For each of its replicas, the other voters.
+    /// For each of its replicas, the voters on other nodes.
     fellows: Vec<Vec<Pid>>,
-    is_damaged: bool,
 }
 
 impl Losses {
@@ -52,7 +60,7 @@ impl Losses {
         match message {
             Message::Peer(PeerMessage::Beat(Beat { disk, echo, .. })) => {
                 self.disks.insert(from, *disk);
-                self.impostor.take_if(|&mut (node, old)| node == from && old != *disk);
+                self.impostors.retain(|&shard, old| shard != from || old == disk);
                 if let Some(Echo { disk, mark: Some(mark), .. }) = echo {
                     self.testimony.insert((from, *disk), *mark);
                 }
@@ -64,135 +72,156 @@ impl Losses {
         }
     }
 
-    pub fn forget_testimony(&mut self, node: Pid) {
-        self.testimony.retain(|&(witness, _), _| witness != node);
-        self.disks.remove(&node);
+    pub fn forget_testimony(&mut self, shard: Pid) {
+        self.testimony.retain(|&(witness, _), _| witness != shard);
+        self.disks.remove(&shard);
     }
 }
 
 impl World {
     pub fn may_harm(&self, node: Pid) -> bool {
-        let others_are_sound = self.nodes.iter().all(|n| !n.is_damaged || pid_of(n.id) == node);
-        let are_whole = || self.volumes().into_iter().all(|volume| self.is_whole(volume));
-        let is_flushed = || self.nodes.iter().all(|node| node.disk.device().is_at_rest());
-        others_are_sound && (self.losses.harmed == Some(node) || are_whole() && is_flushed())
+        let node = self.layout.machine_of(node);
+        let others_are_sound = self.node_pids().all(|n| !self.nodes[n].is_damaged() || n == node);
+        others_are_sound && (self.losses.harmed == Some(node) || self.has_recovered())
+    }
+
+    pub fn may_wipe_a_rack(&self) -> bool {
+        self.has_recovered()
+            && self.are_volumes_spread()
+            && !self.nodes.iter().any(Node::is_damaged)
+    }
+
+    fn has_recovered(&self) -> bool {
+        self.volumes().into_iter().all(|volume| self.has_whole_voters(volume))
+            && self.nodes.iter().all(|node| node.drives().all(|it| it.is_at_rest()))
     }
 
     pub fn may_crash(&self, pid: Pid) -> bool {
-        pid >= self.nodes.len() || self.losses.impostor.is_none_or(|(node, _)| node == pid)
+        let is_its_own =
+            |&shard: &Pid| self.layout.machine_of(shard) == self.layout.machine_of(pid);
+        !self.shard_pids().contains(&pid) || self.losses.impostors.keys().all(is_its_own)
     }
 
     pub fn may_restore(&self, backup: &Backup) -> bool {
-        let is_later =
-            |mark: &Mark| (mark.run, mark.position) > (backup.mark.run, backup.mark.position);
-        let can_tell =
-            |&node: &Pid| self.losses.testimony.get(&(node, backup.disk)).is_some_and(is_later);
-        self.may_harm(backup.node)
-            && self.controller.catalog().marks.get(&backup.disk).is_some_and(is_later)
-            && backup.fellows.iter().all(|fellows| fellows.iter().any(can_tell))
+        let can_be_told = |ShardBackup { disk, mark: old, fellows, .. }: &ShardBackup| {
+            let is_later = |mark: &Mark| (mark.run, mark.position) > (old.run, old.position);
+            let can_tell =
+                |&pid: &Pid| self.losses.testimony.get(&(pid, *disk)).is_some_and(is_later);
+            self.controller.catalog().marks.get(disk).is_some_and(is_later)
+                && fellows.iter().all(|fellows| fellows.iter().any(can_tell))
+        };
+        self.may_harm(backup.node) && backup.shards.iter().all(can_be_told)
     }
 
     /// Whether all the volume's members are running, agree on who they are, and lack no data.
     pub fn is_whole(&self, volume: VolumeId) -> bool {
+        self.has_whole_voters(volume)
+            && self
+                .state(volume)
+                .is_some_and(|state| state.members.iter().all(|it| it.role == MemberRole::Voter))
+    }
+
+    /// The same of its voters. Any other member need only be on the disk that it was added on.
+    fn has_whole_voters(&self, volume: VolumeId) -> bool {
         let Some(members) = self.state(volume).map(|state| &state.members) else { return false };
-        let is_whole = |member: &Member| {
-            let node = pid_of(member.shard);
-            self.losses.disks.get(&node) == Some(&member.disk)
-                && self.losses.impostor.is_none_or(|(impostor, _)| impostor != node)
-                && self.nodes[node].store().is_some_and(|store| {
-                    store.state(volume).is_some_and(|state| state.members == *members)
-                        && store.vote(volume).me == member.id
-                        && store.flawed_extents(volume) == 0
-                })
+        let is_sound = |member: &Member| {
+            let pid = self.layout.pid_of(member.shard);
+            let is_whole = |store: &SimStore| {
+                store.state(volume).is_some_and(|state| state.members == *members)
+                    && store.vote(volume).me == member.id
+                    && store.flawed_extents(volume) == 0
+            };
+            self.losses.disks.get(&pid) == Some(&member.disk)
+                && !self.losses.impostors.contains_key(&pid)
+                && (!member.is_voter() || self.store(pid).is_some_and(is_whole))
         };
-        members.len() >= REPLICAS
-            && members.iter().all(|member| member.role == MemberRole::Voter && is_whole(member))
+        members.iter().filter(|it| it.is_new_voter()).count() >= REPLICAS
+            && members.iter().all(is_sound)
     }
 
     pub fn back_up(&self, node: Pid) -> Option<Backup> {
-        let shard = self.shard(node)?;
-        let (store, report) = (shard.store(), shard.report());
-        let fellows = |volume| {
-            let members = store.state(volume).into_iter().flat_map(|state| &state.members);
-            members
-                .filter(|m| m.is_voter())
-                .map(|m| pid_of(m.shard))
-                .filter(|&n| n != node)
-                .collect()
+        let node = self.layout.machine_of(node);
+        let back_up = |pid| {
+            let (store, report) = (self.store(pid)?, self.shard(pid)?.report());
+            let fellows = |volume| {
+                let members = store.state(volume).into_iter().flat_map(|state| &state.members);
+                let voters = members.filter(|m| m.is_voter()).map(|m| self.layout.pid_of(m.shard));
+                voters.filter(|&voter| self.layout.machine_of(voter) != node).collect()
+            };
+            let mark = Mark { position: store.flushed(), ..report.mark? };
+            let fellows = store.volumes().into_iter().map(fellows).collect();
+            Some(ShardBackup { pid, disk: report.disk, mark, fellows })
         };
-        Some(Backup {
-            node,
-            image: self.nodes[node].disk.device().image(),
-            disk: report.disk,
-            mark: Mark { position: store.flushed(), ..report.mark? },
-            fellows: store.volumes().into_iter().map(fellows).collect(),
-            is_damaged: self.nodes[node].is_damaged,
-        })
+        let shards = self.layout.siblings(node).map(back_up).collect::<Option<_>>()?;
+        Some(Backup { node, images: self.nodes[node].images(), shards })
     }
 
-    /// The node returns after `span` with an old disk.
+    /// The node returns after `span` with old disks.
     pub fn restore(&mut self, backup: &Backup, span: Duration) {
-        self.trace.note(self.now, format_args!("FAULT old disk, of {:?}", backup.mark));
-        self.replace_disk(backup.node, backup.image.clone(), span);
-        self.nodes[backup.node].is_damaged = backup.is_damaged;
-        self.losses.impostor = Some((backup.node, backup.disk));
+        self.trace.note(self.now, format_args!("FAULT old disks, of {:?}", backup.shards));
+        self.replace_drives(backup.node, Some(&backup.images), span);
+        self.losses.impostors.extend(backup.shards.iter().map(|shard| (shard.pid, shard.disk)));
     }
 
     /// The same, outside the envelope: no witness in reach may be able to tell. The replicas may
     /// then vote again, and only an owner's word keeps their target from serving old data.
     pub fn restore_unnoticed(&mut self, backup: &Backup, span: Duration) {
-        self.losses.replicas.retain(|&(node, ..)| node != backup.node);
+        self.losses.replicas.retain(|&(pid, ..)| self.layout.machine_of(pid) != backup.node);
         self.nodes.iter_mut().for_each(|node| node.may_halt = true);
         self.restore(backup, span);
     }
 
-    /// The node returns after `span` with an empty disk.
+    /// The node returns after `span` with empty disks.
     pub fn wipe(&mut self, node: Pid, span: Duration) {
-        self.trace.note(self.now, format_args!("FAULT empty disk"));
-        self.replace_disk(node, Image::default(), span);
-        self.nodes[node].is_damaged = false;
+        self.trace.note(self.now, format_args!("FAULT empty disks"));
+        self.replace_drives(self.layout.machine_of(node), None, span);
     }
 
-    pub fn flip_bits(&mut self, node: Pid, bits: u64) {
-        self.trace.note(self.now, format_args!("FAULT {bits} flipped bits on {node}"));
-        self.damage(node);
-        (0..bits).for_each(|_| self.nodes[node].disk.device().flip_bit());
+    /// Every node in this one's rack returns after `span` with empty disks.
+    pub fn wipe_rack(&mut self, node: Pid, span: Duration) {
+        self.layout.rack(node).into_iter().for_each(|node| self.wipe(node, span));
+        self.losses.harmed = None;
     }
 
-    /// Spoils the block that begins at `sector` on each of the nodes. That is outside the envelope,
+    pub fn flip_bits(&mut self, shard: Pid, bits: u64) {
+        self.trace.note(self.now, format_args!("FAULT {bits} flipped bits on {shard}"));
+        let mut drive = self.damage(shard);
+        (0..bits).for_each(|_| drive.flip_bit());
+    }
+
+    /// Spoils the block that begins at `sector` on each of the shards. That is outside the envelope,
     /// and only if it leaves no copy may a read of it be refused.
-    pub fn spoil(&mut self, nodes: &[Pid], volume: VolumeId, sector: u64) {
+    pub fn spoil(&mut self, shards: &[Pid], volume: VolumeId, sector: u64) {
         let has = |page: &[u8]| origin(&page[..SECTOR_BYTES as usize], volume, sector) > Some(0);
-        for &node in nodes {
-            self.damage(node);
-            self.nodes[node].disk.device().spoil(has);
-        }
-        self.logbook.data_was_lost |= self.placement(volume).iter().all(|n| nodes.contains(n));
+        shards.iter().for_each(|&shard| self.damage(shard).spoil(has));
+        self.logbook.data_was_lost |= self.placement(volume).iter().all(|it| shards.contains(it));
     }
 
-    pub fn make_unreadable(&mut self, node: Pid, pages: u64) {
-        self.trace.note(self.now, format_args!("FAULT {pages} unreadable pages on {node}"));
-        self.damage(node);
-        (0..pages).for_each(|_| self.nodes[node].disk.device().make_a_page_unreadable());
+    pub fn make_unreadable(&mut self, shard: Pid, pages: u64) {
+        self.trace.note(self.now, format_args!("FAULT {pages} unreadable pages on {shard}"));
+        let mut drive = self.damage(shard);
+        (0..pages).for_each(|_| drive.make_a_page_unreadable());
     }
 
-    pub fn garble_reads(&mut self, node: Pid, garbled_reads_percent: u64, span: Duration) {
-        self.damage(node);
+    pub fn garble_reads(&mut self, shard: Pid, garbled_reads_percent: u64, span: Duration) {
+        self.damage(shard);
         let ailments = Ailments { garbled_reads_percent, ..Ailments::default() };
-        self.inflict(Fault::Disk(node, ailments), span);
+        self.inflict(Fault::Drive(shard, ailments), span);
     }
 
-    fn damage(&mut self, node: Pid) {
-        self.losses.harmed = Some(node);
-        (self.nodes[node].is_damaged, self.nodes[node].has_forgotten) = (true, true);
+    fn damage(&mut self, shard: Pid) -> RefMut<'_, Device> {
+        self.losses.harmed = Some(self.layout.machine_of(shard));
+        let (node, index) = self.node_mut(shard);
+        node.damage(index)
     }
 
-    fn replace_disk(&mut self, node: Pid, image: Image, span: Duration) {
+    fn replace_drives(&mut self, node: Pid, images: Option<&Images>, span: Duration) {
         self.inflict(Fault::PowerOff(node), span);
-        self.nodes[node].disk.device().replace(image);
-        self.nodes[node].has_forgotten = true;
-        (self.losses.harmed, self.losses.impostor) = (Some(node), None);
-        for &(_, volume, replica) in self.losses.replicas.iter().filter(|key| key.0 == node) {
+        self.nodes[node].replace_drives(images);
+        self.losses.harmed = Some(node);
+        self.losses.impostors.clear();
+        let is_there = |key: &&(Pid, _, _)| self.layout.machine_of(key.0) == node;
+        for &(_, volume, replica) in self.losses.replicas.iter().filter(is_there) {
             self.wiretap.note_amnesia(volume, replica);
         }
     }

@@ -9,7 +9,7 @@ mod operate;
 use std::time::Duration;
 
 use baton_proto::limits::FRAME_BYTES_MAX;
-use baton_proto::{HostId, Message, NodeId, Output, Party, RackId, ShardId, Time};
+use baton_proto::{HostId, Message, NodeId, Output, Party, ShardId, Time};
 use baton_store::Config;
 
 use self::claims::Claims;
@@ -17,22 +17,24 @@ pub use self::faults::Fault;
 pub use self::losses::Backup;
 use self::losses::Losses;
 pub use self::operate::Shape;
-use crate::check::{Verdict, Wiretap, require};
+use crate::check::{Copies, Verdict, Wiretap, require};
 use crate::clock::{Clock, NEVER};
 use crate::controller::{CONTROL, Controller};
 use crate::dice::{Dice, us};
 use crate::guest::{Load, Logbook};
 use crate::host::Host;
+use crate::layout::Layout;
 use crate::network::{Input, Network, Pid, Presence, TICK};
 use crate::node::Node;
+use crate::recorder::Fact;
 use crate::trace::Trace;
 use crate::traffic::{Kind, Traffic};
 
 /// A process that asks for this many turns in a row, with no input and no wait, is spinning.
 const IDLE_TURNS_MAX: u32 = 1000;
 
-/// What every process has, whatever its role.
-struct Machine {
+/// What every event loop has, whatever its role. Each of a node's shards is one.
+struct Process {
     party: Party,
     clock: Clock,
     /// When its own timers, disk or guests next need a turn.
@@ -44,17 +46,19 @@ struct Machine {
 
 #[derive(Clone, Copy)]
 enum Role {
-    Node(usize),
+    /// By its node, and its index there.
+    Shard(usize, u16),
     Host(usize),
     Controller,
 }
 
-/// Its processes are numbered: the nodes, the hosts, and last the controller.
+/// Its processes are numbered: the shards as in [`Layout`], the hosts, and last the controller.
 pub struct World {
     now: Time,
     dice: Dice,
     trace: Trace,
-    machines: Vec<Machine>,
+    layout: Layout,
+    processes: Vec<Process>,
     nodes: Vec<Node>,
     hosts: Vec<Host>,
     controller: Controller,
@@ -67,6 +71,10 @@ pub struct World {
     claims: Claims,
     logbook: Logbook,
     wiretap: Wiretap,
+    copies: Copies,
+    /// The first write that was acknowledged with too few copies. The run goes on, to show whether
+    /// a guest comes to harm.
+    breach: Verdict,
     traffic: Traffic,
     /// A kind of message to look out for, and who has sent one to whom.
     awaited: Option<Kind>,
@@ -75,27 +83,29 @@ pub struct World {
 
 impl World {
     fn empty(mut dice: Dice, shape: &Shape, store: &Config, trace: Trace) -> Self {
-        let &Shape { nodes, hosts, memory, .. } = shape;
-        let nodes: Vec<_> = (0..nodes)
-            .map(|n| Node::new(shard_of(n), dice.fork(), memory, store.clone()))
+        let &Shape { nodes, shards, racks, hosts, memory, .. } = shape;
+        let layout = Layout { nodes, shards, racks };
+        let nodes: Vec<_> = (0..nodes as u64)
+            .map(|n| Node::new(NodeId(n), shards, &mut dice, memory, store.clone()))
             .collect();
-        let host_ids = (nodes.len()..).take(hosts).map(|pid| HostId(pid as u64));
+        let shards: Vec<_> = layout.shard_pids().map(|pid| layout.shard_of(pid)).collect();
+        let host_ids = (shards.len()..).take(hosts).map(|pid| HostId(pid as u64));
         let hosts: Vec<_> = host_ids.map(|id| Host::new(id, dice.fork())).collect();
-        let parties = (nodes.iter().map(|node| Party::Shard(node.id)))
+        let parties = (shards.iter().copied().map(Party::Shard))
             .chain(hosts.iter().map(|host| Party::Host(host.id)))
             .chain([CONTROL]);
-        let machine = |party| Machine {
+        let process = |party| Process {
             party,
             clock: Clock::new(Time(0), Time(0)),
             wake_at: NEVER,
             busy_until: Time(0),
             idle_turns: 0,
         };
-        let machines: Vec<_> = parties.map(machine).collect();
+        let processes: Vec<_> = parties.map(process).collect();
         Self {
             now: Time(0),
-            controller: Controller::new(dice.fork(), nodes.iter().map(|node| node.id).collect()),
-            network: Network::new(dice.fork(), machines.len()),
+            controller: Controller::new(dice.fork(), layout),
+            network: Network::new(dice.fork(), processes.len()),
             next_tick: Time(0),
             load: Load::IDLE,
             faults: Vec::new(),
@@ -103,12 +113,15 @@ impl World {
             claims: Claims::default(),
             logbook: Logbook { trace: trace.clone(), ..Logbook::default() },
             wiretap: Wiretap::default(),
+            copies: Copies::new(layout),
+            breach: Ok(()),
             traffic: Traffic::default(),
             awaited: None,
             sighted: None,
             dice,
             trace,
-            machines,
+            layout,
+            processes,
             nodes,
             hosts,
         }
@@ -122,7 +135,7 @@ impl World {
     pub fn run_until(&mut self, limit: Duration, done: impl Fn(&Self) -> bool) -> Verdict<bool> {
         let deadline = self.now + limit;
         while !done(self) {
-            let turns = (0..self.machines.len()).map(|pid| (self.next_turn(pid), pid));
+            let turns = (0..self.processes.len()).map(|pid| (self.next_turn(pid), pid));
             let (turn_at, pid) = turns.min().expect("a world has processes");
             let mend_at = self.faults.iter().map(|&(until, _)| until).min().unwrap_or(NEVER);
             let next = turn_at.min(mend_at).min(self.next_tick);
@@ -153,37 +166,36 @@ impl World {
         if self.network.presence(pid) != Presence::Running {
             return NEVER;
         }
-        let machine = &self.machines[pid];
+        let process = &self.processes[pid];
         let input = self.network.next_input(pid, |from| self.reads(pid, from));
-        input.unwrap_or(NEVER).min(machine.wake_at).max(machine.busy_until)
+        input.unwrap_or(NEVER).min(process.wake_at).max(process.busy_until)
     }
 
     /// Whether `pid` is reading its connection to `from`.
     fn reads(&self, pid: Pid, from: Pid) -> bool {
-        let shard = self.nodes.get(pid).and_then(|node| node.shard.as_ref());
-        !matches!(self.role(from), Role::Host(_)) || shard.is_none_or(|s| s.accepts_host_input())
+        !self.host_pids().contains(&from) || self.shard(pid).is_none_or(|s| s.accepts_host_input())
     }
 
     fn role(&self, pid: Pid) -> Role {
-        match pid.checked_sub(self.nodes.len()) {
-            None => Role::Node(pid),
+        match pid.checked_sub(self.shard_pids().end) {
+            None => Role::Shard(self.layout.machine_of(pid), self.layout.shard_of(pid).index),
             Some(host) if host < self.hosts.len() => Role::Host(host),
             Some(_) => Role::Controller,
         }
     }
 
     fn turn(&mut self, pid: Pid) -> Verdict {
-        let (now, clock) = (self.now, self.machines[pid].clock);
+        let (now, clock) = (self.now, self.processes[pid].clock);
         let mut had_input = false;
-        let first = self.dice.index(self.machines.len());
-        for from in (first..self.machines.len()).chain(0..first) {
+        let first = self.dice.index(self.processes.len());
+        for from in (first..self.processes.len()).chain(0..first) {
             while let Some(input) = self.network.receive(now, from, pid, self.reads(pid, from)) {
                 self.deliver(from, pid, input);
                 had_input = true;
             }
         }
         let (outputs, wake_at) = match self.role(pid) {
-            Role::Node(node) => self.turn_node(node, &clock)?,
+            Role::Shard(..) => self.turn_shard(pid, &clock)?,
             Role::Host(host) => {
                 let Self { hosts, load, logbook, wiretap, .. } = self;
                 hosts[host].turn((now, &clock), load, logbook, wiretap)?
@@ -191,20 +203,20 @@ impl World {
             Role::Controller => self.turn_controller()?,
         };
         self.emit(pid, outputs)?;
-        let machine = &mut self.machines[pid];
-        machine.wake_at = wake_at;
-        machine.busy_until = now + self.dice.span(us(5), us(150));
-        machine.idle_turns = if had_input || wake_at > now { 0 } else { machine.idle_turns + 1 };
-        require!(Progress, machine.idle_turns < IDLE_TURNS_MAX, "process {pid} spins");
+        let process = &mut self.processes[pid];
+        process.wake_at = wake_at;
+        process.busy_until = now + self.dice.span(us(5), us(150));
+        process.idle_turns = if had_input || wake_at > now { 0 } else { process.idle_turns + 1 };
+        require!(Progress, process.idle_turns < IDLE_TURNS_MAX, "process {pid} spins");
         Ok(())
     }
 
     fn deliver(&mut self, from: Pid, to: Pid, input: Input) {
-        let (now, party) = (self.now, self.machines[from].party);
-        let local = self.machines[to].clock.read(now);
+        let (now, party) = (self.now, self.processes[from].party);
+        let local = self.processes[to].clock.read(now);
         self.trace.note(now, format_args!("{to} from {from}: {input:?}"));
         match self.role(to) {
-            Role::Node(node) => self.nodes[node].handle(local, party, input),
+            Role::Shard(node, index) => self.nodes[node].handle(index, local, party, input),
             Role::Host(host) => self.hosts[host].handle(now, local, party, input),
             Role::Controller => match input {
                 Input::Message(message) => self.controller.handle_message(now, party, message),
@@ -213,10 +225,20 @@ impl World {
         }
     }
 
-    fn turn_node(&mut self, node: Pid, clock: &Clock) -> Verdict<(Vec<Output>, Time)> {
-        let (mut outputs, wake_at) = self.nodes[node].turn(self.now, clock)?;
+    fn turn_shard(&mut self, pid: Pid, clock: &Clock) -> Verdict<(Vec<Output>, Time)> {
+        let (now, (node, index)) = (self.now, self.node_mut(pid));
+        let (mut outputs, wake_at) = node.turn(index, now, clock)?;
+        for fact in node.take_facts(index) {
+            match fact {
+                Fact::Flushed(volume, entry) => {
+                    self.check_flushed(pid, volume, entry)?;
+                    self.copies.note_flushed(pid, volume, entry);
+                }
+                Fact::Reached(volume, state) => self.copies.note_state(volume, &state),
+            }
+        }
         // As the real network layer does, so that hosts which aren't being read don't give up.
-        if !self.nodes[node].running().accepts_host_input() {
+        if self.shard(pid).is_some_and(|shard| !shard.accepts_host_input()) {
             let pong = |host: &Host| Output::Send(Party::Host(host.id), Message::Pong);
             outputs.extend(self.hosts.iter().map(pong));
         }
@@ -235,8 +257,10 @@ impl World {
     fn emit(&mut self, from: Pid, outputs: Vec<Output>) -> Verdict {
         for output in outputs {
             match output {
-                Output::Connect(shard) => self.network.connect(self.now, from, pid_of(shard)),
-                Output::Forget(shard) => self.network.forget(from, pid_of(shard)),
+                Output::Connect(shard) => {
+                    self.network.connect(self.now, from, self.layout.pid_of(shard))
+                }
+                Output::Forget(shard) => self.network.forget(from, self.layout.pid_of(shard)),
                 Output::Send(party, message) => self.send(from, party, message)?,
             }
         }
@@ -245,7 +269,7 @@ impl World {
 
     fn send(&mut self, from: Pid, party: Party, message: Message) -> Verdict {
         let to = match party {
-            Party::Shard(shard) => pid_of(shard),
+            Party::Shard(shard) => self.layout.pid_of(shard),
             Party::Host(HostId(pid)) => pid as Pid,
             Party::Control(_) => self.controller_pid(),
         };
@@ -254,10 +278,14 @@ impl World {
             let bytes = message.encoded_len();
             require!(BoundedMemory, bytes <= FRAME_BYTES_MAX, "{from} sent {bytes} bytes at once");
         }
-        let verdict = self.wiretap.observe(self.machines[from].party, party, &message);
-        verdict
-            .and_then(|()| self.check_claim(from, &message))
+        let verdict = self.wiretap.observe(self.processes[from].party, party, &message);
+        let write = verdict
+            .and_then(|write| self.check_claim(from, &message).map(|()| write))
             .inspect_err(|_| self.trace.note(self.now, format_args!("{from} sends {message:?}")))?;
+        if let Some((volume, entry)) = write.filter(|_| self.breach.is_ok()) {
+            self.breach = (self.copies.check_acknowledgement(volume, entry))
+                .inspect_err(|breach| self.trace.note(self.now, format_args!("BREACH {breach}")));
+        }
         self.losses.overhear(from, &message);
         self.traffic.count(&message);
         if self.awaited == Some(kind) {
@@ -266,17 +294,19 @@ impl World {
         self.network.send(self.now, from, to, message);
         Ok(())
     }
+
+    /// A shard's node.
+    fn node(&self, shard: Pid) -> &Node {
+        &self.nodes[self.layout.machine_of(shard)]
+    }
+
+    /// The same, with the shard's index there.
+    fn node_mut(&mut self, shard: Pid) -> (&mut Node, u16) {
+        (&mut self.nodes[self.layout.machine_of(shard)], self.layout.shard_of(shard).index)
+    }
 }
 
-fn pid_of(shard: ShardId) -> Pid {
-    shard.node.0 as Pid
-}
-
-/// Each node has a rack of its own.
-pub fn rack_of(shard: ShardId) -> RackId {
-    RackId(shard.node.0)
-}
-
+/// A node's first shard.
 pub fn shard_of(node: Pid) -> ShardId {
     ShardId { node: NodeId(node as u64), index: 0 }
 }

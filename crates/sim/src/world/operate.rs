@@ -9,25 +9,29 @@ use baton_core::store::Store;
 use baton_proto::admin::{Command, Limits};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{HostId, Message, Op, Party, Request, State, Time, VolumeId};
-use baton_store::{Config, LogStore};
+use baton_store::Config;
 
-use super::{World, pid_of};
+use super::{Role, World};
 use crate::check::{Verdict, require};
 use crate::controller::Plan;
 use crate::dice::{Dice, ms};
-use crate::disk::SimDisk;
 use crate::guest::{Guest, Load, VOLUME_BLOCKS, VOLUME_SECTORS, Verb};
+use crate::layout::Layout;
 use crate::network::Pid;
+use crate::node::SimStore;
 use crate::trace::Trace;
 use crate::traffic::Traffic;
 
 pub struct Shape {
     pub nodes: usize,
+    /// Of each node.
+    pub shards: usize,
+    pub racks: usize,
     pub hosts: usize,
     pub memory: Memory,
     /// How large each volume is at first.
     pub size_blocks: u64,
-    /// For each VM, the nodes of each of its volumes, the first target first.
+    /// For each VM, the shards of each of its volumes, the first target first.
     pub vms: Vec<Vec<[Pid; REPLICAS]>>,
 }
 
@@ -40,13 +44,13 @@ impl World {
 
     pub fn with_store(dice: Dice, shape: &Shape, store: &Config, trace: Trace) -> Verdict<Self> {
         let mut world = Self::empty(dice, shape, store, trace);
-        for pid in 0..world.machines.len() {
+        for pid in world.everyone() {
             world.boot(pid)?;
         }
         for (vm, volumes) in shape.vms.iter().enumerate() {
-            let placements = volumes.iter().map(|nodes| nodes.map(|node| world.nodes[node].id));
+            let placements = volumes.iter().map(|pids| pids.map(|pid| world.layout.shard_of(pid)));
             world.controller.add_vm(shape.size_blocks, &placements.collect::<Vec<_>>());
-            world.begin(vm, shape.nodes + vm % shape.hosts, Plan::Attach);
+            world.begin(vm, world.host_pids().start + vm % shape.hosts, Plan::Attach);
         }
         for volume in world.volumes() {
             world.logbook.history.add_volume(volume, VOLUME_SECTORS);
@@ -99,9 +103,9 @@ impl World {
         self.wake_all();
     }
 
-    pub fn place(&mut self, volume: VolumeId, nodes: [Pid; REPLICAS]) {
-        self.trace.note(self.now, format_args!("ACT place {volume} on {nodes:?}"));
-        self.controller.place(volume, nodes.map(|node| self.nodes[node].id));
+    pub fn place(&mut self, volume: VolumeId, shards: [Pid; REPLICAS]) {
+        self.trace.note(self.now, format_args!("ACT place {volume} on {shards:?}"));
+        self.controller.place(volume, shards.map(|pid| self.layout.shard_of(pid)));
         self.wake_all();
     }
 
@@ -114,7 +118,7 @@ impl World {
     pub fn salvage(&mut self, volume: VolumeId, node: Pid) {
         let report_sent =
             self.shard(node).expect("only a node that reports is asked").report().sent;
-        self.controller.salvage(volume, self.nodes[node].id, report_sent);
+        self.controller.salvage(volume, self.layout.shard_of(node), report_sent);
         self.wake_all();
     }
 
@@ -141,17 +145,22 @@ impl World {
 
     /// Sends a request from the host, behind its agent's back.
     pub fn forge(&mut self, host: Pid, node: Pid, request: Request) -> Verdict {
-        self.send(host, Party::Shard(self.nodes[node].id), Message::Request(request))
+        self.send(host, Party::Shard(self.layout.shard_of(node)), Message::Request(request))
     }
 
     pub fn remove(&mut self, volume: VolumeId, node: Pid, as_of: u64) {
-        self.controller.tell(self.nodes[node].id, Command::Remove { volume, as_of });
+        self.controller.tell(self.layout.shard_of(node), Command::Remove { volume, as_of });
         self.wake_all();
     }
 
     pub fn remove_leftover(&mut self, volume: VolumeId, node: Pid) {
-        self.controller.remove_leftover(volume, self.nodes[node].id);
+        self.controller.remove_leftover(volume, self.layout.shard_of(node));
         self.wake_all();
+    }
+
+    /// Whether every volume must survive the loss of any one rack.
+    pub fn are_volumes_spread(&self) -> bool {
+        self.volumes().into_iter().all(|it| self.copies.is_spread(it, self.placement_version(it)))
     }
 
     pub fn placement_version(&self, volume: VolumeId) -> u64 {
@@ -167,16 +176,25 @@ impl World {
         self.now
     }
 
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    pub fn shard_pids(&self) -> Range<Pid> {
+        self.layout.shard_pids()
+    }
+
+    /// Each node, by its first shard.
     pub fn node_pids(&self) -> Range<Pid> {
         0..self.nodes.len()
     }
 
     pub fn host_pids(&self) -> Range<Pid> {
-        self.nodes.len()..self.controller_pid()
+        self.shard_pids().end..self.controller_pid()
     }
 
     pub fn controller_pid(&self) -> Pid {
-        self.machines.len() - 1
+        self.processes.len() - 1
     }
 
     pub fn volumes(&self) -> Vec<VolumeId> {
@@ -188,21 +206,31 @@ impl World {
     }
 
     pub fn placement(&self, volume: VolumeId) -> [Pid; REPLICAS] {
-        self.controller.catalog().volumes[&volume].placement.shards.map(pid_of)
+        self.controller.catalog().volumes[&volume].placement.shards.map(|it| self.layout.pid_of(it))
     }
 
-    pub fn shard(&self, node: Pid) -> Option<&Shard<LogStore<SimDisk>>> {
-        self.nodes[node].shard.as_ref()
+    /// `None` unless it is a shard, and running.
+    pub fn shard(&self, pid: Pid) -> Option<&Shard<SimStore>> {
+        let Role::Shard(node, index) = self.role(pid) else { return None };
+        self.nodes[node].shard(index)
+    }
+
+    pub fn store(&self, pid: Pid) -> Option<&SimStore> {
+        self.shard(pid).map(Shard::store)
     }
 
     /// The target of each epoch that has served the volume.
     pub fn targets(&self, volume: VolumeId) -> Vec<Pid> {
-        self.wiretap.targets(volume).into_iter().map(|(_, shard)| pid_of(shard)).collect()
+        self.wiretap
+            .targets(volume)
+            .into_iter()
+            .map(|(_, shard)| self.layout.pid_of(shard))
+            .collect()
     }
 
-    /// The volume's state, from whichever running node has the latest.
+    /// The volume's state, from whichever running shard has the latest.
     pub fn state(&self, volume: VolumeId) -> Option<&State> {
-        let states = self.nodes.iter().filter_map(|node| node.store()?.state(volume));
+        let states = self.shard_pids().filter_map(|pid| self.store(pid)?.state(volume));
         states.max_by_key(|state| state.applied.index)
     }
 
@@ -260,6 +288,6 @@ impl World {
     }
 
     pub(super) fn wake_all(&mut self) {
-        self.machines.iter_mut().for_each(|machine| machine.wake_at = self.now);
+        self.processes.iter_mut().for_each(|process| process.wake_at = self.now);
     }
 }

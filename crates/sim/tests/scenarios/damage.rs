@@ -15,7 +15,7 @@ fn the_scrub_repairs_flipped_bits_that_nobody_reads() {
         world.take_traffic();
         world.run_for(ms(15_000))?;
         let store = world.shard(2).expect("it runs").store();
-        assert!(store.stats().damaged_blocks > 0 && store.flawed_extents(LEAD) == 0);
+        assert!(store.inner.stats().damaged_blocks > 0 && store.flawed_extents(LEAD) == 0);
         assert!(world.take_traffic().data_bytes(Kind::Patch) > 0);
         Ok(())
     });
@@ -42,7 +42,7 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
         fill(world)?;
         // A checkpoint puts all of that in pages. The next is then a long way off, unless the
         // cleaner follows it by filling the journal.
-        let stats = |world: &World| *world.shard(2).expect("it runs").store().stats();
+        let stats = |world: &World| *world.shard(2).expect("it runs").store().inner.stats();
         for tries in 0.. {
             assert!(tries < 20, "the store never comes to rest");
             let checkpoints = stats(world).checkpoints;
@@ -183,7 +183,7 @@ fn a_read_that_meets_bad_sectors_on_the_target_is_answered_from_another_replica(
         world.request(Verb::Read, LEAD, 0..3 * EXTENT_SECTORS);
         drain(world, ms(500))?;
         let shard = world.shard(TARGET).expect("it runs");
-        assert!((1..=40).contains(&shard.store().stats().unreadable_blocks));
+        assert!((1..=40).contains(&shard.store().inner.stats().unreadable_blocks));
         Ok(())
     });
 }

@@ -9,6 +9,7 @@ mod full_disks;
 mod last_resorts;
 mod load;
 mod migrations;
+mod moves;
 mod narrow_links;
 mod queues;
 mod quiet;
@@ -46,7 +47,15 @@ fn tell(story: impl Fn(&mut World) -> Verdict) {
 
 fn shape() -> Shape {
     let vms = vec![vec![[0, 1, 2], [0, 2, 1]], vec![[1, 0, 2]]];
-    Shape { nodes: 4, hosts: 2, memory: Memory::DEFAULT, size_blocks: VOLUME_BLOCKS, vms }
+    Shape {
+        nodes: 4,
+        shards: 1,
+        racks: 4,
+        hosts: 2,
+        memory: Memory::DEFAULT,
+        size_blocks: VOLUME_BLOCKS,
+        vms,
+    }
 }
 
 fn tell_in(shape: &Shape, story: impl Fn(&mut World) -> Verdict) {

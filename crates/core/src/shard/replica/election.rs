@@ -8,8 +8,8 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use baton_proto::admin::Cause;
-use baton_proto::peer::{Canvass, Envelope, Round};
-use baton_proto::{Epoch, ReplicaId, ShardId, Stamp, Time, VolumeId};
+use baton_proto::peer::{Body, Canvass, Envelope, Round};
+use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use raft::StateRole;
 use rustc_hash::FxBuildHasher;
 
@@ -90,6 +90,10 @@ impl Election {
         self.followed.take_if(|followed| followed.id == id);
     }
 
+    pub fn hear_resignation(&mut self, id: ReplicaId, epoch: Epoch) {
+        self.followed.take_if(|followed| followed.id == id && followed.epoch <= epoch);
+    }
+
     /// A volume that someone is using goes ahead of the idle ones.
     pub fn note_activity(&mut self, now: Time) {
         self.active_at = Some(now);
@@ -103,11 +107,11 @@ impl Election {
         (self.tries, self.stand_at) = (0, None);
     }
 
-    /// Sets the alarm for standing, if the target is lost and we could win.
+    /// Sets the alarm for standing, if the target is lost and we could win, or for resigning.
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
         let is_orphan = self.target(cx, group).is_none();
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
-        if !self.should_stand(cx, group) {
+        if !self.should_stand(cx, group) && !self.should_resign(cx, group) {
             if is_orphan {
                 cx.unable_to_stand.insert(group.volume);
                 if group.raft.promotable() && group.reaches_majority(cx, |_| true) {
@@ -128,6 +132,9 @@ impl Election {
         let is_due = self.stand_at.is_some_and(|at| at.max(self.patient_until) <= cx.now);
         if is_due && self.should_stand(cx, group) {
             self.stand(cx, group);
+        } else if is_due && self.should_resign(cx, group) {
+            self.back_off(cx);
+            group.fellows().for_each(|voter| group.tell(cx, voter.id, Body::Resigned));
         }
     }
 
@@ -189,6 +196,15 @@ impl Election {
             && group.reaches_majority(cx, |peer| self.can_elect_with(cx, group, peer))
     }
 
+    /// A target is demoted before it hands over. If its successor then fails to win, the voters may
+    /// still follow it, since its shard stays in touch.
+    fn should_resign(&self, cx: &Context, group: &Group) -> bool {
+        !group.leads()
+            && self.target(cx, group).is_none()
+            && group.member(group.me).is_some_and(|me| me.role == MemberRole::Demoted)
+            && group.fellows().any(|voter| cx.peers.reach(voter).is_some())
+    }
+
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
     fn can_elect_with(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
         let found_at = peer.found_at + cx.peers.slack;
@@ -202,10 +218,14 @@ impl Election {
         }
     }
 
-    fn stand(&mut self, cx: &mut Context, group: &mut Group) {
+    fn back_off(&mut self, cx: &mut Context) {
         let wait = CANVASS_AFTER.wait(self.tries);
         self.stand_at = Some(cx.jittered(wait..=wait * 2));
         self.tries += 1;
+    }
+
+    fn stand(&mut self, cx: &mut Context, group: &mut Group) {
+        self.back_off(cx);
         self.cause = match self.followed {
             _ if group.log().last().index == 0 => Cause::Founded,
             Some(old) if cx.peers.life(old.shard) != old.life => Cause::TargetRestarted,

@@ -38,6 +38,7 @@ impl Replica {
             (Body::Trimmed { blocks, version }, _) => cx.store.trim(group.volume, blocks, version),
             (Body::Dismiss, _) => group.fate = Fate::Dismissed,
             (Body::Gone, None) => election.lose(from),
+            (Body::Resigned, None) => election.hear_resignation(from, epoch),
             (Body::Absent { .. }, None) => catch_up::introduce(cx, group, from),
 
             // A deposed target learns of the later epoch from any answer.
@@ -65,7 +66,10 @@ impl Replica {
                 self.handle_append(cx, sender, Envelope { body, ..envelope });
             }
 
-            (Body::Canvass(Canvass { round: Round::PreVote, .. }), Some(target)) => {
+            (
+                Body::Canvass(Canvass { round: Round::PreVote, .. }) | Body::Resigned,
+                Some(target),
+            ) => {
                 target.handle_stray(cx, group, from);
             }
             (

@@ -1,0 +1,136 @@
+//! P1: where a write's flushed copies are when it is acknowledged, and whether a volume could lose
+//! any one node or rack at each step of a move.
+//!
+//! It goes by what the stores have flushed and applied, and by where the shards really are. It asks
+//! no target, and shares no code with the replicas' rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Index, Member, Stamp, State, VolumeId};
+use rustc_hash::FxHashMap;
+
+use super::{Verdict, require};
+use crate::layout::Layout;
+use crate::network::Pid;
+
+pub struct Copies {
+    layout: Layout,
+    /// Every shard that has ever flushed each entry. One that has been wiped since still counts,
+    /// as no target can know of that at once. A snapshot is no copy: it is taken after the commit.
+    flushed: FxHashMap<(VolumeId, Stamp), Vec<Pid>>,
+    /// Each volume's members and placement, by the index from which they hold.
+    steps: BTreeMap<VolumeId, BTreeMap<Index, Step>>,
+}
+
+#[derive(Debug)]
+struct Step {
+    /// The old voters and the new, which differ only in a joint configuration.
+    sides: [Vec<Pid>; 2],
+    /// The voters have been in three racks, and every placement since was in three.
+    is_spread: bool,
+    /// It has been salvaged, and has yet to get a second voter.
+    is_alone: bool,
+    placement_version: u64,
+}
+
+impl Copies {
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, flushed: FxHashMap::default(), steps: BTreeMap::new() }
+    }
+
+    pub fn note_flushed(&mut self, shard: Pid, volume: VolumeId, entry: Stamp) {
+        self.flushed.entry((volume, entry)).or_default().push(shard);
+    }
+
+    /// Some store has this state. The first to reach each one does so in the order of the log.
+    pub fn note_state(&mut self, volume: VolumeId, state: &State) {
+        let (layout, index) = (self.layout, state.applied.index);
+        let side = |votes: fn(&Member) -> bool| -> Vec<Pid> {
+            state.members.iter().filter(|it| votes(it)).map(|it| layout.pid_of(it.shard)).collect()
+        };
+        let sides = [side(Member::is_old_voter), side(Member::is_new_voter)];
+        let placed = state.placement.shards.map(|shard| layout.pid_of(shard));
+        let is_salvage = index > 0 && index == state.salvaged_at;
+        let before = self.step(volume, index).filter(|_| !is_salvage);
+        let are_spread = sides.iter().all(|side| self.racks(side) == REPLICAS);
+        let step = Step {
+            is_spread: self.racks(&placed) == REPLICAS
+                && (are_spread || before.is_some_and(|it| it.is_spread)),
+            is_alone: before.map_or(is_salvage, |it| it.is_alone)
+                && sides.iter().any(|side| side.len() == 1),
+            placement_version: state.placement.version,
+            sides,
+        };
+        self.steps.entry(volume).or_default().entry(index).or_insert(step);
+    }
+
+    /// A target says that this entry, a write, is committed.
+    pub fn check_acknowledgement(&self, volume: VolumeId, entry: Stamp) -> Verdict {
+        let step =
+            self.step(volume, entry.index).expect("a volume is founded before it is written");
+        let copies = self.flushed.get(&(volume, entry)).map_or(&[][..], Vec::as_slice);
+        let nodes = if step.is_alone { 1 } else { 2 };
+        let racks = if step.is_spread { 2 } else { 1 };
+        require!(
+            Durable,
+            self.nodes(copies) >= nodes && self.racks(copies) >= racks,
+            "{entry:?} of {volume} was acknowledged with copies on {copies:?} alone, in {step:?}"
+        );
+        Ok(())
+    }
+
+    /// Whether the volume has come to this placement, and must survive the loss of any rack.
+    pub fn is_spread(&self, volume: VolumeId, placement_version: u64) -> bool {
+        self.step(volume, Index::MAX)
+            .is_some_and(|step| step.is_spread && step.placement_version == placement_version)
+    }
+
+    /// Judges every step that a volume took. It may have dropped below three voters
+    /// only after the loss of a disk, which `has_forgotten` tells of, or a salvage.
+    ///
+    /// This waits for the end of a run, or it would hide every write that such a step puts at risk.
+    pub fn conclude(&self, volumes: &[VolumeId], has_forgotten: impl Fn(Pid) -> bool) -> Verdict {
+        for (volume, steps) in self.steps.iter().filter(|(it, _)| volumes.contains(it)) {
+            let mut before: &[Pid] = &[];
+            for (index, step) in steps {
+                let failure = format_args!("at {index}, {volume} can't spare a node or rack");
+                for side in step.sides.iter().filter(|side| side.len() >= REPLICAS) {
+                    let is_safe = self.can_spare_any_one(side, step.is_spread);
+                    require!(SpareDomain, is_safe, "{failure}: {step:?}");
+                }
+                let voters = &step.sides[1];
+                let mut dropped = before.iter().filter(|voter| !voters.contains(voter));
+                let is_excused = step.is_alone || dropped.all(|&voter| has_forgotten(voter));
+                require!(
+                    SpareDomain,
+                    voters.len() >= before.len().min(REPLICAS) || is_excused,
+                    "{failure}: {step:?}"
+                );
+                before = voters;
+            }
+        }
+        Ok(())
+    }
+
+    fn can_spare_any_one(&self, voters: &[Pid], counts_racks: bool) -> bool {
+        let layout = self.layout;
+        let domain =
+            |shard| if counts_racks { layout.rack_of(shard) } else { layout.machine_of(shard) };
+        voters.iter().all(|&lost| {
+            2 * voters.iter().filter(|&&it| domain(it) != domain(lost)).count() > voters.len()
+        })
+    }
+
+    fn step(&self, volume: VolumeId, index: Index) -> Option<&Step> {
+        Some(self.steps.get(&volume)?.range(..=index).next_back()?.1)
+    }
+
+    fn nodes(&self, shards: &[Pid]) -> usize {
+        BTreeSet::from_iter(shards.iter().map(|&it| self.layout.machine_of(it))).len()
+    }
+
+    fn racks(&self, shards: &[Pid]) -> usize {
+        BTreeSet::from_iter(shards.iter().map(|&it| self.layout.rack_of(it))).len()
+    }
+}

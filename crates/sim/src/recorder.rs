@@ -1,0 +1,115 @@
+//! A store that notes what it has flushed and applied, whatever its shard believes or says.
+
+use std::collections::VecDeque;
+
+use baton_core::store::{Store, StoreEvent, Ticket, Usage, Vote};
+use baton_proto::peer::{Health, Patch, Want};
+use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Position};
+use baton_proto::{ReplicaId, Stamp, State, Time, VolumeId};
+use roaring::RoaringBitmap;
+
+#[derive(Debug)]
+pub enum Fact {
+    /// The entry is on the disk.
+    Flushed(VolumeId, Stamp),
+    /// The volume has this state, in which its members or its placement may be new.
+    Reached(VolumeId, Box<State>),
+}
+
+pub struct Recorder<S> {
+    pub inner: S,
+    unflushed: VecDeque<(Position, VolumeId, Stamp)>,
+    facts: Vec<Fact>,
+}
+
+impl<S: Store> Recorder<S> {
+    /// `inner` has just been opened, so all that it holds is on its disk.
+    pub fn new(inner: S) -> Self {
+        let mut facts = Vec::new();
+        for volume in inner.volumes() {
+            facts.extend(inner.unapplied(volume).iter().map(|e| Fact::Flushed(volume, e.stamp)));
+        }
+        Self { inner, unflushed: VecDeque::new(), facts }
+    }
+
+    pub fn take_facts(&mut self) -> Vec<Fact> {
+        let flushed = self.inner.flushed();
+        while let Some((_, volume, stamp)) = self.unflushed.pop_front_if(|it| it.0 <= flushed) {
+            self.facts.push(Fact::Flushed(volume, stamp));
+        }
+        std::mem::take(&mut self.facts)
+    }
+}
+
+/// Passes each of these calls on to the inner store.
+macro_rules! forward {
+    ($(fn $name:ident(&self $(, $arg:ident: $type:ty)*) -> $result:ty;)*) => {
+        $(fn $name(&self $(, $arg: $type)*) -> $result { self.inner.$name($($arg),*) })*
+    };
+    ($(fn $name:ident(&mut self $(, $arg:ident: $type:ty)*) $(-> $result:ty)?;)*) => {
+        $(fn $name(&mut self $(, $arg: $type)*) $(-> $result)? { self.inner.$name($($arg),*) })*
+    };
+}
+
+impl<S: Store> Store for Recorder<S> {
+    fn append(&mut self, volume: VolumeId, entry: Entry) -> Position {
+        let stamp = entry.stamp;
+        let position = self.inner.append(volume, entry);
+        self.unflushed.push_back((position, volume, stamp));
+        position
+    }
+
+    fn install(
+        &mut self,
+        volume: VolumeId,
+        vote: Vote,
+        state: State,
+        changed: &RoaringBitmap,
+    ) -> Position {
+        self.facts.push(Fact::Reached(volume, Box::new(state.clone())));
+        self.inner.install(volume, vote, state, changed)
+    }
+
+    fn apply(&mut self, volume: VolumeId) -> Outcome {
+        let shape = |state: &State| (state.placement.version, state.members.clone());
+        let before = self.inner.state(volume).map(shape);
+        let outcome = self.inner.apply(volume);
+        let changed = self.inner.state(volume).filter(|state| Some(shape(state)) != before);
+        self.facts.extend(changed.map(|state| Fact::Reached(volume, Box::new(state.clone()))));
+        outcome
+    }
+
+    forward! {
+        fn notes(&self) -> &[u8];
+        fn flushed(&self) -> Position;
+        fn has_lost_writes(&self) -> bool;
+        fn volumes(&self) -> Vec<VolumeId>;
+        fn state(&self, volume: VolumeId) -> Option<&State>;
+        fn vote(&self, volume: VolumeId) -> Vote;
+        fn tombstone(&self, volume: VolumeId) -> ReplicaId;
+        fn unapplied(&self, volume: VolumeId) -> Vec<Entry>;
+        fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
+        fn used_bytes(&self, volume: VolumeId) -> u64;
+        fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
+        fn flawed_extents(&self, volume: VolumeId) -> u64;
+        fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
+        fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;
+        fn poll_timeout(&self) -> Option<Time>;
+        fn health(&self, now: Time) -> Health;
+        fn usage(&self) -> Usage;
+    }
+
+    forward! {
+        fn save_notes(&mut self, notes: Vec<u8>) -> Position;
+        fn sync(&mut self) -> Position;
+        fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position;
+        fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
+        fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position;
+        fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks);
+        fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
+        fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
+        fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);
+        fn poll_event(&mut self, now: Time) -> Option<StoreEvent>;
+        fn submit(&mut self, now: Time);
+    }
+}

@@ -1,0 +1,136 @@
+//! Faults in the middle of a replica's move within one node, or within one rack.
+
+use std::cell::Cell;
+
+use baton_core::store::Store;
+use baton_proto::MemberRole;
+use baton_proto::planted::Bug;
+use baton_sim::{Ailments, Fault, Kind, Verb};
+
+use super::*;
+
+/// In either shape, the target's replica moves here: its node's other shard, or its rack's other
+/// node.
+const NEIGHBOUR: Pid = 3;
+const SECOND: Pid = 1;
+const THIRD: Pid = 2;
+
+fn within_a_node() -> Shape {
+    Shape { nodes: 3, shards: 2, racks: 3, vms: vec![vec![[TARGET, SECOND, THIRD]]], ..shape() }
+}
+
+fn within_a_rack() -> Shape {
+    Shape { nodes: 4, shards: 1, ..within_a_node() }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Killed {
+    BeforeTheCopyEnds,
+    AfterTheCopyEnds,
+}
+
+fn role(world: &World, shard: Pid) -> Option<MemberRole> {
+    let (shard, members) = (world.layout().shard_of(shard), &world.state(LEAD)?.members);
+    members.iter().find(|member| member.shard == shard).map(|member| member.role)
+}
+
+/// During the move a second node is wiped, and killed in mid-rebuild. Then the third is killed.
+fn pile_up(shape: &Shape, killed: Killed) {
+    let acknowledged = Cell::new(0);
+    tell_in(shape, |world| {
+        let slow = Ailments { delay: ms(150), ..Ailments::default() };
+        let is_rebuilt = |world: &World| role(world, SECOND) == Some(MemberRole::Learner);
+        let has_copied = |world: &World| role(world, NEIGHBOUR) == Some(MemberRole::Voter);
+        if killed == Killed::BeforeTheCopyEnds {
+            world.inflict(Fault::Drive(NEIGHBOUR, slow), ms(4000));
+        }
+        world.wipe(SECOND, ms(10));
+        assert!(world.run_until(ms(5000), is_rebuilt)?);
+        world.inflict(Fault::Disk(SECOND, Ailments { delay: ms(1000), ..slow }), ms(5000));
+        world.place(LEAD, [NEIGHBOUR, SECOND, THIRD]);
+        match killed {
+            Killed::BeforeTheCopyEnds => {
+                assert!(world.run_until(ms(5000), |it| role(it, NEIGHBOUR).is_some())?);
+                assert!(!has_copied(world));
+            }
+            Killed::AfterTheCopyEnds => assert!(world.run_until(ms(5000), has_copied)?),
+        }
+        assert!(is_rebuilt(world));
+        world.inflict(Fault::Kill(SECOND), FOREVER);
+        wait(world, ms(10_000), "the copy has ended", has_copied)?;
+        rest(world)?;
+        assert_eq!(world.store(NEIGHBOUR).map(|it| it.flawed_extents(LEAD)), Some(0));
+
+        world.inflict(Fault::Kill(THIRD), FOREVER);
+        let before = world.answered();
+        world.request(Verb::Write, LEAD, 0..8);
+        world.run_for(ms(5000))?;
+        acknowledged.set(acknowledged.get() + world.answered() - before);
+        Ok(())
+    });
+    assert_eq!(acknowledged.get(), 0);
+}
+
+/// Each story, and proof that it fails without the fix.
+macro_rules! stories {
+    ($($name:ident: $shape:expr, $killed:ident;)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn no_write_is_acknowledged_from_there_alone() {
+                pile_up(&$shape, Killed::$killed);
+            }
+
+            #[test]
+            #[should_panic(expected = "Durable")]
+            fn voters_that_share_it_are_caught() {
+                Bug::plant_in_thread(Some(Bug::VotersShareADomain));
+                pile_up(&$shape, Killed::$killed);
+            }
+        }
+    )*};
+}
+
+stories! {
+    within_a_node_and_a_second_is_killed_before_the_copy_ends: within_a_node(), BeforeTheCopyEnds;
+    within_a_node_and_a_second_is_killed_after_the_copy_ends: within_a_node(), AfterTheCopyEnds;
+    within_a_rack_and_a_second_is_killed_before_the_copy_ends: within_a_rack(), BeforeTheCopyEnds;
+    within_a_rack_and_a_second_is_killed_after_the_copy_ends: within_a_rack(), AfterTheCopyEnds;
+}
+
+#[test]
+fn a_volume_serves_on_when_the_node_or_rack_that_it_moves_within_is_lost_at_any_step() {
+    use MemberRole::*;
+    for shape in [within_a_node(), within_a_rack()] {
+        for step in [Learner, Incoming, Voter] {
+            tell_in(&shape, |world| {
+                world.place(LEAD, [NEIGHBOUR, SECOND, THIRD]);
+                assert!(world.run_until(ms(5000), |it| role(it, NEIGHBOUR) == Some(step))?);
+                for node in world.layout().rack(TARGET) {
+                    world.inflict(Fault::PowerOff(node), FOREVER);
+                }
+                world.run_for(ms(3000))?;
+                assert_stall(world, STALL_MAX);
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn a_demoted_target_whose_successor_fails_to_win_says_that_it_has_resigned() {
+    tell_in(&within_a_rack(), |world| {
+        world.place(LEAD, [NEIGHBOUR, SECOND, THIRD]);
+        let (_, successor) =
+            world.run_until_sent(ms(5000), Kind::TakeOver)?.expect("it hands over");
+        assert_eq!(role(world, TARGET), Some(MemberRole::Demoted));
+        // The old target alone hears of the new epoch.
+        world.cut(&[successor], &[NEIGHBOUR, SECOND, THIRD], FOREVER);
+        world.run_for(ms(100))?;
+        world.inflict(Fault::PowerOff(successor), FOREVER);
+        world.run_for(ms(3000))?;
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
