@@ -44,8 +44,12 @@ impl Layout {
         self.machine_of(shard) % self.racks
     }
 
+    pub fn rack_name(self, shard: Pid) -> String {
+        self.rack_of(shard).to_string()
+    }
+
     pub fn rack_id(self, shard: ShardId) -> RackId {
-        RackId(self.rack_of(self.pid_of(shard)) as u64)
+        RackId::named(&self.rack_name(self.pid_of(shard)))
     }
 
     /// The nodes in the same rack as this shard.

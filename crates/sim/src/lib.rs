@@ -4,7 +4,7 @@
 //! ```text
 //!  swarm, or a scenario ──faults──▶ World ─┬─ nodes:  Shards + stores ── drives
 //!                                          ├─ hosts:  Agent ── guests ──▶ check::History
-//!                                          ├─ controller (scripted)
+//!                                          ├─ controller: scripts + baton-plan
 //!                                          └─ network ──────────────────▶ check::Wiretap
 //! ```
 //!
@@ -27,7 +27,7 @@ mod trace;
 mod traffic;
 mod world;
 
-pub use controller::Plan;
+pub use controller::{Plan, Upkeep};
 pub use dice::{Dice, ms, us};
 pub use disk::{Ailments, Image, SimDisk};
 pub use fleet::Fleet;

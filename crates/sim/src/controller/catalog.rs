@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_plan::cluster::Cause;
+use baton_plan::moves;
 use baton_proto::admin::{Export, ExportedVolume, Limits};
-use baton_proto::{DiskId, Generation, Grant, Mark, Placement, ShardId, State, VolumeId};
+use baton_proto::{DiskId, Generation, Grant, Mark, NodeId, Placement, ShardId, State, VolumeId};
+
+use super::Upkeep;
 
 #[derive(Default)]
 pub struct Catalog {
@@ -19,6 +23,11 @@ pub struct Catalog {
     /// Those that have been closed. A late copy of an old command may open one again.
     pub closed: Vec<Grant>,
     pub deleted: Vec<VolumeId>,
+    /// Without it, replicas and targets move only when a scenario or the swarm says so.
+    pub upkeep: Option<Upkeep>,
+    pub removing: Option<NodeId>,
+    /// Why the planner has begun each of its moves.
+    pub causes: Vec<Cause>,
 }
 
 pub struct Volume {
@@ -30,7 +39,7 @@ pub struct Volume {
     pub founding: Option<State>,
     pub is_created: bool,
     /// The members have yet to be seen where they are placed.
-    pub is_moving: bool,
+    pub moving: Option<moves::Move>,
     pub salvages: u16,
 }
 
@@ -76,6 +85,10 @@ impl Catalog {
         };
         let volumes = self.vms[vm].volumes.iter().map(exported).collect();
         Export { attachment: vm.to_string(), grant, claimed, volumes }
+    }
+
+    pub fn moves(&self) -> impl Iterator<Item = (VolumeId, moves::Move)> {
+        self.volumes.iter().filter_map(|(&id, volume)| Some((id, volume.moving.clone()?)))
     }
 
     pub fn vm_of(&self, volume: VolumeId) -> usize {

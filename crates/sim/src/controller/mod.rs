@@ -1,9 +1,11 @@
-//! A scripted stand-in for the controllers. It makes the same calls as they do, but it also dies at
-//! any step, and repeats old calls long after their time.
+//! A stand-in for the controllers. It makes the same calls as they do, but it also dies at any step,
+//! and repeats old calls long after their time. Where replicas and targets go, `baton-plan` decides,
+//! unless a scenario or the swarm overrules it with any placement that is well formed.
 
 mod calls;
 mod catalog;
 mod scripts;
+mod upkeep;
 
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeSet;
@@ -14,14 +16,16 @@ use std::task::{Context, Poll, Waker};
 use baton_proto::admin::{AdminMessage, Command, Limits, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
-    ControlId, Generation, Grant, HostId, Link, Message, Op, Party, Placement, Salvage, ShardId,
-    Time, VolumeId,
+    ControlId, Generation, Grant, HostId, Link, Message, NodeId, Op, Party, Placement, Salvage,
+    ShardId, Time, VolumeId,
 };
 
 use self::calls::{Call, Calls, Response};
 pub use self::catalog::{Catalog, Plan, Volume};
 use self::catalog::{Move, Vm};
 use self::scripts::Script;
+use self::upkeep::Overview;
+pub use self::upkeep::Upkeep;
 use crate::check::Verdict;
 use crate::dice::Dice;
 use crate::layout::Layout;
@@ -35,6 +39,7 @@ pub struct Desk {
     layout: Layout,
     catalog: Catalog,
     calls: Calls,
+    overview: Overview,
     alarms: BTreeSet<Time>,
     /// Moves that have been declared aborted since the last turn.
     aborted: Vec<Generation>,
@@ -61,6 +66,7 @@ impl Controller {
             layout,
             catalog: Catalog::default(),
             calls: Calls::new(shards),
+            overview: Overview::new(Time(0)),
             alarms: BTreeSet::new(),
             aborted: Vec::new(),
         };
@@ -84,7 +90,7 @@ impl Controller {
                 placement,
                 founding: None,
                 is_created: false,
-                is_moving: false,
+                moving: None,
                 salvages: 0,
             };
             self.desk.borrow_mut().catalog.volumes.insert(id, volume);
@@ -113,9 +119,27 @@ impl Controller {
         let placement =
             self.desk.borrow().placement(self.catalog().volumes[&id].placement.version + 1, shards);
         self.desk.borrow_mut().catalog.volumes.entry(id).and_modify(|volume| {
-            (volume.placement, volume.is_moving) = (placement, true);
+            let (moving, left) = (volume.moving.get_or_insert_default(), volume.placement.shards);
+            moving.from.extend(left);
+            moving.from.retain(|shard| !shards.contains(shard));
+            moving.to.retain(|shard| shards.contains(shard));
+            moving.to.extend(shards.iter().filter(|shard| !left.contains(shard)));
+            volume.placement = placement;
         });
         self.run(|script| script.place(id));
+    }
+
+    /// Sets the planner to work, or with `None` lets it only finish the moves under way.
+    pub fn keep_up(&mut self, now: Time, upkeep: Option<Upkeep>) {
+        self.desk.borrow_mut().catalog.upkeep = upkeep;
+        self.desk.borrow_mut().overview = Overview::new(now);
+        self.resume_upkeep();
+        let moves: Vec<_> = self.catalog().moves().collect();
+        moves.into_iter().for_each(|(id, _)| self.run(|script| script.place(id)));
+    }
+
+    pub fn set_removing(&mut self, node: Option<NodeId>) {
+        self.desk.borrow_mut().catalog.removing = node;
     }
 
     pub fn remove_leftover(&mut self, id: VolumeId, shard: ShardId) {
@@ -157,14 +181,16 @@ impl Controller {
     }
 
     /// Forgets all but the catalog, and takes up from there whatever is half done.
-    pub fn restart(&mut self) {
+    pub fn restart(&mut self, now: Time) {
         self.scripts.clear();
+        self.desk.borrow_mut().overview = Overview::new(now);
+        self.resume_upkeep();
         self.desk.borrow_mut().calls.drop_all();
         let volumes = self
             .catalog()
             .volumes
             .iter()
-            .map(|(&id, v)| (id, v.is_created, v.is_moving, v.size_blocks < v.wanted_blocks))
+            .map(|(&id, v)| (id, v.is_created, v.moving.is_some(), v.size_blocks < v.wanted_blocks))
             .collect::<Vec<_>>();
         for (id, is_created, is_moving, is_growing) in volumes {
             if !is_created {
@@ -184,6 +210,9 @@ impl Controller {
 
     /// A host that has been away may have missed a volume's move, or may export what is over.
     pub fn handle_link(&mut self, party: Party, link: Link) {
+        if let (Party::Shard(shard), Link::Down) = (party, link) {
+            self.desk.borrow_mut().overview.lose(shard);
+        }
         let (Party::Host(host), Link::Up) = (party, link) else { return };
         let vms = self.catalog().vms.len();
         for vm in 0..vms {
@@ -205,6 +234,7 @@ impl Controller {
             }
             (Party::Shard(shard), Message::Admin(AdminMessage::Report(report))) => {
                 self.take_report(shard, &report);
+                self.desk.borrow_mut().overview.take_report(now, shard, *report);
             }
             (_, Message::Admin(AdminMessage::Done { tag, .. })) => {
                 self.desk.borrow_mut().calls.finish(tag, Response::Done);
@@ -252,6 +282,14 @@ impl Controller {
                 catalog.marks.insert(disk, new);
             }
             Some(_) => {}
+        }
+    }
+
+    fn resume_upkeep(&mut self) {
+        if self.catalog().upkeep.is_some() {
+            self.run(Script::keep_up);
+            let volumes: Vec<_> = self.catalog().volumes.keys().copied().collect();
+            volumes.into_iter().for_each(|id| self.run(|script| script.look_when_due(id)));
         }
     }
 

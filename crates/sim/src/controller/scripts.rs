@@ -19,7 +19,7 @@ use super::catalog::{Catalog, Move, Plan, Volume};
 use crate::check::{Verdict, require};
 use crate::dice::ms;
 
-const POLL: Duration = ms(100);
+pub const POLL: Duration = ms(100);
 
 #[derive(Clone)]
 pub struct Script(pub Rc<RefCell<Desk>>);
@@ -135,28 +135,6 @@ impl Script {
         Ok(())
     }
 
-    pub async fn place(self, id: VolumeId) -> Verdict {
-        let placed = || self.catalog().volumes.get(&id).map(|volume| volume.placement.clone());
-        let Some(placement) = placed() else { return Ok(()) };
-        let vm = self.catalog().vm_of(id);
-        self.commit(&[id], Record::Place(placement.clone())).await;
-        while placed().as_ref() == Some(&placement) {
-            if let Response::Answer(Answer::Description(described)) =
-                self.call(Call::Ask(id, Op::Describe)).await
-                && let members = described.state.members
-                && members.len() == placement.shards.len()
-                && members.iter().all(|m| m.is_voter() && placement.shards.contains(&m.shard))
-            {
-                let settle =
-                    |volume: &mut Volume| volume.is_moving &= volume.placement != placement;
-                self.catalog().volumes.entry(id).and_modify(settle);
-                break;
-            }
-            self.sleep(POLL).await;
-        }
-        self.refresh(vm).await
-    }
-
     /// Erases the shard's replica as soon as the target's description allows.
     pub async fn remove_leftover(self, id: VolumeId, shard: ShardId) -> Verdict {
         let placement = self.catalog().volumes[&id].placement.clone();
@@ -227,7 +205,7 @@ impl Script {
     }
 
     /// Commits the record on each of the volumes, all at once.
-    async fn commit(&self, volumes: &[VolumeId], record: Record) -> Vec<Outcome> {
+    pub async fn commit(&self, volumes: &[VolumeId], record: Record) -> Vec<Outcome> {
         let ask = |&id| self.0.borrow_mut().calls.make(Call::Ask(id, Op::Commit(record.clone())));
         let mut outcomes = Vec::new();
         for tag in volumes.iter().map(ask).collect::<Vec<_>>() {
@@ -239,7 +217,7 @@ impl Script {
         outcomes
     }
 
-    async fn call(&self, call: Call) -> Response {
+    pub async fn call(&self, call: Call) -> Response {
         let tag = self.0.borrow_mut().calls.make(call);
         self.response(tag).await
     }
@@ -258,11 +236,14 @@ impl Script {
             .await
     }
 
-    async fn sleep(&self, span: Duration) {
+    pub async fn sleep(&self, span: Duration) {
         let until = self.0.borrow().now + span;
         self.0.borrow_mut().alarms.insert(until);
-        poll_fn(|_| if self.0.borrow().now < until { Poll::Pending } else { Poll::Ready(()) })
-            .await;
+        self.until(|| self.0.borrow().now >= until).await;
+    }
+
+    pub async fn until(&self, is_so: impl Fn() -> bool) {
+        poll_fn(|_| if is_so() { Poll::Ready(()) } else { Poll::Pending }).await;
     }
 
     fn is_current(&self, vm: usize, to: Grant) -> bool {
@@ -274,7 +255,7 @@ impl Script {
         (vm.volumes.clone(), vm.home)
     }
 
-    fn catalog(&self) -> RefMut<'_, Catalog> {
+    pub fn catalog(&self) -> RefMut<'_, Catalog> {
         RefMut::map(self.0.borrow_mut(), |desk| &mut desk.catalog)
     }
 }

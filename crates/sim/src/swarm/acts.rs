@@ -61,6 +61,8 @@ pub enum Act {
     /// A replica shifts while a second is wiped. That one is killed in mid-rebuild, and then maybe
     /// the third.
     Pileup,
+    /// It gets on only if the controller does its upkeep.
+    RemoveNode,
 }
 
 impl Swarm {
@@ -141,6 +143,7 @@ impl Swarm {
             Act::EmptyRack if world.may_wipe_a_rack() => world.wipe_rack(node, span),
             Act::Kill | Act::PowerOff | Act::EmptyRack => {}
             Act::Shift => _ = self.shift(volume),
+            Act::RemoveNode => world.begin_removal(node),
             Act::Pileup => self.pile_up(volume, span)?,
             Act::Clock if dice.percent(50) => {
                 world.inflict(Fault::ClockJump(victim, dice.span(ms(50), ms(1_000_000))), span);

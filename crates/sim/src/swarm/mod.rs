@@ -8,6 +8,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use baton_core::shard::Memory;
+use baton_plan::cluster::Policy;
+use baton_plan::placement::{self, Placer, Site};
 use baton_proto::VolumeId;
 use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
 use strum::VariantArray;
@@ -15,7 +17,7 @@ use strum::VariantArray;
 use self::acts::Act;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
-use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World};
+use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS, World};
 
 /// The moments at which a fault may lie in wait.
 const AMBUSHES: [Kind; 11] = {
@@ -35,6 +37,8 @@ pub struct Tally {
     pub acts: u64,
     pub target_changes: u64,
     pub snapshots: u64,
+    /// Those that the planner chose.
+    pub moves: u64,
 }
 
 impl std::ops::Add for Tally {
@@ -48,6 +52,7 @@ impl std::ops::Add for Tally {
             acts: self.acts + other.acts,
             target_changes: self.target_changes + other.target_changes,
             snapshots: self.snapshots + other.snapshots,
+            moves: self.moves + other.moves,
         }
     }
 }
@@ -92,7 +97,12 @@ impl Swarm {
         let layout = choose_layout(&mut dice, is_flat);
         let (Layout { nodes, shards, racks }, hosts) = (layout, dice.pick(&[2, 2, 3]));
         let disks: &[usize] = dice.pick(&[&[1][..], &[1], &[2], &[3], &[1, 1], &[2, 1], &[2, 2]]);
-        let vm = |&disks: &usize| (0..disks).map(|_| any_placement(&mut dice, layout)).collect();
+        let mut placer = (!is_flat && dice.percent(40)).then(|| placer(layout, dice.entropy()));
+        let mut place = |_| match &mut placer {
+            Some(placer) => placer.place().expect("all are up").map(|it| layout.pid_of(it)),
+            None => any_placement(&mut dice, layout),
+        };
+        let vm = |&disks: &usize| (0..disks).map(&mut place).collect();
         let vms = disks.iter().map(vm).collect();
         let memory = dice.pick(&[Memory::DEFAULT, Memory::TINY]);
 
@@ -107,7 +117,10 @@ impl Swarm {
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
         let shape = Shape { nodes, shards, racks, hosts, memory, size_blocks, vms };
-        let world = World::new(dice.fork(), &shape, trace)?;
+        let mut world = World::new(dice.fork(), &shape, trace)?;
+        if !is_flat && dice.percent(60) {
+            world.keep_up(Some(choose_upkeep(&mut dice)));
+        }
         Ok(Self {
             is_flat,
             dice,
@@ -142,6 +155,9 @@ impl Swarm {
             let act = self.dice.pick(&self.acts);
             self.act(act, victim, other)?;
             self.world.run_for(self.dice.span(us(100), gap / 4))?;
+            if self.world.vacated().is_some() {
+                self.world.complete_removal(self.dice.span(ms(1), self.longest))?;
+            }
             acts += 1;
         }
         // Requests wake what has gone to sleep, and so can hide that it never would have.
@@ -165,6 +181,7 @@ impl Swarm {
             acts,
             target_changes: changes.sum(),
             snapshots: traffic.messages(Kind::Snapshot),
+            moves: world.causes_of_moves().len() as u64,
         })
     }
 
@@ -194,6 +211,25 @@ fn choose_layout(dice: &mut Dice, is_flat: bool) -> Layout {
     let nodes = dice.pick(&[3, 3, 4, 4, 4, 5, 6]);
     let racks = dice.pick(&[1, 2, 3, 3, 3, 3, 4]).min(nodes);
     Layout { nodes, shards: dice.pick(&[1, 2, 2, 3]), racks }
+}
+
+fn placer(layout: Layout, seed: u64) -> Placer {
+    let (shards, id) = (layout.shards as u16, |pid| layout.shard_of(pid));
+    let site = |node| Site { node: id(node).node, rack: layout.rack_name(node), shards };
+    let mut placer = Placer::new(&Vec::from_iter((0..layout.nodes).map(site)), seed);
+    let load = placement::Load { up: true, capacity_bytes: 1 << 30, ..Default::default() };
+    layout.shard_pids().for_each(|pid| placer.set_load(id(pid), load));
+    placer
+}
+
+fn choose_upkeep(dice: &mut Dice) -> Upkeep {
+    let policy = Policy {
+        grace: dice.pick(&[ms(0), ms(1000), ms(3000)]),
+        hold_down: dice.pick(&[ms(0), ms(0), ms(2000)]),
+        copies_per_shard: dice.pick(&[1, 4]),
+    };
+    let capacity_bytes = dice.pick(&[128 << 10, 512 << 10, 2 << 20, u64::MAX]);
+    Upkeep { policy, capacity_bytes, request_weight: dice.pick(&[1, 1000]) }
 }
 
 /// Three shards on three nodes, which is all that replicas may count on. More often than not they

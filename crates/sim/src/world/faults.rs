@@ -154,7 +154,7 @@ impl World {
             Role::Shard(node, _) => self.nodes[node].start(now, local, &mut self.dice)?,
             Role::Host(host) => self.hosts[host].start(now, local),
             Role::Controller => {
-                self.controller.restart();
+                self.controller.restart(now);
                 return Ok(());
             }
         }

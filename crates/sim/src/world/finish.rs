@@ -27,6 +27,10 @@ impl World {
         self.demand_progress()?;
         self.set_load(Load::IDLE);
         self.demand_repair()?;
+        // The last checks need replicas that stay where they are.
+        if self.controller.catalog().upkeep.is_some() {
+            self.keep_up(None);
+        }
 
         for volume in self.volumes() {
             for blocks in self.written(volume) {

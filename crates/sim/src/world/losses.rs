@@ -19,7 +19,7 @@ use baton_proto::peer::{Beat, Echo, PeerMessage};
 use baton_proto::{DiskId, Mark, Member, MemberRole, Message, ReplicaId, VolumeId};
 
 use super::{Fault, World};
-use crate::check::{SECTOR_BYTES, is_promise, origin};
+use crate::check::{SECTOR_BYTES, Verdict, is_promise, origin, require};
 use crate::disk::{Ailments, Device};
 use crate::network::Pid;
 use crate::node::{Images, Node, SimStore};
@@ -175,6 +175,25 @@ impl World {
     pub fn wipe(&mut self, node: Pid, span: Duration) {
         self.trace.note(self.now, format_args!("FAULT empty disks"));
         self.replace_drives(self.layout.machine_of(node), None, span);
+    }
+
+    /// Destroys the disks of a node that has been vacated. No promise may suffer by that, so it is
+    /// not the harm that the envelope allows. After `span`, an empty node joins in its place.
+    pub fn complete_removal(&mut self, span: Duration) -> Verdict {
+        let Some(node) = self.vacated().filter(|&node| self.may_crash(node)) else { return Ok(()) };
+        for volume in self.volumes() {
+            let placed = self.placement(volume).map(|shard| self.store(shard)?.state(volume));
+            let latest = placed.into_iter().flatten().max_by_key(|state| state.applied.index);
+            let is_there = |member: &Member| member.shard.node.0 as Pid == node;
+            let is_needed = placed.iter().flatten().count() > 1
+                && latest.is_some_and(|state| state.members.iter().any(is_there));
+            require!(SpareDomain, !is_needed, "node {node} was removed with a member of {volume}");
+        }
+        let harmed = self.losses.harmed;
+        self.wipe(node, span);
+        self.losses.harmed = harmed;
+        self.controller.set_removing(None);
+        Ok(())
     }
 
     /// Every node in this one's rack returns after `span` with empty disks.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use baton_core::agent::DiskKey;
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::Store;
+use baton_plan::cluster::Cause;
+use baton_plan::moves::is_vacated;
 use baton_proto::admin::{Command, Limits};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{HostId, Message, Op, Party, Request, State, Time, VolumeId};
@@ -13,7 +15,7 @@ use baton_store::Config;
 
 use super::{Role, World};
 use crate::check::{Verdict, require};
-use crate::controller::Plan;
+use crate::controller::{Plan, Upkeep};
 use crate::dice::{Dice, ms};
 use crate::guest::{Guest, Load, VOLUME_BLOCKS, VOLUME_SECTORS, Verb};
 use crate::layout::Layout;
@@ -107,6 +109,31 @@ impl World {
         self.trace.note(self.now, format_args!("ACT place {volume} on {shards:?}"));
         self.controller.place(volume, shards.map(|pid| self.layout.shard_of(pid)));
         self.wake_all();
+    }
+
+    pub fn keep_up(&mut self, upkeep: Option<Upkeep>) {
+        self.trace.note(self.now, format_args!("ACT {upkeep:?}"));
+        self.controller.keep_up(self.now, upkeep);
+        self.wake_all();
+    }
+
+    /// In place of any removal that is under way.
+    pub fn begin_removal(&mut self, node: Pid) {
+        self.trace.note(self.now, format_args!("ACT remove node {node}"));
+        self.controller.set_removing(Some(self.layout.shard_of(node).node));
+    }
+
+    /// The node that is being removed, once the planner says that it may go.
+    pub fn vacated(&self) -> Option<Pid> {
+        let catalog = self.controller.catalog();
+        let node = catalog.removing?;
+        let mut placed = catalog.volumes.values().flat_map(|volume| volume.placement.shards);
+        let moves = catalog.moves().map(|(_, moving)| moving);
+        is_vacated(node, placed.any(|shard| shard.node == node), moves).then_some(node.0 as Pid)
+    }
+
+    pub fn causes_of_moves(&self) -> Vec<Cause> {
+        self.controller.catalog().causes.clone()
     }
 
     pub fn ask(&mut self, volume: VolumeId, op: Op) {

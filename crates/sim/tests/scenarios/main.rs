@@ -16,6 +16,7 @@ mod quiet;
 mod races;
 mod saturation;
 mod slow_disks;
+mod upkeep;
 
 use std::time::Duration;
 
