@@ -46,6 +46,7 @@ code was written.
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
+- [Salvage](salvage.md): the best copy is taken, and the others are set aside.
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.

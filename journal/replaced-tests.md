@@ -274,3 +274,10 @@ A voter is now demoted before it is removed ([failure domains](failure-domains.m
 own removal in its log. `a_target_that_commits_its_own_removal_stays_until_the_rest_know` waited for just that, and failed.
 Two stories replace it, with the same faults and the same 10 s. In one the leaver alone gets its demotion, is elected, and is cut off
 as it commits. In the other it alone gets its removal, as before, and the rest must elect a target without it.
+
+## A whole replica after a part-built salvage
+
+The simulator's check that a whole replica has no gap on its disk (`check_whole`) allowed one only where a drive was damaged.
+The [salvage drill](salvage.md) gives a second way for no replica to have a block, and failed the check in seeds 1, 2, 100 and others.
+The check now also allows a gap in a volume that was salvaged from a copy with flaws. As before, the running store must have that flaw too.
+Nothing changes for a volume that was not salvaged. The drill checks that such a volume is reported as unreadable.

@@ -11,6 +11,13 @@ groups:
           summary: "{{ $value }} volumes have no majority, and their I/O is held."
           advice: "Bring their nodes back; `baton status` names them."
 
+      - alert: BatonVolumesUnreadable
+        expr: max(baton_control_volumes_unreadable) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} volumes have blocks that no replica can read."
+          advice: "`baton status` names them. Salvage from a copy that is set aside, or restore a backup."
+
       - alert: BatonGuestsGetErrors
         expr: sum by (instance, errno) (increase(baton_host_errors_total{errno=~"EIO|ENOSPC"}[5m])) > 0
         labels: { severity: critical }
@@ -50,6 +57,14 @@ groups:
         annotations:
           summary: "{{ $value }} nodes are down. Their replicas are rebuilt elsewhere after the grace time."
           advice: "Start them, or `baton node remove` those that are gone for good."
+
+      - alert: BatonCopiesSetAside
+        expr: max(baton_control_volumes_set_aside) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} volumes have a copy from before a salvage, which may hold writes that they lack."
+          advice: "See `baton volume copies`. Salvage from one, or `baton volume discard` them."
 
       - alert: BatonControllerDown
         expr: up{job="baton-control"} == 0

@@ -163,6 +163,18 @@ impl Client {
         self.post(&path!("volumes/{}/salvage", volume), salvage).await
     }
 
+    pub async fn plan_salvage(&self, volume: &str, of: &CopyFilter) -> Result<SalvagePlan, Error> {
+        self.answer(Method::GET, &path!("volumes/{}/salvage", volume), &|it| it.query(of)).await
+    }
+
+    pub async fn copies(&self, volume: &str) -> Result<Copies, Error> {
+        self.call(Method::GET, &path!("volumes/{}/copies", volume)).await
+    }
+
+    pub async fn discard(&self, volume: &str, which: &CopyFilter) -> Result<Copies, Error> {
+        self.post(&path!("volumes/{}/discard", volume), which).await
+    }
+
     pub async fn history(&self, volume: &str) -> Result<History, Error> {
         self.call(Method::GET, &path!("volumes/{}/history", volume)).await
     }

@@ -94,6 +94,12 @@ pub struct Status {
     pub stranded: Sample,
     /// Volumes with no working target. The count is an estimate.
     pub unavailable: Sample,
+    /// Volumes with blocks that no replica can read.
+    #[serde(default)]
+    pub unreadable: Sample,
+    /// Volumes with a copy from before a salvage, which is kept until it is discarded.
+    #[serde(default)]
+    pub set_aside: Sample,
     /// Volumes with a replica that is moving to another node.
     pub rebuilding: Sample,
     /// The first of the migrations under way.

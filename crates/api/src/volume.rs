@@ -1,7 +1,7 @@
 //! Volumes.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::words;
 
@@ -22,6 +22,9 @@ pub struct Volume {
     pub id: u64,
     pub size_bytes: u64,
     pub used_bytes: u64,
+    /// At most this much has no good copy on any replica. Unless it is 0, the volume is not healthy.
+    #[serde(default)]
+    pub unreadable_bytes: u64,
     /// The host that may write.
     pub owner: Option<String>,
     /// The owner's generation; with no owner, the highest that the volume has seen.
@@ -97,15 +100,65 @@ pub struct Route {
     pub epoch: u64,
 }
 
-/// Go on from one replica, when the other two are gone for good.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// Go on from one copy: a replica whose fellows are gone for good, or a copy that is set aside.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Salvage {
-    /// The node whose replica survives.
-    pub node: String,
-    /// Must be true: acknowledged writes that only the other two had are lost.
+    /// Take this node's best copy. Without it, the best copy on any node.
+    pub node: Option<String>,
+    /// Take the copy with this `id`.
+    pub copy: Option<u64>,
+    /// Must be true: acknowledged writes that the copy lacks are lost.
     #[serde(default)]
     pub accept_data_loss: bool,
+    /// Must be true as well if the copy is part-built: what it lacks can't be read afterwards.
+    #[serde(default)]
+    pub accept_part_built: bool,
+}
+
+/// Some of a volume's copies. What is left out may be any.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct CopyFilter {
+    pub node: Option<String>,
+    /// A copy's `id`.
+    pub copy: Option<u64>,
+}
+
+/// What a salvage would do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SalvagePlan {
+    /// The copy that it would go on from. Null if this salvage has been carried out already.
+    pub from: Option<VolumeCopy>,
+    /// What would be lost, a sentence each.
+    pub losses: Vec<String>,
+}
+
+/// What the nodes hold of a volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Copies {
+    pub copies: Vec<VolumeCopy>,
+    /// Nodes that should hold a replica, and do not answer.
+    pub silent: Vec<String>,
+}
+
+/// A replica, or a former one that was set aside because the volume was salvaged from another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeCopy {
+    pub id: u64,
+    pub node: String,
+    pub shard: u16,
+    pub set_aside: bool,
+    /// It has yet to be sent some of the volume's data.
+    pub part_built: bool,
+    /// The salvage with which its history began, or 0.
+    pub history: u16,
+    /// The last entry of its log. Within one history, a copy with a higher one has later writes.
+    pub last_entry: u64,
+    pub used_bytes: u64,
+    /// At most this much of it can't be read.
+    pub unreadable_bytes: u64,
 }
 
 /// A volume's latest changes of owner, target and placement, oldest first.

@@ -35,6 +35,8 @@ fn describe(status: &Status) -> String {
     let latency = latency.into_iter().filter_map(|(kind, it)| Some((kind, spell_waits(it?))));
     let troubled = [
         ("unavailable", &status.unavailable),
+        ("unreadable", &status.unreadable),
+        ("set aside", &status.set_aside),
         ("degraded", &status.degraded),
         ("stranded", &status.stranded),
         ("rebuilding", &status.rebuilding),

@@ -1,6 +1,7 @@
 //! `baton volume`
 
-use baton_api::{Client, Event, Limits, Replica, Salvage, Volume, VolumeChange};
+use baton_api::{Client, Copies, CopyFilter, Event, Limits, Replica, Salvage, Volume};
+use baton_api::{VolumeChange, VolumeCopy};
 
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
@@ -76,19 +77,46 @@ enum Verb {
         #[arg(long)]
         epoch: u64,
     },
-    /// Go on from one replica, when the other two are gone for good
+    /// Go on from one copy: the last replica, or one that is set aside
     ///
-    /// Acknowledged writes that only the other two had are lost, and the volume is left with no
-    /// owner. If either of them can be brought back, do that instead.
+    /// It takes the best copy, and first says what would be lost. Acknowledged writes that the copy
+    /// lacks are lost, and the volume is left with no owner. The other replicas are set aside when
+    /// they return. If either of them can be brought back now, do that instead.
     Salvage {
         name: String,
-        /// The node whose replica survives
-        #[arg(long)]
-        node: String,
+        #[command(flatten)]
+        which: Which,
         /// Confirm that acknowledged writes may be lost
         #[arg(long)]
         accept_data_loss: bool,
+        /// Confirm as well that the copy may be part-built, so that some blocks can't be read
+        #[arg(long)]
+        accept_part_built: bool,
     },
+    /// List what the nodes hold of a volume: its replicas, and copies that are set aside
+    Copies { name: String },
+    /// Erase a volume's copies that were set aside after a salvage
+    Discard {
+        name: String,
+        #[command(flatten)]
+        which: Which,
+    },
+}
+
+#[derive(clap::Args)]
+struct Which {
+    /// Only a copy on this node
+    #[arg(long)]
+    node: Option<String>,
+    /// Only this copy, as `baton volume copies` numbers them
+    #[arg(long, value_name = "ID")]
+    copy: Option<u64>,
+}
+
+impl From<Which> for CopyFilter {
+    fn from(Which { node, copy }: Which) -> Self {
+        Self { node, copy }
+    }
 }
 
 impl Volumes {
@@ -128,14 +156,37 @@ impl Verb {
                 let route = api.republish(&name, &host, epoch).await?;
                 out.show(&route, |it| format!("{} serves {name}, in epoch {}", it.target, it.epoch))
             }
-            Self::Salvage { name, node, accept_data_loss: false } => Err(Error::Usage(format!(
-                "salvaging {name} loses any acknowledged write that {node} lacks. If the other \
-                 two replicas are gone for good, repeat this with --accept-data-loss"
-            ))),
-            Self::Salvage { name, node, accept_data_loss } => {
-                out.show(&api.salvage(&name, &Salvage { node, accept_data_loss }).await?, describe)
+            Self::Salvage { name, which, accept_data_loss, accept_part_built } => {
+                let CopyFilter { mut node, mut copy } = which.into();
+                let plan =
+                    api.plan_salvage(&name, &CopyFilter { node: node.clone(), copy }).await?;
+                plan.losses.iter().for_each(|loss| eprintln!("{loss}."));
+                match plan.from {
+                    // It must be the very copy that was described.
+                    Some(from) => (node, copy) = (Some(from.node), Some(from.id)),
+                    None => eprintln!("{name} has been salvaged from there already."),
+                }
+                if !accept_data_loss {
+                    return Err(Error::Usage(format!(
+                        "salvaging {name} loses any acknowledged write that the copy lacks. To go \
+                         ahead, repeat this with --accept-data-loss"
+                    )));
+                }
+                let salvage = Salvage { node, copy, accept_data_loss, accept_part_built };
+                out.show(&api.salvage(&name, &salvage).await?, describe)
+            }
+            Self::Copies { name } => out.show(&api.copies(&name).await?, list_copies),
+            Self::Discard { name, which } => {
+                out.show(&api.discard(&name, &which.into()).await?, list_copies)
             }
         }
+    }
+}
+
+fn list_copies(Copies { copies, silent }: &Copies) -> String {
+    match &silent[..] {
+        [] => table(copies),
+        nodes => format!("{}\n\nNo answer from {}", table(copies), nodes.join(", ")),
     }
 }
 
@@ -181,6 +232,29 @@ impl Row for Replica {
 
     fn cells(&self) -> Vec<String> {
         vec![self.node.clone(), self.shard.to_string(), self.state.to_string()]
+    }
+}
+
+impl Row for VolumeCopy {
+    const HEADER: &[&str] =
+        &["COPY", "NODE", "SHARD", "ROLE", "HISTORY", "LAST ENTRY", "USED", "CONDITION"];
+
+    fn cells(&self) -> Vec<String> {
+        let unreadable = size::show(self.unreadable_bytes);
+        vec![
+            self.id.to_string(),
+            self.node.clone(),
+            self.shard.to_string(),
+            if self.set_aside { "set aside" } else { "replica" }.into(),
+            self.history.to_string(),
+            self.last_entry.to_string(),
+            size::show(self.used_bytes),
+            match self.unreadable_bytes {
+                0 => "whole".into(),
+                _ if self.part_built => format!("part-built, lacks up to {unreadable}"),
+                _ => format!("damaged, lacks up to {unreadable}"),
+            },
+        ]
     }
 }
 

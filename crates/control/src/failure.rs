@@ -29,8 +29,8 @@ pub enum Failure {
     BadDisks,
     #[error("a limit of 0 would stop all I/O: use null for no limit")]
     BadLimit,
-    #[error("salvage loses the acknowledged writes that this replica lacks: set accept_data_loss")]
-    LossNotAccepted,
+    #[error("salvage loses acknowledged writes. {0}. To go ahead, set accept_data_loss")]
+    LossNotAccepted(String),
 
     #[error("send one of the controller's tokens, as `Authorization: Bearer TOKEN`")]
     Unauthorized,
@@ -61,10 +61,24 @@ pub enum Failure {
     Shrinks(u64),
     #[error("{0} is the attachment's first volume, which stays until it is detached")]
     LeadDisk(String),
-    #[error("volume {0} has a majority, and needs no salvage")]
+    #[error(
+        "volume {0} has a majority, and needs no salvage, unless from a copy that is set aside: name its node"
+    )]
     HasMajority(String),
-    #[error("node {node} holds no replica of volume {volume}: name one that does")]
-    NoReplica { node: String, volume: String },
+    #[error(
+        "no such replica or copy of volume {0} is in reach: GET /v1/volumes/{0}/copies lists those that are"
+    )]
+    NoCopy(String),
+    #[error(
+        "the copy on {0} is part-built, and up to {1} MiB of the volume could not be read: bring \
+         back another replica, or set accept_part_built (--accept-part-built)"
+    )]
+    PartBuilt(String, u64),
+    #[error(
+        "volume {0} has no majority, so its copies that are set aside may be its last: salvage it \
+         from one, or name the copy to discard"
+    )]
+    LastCopies(String),
     #[error(
         "volume {volume} would lose its majority: wait until its replicas on other nodes than \
          {node} are current, and none of those is drained"
@@ -118,7 +132,7 @@ impl Failure {
     fn code(&self) -> Code {
         use Failure::*;
         match self {
-            Malformed(_) | BadName(_) | BadSize(_) | BadDisks | BadLimit | LossNotAccepted => {
+            Malformed(_) | BadName(_) | BadSize(_) | BadDisks | BadLimit | LossNotAccepted(_) => {
                 Code::Malformed
             }
             Unauthorized => Code::Unauthorized,
@@ -130,15 +144,10 @@ impl Failure {
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
-            SameHost(_)
-            | Shrinks(_)
-            | LeadDisk(_)
-            | HasMajority(_)
-            | NoReplica { .. }
-            | Revoked(_)
-            | OwnRevocation(_)
-            | Collision(..)
-            | Stranger(_) => Code::Conflict,
+            SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
+            | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_) => {
+                Code::Conflict
+            }
             Busy => Code::Busy,
             NoPlace(self::NoPlace::NoRoom) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)

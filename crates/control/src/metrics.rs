@@ -31,6 +31,8 @@ pub struct Metrics {
     volumes_served: Gauge,
     volumes_degraded: Gauge,
     volumes_unavailable: Gauge,
+    volumes_unreadable: Gauge,
+    volumes_set_aside: Gauge,
 }
 
 impl Metrics {
@@ -63,6 +65,14 @@ impl Metrics {
                 "Volumes with a replica that is not current",
             ),
             volumes_unavailable: gauge("volumes_unavailable", "Volumes that have no target"),
+            volumes_unreadable: gauge(
+                "volumes_unreadable",
+                "Volumes with blocks that no replica can read",
+            ),
+            volumes_set_aside: gauge(
+                "volumes_set_aside",
+                "Volumes with a copy from before a salvage",
+            ),
         }
     }
 }
@@ -79,5 +89,7 @@ impl Controller {
         metrics.volumes_served.set(nodes.iter().map(|node| node.targets as i64).sum());
         metrics.volumes_degraded.set(self.tally(|report| &report.degraded).count as i64);
         metrics.volumes_unavailable.set(self.tally(|report| &report.leaderless).count as i64);
+        metrics.volumes_unreadable.set(self.tally(|report| &report.unreadable).count as i64);
+        metrics.volumes_set_aside.set(self.tally(|report| &report.set_aside).count as i64);
     }
 }

@@ -7,3 +7,4 @@ pub mod balance;
 pub mod cluster;
 pub mod moves;
 pub mod placement;
+pub mod salvage;

@@ -8,9 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, Salvage, ShardId, State, Time,
-    VolumeId,
+    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ReplicaId, Salvage, Salvaged,
+    ShardId, State, Time, VolumeCopy, VolumeId,
 };
+
+/// Stands for the version of a deleted volume's placement, and so is later than any real one.
+pub const DELETED: u64 = u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
@@ -47,6 +50,8 @@ pub enum AdminMessage {
     },
     /// From a host agent, every second in which it has answered its VMs.
     Latencies(Latencies),
+    /// From a controller to a shard. It adds to what the shard knows.
+    Salvaged(Vec<Salvaged>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +88,10 @@ pub struct Report {
     pub leaderless: Sample,
     /// Data kept from a former identity of this disk, which no member uses now.
     pub quarantined: Sample,
+    /// Targets here with blocks that no replica can read.
+    pub unreadable: Sample,
+    /// Volumes with a copy here from before a salvage, which has been set aside.
+    pub set_aside: Sample,
     /// Extents that replicas here have yet to fetch.
     pub flawed_extents: u64,
     /// The replicas here that have become targets since a controller was last told.
@@ -142,13 +151,19 @@ pub enum Command {
     /// To a shard: erase the volume, which has been deleted or has all its replicas elsewhere.
     /// `as_of` is the version of the placement that says so. If a later placement has put a replica
     /// here again, the command is stale and does nothing.
-    Remove { volume: VolumeId, as_of: u64 },
+    /// `salvages` says whose placement that is: a replica of an earlier history is set aside, and
+    /// one of a later history stays. Only with [`DELETED`] does every copy go.
+    Remove { volume: VolumeId, salvages: u16, as_of: u64 },
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },
-    /// To a shard: go on from this replica alone, with no owner. Acknowledged writes may be lost.
+    /// To a shard: go on from one copy alone, with no owner. Acknowledged writes may be lost.
     /// It names the shard's latest report, and is refused long after that: the other replicas may
     /// be back by then.
     Salvage { volume: VolumeId, report_sent: Time, salvage: Salvage },
+    /// To a shard: describe what it holds of the volume.
+    Copies { volume: VolumeId },
+    /// To a shard: erase a copy that is set aside. A replica is never erased by this.
+    Discard { volume: VolumeId, copy: ReplicaId },
     /// To a host: serve this attachment, or take in new sizes, disks and limits. It is answered
     /// once the exports would survive a restart and their sessions are open.
     Export(Box<Export>),
@@ -162,6 +177,7 @@ pub enum Command {
 pub enum Done {
     Ok,
     Volumes(Vec<VolumeId>),
+    Copies(Vec<VolumeCopy>),
     Generations(Vec<Generation>),
     /// The path of the socket that serves each of the attachment's volumes by name.
     Exported {

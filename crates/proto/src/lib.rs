@@ -13,6 +13,7 @@ pub mod peer;
 pub mod planted;
 mod record;
 mod request;
+mod salvage;
 mod state;
 mod time;
 
@@ -24,5 +25,6 @@ pub use message::*;
 pub use ownership::*;
 pub use record::*;
 pub use request::*;
+pub use salvage::*;
 pub use state::*;
 pub use time::*;

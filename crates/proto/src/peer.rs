@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Blocks, BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload};
-use crate::{ReplicaId, Reply, Request, Stamp, State, Time, VolumeId};
+use crate::{ReplicaId, Reply, Request, Salvaged, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -21,6 +21,8 @@ pub enum PeerMessage {
         origin: Party,
         reply: Reply,
     },
+    /// Sent first on each connection, and in answer to a replica whose history is over.
+    Salvaged(Vec<Salvaged>),
 }
 
 /// Liveness for all the volumes that two shards share, and each one's testimony on the other's

@@ -105,6 +105,8 @@ pub struct Description {
     pub replicas: Vec<(Member, Condition)>,
     /// Space in use on the target.
     pub used_bytes: u64,
+    /// Extents with a block that no replica can read.
+    pub unreadable_extents: u64,
     /// A majority has the last change of members on disk. Until then, a power cut and a lost node
     /// could leave the others in need of a removed member's vote.
     pub is_reshaped: bool,

@@ -4,22 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Blocks, DiskId, Entry, Epoch, Index, Member, MemberRole, Outcome, Ownership, Placement, RackId,
-    Record, ReplicaId, ShardId, Stamp, Writer,
+    Ancestor, Blocks, DiskId, Entry, Epoch, Index, Member, MemberRole, Outcome, Ownership,
+    Placement, RackId, Record, ReplicaId, Salvage, ShardId, Stamp, Writer,
 };
 
 /// How many epochs' first entries are remembered.
 const EPOCHS_MAX: usize = 16;
-/// The part of a member's id above this counts the volume's salvages.
-const SALVAGES_SHIFT: u32 = 32;
-
-/// What the catalog knows of a volume that is to be salvaged, and the survivor may have missed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Salvage {
-    /// How many salvages have been ordered, with this one.
-    pub count: u16,
-    pub size_blocks: u64,
-}
+/// How far a salvage moves the epoch and the index on: more than a lost history can have reached.
+const EPOCH_LEAP: u64 = 1_000_000;
+const INDEX_LEAP: Index = 1 << 36;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -34,6 +27,7 @@ pub struct State {
     /// The index at which the volume was last salvaged, or 0. A copy of the data from before that
     /// may hold writes that were given up, so no replica may catch up from it.
     pub salvaged_at: Index,
+    pub salvaged_from: Option<Box<Ancestor>>,
     /// The first entry of each recent epoch, oldest first.
     epochs: Vec<Stamp>,
 }
@@ -53,6 +47,7 @@ impl State {
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),
             salvaged_at: 0,
+            salvaged_from: None,
             epochs: Vec::new(),
         }
     }
@@ -62,28 +57,40 @@ impl State {
     /// The lost members may have got further than this one, and may yet return. So the epoch, the
     /// index and the member's id each leap far past anything that those can have reached. One of
     /// them may have been salvaged itself, so there is a leap for each salvage that this one lacks.
-    pub fn salvaged(&self, salvage: Salvage, epoch: Epoch, shard: ShardId, disk: DiskId) -> Self {
-        let had = self.last_member.0 >> SALVAGES_SHIFT;
-        let leaps = u64::from(salvage.count).saturating_sub(had).max(1);
+    pub fn salvaged(&self, order: &Salvage, epoch: Epoch, disk: DiskId, from: Ancestor) -> Self {
+        let leaps = u64::from(order.count.saturating_sub(self.salvages()).max(1));
         let mut ownership = Ownership::default();
-        ownership.withdraw(self.ownership.highest);
+        ownership.withdraw(self.ownership.highest.max(order.highest));
         let applied = Stamp {
-            epoch: Epoch(epoch.0 + 1000 * leaps),
-            index: self.applied.index + (leaps << 36),
+            epoch: Epoch(epoch.0 + EPOCH_LEAP * leaps),
+            index: self.applied.index + INDEX_LEAP * leaps,
         };
-        let id = ReplicaId(self.last_member.0 + (leaps << SALVAGES_SHIFT));
+        let (id, shard) = (self.last_member.after_salvages(leaps), from.shard);
         let rack = self.members.iter().find(|it| it.shard == shard).map(|it| it.rack);
         let (rack, role) = (rack.unwrap_or_default(), MemberRole::Voter);
+        let is_later = order.placement.version > self.placement.version;
         Self {
             applied,
-            size_blocks: self.size_blocks.max(salvage.size_blocks),
+            size_blocks: self.size_blocks.max(order.size_blocks),
             ownership,
-            placement: self.placement.clone(),
+            placement: if is_later { &order.placement } else { &self.placement }.clone(),
             members: vec![Member { id, shard, rack, disk, role }],
             last_member: id,
             salvaged_at: applied.index,
+            salvaged_from: Some(Box::new(from)),
             epochs: vec![applied],
         }
+    }
+
+    /// The number of the salvage with which this history began, or 0.
+    pub fn salvages(&self) -> u16 {
+        self.last_member.salvages()
+    }
+
+    /// The last applied entry of each recent epoch.
+    pub fn epoch_ends(&self) -> Vec<Stamp> {
+        let ends = self.epochs.windows(2).map(|two| Stamp { index: two[1].index - 1, ..two[0] });
+        ends.chain([self.applied]).collect()
     }
 
     /// Applies the next committed entry. The blocks of a write change only if it is `Applied`.

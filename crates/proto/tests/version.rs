@@ -22,7 +22,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (13, 0x9d92_5505_d610_bfe2),
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
-    (16, 0x142f_02f1_da61_0f64),
+    (16, 0x0f8a_52fd_ff7a_94ef),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use baton_core::shard::is_reserved;
 use baton_core::store::{Store, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::peer::{Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Position};
@@ -37,6 +38,8 @@ impl<S: Store> Recorder<S> {
         while let Some((_, volume, stamp)) = self.unflushed.pop_front_if(|it| it.0 <= flushed) {
             self.facts.push(Fact::Flushed(volume, stamp));
         }
+        // A copy that is set aside is no member, and applies entries that were never committed.
+        self.facts.retain(|(Fact::Flushed(id, _) | Fact::Reached(id, _))| !is_reserved(*id));
         std::mem::take(&mut self.facts)
     }
 }
@@ -68,6 +71,12 @@ impl<S: Store> Store for Recorder<S> {
     ) -> Position {
         self.facts.push(Fact::Reached(volume, Box::new(state.clone())));
         self.inner.install(volume, vote, state, changed)
+    }
+
+    fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position {
+        let state = self.inner.state(from).cloned();
+        self.facts.extend(state.map(|state| Fact::Reached(to, Box::new(state))));
+        self.inner.rename(from, to)
     }
 
     fn apply(&mut self, volume: VolumeId) -> Outcome {
@@ -104,7 +113,6 @@ impl<S: Store> Store for Recorder<S> {
         fn sync(&mut self) -> Position;
         fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position;
         fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
-        fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position;
         fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks);
         fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
         fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);

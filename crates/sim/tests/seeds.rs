@@ -115,3 +115,18 @@ fn a_vote_that_is_sent_before_it_is_durable_is_caught() {
 fn a_replica_that_is_called_whole_before_its_patches_are_durable_is_caught() {
     assert_caught(Bug::WholeBeforeDurable, Promise::DurableCopies);
 }
+
+#[test]
+fn a_salvage_that_erases_the_good_copies_is_caught() {
+    assert_caught(Bug::SalvageErasesTheRest, Promise::SafeSalvage);
+}
+
+#[test]
+fn a_salvage_that_takes_a_part_built_copy_unasked_is_caught() {
+    assert_caught(Bug::SalvageTakesPartBuilt, Promise::SafeSalvage);
+}
+
+#[test]
+fn an_unreadable_volume_that_passes_for_healthy_is_caught() {
+    assert_caught(Bug::UnreadableIsHealthy, Promise::SafeSalvage);
+}

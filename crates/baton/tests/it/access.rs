@@ -166,7 +166,8 @@ fn a_host_cannot_pose_as_a_node_a_controller_or_another_host() {
     ] {
         intruder.endpoint.send(controller(), Message::Admin(message));
     }
-    let remove = admin::Command::Remove { volume: VolumeId(volume.id), as_of: u64::MAX };
+    let remove =
+        admin::Command::Remove { volume: VolumeId(volume.id), salvages: 0, as_of: u64::MAX };
     for node in ["n1", "n2", "n3"].map(|node| Party::Shard(shard_of(node))) {
         intruder.reach(node);
         for message in [

@@ -20,6 +20,7 @@ mod maintenance;
 mod outside_clients;
 mod page;
 mod power_loss;
+mod salvage;
 mod up;
 mod upkeep;
 mod volumes;

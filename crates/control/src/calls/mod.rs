@@ -8,6 +8,7 @@ mod attachments;
 mod exports;
 mod migrations;
 mod nodes;
+mod salvage;
 mod status;
 mod stranded;
 mod volumes;

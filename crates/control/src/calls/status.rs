@@ -39,10 +39,12 @@ impl Controller {
         let shown = nodes
             .iter()
             .map(|&node| or_else(self.show_node(node.clone()), || self.node_as_reported(node)));
-        let (nodes, degraded, unavailable, rebuilding, migrations) = tokio::join!(
+        let (nodes, degraded, unavailable, unreadable, set_aside, rebuilding, migrations) = tokio::join!(
             join_all(shown.collect::<Vec<_>>()),
             self.named(self.tally(|report| &report.degraded)),
             self.named(self.tally(|report| &report.leaderless)),
+            self.named(self.tally(|report| &report.unreadable)),
+            self.named(self.tally(|report| &report.set_aside)),
             or_else(async { self.rebuilding().await.unwrap_or_default() }, api::Sample::default),
             or_else(async { self.migrations_under_way().await.unwrap_or_default() }, Vec::new),
         );
@@ -57,6 +59,8 @@ impl Controller {
             degraded,
             stranded,
             unavailable,
+            unreadable,
+            set_aside,
             rebuilding,
             migrations,
             latency: self.waits.summary(),
@@ -123,7 +127,7 @@ impl Controller {
     }
 
     fn volume_problems(&self, status: &api::Status) -> Vec<Problem> {
-        let api::Status { unavailable, degraded, .. } = status;
+        let api::Status { unavailable, unreadable, set_aside, degraded, .. } = status;
         let mut problems = Vec::new();
         if unavailable.count > 0 {
             let (count, names) = (unavailable.count, list(&unavailable.first));
@@ -131,6 +135,22 @@ impl Controller {
                 format!("{count} volumes have no majority, and their I/O is held: {names}"),
                 "Bring their nodes back. If two of a volume's three are gone for good, \
                  `baton volume salvage` goes on from the third, and may lose acknowledged writes.",
+            ));
+        }
+        if unreadable.count > 0 {
+            let (count, names) = (unreadable.count, list(&unreadable.first));
+            problems.push(critical(
+                format!("{count} volumes have unreadable blocks, with no good copy: {names}"),
+                "If `baton volume copies` shows a whole copy that is set aside, salvage from that. \
+                 Otherwise write or trim those blocks again, as by restoring a backup.",
+            ));
+        }
+        if set_aside.count > 0 {
+            let (count, names) = (set_aside.count, list(&set_aside.first));
+            problems.push(warning(
+                format!("{count} volumes have a copy set aside, from before a salvage: {names}"),
+                "It takes space, and may have writes that the volume lacks. `baton volume copies` \
+                 lists them. Go back to one with `baton volume salvage`, or `baton volume discard` them.",
             ));
         }
         if degraded.count > status.stranded.count {

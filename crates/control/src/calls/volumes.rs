@@ -1,18 +1,19 @@
-//! Volumes: creating, describing, changing, salvaging and deleting them.
+//! Volumes: creating, describing, changing and deleting them.
 
 use std::time::Duration;
 
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
-use baton_proto::admin::{Command, CommandError, Limits};
+use baton_proto::admin::{Command, CommandError, DELETED, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
-use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, Salvage, ShardId};
-use baton_proto::{RackId, State, VolumeId};
+use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, ShardId};
+use baton_proto::{RackId, Salvaged, State, VolumeId};
 use futures_util::future::join_all;
 
 use super::known;
+use super::salvage::extent_bytes;
 use crate::catalog::Transaction;
-use crate::catalog::rows::{Attachment, DELETED, DiskStage, Happening, Volume, VolumeName};
-use crate::catalog::rows::{Move, Work, event};
+use crate::catalog::rows::{Attachment, DiskStage, Happening, Volume, VolumeName};
+use crate::catalog::rows::{Work, event};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::members::Described;
@@ -143,7 +144,7 @@ impl Controller {
         }
     }
 
-    fn volume_as_described(&self, volume: Volume, described: &Described) -> api::Volume {
+    pub(super) fn volume_as_described(&self, volume: Volume, described: &Described) -> api::Volume {
         let (roster, description) = (self.fleet.roster(), &described.description);
         let ownership = &description.state.ownership;
         let owner = ownership.owner.as_ref().map(|owner| owner.grant);
@@ -158,13 +159,19 @@ impl Controller {
         };
         let replicas: Vec<_> = description.replicas.iter().map(replica).collect();
         let current = replicas.iter().filter(|r| r.state == ReplicaState::Current).count();
-        let reason = (current < REPLICAS).then(|| {
-            let remedy = self.remedy(description).map(|it| format!(": {it}")).unwrap_or_default();
-            format!("only {current} of its replicas are current{remedy}")
-        });
+        let unreadable_bytes = extent_bytes(description.unreadable_extents);
+        let reason = match unreadable_bytes >> 20 {
+            0 => (current < REPLICAS).then(|| {
+                let remedy =
+                    self.remedy(description).map(|it| format!(": {it}")).unwrap_or_default();
+                format!("only {current} of its replicas are current{remedy}")
+            }),
+            mib => Some(format!("up to {mib} MiB can't be read: no replica has a good copy")),
+        };
         api::Volume {
             size_bytes: description.state.size_blocks * BLOCK_BYTES as u64,
             used_bytes: description.used_bytes,
+            unreadable_bytes,
             owner: owner.map(|grant| roster.host_name(grant.host)),
             generation: owner.map_or(ownership.highest, |grant| grant.generation).0,
             target: Some(roster.node_name(described.target)),
@@ -253,57 +260,6 @@ impl Controller {
         Ok(self.show_volume(volume).await)
     }
 
-    pub async fn salvage(&self, name: &str, salvage: &api::Salvage) -> Result<api::Volume> {
-        check_name(&salvage.node)?;
-        let volume: Volume = self.row("volume", name).await?;
-        if !salvage.accept_data_loss {
-            return Err(Failure::LossNotAccepted);
-        }
-        let roster = self.fleet.roster();
-        // A replica that is on its way out may be the only whole one.
-        let leaving = self.catalog.get::<Move>(&volume.id.to_string()).await?.map(|it| it.from);
-        let mut holders = volume.placement.shards.into_iter().chain(leaving.into_iter().flatten());
-        let Some(survivor) = holders.find(|&s| roster.node_name(s) == salvage.node) else {
-            return Err(Failure::NoReplica { node: salvage.node.clone(), volume: volume.name });
-        };
-        self.targets.note(volume.id, survivor);
-        if let Ok(described) = self.targets.describe(&volume).await {
-            let mut voters = described.description.state.members.iter().filter(|m| m.is_voter());
-            return match voters.all(|voter| voter.shard == survivor) {
-                true => Ok(self.volume_as_described(volume, &described)),
-                false => Err(Failure::HasMajority(volume.name)),
-            };
-        }
-        let node = format!("node {}", salvage.node);
-        let sighting = self.fleet.sighting(survivor).filter(|sighting| sighting.up);
-        let report_sent = sighting.ok_or(Failure::Silent(node.clone()))?.report.sent;
-        let counted = self.count_salvage(name).await?;
-        let command = Command::Salvage { volume: volume.id, report_sent, salvage: counted };
-        let answer = self.links.command_if_alive(Party::Shard(survivor), command).await;
-        answer
-            .ok_or(Failure::Silent(node.clone()))?
-            .map_err(|error| Failure::Command(node, error))?;
-        // The survivor may have missed the latest move.
-        self.targets.commit(&volume, Record::Place(volume.placement.clone())).await?;
-        let described = self.targets.describe(&volume).await?;
-        let reason = "salvaged by an operator: acknowledged writes may be lost";
-        let salvaged = event(Change::Target, Some(&salvage.node), described.epoch.0, reason);
-        let mut transaction = self.catalog.transaction();
-        transaction.put(&Happening::new(volume.id, described.epoch.0, salvaged));
-        transaction.commit().await?;
-        Ok(self.volume_as_described(volume, &described))
-    }
-
-    /// It is counted before it is ordered, since an order may be carried out unanswered.
-    async fn count_salvage(&self, name: &str) -> Result<Salvage> {
-        let mut transaction = self.catalog.transaction();
-        let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
-        volume.salvages = volume.salvages.saturating_add(1);
-        transaction.put(&volume);
-        transaction.commit().await?;
-        Ok(Salvage { count: volume.salvages, size_blocks: volume.size_blocks })
-    }
-
     pub async fn delete_volume(&self, name: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let Some(volume) = transaction.get::<Volume>(name).await? else { return Ok(()) };
@@ -325,17 +281,25 @@ impl Controller {
         history.iter().for_each(|happening| transaction.delete(happening));
         volume.placed().iter().for_each(|placed| transaction.delete(placed));
         transaction.delete(volume);
+        transaction.delete(&Salvaged { volume: volume.id, count: volume.salvages });
         transaction.delete(&Work::Creation.on(&volume.name));
         transaction.put(&VolumeName { id: volume.id, name: volume.name.clone(), deleted: true });
         transaction.commit().await?;
         self.targets.forget(volume.id);
-        self.remove_replicas(volume.id, DELETED, &volume.placement.shards).await;
+        self.remove_replicas(volume.id, 0, DELETED, &volume.placement.shards).await;
         Ok(())
     }
 
-    /// `as_of` is the version of the placement under which they were found to be needless.
-    pub async fn remove_replicas(&self, volume: VolumeId, as_of: u64, shards: &[ShardId]) {
-        let command = || Command::Remove { volume, as_of };
+    /// `as_of` is the version of the placement under which they were found to be needless, and
+    /// `salvages` is the history that was found to have that placement.
+    pub async fn remove_replicas(
+        &self,
+        volume: VolumeId,
+        salvages: u16,
+        as_of: u64,
+        shards: &[ShardId],
+    ) {
+        let command = || Command::Remove { volume, salvages, as_of };
         let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
         join_all(shards.iter().map(remove)).await;
     }
@@ -355,6 +319,7 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         id: volume.id.0,
         size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
         used_bytes: 0,
+        unreadable_bytes: 0,
         owner: None,
         generation: 0,
         target: None,

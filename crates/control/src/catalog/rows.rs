@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use baton_api::{Change, Event, NodeMode};
+pub use baton_proto::admin::DELETED;
 use baton_proto::admin::Limits;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId};
-use baton_proto::{ShardId, VolumeId};
+use baton_proto::{Salvaged, ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -16,8 +17,6 @@ use super::Row;
 pub const DISKS_MAX: usize = 32;
 /// The most rows that one transaction reads, or writes.
 pub const WRITES_MAX: usize = 3 * DISKS_MAX + 8;
-/// Stands for the version of a deleted volume's placement, and so is later than any real one.
-pub const DELETED: u64 = u64::MAX;
 /// How many changes of each kind a volume's history keeps.
 const HISTORY_SLOTS: u64 = 16;
 
@@ -49,6 +48,7 @@ tables! {
     Node: "nodes", |node| node.name.clone();
     Host: "hosts", long = true, |host| host.name.clone();
     Identity: "revoked", |member| format!("{}.{}", member.role, member.name);
+    Salvaged: "salvaged", |row| row.volume.to_string();
     RosterVersion: "roster", |_| String::new();
     Witnessed: "marks", |row| row.disk.to_string();
     Steward: "steward", |_| String::new();
@@ -263,8 +263,8 @@ impl Host {
     }
 }
 
-/// A random number that changes whenever the nodes, hosts or revocations do, so that controllers
-/// need poll only this row.
+/// A random number that changes whenever the nodes, hosts, revocations or salvages do, so that
+/// controllers need poll only this row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterVersion(pub u64);
 

@@ -3,7 +3,7 @@
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
-use baton_api::Paging;
+use baton_api::{CopyFilter, Paging};
 use serde::de::DeserializeOwned;
 
 use crate::failure::{Failure, check_name};
@@ -41,6 +41,16 @@ impl<S: Send + Sync> FromRequestParts<S> for Paged {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
         Query::try_from_uri(&parts.uri).map(|Query(paging)| Self(paging)).map_err(malformed)
+    }
+}
+
+pub struct Filtered(pub CopyFilter);
+
+impl<S: Send + Sync> FromRequestParts<S> for Filtered {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        Query::try_from_uri(&parts.uri).map(|Query(filter)| Self(filter)).map_err(malformed)
     }
 }
 

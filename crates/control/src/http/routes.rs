@@ -11,7 +11,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Names, Paged};
+use super::extract::{Body, Filtered, Names, Paged};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 
@@ -31,7 +31,9 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(create_volume, volumes))
             .routes(routes!(volume, change_volume, delete_volume))
             .routes(routes!(republish))
-            .routes(routes!(salvage))
+            .routes(routes!(salvage, plan_salvage))
+            .routes(routes!(copies))
+            .routes(routes!(discard))
             .routes(routes!(history))
             .routes(routes!(attach, attachments))
             .routes(routes!(attachment, detach))
@@ -120,7 +122,36 @@ async fn republish(
     repeat(|| control.republish(&name, &body)).await.map(Json)
 }
 
-/// Goes on from one replica, with no owner. Acknowledged writes may be lost.
+/// Lists what the nodes hold of a volume: its replicas, and copies that are set aside.
+#[utoipa::path(get, path = "/v1/volumes/{name}/copies", params(("name" = String, Path)),
+    responses((status = OK, body = Copies)))]
+async fn copies(State(control): Control, Names([name]): Names<1>) -> Result<Json<Copies>> {
+    repeat(|| control.copies(&name)).await.map(Json)
+}
+
+/// Erases copies that are set aside, on the nodes that are up. It never erases a replica.
+#[utoipa::path(post, path = "/v1/volumes/{name}/discard", params(("name" = String, Path)),
+    request_body = CopyFilter, responses((status = OK, body = Copies)))]
+async fn discard(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<CopyFilter>,
+) -> Result<Json<Copies>> {
+    repeat(|| control.discard(&name, &body)).await.map(Json)
+}
+
+/// Says which copy a salvage would take, and what would be lost. It changes nothing.
+#[utoipa::path(get, path = "/v1/volumes/{name}/salvage",
+    params(("name" = String, Path), CopyFilter), responses((status = OK, body = SalvagePlan)))]
+async fn plan_salvage(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Filtered(filter): Filtered,
+) -> Result<Json<SalvagePlan>> {
+    repeat(|| control.plan_salvage(&name, &filter)).await.map(Json)
+}
+
+/// Goes on from one copy, with no owner. Acknowledged writes may be lost.
 #[utoipa::path(post, path = "/v1/volumes/{name}/salvage", params(("name" = String, Path)),
     request_body = Salvage, responses((status = OK, body = Volume)))]
 async fn salvage(

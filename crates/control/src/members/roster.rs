@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_api::NodeMode;
 use baton_proto::admin::{AdminMessage, Listing};
-use baton_proto::{HostId, Identity, NodeId, Party, RackId, Role, ShardId};
+use baton_proto::{HostId, Identity, NodeId, Party, RackId, Role, Salvaged, ShardId, VolumeId};
 
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Host, Node, RosterVersion, Shard};
@@ -24,6 +24,8 @@ pub struct Roster {
     pub nodes: BTreeMap<NodeId, Node>,
     pub hosts: HashMap<HostId, String>,
     pub revoked: BTreeSet<Identity>,
+    /// The latest salvage of each volume that has had one. It revokes the volume's former members.
+    pub salvages: BTreeMap<VolumeId, u16>,
 }
 
 impl Roster {
@@ -66,7 +68,11 @@ impl Roster {
         let directory =
             listings.chunks(LISTINGS_MAX).map(|some| AdminMessage::Directory(some.into()));
         let revoked = revoked.chunks(LISTINGS_MAX).map(|some| AdminMessage::Revoked(some.into()));
-        directory.chain(revoked).collect()
+        let salvaged = self.salvages.iter().filter(|(id, n)| old.salvages.get(id) != Some(n));
+        let salvaged: Vec<_> =
+            salvaged.map(|(&volume, &count)| Salvaged { volume, count }).collect();
+        let salvaged = salvaged.chunks(LISTINGS_MAX).map(|it| AdminMessage::Salvaged(it.into()));
+        salvaged.chain(directory).chain(revoked).collect()
     }
 }
 
@@ -93,7 +99,9 @@ impl Controller {
         }
         let (nodes, hosts) =
             (self.catalog.all::<Node>("").await?, self.catalog.all::<Host>("").await?);
+        let salvages = self.catalog.all::<Salvaged>("").await?;
         let roster = Arc::new(Roster {
+            salvages: salvages.into_iter().map(|it| (it.volume, it.count)).collect(),
             version,
             nodes: nodes.into_iter().map(|node| (node.id(), node)).collect(),
             hosts: hosts.into_iter().map(|host| (host.id(), host.name)).collect(),
@@ -110,7 +118,7 @@ impl Controller {
         Ok(roster)
     }
 
-    /// Commits a change to the nodes, hosts or revocations.
+    /// Commits a change to the nodes, hosts, revocations or salvages.
     pub async fn commit_roster(&self, mut transaction: Transaction) -> Result<Arc<Roster>> {
         transaction.put(&RosterVersion(rand::random()));
         transaction.commit().await?;
@@ -118,7 +126,9 @@ impl Controller {
     }
 
     pub fn tell(&self, party: Party, news: &[AdminMessage]) {
-        news.iter().for_each(|message| self.links.tell(party, message.clone()));
+        let is_shard = matches!(party, Party::Shard(_));
+        let news = news.iter().filter(|it| is_shard || !matches!(it, AdminMessage::Salvaged(_)));
+        news.for_each(|message| self.links.tell(party, message.clone()));
     }
 
     /// The id of a host that has joined, and has not been revoked.

@@ -43,6 +43,7 @@ impl Controller {
             sleep(ROUND_INTERVAL).await;
             self.audit_shards(&mut audited).await;
             drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
+            drop(timeout(AUDIT_TIMEOUT, self.audit_set_aside_copies()).await);
             let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
@@ -80,9 +81,9 @@ impl Controller {
         let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
         let mut is_clean = true;
         for id in held.into_iter().filter(|id| !placed.contains(id)) {
-            if let Ok(Some(as_of)) = self.leftover_as_of(id, shard).await {
+            if let Ok(Some((salvages, as_of))) = self.leftover_as_of(id, shard).await {
                 tracing::info!(%shard, volume = %id, "removing a leftover replica");
-                self.remove_replicas(id, as_of, &[shard]).await;
+                self.remove_replicas(id, salvages, as_of, &[shard]).await;
             } else {
                 is_clean = false;
             }
@@ -103,19 +104,43 @@ impl Controller {
             let row = self.catalog.get::<VolumeName>(&id.to_string()).await;
             if matches!(row, Ok(Some(VolumeName { deleted: true, .. }))) {
                 tracing::info!(%shard, volume = %id, "removing a deleted volume's replica");
-                self.remove_replicas(id, DELETED, &[shard]).await;
+                self.remove_replicas(id, 0, DELETED, &[shard]).await;
             }
         };
         join_all(chosen.into_iter().map(remove_if_deleted).collect::<Vec<_>>()).await;
     }
 
+    /// A copy that is set aside goes without an operator's word only if its volume has been
+    /// deleted, or surely has all of it.
+    async fn audit_set_aside_copies(&self) {
+        let sightings = self.fleet.sightings();
+        let all = sightings.iter().flat_map(|(shard, sighting)| {
+            sighting.report.set_aside.first.iter().map(|&id| (id, *shard))
+        });
+        let chosen = all.sample(&mut rand::rng(), TROUBLED_PER_ROUND);
+        let audit = async |(id, shard): (VolumeId, ShardId)| -> Result<()> {
+            match self.catalog.get::<VolumeName>(&id.to_string()).await? {
+                Some(row) if row.deleted => self.remove_replicas(id, 0, DELETED, &[shard]).await,
+                Some(row) => {
+                    let volume = self.catalog.get::<Volume>(&row.name).await?;
+                    if let Some(volume) = volume.filter(|volume| volume.id == id) {
+                        self.discard_redundant(&volume, shard).await?;
+                    }
+                }
+                None => {}
+            }
+            Ok(())
+        };
+        join_all(chosen.into_iter().map(audit).collect::<Vec<_>>()).await;
+    }
+
     /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
-    /// returns the version of the placement that shows it. A placement that is newer than the
-    /// catalog's, as after a restore, is recorded on the way.
-    async fn leftover_as_of(&self, id: VolumeId, shard: ShardId) -> Result<Option<u64>> {
+    /// returns the history and the version of the placement that show it. A placement that is newer
+    /// than the catalog's, as after a restore, is recorded on the way.
+    async fn leftover_as_of(&self, id: VolumeId, shard: ShardId) -> Result<Option<(u16, u64)>> {
         let name = match self.catalog.get::<VolumeName>(&id.to_string()).await? {
             Some(VolumeName { deleted: false, name, .. }) => name,
-            row => return Ok(row.map(|_| DELETED)),
+            row => return Ok(row.map(|_| (0, DELETED))),
         };
         let mut transaction = self.catalog.transaction();
         let volume = transaction.get::<Volume>(&name).await?;
@@ -130,7 +155,10 @@ impl Controller {
             transaction.commit().await?;
             return Ok(None);
         }
-        Ok(description.has_come_to(&volume.placement).then_some(volume.placement.version))
+        let as_of = (description.state.salvages(), volume.placement.version);
+        // It may have the last good copy of a block.
+        let is_readable = description.unreadable_extents == 0;
+        Ok((is_readable && description.has_come_to(&volume.placement)).then_some(as_of))
     }
 
     async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {

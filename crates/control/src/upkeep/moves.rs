@@ -84,7 +84,7 @@ impl Controller {
             let Some(moving) = moving else { return Ok(()) };
             transaction.delete(&moving);
             transaction.commit().await?;
-            self.remove_replicas(id, DELETED, &moving.from).await;
+            self.remove_replicas(id, 0, DELETED, &moving.from).await;
             return Ok(());
         };
         if volume.founders.is_some() {
@@ -100,7 +100,8 @@ impl Controller {
                 volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
                 moving.iter().for_each(|moving| transaction.delete(moving));
                 transaction.commit().await?;
-                self.remove_replicas(id, volume.placement.version, &leftovers).await;
+                let salvages = description.state.salvages();
+                self.remove_replicas(id, salvages, volume.placement.version, &leftovers).await;
                 return Ok(());
             }
             Decision::Resend => {}

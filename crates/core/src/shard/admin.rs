@@ -1,13 +1,16 @@
 //! The shard's side of the control plane: the commands that it takes.
 
-use baton_proto::admin::{AdminMessage, Command, CommandError, Done};
+use std::collections::BTreeSet;
+
+use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{ControlId, ReplicaId, Salvage, State, VolumeId};
+use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
 use super::context::Held;
 use super::identity::Witness;
+use super::salvage::{is_reserved, volume_of};
 use super::tuning::SALVAGE_WITHIN;
 use crate::store::{Store, Vote};
 
@@ -21,6 +24,9 @@ impl<S: Store + 'static> Shard<S> {
             {
                 self.hear_witness(Witness::Catalog, mark);
             }
+            AdminMessage::Salvaged(news) => {
+                news.into_iter().for_each(|it| self.hear_of_salvage(it))
+            }
             AdminMessage::Command { tag, command } => {
                 let done = AdminMessage::Done { tag, result: self.obey(command) };
                 let position = self.cx.store.sync();
@@ -32,18 +38,37 @@ impl<S: Store + 'static> Shard<S> {
 
     fn obey(&mut self, command: Command) -> Result<Done, CommandError> {
         match command {
+            Command::Create { volume, .. }
+            | Command::Remove { volume, .. }
+            | Command::Salvage { volume, .. }
+            | Command::Discard { volume, .. }
+                if is_reserved(volume) =>
+            {
+                return Err(CommandError::NoReplica);
+            }
             Command::Create { volume, state } => self.create(volume, *state)?,
-            Command::Remove { volume, as_of } => {
-                if self.cx.store.state(volume).is_none_or(|it| it.placement.version <= as_of) {
+            Command::Remove { volume, as_of: DELETED, .. } => {
+                self.erase(volume);
+                self.discard_all(volume);
+            }
+            Command::Remove { volume, salvages, as_of } => {
+                self.hear_of_salvage(Salvaged { volume, count: salvages });
+                let is_stale =
+                    |it: &State| it.salvages() != salvages || it.placement.version > as_of;
+                if !self.cx.store.state(volume).is_some_and(is_stale) {
                     self.erase(volume);
                 }
             }
+            Command::Copies { volume } => return Ok(Done::Copies(self.copies(volume))),
+            Command::Discard { volume, copy } => self.discard(volume, copy),
             Command::Salvage { report_sent, .. } if self.cx.now - report_sent > SALVAGE_WITHIN => {
                 return Err(CommandError::Late);
             }
             Command::Salvage { volume, salvage, .. } => self.salvage(volume, salvage)?,
             Command::List { after } => {
-                let volumes = self.cx.store.volumes().into_iter().filter(|&volume| volume > after);
+                let volumes =
+                    BTreeSet::from_iter(self.cx.store.volumes().into_iter().map(volume_of));
+                let volumes = volumes.into_iter().filter(|&volume| volume > after);
                 return Ok(Done::Volumes(volumes.take(LIST_PAGE).collect()));
             }
             _ => return Err(CommandError::Unsupported),
@@ -74,23 +99,5 @@ impl<S: Store + 'static> Shard<S> {
             None => ReplicaId(REPLICAS as u64),
         };
         store.remove(volume, up_to);
-    }
-
-    fn salvage(&mut self, volume: VolumeId, salvage: Salvage) -> Result<(), CommandError> {
-        let (shard, disk) = (self.cx.id, self.cx.identity.disk());
-        self.cx.store.state(volume).ok_or(CommandError::NoReplica)?;
-        self.unload(volume);
-        let store = &mut self.cx.store;
-        // Any of these may have been acknowledged, with its other copy on a lost replica.
-        for _ in store.unapplied(volume) {
-            store.apply(volume);
-        }
-        let old = store.state(volume).expect("checked above");
-        let state = old.salvaged(salvage, store.vote(volume).epoch, shard, disk);
-        tracing::warn!(%volume, from = old.applied.index, "going on from this replica alone");
-        let vote = Vote { me: state.last_member, epoch: state.applied.epoch, voted_for: None };
-        store.install(volume, vote, state, &RoaringBitmap::new());
-        self.load(volume);
-        Ok(())
     }
 }

@@ -27,9 +27,7 @@ impl<S: Store + 'static> Shard<S> {
         self.report_loss();
         let disk = DiskId(self.cx.rng.random());
         self.cx.identity.renew(&mut self.cx.store, disk);
-        for volume in self.cx.store.volumes() {
-            self.load(volume);
-        }
+        self.load_all();
         self.cx.held.clear();
         self.next_report = self.cx.now;
     }

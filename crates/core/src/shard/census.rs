@@ -57,6 +57,7 @@ impl<S: Store + 'static> Shard<S> {
         cx.outputs.extend(unneeded.into_iter().map(Output::Forget));
         cx.identity.save(&mut cx.store);
 
+        let held = self.quarantined.iter().copied().chain(self.histories.volumes());
         let usage = cx.store.usage();
         let mut report = Report {
             sent: cx.now,
@@ -66,11 +67,12 @@ impl<S: Store + 'static> Shard<S> {
             health: cx.health,
             used_bytes: usage.used_bytes,
             capacity_bytes: usage.capacity_bytes,
-            last_volume: self.quarantined.iter().copied().fold(draft.last_volume, Ord::max),
+            last_volume: held.fold(draft.last_volume, Ord::max),
             last_generation: cx.last_generation,
             ..draft
         };
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
+        self.histories.volumes().for_each(|volume| report.set_aside.add(volume));
         report.busiest.sort_unstable_by_key(|&(volume, requests)| (Reverse(requests), volume));
         report.busiest.truncate(BUSIEST_MAX);
         cx.takeovers.drain(..cx.takeovers.len().saturating_sub(TAKEOVERS_MAX));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
-use baton_proto::{Generation, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Generation, HostId, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -43,6 +43,8 @@ pub enum Held {
     Logged(VolumeId, Stamp),
     /// The answer to a command.
     Done(ControlId, AdminMessage),
+    /// A salvage, with the hosts that had the volume before it.
+    Salvaged(VolumeId, BTreeSet<HostId>),
 }
 
 pub struct Context<S: ?Sized = dyn Store> {
@@ -131,6 +133,10 @@ impl Context {
         self.farewells.drain(..self.farewells.len().saturating_sub(FAREWELLS_MAX));
         self.farewells.push_back((to, envelope.clone()));
         self.send_envelope(to, envelope);
+    }
+
+    pub fn forget_farewells(&mut self, volume: VolumeId) {
+        self.farewells.retain(|(_, envelope)| envelope.volume != volume);
     }
 
     pub fn repeat_farewells(&mut self, to: ShardId) {

@@ -15,6 +15,7 @@ mod lane;
 mod lanes;
 mod peers;
 mod replica;
+mod salvage;
 mod slowness;
 mod transit;
 mod tuning;
@@ -33,6 +34,8 @@ use rustc_hash::FxHashMap;
 use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::replica::{Fate, Replica};
+use self::salvage::Histories;
+pub use self::salvage::is_reserved;
 use self::slowness::Slowness;
 pub use self::tuning::Memory;
 use self::tuning::{ADMISSIONS_PER_TURN, CALLS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
@@ -64,6 +67,7 @@ pub struct Shard<S> {
     replicas: FxHashMap<VolumeId, Box<Replica>>,
     /// Volumes whose data is in the store, but belongs to no member on this disk.
     quarantined: BTreeSet<VolumeId>,
+    histories: Histories,
     controllers: BTreeSet<ControlId>,
     /// Those whose requests have come, since the last beat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
@@ -85,6 +89,7 @@ impl<S: Store + 'static> Shard<S> {
         let mut shard = Self {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
+            histories: Histories::found_in(&store),
             controllers: BTreeSet::new(),
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
@@ -97,9 +102,7 @@ impl<S: Store + 'static> Shard<S> {
         if shard.cx.store.has_lost_writes() {
             shard.report_loss();
         }
-        for volume in shard.cx.store.volumes() {
-            shard.load(volume);
-        }
+        shard.load_all();
         shard
     }
 
@@ -127,6 +130,7 @@ impl<S: Store + 'static> Shard<S> {
         match (party, link) {
             (Party::Shard(shard), Link::Up) => {
                 self.cx.budget.lanes.forget(shard);
+                self.tell_of_salvages(shard);
                 self.beat(shard);
                 self.cx().repeat_farewells(shard);
             }
@@ -234,6 +238,12 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
+    fn load_all(&mut self) {
+        for volume in self.cx.store.volumes().into_iter().filter(|&id| !is_reserved(id)) {
+            self.load(volume);
+        }
+    }
+
     /// Starts the volume's replica afresh from the store.
     fn load(&mut self, volume: VolumeId) {
         self.unload(volume);
@@ -271,6 +281,7 @@ impl<S: Store + 'static> Shard<S> {
             PeerMessage::Relay { origin: party, request } => {
                 self.handle_request(Caller::of(&request, party, Some(sender)), request);
             }
+            PeerMessage::Salvaged(news) => news.into_iter().for_each(|it| self.hear_of_salvage(it)),
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
         }
     }
@@ -278,6 +289,9 @@ impl<S: Store + 'static> Shard<S> {
     fn handle_envelope(&mut self, sender: ShardId, envelope: Envelope) {
         self.cx.peers.hear_replica(self.cx.now, sender);
         let volume = envelope.volume;
+        if is_reserved(volume) || !self.hear_history(sender, volume, envelope.to.salvages()) {
+            return;
+        }
         match self.replicas.get(&volume).map(|replica| replica.id()) {
             Some(id) if id == envelope.to => {}
             // It is meant for a member that this one has replaced.
@@ -307,6 +321,7 @@ impl<S: Store + 'static> Shard<S> {
                 Held::Logged(volume, stamp) => {
                     self.with(volume, |replica, cx| replica.handle_logged(cx, stamp));
                 }
+                Held::Salvaged(volume, hosts) => self.announce_salvage(volume, hosts),
                 Held::Done(to, done) => self.cx().send(Party::Control(to), Message::Admin(done)),
             }
         }

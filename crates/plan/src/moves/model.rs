@@ -248,8 +248,13 @@ impl Model {
         let founders = volume.heard.shards.map(|shard| (shard, self.rack(shard), DiskId(1)));
         let mut state = State::new(1, founders);
         state.placement = volume.heard.clone();
-        let description =
-            Description { state, replicas, used_bytes: volume.bytes, is_reshaped: true };
+        let description = Description {
+            state,
+            replicas,
+            used_bytes: volume.bytes,
+            unreadable_extents: 0,
+            is_reshaped: true,
+        };
         (current >= 2 && !volume.is_silent).then_some(description)
     }
 

@@ -45,6 +45,8 @@ pub enum Promise {
     TrueRefusals,
     /// A volume's replicas have one log, and in the end the same data.
     Agreement,
+    /// No salvage takes a part-built copy unasked, erases the last good one, or hides its losses.
+    SafeSalvage,
     BoundedMemory,
     NoPanic,
 }

@@ -13,11 +13,12 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
+use baton_plan::salvage;
 use baton_proto::admin::{AdminMessage, Command, Limits, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
-    ControlId, Generation, Grant, HostId, Link, Message, NodeId, Op, Party, Placement, Salvage,
-    ShardId, Time, VolumeId,
+    ControlId, Generation, Grant, HostId, Link, Message, NodeId, Op, Party, Placement, ShardId,
+    Time, VolumeId,
 };
 
 use self::calls::{Call, Calls, Response};
@@ -146,13 +147,25 @@ impl Controller {
         self.run(|script| script.remove_leftover(id, shard));
     }
 
-    pub fn salvage(&mut self, id: VolumeId, shard: ShardId, report_sent: Time) {
+    pub fn salvage(
+        &mut self,
+        id: VolumeId,
+        plan: &salvage::Plan,
+        accept_part_built: bool,
+        report_sent: Time,
+    ) -> Result<(), salvage::Refusal> {
         let mut desk = self.desk.borrow_mut();
         let volume = desk.catalog.volumes.get_mut(&id).expect("the volume exists");
-        volume.salvages += 1;
-        let salvage = Salvage { count: volume.salvages, size_blocks: volume.size_blocks };
+        let salvage =
+            plan.order(accept_part_built, volume.salvages, volume.size_blocks, &volume.placement)?;
+        volume.salvages = salvage.count;
         drop(desk);
-        self.tell(shard, Command::Salvage { volume: id, report_sent, salvage });
+        self.tell(plan.from.0, Command::Salvage { volume: id, report_sent, salvage });
+        Ok(())
+    }
+
+    pub fn discard_redundant(&mut self, id: VolumeId, copies: Vec<salvage::Found>) {
+        self.run(|script| script.discard_redundant(id, copies));
     }
 
     pub fn change(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume)) {

@@ -8,7 +8,8 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use baton_proto::admin::Command;
+use baton_plan::salvage::{Found, is_redundant};
+use baton_proto::admin::{Command, DELETED};
 use baton_proto::planted::Bug;
 use baton_proto::{Answer, Grant, Op, Outcome, Party, Record, ShardId, State, VolumeId};
 use futures_util::future::{Either, select};
@@ -138,13 +139,29 @@ impl Script {
     /// Erases the shard's replica as soon as the target's description allows.
     pub async fn remove_leftover(self, id: VolumeId, shard: ShardId) -> Verdict {
         let placement = self.catalog().volumes[&id].placement.clone();
-        while !matches!(self.call(Call::Ask(id, Op::Describe)).await,
-            Response::Answer(Answer::Description(it)) if it.has_come_to(&placement))
-        {
-            self.sleep(POLL).await;
-        }
-        let remove = Command::Remove { volume: id, as_of: placement.version };
+        let salvages = loop {
+            match self.call(Call::Ask(id, Op::Describe)).await {
+                Response::Answer(Answer::Description(it)) if it.has_come_to(&placement) => {
+                    break it.state.salvages();
+                }
+                _ => self.sleep(POLL).await,
+            }
+        };
+        let remove = Command::Remove { volume: id, salvages, as_of: placement.version };
         self.just(Call::Tell(Party::Shard(shard), remove)).await
+    }
+
+    /// One round of the audit of copies that are set aside.
+    pub async fn discard_redundant(self, id: VolumeId, copies: Vec<Found>) -> Verdict {
+        if let Response::Answer(Answer::Description(it)) =
+            self.call(Call::Ask(id, Op::Describe)).await
+        {
+            for (shard, copy) in copies.into_iter().filter(|(_, copy)| is_redundant(copy, &it)) {
+                let discard = Command::Discard { volume: id, copy: copy.id };
+                self.call(Call::Tell(Party::Shard(shard), discard)).await;
+            }
+        }
+        Ok(())
     }
 
     /// Tells the replicas of a new size, and then the hosts of that and of new limits.
@@ -175,7 +192,7 @@ impl Script {
             for shard in volume.placement.shards {
                 calls.make(Call::Tell(
                     Party::Shard(shard),
-                    Command::Remove { volume: id, as_of: u64::MAX },
+                    Command::Remove { volume: id, salvages: 0, as_of: DELETED },
                 ));
             }
         }

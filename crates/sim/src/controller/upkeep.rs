@@ -203,7 +203,8 @@ impl Script {
             Decision::Finish { leftovers } => {
                 self.catalog().volumes.entry(id).and_modify(|volume| volume.moving = None);
                 for shard in leftovers {
-                    let remove = Command::Remove { volume: id, as_of: placement.version };
+                    let salvages = described.state.salvages();
+                    let remove = Command::Remove { volume: id, salvages, as_of: placement.version };
                     self.0.borrow_mut().calls.make(Call::Tell(Party::Shard(shard), remove));
                 }
                 let vm = self.catalog().vm_of(id);

@@ -172,6 +172,13 @@ impl Swarm {
             self.world.demand_progress_without(&lost, filled)?;
         }
         let mut world = self.world.finish()?;
+        // Outside the envelope, so it comes once all else has been judged.
+        if !self.is_flat
+            && self.dice.percent(15)
+            && world.drill_salvage(&mut self.dice, self.load)?
+        {
+            world = world.finish()?;
+        }
         let traffic = world.take_traffic();
         let changes = world.volumes().into_iter().map(|v| world.targets(v).len() as u64 - 1);
         Ok(Tally {

@@ -106,8 +106,10 @@ impl World {
         }
         let is_installed = durable.state(volume).is_some() && durable.vote(volume).me >= from;
         require!(DurableCopies, is_installed, "{volume}: {from} is whole, and not on its disk");
-        // It may still lack what no other replica has.
-        let may_be_lost = self.nodes.iter().any(|node| node.is_damaged());
+        // It may still lack what no other replica has, after damage or a part-built salvage.
+        let ancestor = durable.state(volume).and_then(|state| state.salvaged_from.as_ref());
+        let may_be_lost = self.nodes.iter().any(|node| node.is_damaged())
+            || ancestor.is_some_and(|ancestor| ancestor.epoch_ends.is_empty());
         let running = self.store(node).expect("it has just spoken");
         let is_hopeless = |extent: Extent| {
             may_be_lost

@@ -15,7 +15,7 @@ use crate::network::Pid;
 
 /// P4's bound.
 const PROGRESS: Duration = ms(10_000);
-const REPAIR: Duration = ms(20_000);
+pub(super) const REPAIR: Duration = ms(20_000);
 /// How often the costlier conditions are tried.
 const GLANCE: Duration = ms(50);
 const SWEEPS: usize = 3;
@@ -99,7 +99,7 @@ impl World {
         )
     }
 
-    fn demand_repair(&mut self) -> Verdict {
+    pub(super) fn demand_repair(&mut self) -> Verdict {
         self.demand(REPAIR, "the replicas are not whole and in place", |world| {
             world.waiting_since().is_none()
                 && world.volumes().into_iter().all(|v| world.is_at_rest(v))
@@ -146,7 +146,12 @@ impl World {
         verdict.map_err(|violation| Violation { promise: Promise::BoundedMemory, ..violation })
     }
 
-    fn demand(&mut self, limit: Duration, failure: &str, done: impl Fn(&Self) -> bool) -> Verdict {
+    pub(super) fn demand(
+        &mut self,
+        limit: Duration,
+        failure: &str,
+        done: impl Fn(&Self) -> bool,
+    ) -> Verdict {
         let deadline = self.now + limit;
         while !done(self) {
             if self.now >= deadline {

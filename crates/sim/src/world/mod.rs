@@ -5,6 +5,7 @@ mod faults;
 mod finish;
 mod losses;
 mod operate;
+mod salvage;
 
 use std::time::Duration;
 

@@ -142,13 +142,6 @@ impl World {
         self.wake_all();
     }
 
-    pub fn salvage(&mut self, volume: VolumeId, node: Pid) {
-        let report_sent =
-            self.shard(node).expect("only a node that reports is asked").report().sent;
-        self.controller.salvage(volume, self.layout.shard_of(node), report_sent);
-        self.wake_all();
-    }
-
     pub fn grow(&mut self, volume: VolumeId, by_blocks: u64) {
         self.trace.note(self.now, format_args!("ACT grow {volume} by {by_blocks}"));
         self.controller.change(volume, |volume| {
@@ -175,9 +168,14 @@ impl World {
         self.send(host, Party::Shard(self.layout.shard_of(node)), Message::Request(request))
     }
 
-    pub fn remove(&mut self, volume: VolumeId, node: Pid, as_of: u64) {
-        self.controller.tell(self.layout.shard_of(node), Command::Remove { volume, as_of });
+    pub fn tell(&mut self, shard: Pid, command: Command) {
+        self.controller.tell(self.layout.shard_of(shard), command);
         self.wake_all();
+    }
+
+    pub fn remove(&mut self, volume: VolumeId, node: Pid, as_of: u64) {
+        let salvages = self.state(volume).map_or(0, State::salvages);
+        self.tell(node, Command::Remove { volume, salvages, as_of });
     }
 
     pub fn remove_leftover(&mut self, volume: VolumeId, node: Pid) {

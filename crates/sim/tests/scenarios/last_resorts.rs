@@ -1,6 +1,7 @@
 //! Beyond the promises: an old disk that no witness can tell, and volumes with no majority left.
 
 use baton_core::store::Store;
+use baton_proto::admin::Command;
 use baton_sim::{Fault, Kind, Plan, Verb};
 
 use super::*;
@@ -167,5 +168,74 @@ fn a_replica_that_returns_after_a_second_salvage_gives_up_the_history_of_the_fir
         world.begin(0, SOURCE, Plan::Attach);
         world.salvage(LEAD, TARGET);
         world.run_for(ms(6000))
+    });
+}
+
+fn set_aside(world: &World) -> usize {
+    world.copies_of(LEAD).iter().filter(|(_, copy)| copy.is_set_aside).count()
+}
+
+/// They are a majority of the old members. Their owner slept through the salvage, no controller is
+/// there to tell them, and the survivor's messages are slow. The wiretap would catch an answer.
+#[test]
+fn two_that_return_together_answer_nobody_and_are_set_aside() {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        rest(world)?;
+        world.inflict(Fault::Kill(SOURCE), ms(3000));
+        [0, 1].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(3000)));
+        world.run_for(ms(1000))?;
+        world.begin(0, DESTINATION, Plan::Attach);
+        world.salvage(LEAD, 2);
+        world.run_for(ms(1900))?;
+        world.inflict(Fault::Kill(CONTROLLER), ms(6000));
+        for to in [0, 1, SOURCE] {
+            world.inflict(Fault::Lag { from: 2, to, by: ms(600) }, ms(4000));
+        }
+        world.run_for(ms(4000))?;
+        wait(world, ms(5000), "the volume is whole again", is_whole)?;
+        assert_eq!(set_aside(world), 2);
+        assert!(world.targets(LEAD).starts_with(&[TARGET, 2]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leftover_from_before_a_salvage_is_set_aside_and_a_late_removal_spares_the_survivor() {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        rest(world)?;
+        world.inflict(Fault::PowerOff(TARGET), ms(6000));
+        world.inflict(Fault::PowerOff(1), ms(2000));
+        world.run_for(ms(1000))?;
+        world.begin(0, SOURCE, Plan::Attach);
+        world.salvage(LEAD, 2);
+        world.run_for(ms(100))?;
+        world.tell(2, Command::Remove { volume: LEAD, salvages: 0, as_of: 5 });
+        world.place(LEAD, [SPARE, 1, 2]);
+        world.run_for(ms(4800))?;
+        // Only the order to remove it can tell the leftover of the salvage.
+        world.partition(&[TARGET], &[1, 2, SPARE], ms(3000));
+        world.remove_leftover(LEAD, TARGET);
+        world.run_for(ms(2000))?;
+        assert_eq!(set_aside(world), 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_that_is_set_aside_outlasts_its_disks_new_identity() {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        rest(world)?;
+        let backup = world.back_up(1).expect("it has reported");
+        world.run_for(ms(2500))?;
+        world.inflict(Fault::PowerOff(TARGET), ms(3000));
+        world.restore(&backup, ms(3000));
+        world.run_for(ms(1000))?;
+        world.begin(0, SOURCE, Plan::Attach);
+        world.salvage(LEAD, 2);
+        world.run_for(ms(2100))?;
+        wait(world, ms(5000), "the volume is whole again", is_whole)?;
+        assert_eq!(world.shard(1).map(|shard| shard.stats().quarantines), Some(1));
+        assert_eq!(set_aside(world), 2);
+        Ok(())
     });
 }

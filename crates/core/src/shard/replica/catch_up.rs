@@ -39,16 +39,13 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         return false;
     }
     // Whatever a former member applied here was committed, so it is a sound base, even on an old
-    // disk. Only a salvage breaks with the past.
-    let is_base = applied >= state.salvaged_at;
-    let base = if is_base { applied } else { 0 };
-    if *since > base {
-        return answer(cx, Body::Absent { applied });
+    // disk. A copy of an earlier history has been set aside by now. Two salvages have the same
+    // number only if the catalog forgot the first, and then neither gives way.
+    if cx.store.state(volume).is_some_and(|ours| ours.salvaged_at != state.salvaged_at) {
+        return false;
     }
-    if !is_base {
-        // Until the install is durable too, this keeps the former member from seeming a latecomer.
-        let former = cx.store.state(volume).map(|_| cx.store.vote(volume).me);
-        cx.store.remove(volume, former.unwrap_or_default());
+    if *since > applied {
+        return answer(cx, Body::Absent { applied });
     }
     let vote = Vote { me, epoch, voted_for: Some(from) };
     cx.store.install(volume, vote, State::clone(state), changed);

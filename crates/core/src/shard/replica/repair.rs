@@ -243,6 +243,7 @@ impl Repair {
     fn end(&mut self, cx: &mut Context, group: &mut Group, job: &Job, verdict: Verdict) {
         cx.repairs.running -= usize::from(job.paced);
         self.postponed |= verdict == Verdict::Postponed;
+        group.has_lost_blocks |= verdict == Verdict::Hopeless;
         self.verdicts.push((job.want.extent, verdict));
         self.maybe_end_pass(cx, group);
     }
@@ -258,6 +259,7 @@ impl Repair {
             group.logged_at = cx.store.sync();
         }
         group.whole = whole;
+        group.has_lost_blocks &= !is_sound;
         self.pass = Pass::None;
         if !is_sound {
             let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { RETRY_POSTPONED_AFTER };

@@ -35,6 +35,8 @@ pub struct Group {
     pub floor: Index,
     /// It lacks no data that another replica could give it.
     pub whole: bool,
+    /// Since it was last sound, repair has found a block that no replica can give it.
+    pub has_lost_blocks: bool,
     pub fate: Fate,
     /// The sender of the message in hand, who may be a member too new for us to know.
     pub sender: Option<(ReplicaId, ShardId)>,
@@ -64,6 +66,7 @@ impl Group {
             applied,
             floor: 0,
             whole: cx.store.flawed_extents(volume) == 0,
+            has_lost_blocks: false,
             fate: Fate::Lives,
             sender: None,
             logged_at: flushed_at,
@@ -96,6 +99,15 @@ impl Group {
 
     pub fn state<'a>(&self, cx: &'a Context) -> &'a State {
         cx.store.state(self.volume).expect("a replica's volume is in the store")
+    }
+
+    /// The extents that can't be read in full, now that there is nobody left to ask.
+    pub fn unreadable_extents(&self, cx: &Context) -> u64 {
+        let is_final = self.has_lost_blocks || self.fellows().next().is_none();
+        match is_final && !Bug::UnreadableIsHealthy.is_planted() {
+            true => cx.store.flawed_extents(self.volume),
+            false => 0,
+        }
     }
 
     pub fn member(&self, id: ReplicaId) -> Option<&Member> {

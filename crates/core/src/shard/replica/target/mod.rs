@@ -265,7 +265,11 @@ impl Target {
         } else if !is_whole {
             report.degraded.add(group.volume);
         }
-        is_idle && self.working && is_whole && !self.has_work(group)
+        let is_readable = group.unreadable_extents(cx) == 0;
+        if self.working && !is_readable {
+            report.unreadable.add(group.volume);
+        }
+        is_idle && self.working && is_whole && is_readable && !self.has_work(group)
     }
 
     fn has_work(&self, group: &Group) -> bool {

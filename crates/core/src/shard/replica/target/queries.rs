@@ -290,6 +290,7 @@ impl Target {
                 state: state.clone(),
                 replicas: self.followers.conditions(cx, group).collect(),
                 used_bytes: cx.store.used_bytes(group.volume),
+                unreadable_extents: group.unreadable_extents(cx),
                 is_reshaped: self.is_reshaped(cx, group),
             })),
             Question::Refuse(refusal) => Answer::Refused(refusal),

@@ -1,0 +1,217 @@
+//! Going on from one replica, and what becomes of the others.
+
+use std::thread;
+
+use baton_api::{Severity, Status, Volume, VolumeHealth};
+use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::harness::{GIB, MIB, TestCluster, noise, wait_until};
+use crate::upkeep::reconfigure;
+
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
+const FILLED: u64 = 256 * MIB;
+
+fn connect(cluster: &TestCluster, volume: &str) -> Client {
+    Client::connect(&cluster.api.vm(volume, "h1", &[volume], GIB).exports[volume]).unwrap()
+}
+
+/// A salvaged volume has no owner.
+fn reconnect(cluster: &TestCluster, volume: &str) -> Client {
+    assert_eq!(cluster.api.delete(&format!("attachments/{volume}")).status, 204);
+    connect(cluster, volume)
+}
+
+fn mebibytes() -> impl Iterator<Item = u64> {
+    (0..FILLED).step_by(MIB as usize)
+}
+
+fn fill(cluster: &TestCluster, volume: &str) {
+    let mut disk = connect(cluster, volume);
+    mebibytes().for_each(|at| disk.write(at, &noise(at, MIB as usize)).unwrap());
+    cluster.api.wait_healthy(volume);
+}
+
+/// How many mebibytes can't be read. None may be wrong.
+fn count_unreadable(disk: &mut Client) -> usize {
+    let mut read = |at| Some(disk.read(at, MIB as u32).ok()? == noise(at, MIB as usize));
+    let reads: Vec<_> = mebibytes().map(&mut read).collect();
+    assert!(!reads.contains(&Some(false)), "a read was wrong");
+    reads.iter().filter(|read| read.is_none()).count()
+}
+
+/// Writes where `fill` has not, until `done`. A busy node rebuilds slowly, so a test can catch it.
+fn trickle_until(cluster: &TestCluster, volume: &str, what: &str, done: impl Fn() -> bool + Sync) {
+    let mut disk = connect(cluster, volume);
+    thread::scope(|scope| {
+        let waiter = scope.spawn(|| wait_until(what, &done));
+        while !waiter.is_finished() {
+            disk.write(FILLED, &[1; 4096]).unwrap();
+        }
+    });
+}
+
+fn kill(cluster: &TestCluster, nodes: &[&str]) {
+    nodes.iter().for_each(|node| cluster.process(node).kill().unwrap());
+}
+
+fn others(node: &str) -> Vec<&'static str> {
+    NODES.into_iter().filter(|other| *other != node).collect()
+}
+
+fn status(cluster: &TestCluster) -> Value {
+    cluster.api.get("status").ok()
+}
+
+fn set_aside_on(cluster: &TestCluster, volume: &str) -> Vec<String> {
+    let copies: Value = cluster.api.get(&format!("volumes/{volume}/copies")).ok();
+    let copies = copies["copies"].as_array().unwrap().iter().filter(|it| it["set_aside"] == true);
+    copies.map(|copy| copy["node"].as_str().unwrap().to_owned()).collect()
+}
+
+fn wait_until_all_are_current(cluster: &TestCluster, volume: &str) {
+    wait_until("three replicas were current", || {
+        let replicas = cluster.api.volume(volume).replicas;
+        replicas.iter().filter(|it| it.state.to_string() == "current").count() == 3
+    });
+}
+
+fn is_rebuilding(cluster: &TestCluster, node: &str) -> bool {
+    cluster.api.get(&format!("nodes/{node}")).body["rebuilding_extents"].as_u64() > Some(128)
+}
+
+#[test]
+fn a_part_built_replica_needs_its_own_flag_and_the_whole_ones_that_return_are_kept() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    fill(&cluster, "disk");
+    let wiped = others(&api.volume("disk").target.unwrap())[0];
+    kill(&cluster, &[wiped]);
+    cluster.process(wiped).empty_data().unwrap();
+    cluster.revive(wiped);
+    trickle_until(&cluster, "disk", "the rebuild had begun", || is_rebuilding(&cluster, wiped));
+    kill(&cluster, &others(wiped));
+
+    let salvage = |body| api.post("volumes/disk/salvage", body);
+    salvage(json!({ "node": wiped, "accept_data_loss": true })).refused(409, "part-built");
+    let command = format!("volume salvage disk --node {wiped} --accept-data-loss");
+    cluster.baton(&command).failed(4, "--accept-part-built");
+    let said = cluster.baton(&format!("{command} --accept-part-built"));
+    assert!(said.stderr.contains("can't be read"), "{said:?}");
+    said.ok();
+
+    others(wiped).iter().for_each(|node| cluster.revive(node));
+    wait_until_all_are_current(&cluster, "disk");
+    assert!(count_unreadable(&mut reconnect(&cluster, "disk")) > 0);
+    assert_eq!(api.volume("disk").health, VolumeHealth::Degraded);
+    wait_until("status listed the volume", || {
+        let status = status(&cluster);
+        ["unreadable", "set_aside"].iter().all(|list| status[list]["first"] == json!(["disk"]))
+    });
+    assert!(cluster.baton("status").ok().contains("unreadable"));
+
+    // The whole copies outlast a restart, and one of them brings everything back.
+    kill(&cluster, &NODES);
+    NODES.iter().for_each(|node| cluster.revive(node));
+    wait_until("both were set aside", || set_aside_on(&cluster, "disk") == others(wiped));
+    for _repeat in 0..2 {
+        salvage(json!({ "node": others(wiped)[0], "accept_data_loss": true })).ok::<Value>();
+        api.wait_healthy("disk");
+    }
+    assert_eq!(count_unreadable(&mut reconnect(&cluster, "disk")), 0);
+    cluster.baton("volume discard disk").ok();
+    assert!(set_aside_on(&cluster, "disk").is_empty());
+    wait_until("all was well", || api.get("status").ok::<Status>().health == Severity::Ok);
+    assert_eq!(count_unreadable(&mut connect(&cluster, "disk")), 0);
+}
+
+#[test]
+fn salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node() {
+    let shape = Shape { cores_per_node: 2, capacity_bytes: Some(4 * GIB), ..Shape::default() };
+    let cluster = TestCluster::with(shape);
+    let api = &cluster.api;
+    let shard_on_n1 = |volume: &str| {
+        api.volume(volume).replicas.iter().find(|replica| replica.node == "n1").unwrap().shard
+    };
+    // Two of any three volumes share one of the node's two shards.
+    let names = ["a", "b", "c"];
+    names.iter().for_each(|name| drop(connect(&cluster, name)));
+    let pairs = [["a", "b"], ["a", "c"], ["b", "c"]];
+    let pair = pairs.into_iter().find(|[x, y]| shard_on_n1(x) == shard_on_n1(y)).unwrap();
+    let whole = shard_on_n1(pair[0]);
+    pair.iter().for_each(|name| fill(&cluster, name));
+    reconfigure(&cluster, "c1", |config| config + "[upkeep]\nhold_down_s = 2\n");
+    let moving = || {
+        pair.into_iter().find(|name| {
+            api.volume(name).replicas.iter().filter(|replica| replica.node == "n1").count() == 2
+        })
+    };
+    trickle_until(&cluster, pair[0], "a move had begun", || {
+        is_rebuilding(&cluster, "n1") && moving().is_some()
+    });
+    let volume = moving().unwrap();
+    kill(&cluster, &["n2", "n3"]);
+
+    let body = json!({ "node": "n1", "accept_data_loss": true });
+    let salvaged: Volume = api.post(&format!("volumes/{volume}/salvage"), body).ok();
+    assert_eq!(salvaged.replicas[0].shard, whole);
+    let mut disk = reconnect(&cluster, volume);
+    ["n2", "n3"].iter().for_each(|node| cluster.revive(node));
+    wait_until_all_are_current(&cluster, volume);
+    assert_eq!(count_unreadable(&mut disk), 0);
+    api.wait_healthy(volume);
+}
+
+#[test]
+fn two_that_return_with_later_writes_serve_nobody_and_are_kept_until_the_volume_is_deleted() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let mut old_owner = connect(&cluster, "disk");
+    old_owner.write(0, &[1; 4096]).unwrap();
+    api.wait_healthy("disk");
+    kill(&cluster, &["n3"]);
+    old_owner.write(0, &[2; 4096]).unwrap();
+    kill(&cluster, &["n1", "n2"]);
+    cluster.revive("n3");
+    api.post("volumes/disk/salvage", json!({ "node": "n3" })).refused(400, "n1, n2");
+    api.post("volumes/disk/salvage", json!({ "accept_data_loss": true })).ok::<Value>();
+
+    // They are a majority of the old members, and only the controller can tell them.
+    kill(&cluster, &["n3"]);
+    ["n1", "n2"].iter().for_each(|node| cluster.revive(node));
+    wait_until("both were set aside", || set_aside_on(&cluster, "disk") == ["n1", "n2"]);
+    assert_eq!(api.volume("disk").health, VolumeHealth::Unavailable);
+    cluster.revive("n3");
+    assert!(old_owner.read(0, 4096).is_err());
+    api.wait_healthy("disk");
+    assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [1; 4096]);
+
+    cluster.baton("volume discard disk --node n1").ok();
+    assert_eq!(set_aside_on(&cluster, "disk"), ["n2"]);
+    kill(&cluster, &["n2"]);
+    assert_eq!(api.delete("attachments/disk").status, 204);
+    assert_eq!(api.delete("volumes/disk").status, 204);
+    cluster.revive("n2");
+    wait_until("n2 held nothing", || {
+        let node = api.get("nodes/n2").body;
+        node["up"] == true && node["used_bytes"] == 0
+    });
+}
+
+#[test]
+fn copies_that_have_nothing_more_than_the_salvaged_one_go_by_themselves_once_it_has_healed() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
+    api.wait_healthy("disk");
+    let survivor = api.volume("disk").target.unwrap();
+    others(&survivor).iter().for_each(|node| cluster.process(node).pause().unwrap());
+    let body = json!({ "node": survivor, "accept_data_loss": true });
+    api.post("volumes/disk/salvage", body).ok::<Value>();
+    others(&survivor).iter().for_each(|node| cluster.process(node).resume().unwrap());
+
+    api.wait_healthy("disk");
+    wait_until("they were gone", || set_aside_on(&cluster, "disk").is_empty());
+    assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [1; 4096]);
+}

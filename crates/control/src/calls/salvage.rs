@@ -1,0 +1,257 @@
+//! Salvage, and the copies that it sets aside. `baton_plan::salvage` makes the decisions.
+
+use std::collections::BTreeSet;
+
+use baton_api::{self as api, Change};
+use baton_plan::salvage::{self, Filter, Found, Plan, Refusal};
+use baton_proto::admin::{Command, Done};
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
+use baton_proto::{NodeId, Party, ReplicaId, Salvaged, ShardId, VolumeCopy, VolumeId};
+use futures_util::future::{join_all, try_join_all};
+
+use super::known;
+use crate::catalog::rows::{Happening, Move, Volume, event};
+use crate::controller::Controller;
+use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::members::Described;
+
+/// What the shards hold of a volume.
+struct Survey {
+    copies: Vec<Found>,
+    /// The nodes that should hold a replica, and have not answered.
+    silent: BTreeSet<String>,
+}
+
+enum Outlook {
+    /// The salvage that is asked for has been carried out already.
+    Done(Box<Described>),
+    /// With what would be lost.
+    Ready(Box<Plan>, Vec<String>),
+}
+
+pub fn extent_bytes(extents: u64) -> u64 {
+    extents * EXTENT_BLOCKS * BLOCK_BYTES as u64
+}
+
+impl Controller {
+    pub async fn copies(&self, name: &str) -> Result<api::Copies> {
+        let Survey { copies, silent } = self.survey(&self.row("volume", name).await?).await?;
+        let mut copies: Vec<_> = copies.iter().map(|found| self.show_copy(found)).collect();
+        copies.sort_by_key(|copy| (copy.node.clone(), copy.shard, copy.id));
+        Ok(api::Copies { copies, silent: silent.into_iter().collect() })
+    }
+
+    pub async fn plan_salvage(&self, name: &str, of: &api::CopyFilter) -> Result<api::SalvagePlan> {
+        Ok(match self.outlook(&self.row("volume", name).await?, of).await? {
+            Outlook::Done(_) => api::SalvagePlan { from: None, losses: Vec::new() },
+            Outlook::Ready(plan, losses) => {
+                api::SalvagePlan { from: Some(self.show_copy(&plan.from)), losses }
+            }
+        })
+    }
+
+    pub async fn salvage(&self, name: &str, call: &api::Salvage) -> Result<api::Volume> {
+        let volume: Volume = self.row("volume", name).await?;
+        let filter = api::CopyFilter { node: call.node.clone(), copy: call.copy };
+        let described = match (self.outlook(&volume, &filter).await, call.accept_data_loss) {
+            (Ok(Outlook::Ready(_, losses)), false) => {
+                return Err(Failure::LossNotAccepted(losses.join(". ")));
+            }
+            (_, false) => {
+                return Err(Failure::LossNotAccepted("It goes on from one copy alone".into()));
+            }
+            (Ok(Outlook::Ready(plan, _)), true) => {
+                self.order_salvage(&volume, &plan, call.accept_part_built).await?;
+                self.targets.describe(&volume).await?
+            }
+            (Ok(Outlook::Done(described)), true) => *described,
+            (Err(failure), true) => return Err(failure),
+        };
+        self.record_salvage(&volume, &described).await?;
+        Ok(self.volume_as_described(volume, &described))
+    }
+
+    /// Erases copies that are set aside, and returns what is left.
+    pub async fn discard(&self, name: &str, which: &api::CopyFilter) -> Result<api::Copies> {
+        let (volume, filter): (Volume, _) = (self.row("volume", name).await?, self.filter(which)?);
+        // They may be all that is left of the volume.
+        if filter.copy.is_none() && self.targets.describe(&volume).await.is_err() {
+            return Err(Failure::LastCopies(volume.name));
+        }
+        let mut doomed = self.survey(&volume).await?.copies;
+        doomed.retain(|(shard, copy)| copy.is_set_aside && filter.admits(*shard, copy.id));
+        let discard = |(shard, copy): Found| {
+            self.order(shard, Command::Discard { volume: volume.id, copy: copy.id })
+        };
+        try_join_all(doomed.into_iter().map(discard).collect::<Vec<_>>()).await?;
+        self.copies(name).await
+    }
+
+    /// Erases those of a shard's copies that are set aside, and have nothing that the volume lacks.
+    pub async fn discard_redundant(&self, volume: &Volume, shard: ShardId) -> Result<()> {
+        let description = self.targets.describe(volume).await?.description;
+        for copy in self.copies_on(shard, volume.id).await.unwrap_or_default() {
+            if salvage::is_redundant(&copy, &description) {
+                self.order(shard, Command::Discard { volume: volume.id, copy: copy.id }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The filter's node must be up, or its copies would be passed over in silence.
+    fn filter(&self, api::CopyFilter { node, copy }: &api::CopyFilter) -> Result<Filter> {
+        if let Some(name) = node {
+            check_name(name)?;
+            let roster = self.fleet.roster();
+            let mut shards =
+                roster.nodes.get(&NodeId::named(name)).into_iter().flat_map(|it| it.shard_ids());
+            if !shards.all(|shard| self.links.is_responsive(Party::Shard(shard))) {
+                return Err(Failure::Silent(format!("node {name}")));
+            }
+        }
+        Ok(Filter { node: node.as_deref().map(NodeId::named), copy: copy.map(ReplicaId) })
+    }
+
+    async fn outlook(&self, volume: &Volume, of: &api::CopyFilter) -> Result<Outlook> {
+        // An earlier try may have made a target of a copy that is not placed.
+        let before = self.survey(volume).await?.copies.into_iter().filter(|it| !it.1.is_set_aside);
+        if let Some((shard, _)) = before.max_by_key(|(_, copy)| copy.last) {
+            self.targets.note(volume.id, shard);
+        }
+        let served = self.targets.describe(volume).await.ok();
+        let survey = self.survey(volume).await?;
+        let state = served.as_ref().map(|served| &served.description.state);
+        match salvage::choose(&survey.copies, self.filter(of)?, state) {
+            Ok(Some(plan)) => {
+                let losses = self.losses(&plan, &survey, served.is_some());
+                Ok(Outlook::Ready(Box::new(plan), losses))
+            }
+            Ok(None) => Ok(Outlook::Done(Box::new(served.expect("only a target can say so")))),
+            Err(Refusal::HasMajority) => Err(Failure::HasMajority(volume.name.clone())),
+            Err(_) => Err(Failure::NoCopy(volume.name.clone())),
+        }
+    }
+
+    /// Asks every shard, since a leftover far from the placement may be the best copy there is.
+    async fn survey(&self, volume: &Volume) -> Result<Survey> {
+        let roster = self.fleet.roster();
+        let leaving = self.catalog.get::<Move>(&volume.id.to_string()).await?.map(|it| it.from);
+        let expected = [&volume.placement.shards[..], &leaving.unwrap_or_default()].concat();
+        let shards: Vec<_> = roster.nodes.values().flat_map(|node| node.shard_ids()).collect();
+        let asked: Vec<_> = shards.iter().map(|&shard| self.copies_on(shard, volume.id)).collect();
+        let mut survey = Survey { copies: Vec::new(), silent: BTreeSet::new() };
+        for (&shard, answer) in shards.iter().zip(join_all(asked).await) {
+            if answer.is_none() && expected.contains(&shard) {
+                survey.silent.insert(roster.node_name(shard));
+            }
+            survey.copies.extend(answer.into_iter().flatten().map(|copy| (shard, copy)));
+        }
+        Ok(survey)
+    }
+
+    async fn copies_on(&self, shard: ShardId, volume: VolumeId) -> Option<Vec<VolumeCopy>> {
+        match self.order(shard, Command::Copies { volume }).await {
+            Ok(Done::Copies(copies)) => Some(copies),
+            _ => None,
+        }
+    }
+
+    fn losses(&self, plan: &Plan, survey: &Survey, is_served: bool) -> Vec<String> {
+        let from = self.show_copy(&plan.from);
+        let mut losses = vec![format!(
+            "The volume goes on from copy {} on {}, and loses every write after its entry {}",
+            from.id, from.node, from.last_entry
+        )];
+        if from.unreadable_bytes > 0 {
+            let state = if from.part_built { "part-built" } else { "damaged" };
+            let mib = from.unreadable_bytes >> 20;
+            losses.push(format!("That copy is {state}: up to {mib} MiB can't be read"));
+        }
+        if is_served {
+            losses.push(
+                "The present replicas are set aside, with all that was written to them".into(),
+            );
+        } else if let Some(ahead) = plan.ahead.first().map(|ahead| self.show_copy(ahead)) {
+            let entries = match ahead.history == from.history {
+                true => {
+                    format!("{} later entries", ahead.last_entry.saturating_sub(from.last_entry))
+                }
+                false => "a later history".into(),
+            };
+            losses.push(format!(
+                "Copy {} on {} has {entries}, and is set aside",
+                ahead.id, ahead.node
+            ));
+        }
+        if let Some(better) = plan.better.as_ref().map(|better| self.show_copy(better)) {
+            losses.push(format!("Copy {} on {} is a better one", better.id, better.node));
+        }
+        if !survey.silent.is_empty() {
+            let nodes = Vec::from_iter(survey.silent.iter().map(String::as_str)).join(", ");
+            losses
+                .push(format!("No answer from {nodes}, which may have later acknowledged writes"));
+        }
+        losses
+    }
+
+    /// It is counted before it is ordered, since an order may be carried out unanswered.
+    async fn order_salvage(&self, seen: &Volume, plan: &Plan, part_built: bool) -> Result<()> {
+        let (shard, from) = (plan.from.0, self.show_copy(&plan.from));
+        let mut transaction = self.catalog.transaction();
+        let mut volume: Volume = known(transaction.get(&seen.name).await?, "volume", &seen.name)?;
+        // Another salvage has been ordered since the plan was made.
+        if (volume.id, volume.salvages) != (seen.id, seen.salvages) {
+            return Err(CONTENDED);
+        }
+        let salvage = plan
+            .order(part_built, volume.salvages, volume.size_blocks, &volume.placement)
+            .map_err(|_| Failure::PartBuilt(from.node.clone(), from.unreadable_bytes >> 20))?;
+        let sighting = self.fleet.sighting(shard).filter(|sighting| sighting.up);
+        let report_sent =
+            sighting.ok_or(Failure::Silent(format!("node {}", from.node)))?.report.sent;
+        volume.salvages = salvage.count;
+        transaction.put(&volume);
+        transaction.commit().await?;
+        self.order(shard, Command::Salvage { volume: volume.id, report_sent, salvage }).await?;
+        self.targets.note(volume.id, shard);
+        Ok(())
+    }
+
+    /// Puts the salvage in the roster, so that a replica which returns hears of it as it joins.
+    async fn record_salvage(&self, volume: &Volume, described: &Described) -> Result<()> {
+        let state = &described.description.state;
+        let news = Salvaged { volume: volume.id, count: state.salvages() };
+        let mut transaction = self.catalog.transaction();
+        known(transaction.get::<Volume>(&volume.name).await?, "volume", &volume.name)?;
+        let recorded = transaction.get::<Salvaged>(&volume.id.to_string()).await?;
+        if recorded.is_some_and(|recorded| recorded.count >= news.count) {
+            return Ok(());
+        }
+        let node = state.salvaged_from.as_ref().map(|it| self.fleet.roster().node_name(it.shard));
+        let reason = "salvaged by an operator: acknowledged writes may be lost";
+        let salvaged = event(Change::Target, node.as_deref(), described.epoch.0, reason);
+        transaction.put(&Happening::new(volume.id, described.epoch.0, salvaged));
+        transaction.put(&news);
+        self.commit_roster(transaction).await.map(drop)
+    }
+
+    async fn order(&self, shard: ShardId, command: Command) -> Result<Done> {
+        let node = || format!("node {}", self.fleet.roster().node_name(shard));
+        let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
+        answer.ok_or_else(|| Failure::Silent(node()))?.map_err(|it| Failure::Command(node(), it))
+    }
+
+    fn show_copy(&self, (shard, copy): &Found) -> api::VolumeCopy {
+        api::VolumeCopy {
+            id: copy.id.0,
+            node: self.fleet.roster().node_name(*shard),
+            shard: shard.index,
+            set_aside: copy.is_set_aside,
+            part_built: copy.is_part_built,
+            history: copy.id.salvages(),
+            last_entry: copy.last.index,
+            used_bytes: copy.used_bytes,
+            unreadable_bytes: extent_bytes(copy.flawed_extents),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Salvage: a volume goes on from one copy alone, and so begins a new *history*.
+//!
+//! Histories are numbered by the salvage that began them, and the first is 0. A member's id holds
+//! that number, so every message between replicas says which history it belongs to.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Generation, Placement, ReplicaId, ShardId, Stamp, VolumeId};
+
+/// The part of a member's id above this counts the volume's salvages.
+const SALVAGES_SHIFT: u32 = 32;
+
+impl ReplicaId {
+    /// The history that this member belongs to.
+    pub fn salvages(self) -> u16 {
+        (self.0 >> SALVAGES_SHIFT) as u16
+    }
+
+    pub(crate) fn after_salvages(self, count: u64) -> Self {
+        Self(self.0 + (count << SALVAGES_SHIFT))
+    }
+}
+
+/// An order to go on from one copy, with what that copy may have missed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    pub copy: ReplicaId,
+    /// How many salvages have been ordered, with this one.
+    pub count: u16,
+    pub size_blocks: u64,
+    pub placement: Placement,
+    /// No generation up to this one may own the volume again.
+    pub highest: Generation,
+}
+
+/// News that a salvage has been carried out, and so that all earlier histories are over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvaged {
+    pub volume: VolumeId,
+    pub count: u16,
+}
+
+/// The copy that a history began with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub shard: ShardId,
+    pub copy: ReplicaId,
+    /// The last entry that it had of each recent epoch. Empty if it lacked any block.
+    pub epoch_ends: Vec<Stamp>,
+}
+
+/// What one shard holds of a volume: its replica, or a former one that it has set aside.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeCopy {
+    /// The member that it is, or was. No two copies on a shard have the same.
+    pub id: ReplicaId,
+    pub is_set_aside: bool,
+    pub was_voter: bool,
+    /// The last entry of its log.
+    pub last: Stamp,
+    /// Every block that it has or lacks was written by an entry up to `last`. Repair can bring a
+    /// replica blocks that are ahead of its log.
+    pub is_within_log: bool,
+    /// It has yet to be sent some of the data that its log speaks of.
+    pub is_part_built: bool,
+    /// Extents with a gap or a damaged block.
+    pub flawed_extents: u64,
+    pub used_bytes: u64,
+    pub highest: Generation,
+}
