@@ -281,3 +281,9 @@ The simulator's check that a whole replica has no gap on its disk (`check_whole`
 The [salvage drill](salvage.md) gives a second way for no replica to have a block, and failed the check in seeds 1, 2, 100 and others.
 The check now also allows a gap in a volume that was salvaged from a copy with flaws. As before, the running store must have that flaw too.
 Nothing changes for a volume that was not salvaged. The drill checks that such a volume is reported as unreadable.
+
+## Salvage during a move within a node
+
+`salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node` waited in vain for its move, once the balancer ran several at a time.
+It watched only n1, through reports a second apart, and an idle volume's copy took 0.4 s. It now slows every disk, and waits until any
+node lists a part-built copy beside a whole one. **Stricter:** the new copy is known to lack half the data. The assertions are the same.

@@ -113,7 +113,7 @@ fn nodes(cluster: &TestCluster) -> impl Iterator<Item = &str> {
     cluster.with_role(baton_local::Role::Node).map(|process| process.name())
 }
 
-fn delay_disk(cluster: &TestCluster, node: &str, ms: u32) {
+pub fn delay_disk(cluster: &TestCluster, node: &str, ms: u32) {
     let url = cluster.process(node).url(&format!("/faults/disk-delay?ms={ms}"));
     let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
     agent.post(url).send_empty().unwrap();

@@ -2,11 +2,12 @@
 
 use std::thread;
 
-use baton_api::{Severity, Status, Volume, VolumeHealth};
+use baton_api::{Copies, Severity, Status, Volume, VolumeHealth};
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
+use crate::failure_domains::delay_disk;
 use crate::harness::{GIB, MIB, TestCluster, noise, wait_until};
 use crate::upkeep::reconfigure;
 
@@ -139,25 +140,29 @@ fn salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node() {
     names.iter().for_each(|name| drop(connect(&cluster, name)));
     let pairs = [["a", "b"], ["a", "c"], ["b", "c"]];
     let pair = pairs.into_iter().find(|[x, y]| shard_on_n1(x) == shard_on_n1(y)).unwrap();
-    let whole = shard_on_n1(pair[0]);
     pair.iter().for_each(|name| fill(&cluster, name));
+    // On slow disks the copy takes long enough to be seen, and to outlast the call.
+    NODES.iter().for_each(|node| delay_disk(&cluster, node, 150));
     reconfigure(&cluster, "c1", |config| config + "[upkeep]\nhold_down_s = 2\n");
-    let moving = || {
-        pair.into_iter().find(|name| {
-            api.volume(name).replicas.iter().filter(|replica| replica.node == "n1").count() == 2
-        })
-    };
-    trickle_until(&cluster, pair[0], "a move had begun", || {
-        is_rebuilding(&cluster, "n1") && moving().is_some()
+    let mut moving = None;
+    wait_until("a node had a part-built copy beside a whole one", || {
+        moving = pair.into_iter().find_map(|name| {
+            let copies = api.get(&format!("volumes/{name}/copies")).ok::<Copies>().copies;
+            let new = copies.iter().find(|it| it.unreadable_bytes > FILLED / 2)?;
+            let whole = copies.iter().find(|it| it.node == new.node && !it.part_built)?;
+            Some((name, whole.clone()))
+        });
+        moving.is_some()
     });
-    let volume = moving().unwrap();
-    kill(&cluster, &["n2", "n3"]);
+    let (volume, whole) = moving.unwrap();
+    kill(&cluster, &others(&whole.node));
 
-    let body = json!({ "node": "n1", "accept_data_loss": true });
+    let body = json!({ "node": whole.node, "accept_data_loss": true });
     let salvaged: Volume = api.post(&format!("volumes/{volume}/salvage"), body).ok();
-    assert_eq!(salvaged.replicas[0].shard, whole);
+    assert_eq!(salvaged.replicas[0].shard, whole.shard);
+    delay_disk(&cluster, &whole.node, 0);
     let mut disk = reconnect(&cluster, volume);
-    ["n2", "n3"].iter().for_each(|node| cluster.revive(node));
+    others(&whole.node).iter().for_each(|node| cluster.revive(node));
     wait_until_all_are_current(&cluster, volume);
     assert_eq!(count_unreadable(&mut disk), 0);
     api.wait_healthy(volume);
