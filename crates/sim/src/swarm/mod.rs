@@ -168,8 +168,7 @@ impl Swarm {
             let (layout, victim) = (self.world.layout(), self.victim());
             let node = victim % layout.nodes;
             let filled = self.dice.percent(30).then(|| self.dice.index(layout.shard_pids().end));
-            let lost = if self.world.are_volumes_spread() { layout.rack(node) } else { vec![node] };
-            self.world.demand_progress_without(&lost, filled)?;
+            self.world.demand_progress_without(node, filled)?;
         }
         let mut world = self.world.finish()?;
         // Outside the envelope, so it comes once all else has been judged.

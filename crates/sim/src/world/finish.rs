@@ -55,10 +55,11 @@ impl World {
         Ok(self)
     }
 
-    /// Heals all but these nodes, which are switched off, and demands progress of the rest. That is
-    /// promised only if each volume has been created, and no disk has lost anything. A disk
-    /// that is `filled` beforehand may have writes refused, but none held.
-    pub fn demand_progress_without(&mut self, nodes: &[Pid], filled: Option<Pid>) -> Verdict {
+    /// Heals all but one node, which is switched off, and demands progress of the rest. Its whole
+    /// rack goes, if every volume is in three. That is promised only if each volume has been
+    /// created, and no disk has lost anything. A disk that is `filled` beforehand may have writes
+    /// refused, but none held.
+    pub fn demand_progress_without(&mut self, node: Pid, filled: Option<Pid>) -> Verdict {
         let are_created = self.controller.catalog().volumes.values().all(|v| v.is_created);
         if !are_created || self.nodes.iter().any(|node| node.has_forgotten) {
             return Ok(());
@@ -67,7 +68,8 @@ impl World {
         if let Some(filled) = filled {
             self.fill_up(filled)?;
         }
-        nodes.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 2 * PROGRESS));
+        let lost = if self.are_volumes_spread() { self.layout.rack(node) } else { vec![node] };
+        lost.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 2 * PROGRESS));
         self.demand_progress()
     }
 

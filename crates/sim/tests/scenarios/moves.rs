@@ -134,3 +134,20 @@ fn a_demoted_target_whose_successor_fails_to_win_says_that_it_has_resigned() {
         Ok(())
     });
 }
+
+#[test]
+fn no_step_towards_two_racks_follows_a_placement_in_three() {
+    tell_in(&within_a_rack(), |world| {
+        rest(world)?;
+        let slow = Ailments { delay: ms(50), ..Ailments::default() };
+        for node in [TARGET, SECOND, THIRD] {
+            world.inflict(Fault::Disk(node, slow), ms(2000));
+        }
+        world.place(LEAD, [TARGET, SECOND, NEIGHBOUR]);
+        // The learner is ready while the next placement is in the log, and not yet applied.
+        assert!(world.run_until(ms(5000), |it| role(it, NEIGHBOUR).is_some())?);
+        world.inflict(Fault::Drive(NEIGHBOUR, Ailments { delay: ms(5), ..slow }), ms(2000));
+        world.place(LEAD, [TARGET, SECOND, THIRD]);
+        world.run_for(ms(2000))
+    });
+}

@@ -20,6 +20,9 @@ pub struct Reshaping {
     pub due: bool,
     /// The entry of the last step. No other is taken until it is applied.
     last: Index,
+    /// The last placement logged. No step is taken until that is applied either: one chosen for an
+    /// earlier placement could put two voters in a rack after the log has said to use three.
+    pub placement: Index,
     /// Once the store has flushed this, no power cut can make us forget having applied it.
     applied_at: Position,
     /// Removed members. They are told once the rest know that their votes are no longer needed.
@@ -59,7 +62,7 @@ impl Target {
             }
         }
         let is_free = self.working && self.hand_over.is_none() && self.is_ready(group);
-        let is_between_steps = group.applied >= self.reshaping.last;
+        let is_between_steps = group.applied >= self.reshaping.last.max(self.reshaping.placement);
         if !(self.reshaping.due && is_free && is_between_steps) {
             return;
         }

@@ -150,7 +150,12 @@ impl Target {
     }
 
     fn propose(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
-        self.proposed.push_back((group.propose(cx, record), caller));
+        let is_placement = matches!(record, Record::Place(_));
+        let index = group.propose(cx, record);
+        if is_placement {
+            self.reshaping.placement = index;
+        }
+        self.proposed.push_back((index, caller));
         self.mark_dirty(cx, group);
     }
 }
