@@ -10,14 +10,14 @@ use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::moves::{Decision, Planner};
 use baton_plan::placement::Load;
 use baton_proto::admin::{Command, Report};
-use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::peer::Space;
 use baton_proto::{Answer, NodeId, Op, Party, Record, ShardId, Time, VolumeId};
 
 use super::Desk;
 use super::calls::{Call, Response};
 use super::scripts::{POLL, Script};
-use crate::check::Verdict;
+use crate::check::{Verdict, require};
 use crate::dice::ms;
 
 const BUSY_INTERVAL: Duration = ms(200);
@@ -45,6 +45,8 @@ pub struct Overview {
     unsettled_at: Time,
     /// Each shard's last report, when it came, and whether its connection has held since.
     reports: BTreeMap<ShardId, (Report, Time, bool)>,
+    /// The racks with a node that is to stay, as the planner last saw them.
+    racks: usize,
     /// The volumes to look at.
     due: BTreeSet<VolumeId>,
 }
@@ -59,6 +61,7 @@ impl Overview {
             started_at: now,
             unsettled_at: now,
             reports: BTreeMap::new(),
+            racks: 0,
             due: BTreeSet::new(),
         }
     }
@@ -106,7 +109,9 @@ impl Desk {
                     .collect(),
             }
         };
-        let nodes = (0..layout.nodes).map(state).collect();
+        let nodes: Vec<_> = (0..layout.nodes).map(state).collect();
+        let staying = nodes.iter().filter(|node| node.mode == Mode::Active);
+        overview.racks = BTreeSet::from_iter(staying.map(|node| &node.rack)).len();
         Cluster::new(upkeep.policy, nodes, *now - overview.unsettled_at, dice.entropy())
     }
 
@@ -190,10 +195,14 @@ impl Script {
         if read() != Some(before) {
             return Ok(());
         }
+        let was_spread = placement.is_in_three_racks();
         match decision {
             Decision::Wait => {}
             Decision::Resend => drop(self.commit(&[id], Record::Place(placement)).await),
             Decision::Start { placement, next, cause, .. } => {
+                let must_spread = was_spread && self.overview().racks >= REPLICAS;
+                let is_safe = placement.is_well_formed() && (placement.is_in_three_racks() || !must_spread);
+                require!(SpareDomain, is_safe, "{cause:?} has led to {placement:?} for {id}");
                 self.catalog().causes.push(cause);
                 self.catalog().volumes.entry(id).and_modify(|volume| {
                     (volume.placement, volume.moving) = (placement.clone(), Some(next));
