@@ -54,6 +54,7 @@ code was written.
 ## Evidence
 
 - [The simulator](simulator.md), with the model check.
+- [Racks, shards and the real planner in the simulator](simulated-racks.md), and its check of P1.
 - [Bugs that the simulator found](bugs-the-simulator-found.md).
 - [Blind spots](blind-spots.md): four breakages that passed every test, and what catches them now.
 - [The benchmark](benchmark.md), and its checker.

@@ -1,6 +1,6 @@
 # Bugs that the simulator found
 
-The seeds are in `crates/sim/tests/failed-seeds.txt`. The first 20,000 seeds found the first three,
+The seeds are in `crates/sim/tests/failed-seeds.txt` and `failed-flat-seeds.txt`. The first 20,000 seeds found the first three,
 and the next three came in 6,000 more once the swarm had tiny memory limits and one more act.
 
 1. **A target vanished, and its followers waited for ever** (seeds 16, 2979). A member won an election
@@ -84,6 +84,22 @@ target handed over and was removed. That shard stayed in touch, so the follower 
 A review had [suspected this](review.md) an hour before, but could not make it happen: it takes a placement that changes in mid-move.
 A candidate whose log has an entry of a later epoch now proves that the old target is gone.
 
+## With racks and shards
+
+Both bugs were in the changes of members, and were found within 25,000 seeds of [the wider simulator](simulated-racks.md).
+
+**A demoted target was followed for ever** (seeds 765, 1156, 2098). A target that moves away is demoted, and then hands over.
+Its successor stood, which deposed it, but did not win. Liveness is kept for each shard, and the old target's shard was well,
+so the other voters still followed it and backed nobody. A deposed voter says that it no longer leads by standing, but a demoted member never
+stands. The volume had no target until that node restarted. A demoted member that knows of no target now sends `Resigned`, on a candidate's
+timers. One message at the moment of stepping down would not do: a member may learn only later that it was demoted.
+The scenario is `a_demoted_target_whose_successor_fails_to_win_says_that_it_has_resigned`.
+
+**A step towards two racks came after a placement in three** (1000507, 1002865, 1015538). The target chose each step by
+the placement that it had applied, though a later one was already in its log. So two voters came to share a rack when the log
+said to use three. The next steps mended that, but meanwhile one rack could acknowledge a write. No step is now chosen while a placement is logged and not applied.
+The scenario is `no_step_towards_two_racks_follows_a_placement_in_three`.
+
 ## A known hole in the envelope
 
 A disk that is replaced while its reads are failing goes on failing them, but no longer counts as the
@@ -103,3 +119,8 @@ says, so it stays. A seed that loses both copies of a write in this way would be
 - When deletion was added, a late script met a VM with no volumes, and a deleted VM's old export was
   never closed, as the real controller's audit closes it.
 - `drain`, in the scenarios, didn't wait for a request that a busy host took up a few µs later.
+- Among 18 shards, the scripted controller took seconds to guess a volume's target. It now mostly asks where the volume is placed.
+- The check of each step blamed a deleted volume for losing its voters.
+- The check of a flush looked for an entry whose replica had since been erased, and made anew.
+- A rack was chosen to be switched off, and the planner then moved a volume into two racks, to empty the only node of the third.
+- A wiped node was rebuilt as one of only two voters, and then wiped again. That is a second loss before the first has healed.

@@ -287,3 +287,15 @@ Nothing changes for a volume that was not salvaged. The drill checks that such a
 `salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node` waited in vain for its move, once the balancer ran several at a time.
 It watched only n1, through reports a second apart, and an idle volume's copy took 0.4 s. It now slows every disk, and waits until any
 node lists a part-built copy beside a whole one. **Stricter:** the new copy is known to lack half the data. The assertions are the same.
+
+## The simulator with racks and shards
+
+No assertion or limit of an earlier test changed. These did, and have yet to be read by an outsider:
+
+- **`two_thousand_seeds_keep_every_promise`** and the planted bugs draw [wider clusters and more acts](simulated-racks.md). The kept seeds run on flat clusters.
+- **A move's leftovers are erased** when the planner says so, in every scenario. They used to stay until the final sweep.
+- **The envelope** is wider, in that a disk may be harmed in mid-move. It is **narrower** in one case, since seed 1000162 failed: the harmed
+  node is not harmed again while a volume with two voters has one of them there, or has a member there in the rack of one.
+- **Four new checks or faults were wrong at first,** and were corrected after seeds failed. They are the last
+  [mistakes in the simulator](bugs-the-simulator-found.md#mistakes-in-the-simulator) but one. The check of each step also no longer
+  objects when a volume that has two voters swaps one for another.

@@ -1,23 +1,24 @@
 # The simulator
 
-`crates/sim` runs the real `Shard`, `LogStore` and `Agent` in one thread, from one seed. Only the
-controller is a stand-in: a script of the same calls, which may die at any `await` and repeat any
-call that it has ever made.
+`crates/sim` runs the real `Shard`, `LogStore` and `Agent` in one thread, from one seed. Its nodes have
+[several shards and stand in racks](simulated-racks.md). Only the controller is a stand-in: a script of
+the same calls, which may die at any `await` and repeat any call that it has ever made. Its decisions on
+placement, moves, balance and salvage are the real ones, from `baton-plan`.
 
-    cargo run --release -p baton-sim -- run --seeds 200000     # about 3 ms a seed on 8 cores
+    cargo run --release -p baton-sim -- run --seeds 200000
     cargo run --release -p baton-sim -- replay SEED
 
 ## Choices
 
 - **No simulation framework.** `madsim` and `turmoil` stand in for tokio, and none of the code under
-  test uses tokio. With at most nine processes, the loop just asks each when it is next due.
+  test uses tokio. With at most 22 event loops, the loop just asks each when it is next due.
 - **The network behaves as `baton-net` does,** since the protocol has no timer for an idle volume
   and counts on `Link::Up` after a loss. A cut holds messages until the connection is given up. One
   fault goes beyond TCP: it drops, repeats and reorders messages within a connection.
 - **The checker needs no search.** Each sector says which write it came from, so linearizability
   comes down to comparing pairs of writes. A second checker reads the wire, where it sees answers
-  that no guest ever gets. Neither looks inside a shard until the end, when each replica's own
-  copy is judged like a guest's read.
+  that no guest ever gets. A third sees what each store has flushed, and counts each
+  acknowledged write's copies. At the end each replica's own copy is judged like a guest's read.
 - **Tiny limits.** With the real memory limits a seed, which makes about 220 requests, never met
   back-pressure. Half the seeds now use `Memory::TINY`.
 - **`stateright`** checks the real `Ownership`. Callers aren't modelled: the state holds every answer
@@ -30,7 +31,9 @@ call that it has ever made.
 Cuts, pauses, crashes, power cuts, slow, full and failing disks and bad clocks overlap freely, on
 every process at once. Faults that destroy data are held to this (`world/losses.rs`):
 
-- One node's disk is harmed at a time, until each volume has three whole replicas again.
+- One node's disks are harmed at a time, until each volume has three whole voters again. A move may
+  be under way. A whole rack may be wiped if every volume is in three.
+- The harmed node may be harmed again, unless it has become one of only two voters.
 - An old disk is one that the catalog and one fellow of each replica can tell is old, and those
   fellows don't crash until it is found out.
 - A flipped bit spares the disk's last four durable writes. After a crash, damage in the last commit

@@ -201,7 +201,8 @@ impl Script {
             Decision::Resend => drop(self.commit(&[id], Record::Place(placement)).await),
             Decision::Start { placement, next, cause, .. } => {
                 let must_spread = was_spread && self.overview().racks >= REPLICAS;
-                let is_safe = placement.is_well_formed() && (placement.is_in_three_racks() || !must_spread);
+                let is_safe =
+                    placement.is_well_formed() && (placement.is_in_three_racks() || !must_spread);
                 require!(SpareDomain, is_safe, "{cause:?} has led to {placement:?} for {id}");
                 self.catalog().causes.push(cause);
                 self.catalog().volumes.entry(id).and_modify(|volume| {
