@@ -124,3 +124,4 @@ says, so it stays. A seed that loses both copies of a write in this way would be
 - The check of a flush looked for an entry whose replica had since been erased, and made anew.
 - A rack was chosen to be switched off, and the planner then moved a volume into two racks, to empty the only node of the third.
 - A wiped node was rebuilt as one of only two voters, and then wiped again. That is a second loss before the first has healed.
+- The salvage drill cut the power to a learner that had yet to flush anything, and then expected it to have a copy.

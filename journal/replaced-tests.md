@@ -296,6 +296,7 @@ No assertion or limit of an earlier test changed. These did, and have yet to be 
 - **A move's leftovers are erased** when the planner says so, in every scenario. They used to stay until the final sweep.
 - **The envelope** is wider, in that a disk may be harmed in mid-move. It is **narrower** in one case, since seed 1000162 failed: the harmed
   node is not harmed again while a volume with two voters has one of them there, or has a member there in the rack of one.
-- **Four new checks or faults were wrong at first,** and were corrected after seeds failed. They are the last
-  [mistakes in the simulator](bugs-the-simulator-found.md#mistakes-in-the-simulator) but one. The check of each step also no longer
+- **Some new checks and faults were wrong at first,** and were corrected after seeds failed. They are the last six
+  [mistakes in the simulator](bugs-the-simulator-found.md#mistakes-in-the-simulator). The salvage drill now spares a shard its power cut if nothing of the volume has ever reached its drive.
+  The check of each step also no longer
   objects when a volume that has two voters swaps one for another.

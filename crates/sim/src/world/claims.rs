@@ -76,7 +76,7 @@ impl World {
         Ok(())
     }
 
-    fn after_power_loss(&self, shard: Pid) -> Option<impl Store + use<>> {
+    pub(super) fn after_power_loss(&self, shard: Pid) -> Option<impl Store + use<>> {
         self.node(shard).after_power_loss(self.layout.shard_of(shard).index)
     }
 

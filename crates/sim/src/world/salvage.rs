@@ -2,7 +2,7 @@
 
 use baton_core::store::Store;
 use baton_plan::salvage::{Filter, Found, Refusal, choose};
-use baton_proto::{Op, Record, Stamp, VolumeId};
+use baton_proto::{Op, Record, ReplicaId, Stamp, VolumeId};
 
 use super::finish::REPAIR;
 use super::{Fault, World};
@@ -163,7 +163,13 @@ impl World {
             );
             if dice.percent(40) {
                 self.run_for(dice.span(us(1), ms(2)))?;
-                self.inflict(Fault::PowerOff(pid), ms(1));
+                // A copy that has never been flushed would just be gone.
+                let is_unflushed = self.after_power_loss(pid).is_some_and(|durable| {
+                    durable.state(volume).is_none() && durable.tombstone(volume) == ReplicaId(0)
+                });
+                if !is_unflushed {
+                    self.inflict(Fault::PowerOff(pid), ms(1));
+                }
             }
             self.run_for(ms(1100))?;
             if is_done(self) {
