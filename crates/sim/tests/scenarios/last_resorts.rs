@@ -2,7 +2,7 @@
 
 use baton_core::store::Store;
 use baton_proto::admin::Command;
-use baton_sim::{Fault, Kind, Plan, Verb};
+use baton_sim::{Ailments, Fault, Kind, Plan, Verb};
 
 use super::*;
 
@@ -188,10 +188,16 @@ fn two_that_return_together_answer_nobody_and_are_set_aside() {
         world.salvage(LEAD, 2);
         world.run_for(ms(1900))?;
         world.inflict(Fault::Kill(CONTROLLER), ms(6000));
+        // The survivor can't add them as members meanwhile, which would tell them too.
+        let slow = Ailments { delay: ms(3000), ..Ailments::default() };
+        world.inflict(Fault::Disk(2, slow), ms(4000));
         for to in [0, 1, SOURCE] {
             world.inflict(Fault::Lag { from: 2, to, by: ms(600) }, ms(4000));
         }
-        world.run_for(ms(4000))?;
+        let elections = |w: &World| [0, 1].map(|n| w.shard(n).map_or(0, |it| it.stats().elections));
+        world.run_for(ms(2500))?;
+        assert_eq!(elections(world), [0, 0]);
+        world.run_for(ms(1500))?;
         wait(world, ms(5000), "the volume is whole again", is_whole)?;
         assert_eq!(set_aside(world), 2);
         assert!(world.targets(LEAD).starts_with(&[TARGET, 2]));
