@@ -86,7 +86,7 @@ A candidate whose log has an entry of a later epoch now proves that the old targ
 
 ## With racks and shards
 
-Both bugs were in the changes of members, and were found within 25,000 seeds of [the wider simulator](simulated-racks.md).
+All three were in the changes of members, and were found within 25,000 seeds of [the wider simulator](simulated-racks.md).
 
 **A demoted target was followed for ever** (seeds 765, 1156, 2098). A target that moves away is demoted, and then hands over.
 Its successor stood, which deposed it, but did not win. Liveness is kept for each shard, and the old target's shard was well,
@@ -99,6 +99,12 @@ The scenario is `a_demoted_target_whose_successor_fails_to_win_says_that_it_has_
 the placement that it had applied, though a later one was already in its log. So two voters came to share a rack when the log
 said to use three. The next steps mended that, but meanwhile one rack could acknowledge a write. No step is now chosen while a placement is logged and not applied.
 The scenario is `no_step_towards_two_racks_follows_a_placement_in_three`.
+
+**One of two voters was swapped for a replica on a failing node** (1000162, 4087457). A volume had lost a voter with its disk, and
+was also moving within a rack. The target swapped a sound voter for the new replica, which was on the node that had just failed. That
+node failed again, and the volume needed a salvage, though its two other replicas had been whole throughout. At first we blamed the
+simulator, and narrowed its envelope. The second seed came by damage that lay hidden, so the envelope was put back and the rule changed: a working voter is
+swapped out only while there are three. The scenario is `one_of_only_two_voters_is_not_swapped_for_a_new_replica`.
 
 ## A known hole in the envelope
 
@@ -123,5 +129,4 @@ says, so it stays. A seed that loses both copies of a write in this way would be
 - The check of each step blamed a deleted volume for losing its voters.
 - The check of a flush looked for an entry whose replica had since been erased, and made anew.
 - A rack was chosen to be switched off, and the planner then moved a volume into two racks, to empty the only node of the third.
-- A wiped node was rebuilt as one of only two voters, and then wiped again. That is a second loss before the first has healed.
 - The salvage drill cut the power to a learner that had yet to flush anything, and then expected it to have a copy.

@@ -294,9 +294,10 @@ No assertion or limit of an earlier test changed. These did, and have yet to be 
 
 - **`two_thousand_seeds_keep_every_promise`** and the planted bugs draw [wider clusters and more acts](simulated-racks.md). The kept seeds run on flat clusters.
 - **A move's leftovers are erased** when the planner says so, in every scenario. They used to stay until the final sweep.
-- **The envelope** is wider, in that a disk may be harmed in mid-move. It is **narrower** in one case, since seed 1000162 failed: the harmed
-  node is not harmed again while a volume with two voters has one of them there, or has a member there in the rack of one.
-- **Some new checks and faults were wrong at first,** and were corrected after seeds failed. They are the last six
+- **The envelope** is wider: a disk may be harmed in mid-move, and a rack may be wiped.
+- **The stories in `moves.rs`** took a promotion for the end of a copy. [A learner now waits](bugs-the-simulator-found.md#with-racks-and-shards) while there are two voters, so they look
+  at its store, as the tests with real processes do. Each still fails with its planted bug.
+- **Some new checks and faults were wrong at first,** and were corrected after seeds failed. They are the last five
   [mistakes in the simulator](bugs-the-simulator-found.md#mistakes-in-the-simulator). The salvage drill now spares a shard its power cut if nothing of the volume has ever reached its drive.
   The check of each step also no longer
   objects when a volume that has two voters swaps one for another.

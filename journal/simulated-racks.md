@@ -49,7 +49,7 @@ A seed takes about 70 ms of one core in a debug build, where it took 35.
 
 ## What went wrong
 
-It found [two more bugs](bugs-the-simulator-found.md#with-racks-and-shards) in the changes of members.
+It found [three more bugs](bugs-the-simulator-found.md#with-racks-and-shards) in the changes of members.
 
 **The kept seeds are worth little as tests of their own bugs.** The old ones are in `failed-flat-seeds.txt`, and run with
 `--flat`. They draw the same cluster, load and kinds of fault as they did. With shards added and nothing else changed, 300 seeds gave

@@ -33,7 +33,6 @@ every process at once. Faults that destroy data are held to this (`world/losses.
 
 - One node's disks are harmed at a time, until each volume has three whole voters again. A move may
   be under way. A whole rack may be wiped if every volume is in three.
-- The harmed node may be harmed again, unless it has become one of only two voters.
 - An old disk is one that the catalog and one fellow of each replica can tell is old, and those
   fellows don't crash until it is found out.
 - A flipped bit spares the disk's last four durable writes. After a crash, damage in the last commit

@@ -5,7 +5,6 @@
 //!   flushed that. A move may be under way. A disk with flipped bits,
 //!   bad sectors or garbled reads stays the harmed one until it is replaced, since the damage may
 //!   lie unnoticed. Reads that only fail for a while harm nothing, and may strike any disk.
-//! - The harmed node may be harmed again, unless it has become one of only two voters.
 //! - An old disk must be one that others can tell is old: the catalog has a later mark, and so has
 //!   one fellow of each of its replicas. Until it is found out, those fellows may be silent but
 //!   don't crash, since they write their marks down only once a second.
@@ -83,19 +82,7 @@ impl World {
     pub fn may_harm(&self, node: Pid) -> bool {
         let node = self.layout.machine_of(node);
         let others_are_sound = self.node_pids().all(|n| !self.nodes[n].is_damaged() || n == node);
-        let is_still_harmed = self.losses.harmed == Some(node) && !self.leans_on(node);
-        others_are_sound && (is_still_harmed || self.has_recovered())
-    }
-
-    /// Whether a volume that is short of voters has one on this node, or may soon have one there in
-    /// place of another in its rack.
-    fn leans_on(&self, node: Pid) -> bool {
-        let is_here = |member: &&Member| member.shard.node.0 as Pid == node;
-        self.volumes().into_iter().filter_map(|volume| self.state(volume)).any(|state| {
-            let voters = || state.members.iter().filter(|it| it.is_new_voter());
-            let is_near = |it: &Member| voters().any(|voter| voter.rack == it.rack);
-            voters().count() < REPLICAS && state.members.iter().filter(is_here).any(is_near)
-        })
+        others_are_sound && (self.losses.harmed == Some(node) || self.has_recovered())
     }
 
     pub fn may_wipe_a_rack(&self) -> bool {

@@ -34,13 +34,18 @@ fn role(world: &World, shard: Pid) -> Option<MemberRole> {
     members.iter().find(|member| member.shard == shard).map(|member| member.role)
 }
 
+fn has_copied(world: &World) -> bool {
+    world
+        .store(NEIGHBOUR)
+        .is_some_and(|it| it.state(LEAD).is_some() && it.flawed_extents(LEAD) == 0)
+}
+
 /// During the move a second node is wiped, and killed in mid-rebuild. Then the third is killed.
 fn pile_up(shape: &Shape, killed: Killed) {
     let acknowledged = Cell::new(0);
     tell_in(shape, |world| {
         let slow = Ailments { delay: ms(150), ..Ailments::default() };
         let is_rebuilt = |world: &World| role(world, SECOND) == Some(MemberRole::Learner);
-        let has_copied = |world: &World| role(world, NEIGHBOUR) == Some(MemberRole::Voter);
         if killed == Killed::BeforeTheCopyEnds {
             world.inflict(Fault::Drive(NEIGHBOUR, slow), ms(4000));
         }
@@ -53,7 +58,10 @@ fn pile_up(shape: &Shape, killed: Killed) {
                 assert!(world.run_until(ms(5000), |it| role(it, NEIGHBOUR).is_some())?);
                 assert!(!has_copied(world));
             }
-            Killed::AfterTheCopyEnds => assert!(world.run_until(ms(5000), has_copied)?),
+            Killed::AfterTheCopyEnds => {
+                assert!(world.run_until(ms(5000), has_copied)?);
+                world.run_for(ms(200))?;
+            }
         }
         assert!(is_rebuilt(world));
         world.inflict(Fault::Kill(SECOND), FOREVER);
@@ -149,5 +157,21 @@ fn no_step_towards_two_racks_follows_a_placement_in_three() {
         world.inflict(Fault::Drive(NEIGHBOUR, Ailments { delay: ms(5), ..slow }), ms(2000));
         world.place(LEAD, [TARGET, SECOND, THIRD]);
         world.run_for(ms(2000))
+    });
+}
+
+#[test]
+fn one_of_only_two_voters_is_not_swapped_for_a_new_replica() {
+    tell_in(&within_a_rack(), |world| {
+        world.wipe(SECOND, ms(10));
+        assert!(world.run_until(ms(5000), |it| role(it, SECOND) == Some(MemberRole::Learner))?);
+        world.inflict(Fault::Kill(SECOND), FOREVER);
+        world.place(LEAD, [NEIGHBOUR, SECOND, THIRD]);
+        wait(world, ms(10_000), "the copy has ended", has_copied)?;
+        world.run_for(ms(1000))?;
+        world.wipe(NEIGHBOUR, FOREVER);
+        world.run_for(ms(3000))?;
+        assert_stall(world, STALL_MAX);
+        Ok(())
     });
 }

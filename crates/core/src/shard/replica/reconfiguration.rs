@@ -94,8 +94,10 @@ impl<'a> Configuration<'a> {
         }
         let may_go = |outgoing: &&Member| {
             let staying = || self.voters().filter(|voter| voter.id != outgoing.id);
-            // With one voter in trouble already, a joint quorum would depend on all of the rest.
-            let is_no_risk = !self.is_current(outgoing) || staying().all(|v| self.is_current(v));
+            // With one voter in trouble or gone, a joint quorum would depend on all of the rest, and
+            // the volume on a replica that it has not needed so far.
+            let sound = staying().filter(|voter| self.is_current(voter)).count();
+            let is_no_risk = !self.is_current(outgoing) || sound == REPLICAS - 1;
             !self.is_placed(outgoing) && !staying().any(is_rival) && is_no_risk
         };
         let outgoing = self.voters().filter(may_go).min_by_key(|voter| self.is_current(voter))?;
