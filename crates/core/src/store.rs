@@ -24,8 +24,11 @@ pub trait Store {
     /// Just after opening: the end of what was found on the disk.
     fn flushed(&self) -> Position;
     /// Whether opening found that the disk can no longer stand by all that it had flushed. It says
-    /// so at every opening until some change has been made durable, so the first must act on it.
+    /// so at every opening until new notes are durable, so those must act on it.
     fn has_lost_writes(&self) -> bool;
+    /// The disk has gone back in time, and data is overwritten in place. So each extent is read and
+    /// checked, in the background. A volume's end of that is told as [`StoreEvent::Damaged`].
+    fn distrust(&mut self);
     /// Makes every change so far durable by the position returned.
     fn sync(&mut self) -> Position;
 
@@ -78,6 +81,8 @@ pub trait Store {
     /// At least the extents that any entry after `index` changed, those still in a gap included.
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
     fn flawed_extents(&self, volume: VolumeId) -> u64;
+    /// Whether it may have flaws that [`distrust`](Self::distrust) has yet to find.
+    fn is_verifying(&self, volume: VolumeId) -> bool;
     /// What the first flawed extent at or after `from` lacks.
     fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
     /// Whether the disk has failed to read some of the extent, so lately that it may still recover.
@@ -90,8 +95,13 @@ pub trait Store {
     /// the patch's `applied`, less the patch's own gaps. A gap goes too if every block of the
     /// extent that lies in the volume has been written since. Ends in [`StoreEvent::Merged`].
     fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
-    /// Zeroes those of the blocks whose version is no higher, ahead of the entry that did so.
+    /// Zeroes those of the blocks whose version is no higher, ahead of the entry that did so. It may
+    /// do nothing if the volume has come that far.
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);
+
+    fn is_sound(&self, volume: VolumeId) -> bool {
+        self.flawed_extents(volume) == 0 && !self.is_verifying(volume)
+    }
 
     // Driving it.
 
@@ -102,6 +112,8 @@ pub trait Store {
     /// When to call [`submit`](Self::submit) even if nothing else has happened.
     fn poll_timeout(&self) -> Option<Time>;
     fn health(&self, now: Time) -> Health;
+    /// While it doesn't, writes must wait. That is no lack of space: write-back will catch up.
+    fn takes_writes(&self) -> bool;
     fn usage(&self) -> Usage;
 }
 
@@ -146,7 +158,7 @@ pub struct Flawed;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
-    /// Live data.
+    /// The shard's equal part of what its node holds, and can hold.
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     /// Changes held in memory until the disk takes them. The shard pushes back on this.

@@ -1,127 +1,234 @@
-//! The disk operations under way, and what each is for.
+//! A shard's operations in flight: what each is for, which space they touch, and what they cost.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::ErrorKind;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use baton_proto::Time;
+use slab::Slab;
 
-use crate::disk::{Buffer, Completion, Disk, Operation, Tag};
-use crate::jobs::FetchId;
-use crate::layout::{Location, Pointer, Segment, bytes};
+use crate::DriveCounts;
+use crate::drive::{Buffer, Completion, Device, Operation, Queue};
+use crate::layout::{DriveNumber, Location, blocks, bytes};
 
-/// A read that fails even these puts its blocks in doubt.
-const READ_RETRIES: u8 = 2;
+/// The longest read or write in the background. A longer one would keep the drive from commits.
+pub const OPERATION_BLOCKS_MAX: u64 = 64;
 
+/// Who waits for an operation, with that module's own number for it.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
-    Commit,
-    Cold,
-    Superblock,
-    Page(Pointer),
-    /// The blocks of a fetch, from the first of these up to the second.
-    Blocks(FetchId, usize, usize),
-    Summary,
-    /// This piece of the cleaner's victim.
-    Piece(usize),
-    Tail,
-    Prime(Segment),
-    Discard(Segment),
+    Commit(usize),
+    Root(u64),
+    Provision,
+    Job(usize),
+    WriteBack(usize),
+    Fold(usize),
+    Probe,
 }
 
-pub struct Io<D> {
-    pub disk: D,
-    next_tag: Tag,
-    under_way: FxHashMap<Tag, UnderWay>,
-    /// Background reads that wait here, so that commits don't wait behind them in the device.
-    held_back: VecDeque<(Tag, u64)>,
-    background_reads: usize,
-    pub background_reads_max: usize,
+pub struct Finished {
+    pub purpose: Purpose,
+    pub drive: DriveNumber,
+    pub operation: Operation,
+    pub result: Result<(), ErrorKind>,
 }
 
-/// Whether anyone is waiting for a read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    Foreground,
-    Background,
-}
-
-struct UnderWay {
+struct Pending {
     purpose: Purpose,
-    /// Where a read starts, and how many more times it may be tried.
-    read: Option<(Location, u8)>,
-    urgency: Urgency,
+    drive: DriveNumber,
+    blocks: Range<u64>,
+    started: Time,
 }
 
-impl<D: Disk> Io<D> {
-    pub fn new(disk: D) -> Self {
-        let (under_way, held_back) = Default::default();
-        Self {
-            disk,
-            next_tag: 0,
-            under_way,
-            held_back,
-            background_reads: 0,
-            background_reads_max: 1,
-        }
+pub struct Io<Q: Queue> {
+    queue: Q,
+    devices: BTreeMap<DriveNumber, Q::Device>,
+    pending: Slab<Pending>,
+    /// Operations for drives that have left the pool. They fail at once.
+    refused: VecDeque<Completion>,
+    now: Time,
+    totals: DriveCounts,
+    /// Since the pool was last told.
+    untold: BTreeMap<DriveNumber, DriveCounts>,
+    /// The drives whose data has changed since this was last taken.
+    changed: BTreeSet<DriveNumber>,
+}
+
+impl<Q: Queue> Io<Q> {
+    pub fn new(queue: Q) -> Self {
+        let (devices, pending, refused, now, totals, untold, changed) = Default::default();
+        Self { queue, devices, pending, refused, now, totals, untold, changed }
     }
 
-    pub fn start(&mut self, purpose: Purpose, operation: Operation) {
-        let tag = self.register(UnderWay { purpose, read: None, urgency: Urgency::Foreground });
-        self.disk.push(tag, operation);
+    pub fn set_devices(&mut self, devices: impl Iterator<Item = (DriveNumber, Q::Device)>) {
+        self.devices = devices.collect();
     }
 
-    pub fn read(&mut self, purpose: Purpose, urgency: Urgency, location: Location, blocks: u64) {
-        let tag =
-            self.register(UnderWay { purpose, read: Some((location, READ_RETRIES)), urgency });
-        match urgency {
-            Urgency::Foreground => self.push_read(tag, blocks),
-            Urgency::Background => self.held_back.push_back((tag, blocks)),
-        }
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
     }
 
-    pub fn submit(&mut self) {
-        while self.background_reads < self.background_reads_max
-            && let Some((tag, blocks)) = self.held_back.pop_front()
-        {
-            self.background_reads += 1;
-            self.push_read(tag, blocks);
-        }
-        self.disk.submit();
-    }
-
-    pub fn poll(&mut self) -> Option<(Purpose, Completion)> {
-        loop {
-            let done = self.disk.poll()?;
-            let UnderWay { purpose, read, urgency } =
-                self.under_way.remove(&done.tag).expect("the disk finishes what it was given");
-            match read {
-                Some((location, retries @ 1..)) if done.result.is_err() => {
-                    let read = Some((location, retries - 1));
-                    let tag = self.register(UnderWay { purpose, read, urgency });
-                    self.disk.push(tag, done.operation);
-                }
-                _ => {
-                    self.background_reads -= usize::from(urgency == Urgency::Background);
-                    return Some((purpose, done));
-                }
+    pub fn start(&mut self, purpose: Purpose, drive: DriveNumber, operation: Operation) {
+        let Range { start, end } = operation.range();
+        let pending =
+            Pending { purpose, drive, blocks: blocks(start)..blocks(end), started: self.now };
+        let tag = self.pending.insert(pending) as u64;
+        match self.devices.get(&drive) {
+            Some(device) => self.queue.push(tag, device, operation),
+            None => {
+                let result = Err(ErrorKind::NotFound.into());
+                self.refused.push_back(Completion { tag, operation, result });
             }
         }
     }
 
-    pub fn is_reading(&self, locations: Range<Location>) -> bool {
-        let mut reads = self.under_way.values().filter_map(|under_way| under_way.read);
-        reads.any(|(location, _)| locations.contains(&location))
+    pub fn read(&mut self, purpose: Purpose, at: Location, blocks: u64) {
+        self.start(purpose, at.drive, Operation::read(at.block, blocks));
     }
 
-    fn register(&mut self, under_way: UnderWay) -> Tag {
-        self.next_tag += 1;
-        self.under_way.insert(self.next_tag, under_way);
-        self.next_tag
+    pub fn write(&mut self, purpose: Purpose, at: Location, buffer: Buffer, durable: bool) {
+        self.start(
+            purpose,
+            at.drive,
+            Operation::Write { offset: bytes(at.block), buffer, durable },
+        );
     }
 
-    fn push_read(&mut self, tag: Tag, blocks: u64) {
-        let (location, _) = self.under_way[&tag].read.expect("it is a read");
-        let buffer = Buffer::zeroed(bytes(blocks) as usize);
-        self.disk.push(tag, Operation::Read { offset: bytes(location), buffer });
+    pub fn submit(&mut self) {
+        self.queue.submit();
     }
+
+    pub fn poll(&mut self) -> Option<Finished> {
+        let Completion { tag, operation, result } =
+            self.refused.pop_front().or_else(|| self.queue.poll())?;
+        let Pending { purpose, drive, started, .. } = self.pending.remove(tag as usize);
+        if let Err(error) = &result {
+            tracing::debug!(?purpose, drive, %error, "a drive failed an operation");
+        }
+        let result = result.map_err(|error| error.kind());
+        let (read_bytes, written_bytes, is_flush) = match &operation {
+            Operation::Read { buffer, .. } => (buffer.len() as u64, 0, false),
+            Operation::Write { buffer, durable, .. } => (0, buffer.len() as u64, *durable),
+            Operation::Flush => (0, 0, true),
+            Operation::Allocate { .. } | Operation::Discard { .. } => {
+                return Some(Finished { purpose, drive, operation, result });
+            }
+        };
+        let counts = DriveCounts {
+            operations: 1,
+            flushes: is_flush.into(),
+            read_bytes,
+            written_bytes,
+            errors: result.is_err_and(|kind| kind != ErrorKind::StorageFull).into(),
+            latency_us: (self.now - started).as_micros() as u64,
+        };
+        self.totals += counts;
+        *self.untold.entry(drive).or_default() += counts;
+        if is_flush && !matches!(purpose, Purpose::Probe | Purpose::Root(_)) {
+            self.changed.insert(drive);
+        }
+        Some(Finished { purpose, drive, operation, result })
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        !self.refused.is_empty()
+    }
+
+    /// Whether an operation in flight touches any of these blocks.
+    pub fn is_busy(&self, first: Location, blocks: u64) -> bool {
+        self.pending.iter().any(|(_, pending)| {
+            pending.drive == first.drive
+                && pending.blocks.start < first.block + blocks
+                && first.block < pending.blocks.end
+        })
+    }
+
+    pub fn totals(&self) -> DriveCounts {
+        self.totals
+    }
+
+    pub fn take_counts(&mut self) -> BTreeMap<DriveNumber, DriveCounts> {
+        std::mem::take(&mut self.untold)
+    }
+
+    pub fn take_changed(&mut self) -> BTreeSet<DriveNumber> {
+        std::mem::take(&mut self.changed)
+    }
+
+    pub fn queue(&self) -> &Q {
+        &self.queue
+    }
+
+    fn failed_flushes(&self, drive: DriveNumber) -> Option<u64> {
+        self.devices.get(&drive).map(Device::failed_flushes)
+    }
+}
+
+/// A set of plain writes that are made durable together, by one flush of each drive.
+#[derive(Default)]
+pub struct WriteBatch {
+    /// Each drive written to, with its count of failed flushes before the first write.
+    drives: BTreeMap<DriveNumber, Option<u64>>,
+    in_flight: usize,
+    is_flushed: bool,
+}
+
+impl WriteBatch {
+    pub fn write<Q: Queue>(
+        &mut self,
+        io: &mut Io<Q>,
+        purpose: Purpose,
+        at: Location,
+        buffer: Buffer,
+    ) {
+        assert!(!self.is_flushed, "a write would miss the batch's flush");
+        self.drives.entry(at.drive).or_insert_with(|| io.failed_flushes(at.drive));
+        self.in_flight += 1;
+        io.write(purpose, at, buffer, false);
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    pub fn finish(&mut self, done: &Finished) {
+        self.in_flight -= 1;
+        if matches!(done.operation, Operation::Flush) && done.result.is_err() {
+            self.drives.insert(done.drive, None);
+        }
+    }
+
+    /// To be called after the last write, until it returns that the flushes have finished.
+    pub fn flush<Q: Queue>(&mut self, io: &mut Io<Q>, purpose: Purpose) -> bool {
+        if self.in_flight == 0 && !std::mem::replace(&mut self.is_flushed, true) {
+            self.in_flight = self.drives.len();
+            self.drives.keys().for_each(|&drive| io.start(purpose, drive, Operation::Flush));
+        }
+        self.in_flight == 0
+    }
+
+    /// Once it is flushed: whether its successful writes to this drive are durable.
+    pub fn is_durable<Q: Queue>(&self, io: &Io<Q>, drive: DriveNumber) -> bool {
+        let before = self.drives.get(&drive).copied().flatten();
+        self.is_flushed && before.is_some() && before == io.failed_flushes(drive)
+    }
+}
+
+/// How many of these locations, from the first on, one operation can cover. It may skip `holes`
+/// blocks at a time, and stays within a slab.
+pub fn run_length(
+    mut locations: impl Iterator<Item = Location>,
+    holes: u64,
+    slab_blocks: u64,
+) -> usize {
+    let Some(first) = locations.next() else { return 0 };
+    let end =
+        (first.block + OPERATION_BLOCKS_MAX).min((first.block + 1).next_multiple_of(slab_blocks));
+    let mut last = first.block;
+    let follows = |next: &Location| {
+        let reach = last + 1..end.min(last + 2 + holes);
+        last = next.block;
+        next.drive == first.drive && reach.contains(&next.block)
+    };
+    1 + locations.take_while(follows).count()
 }

@@ -1,19 +1,136 @@
-//! Addresses on the disk, and the blocks that describe it.
+//! Addresses on the drives, and the fixed blocks at the start of each.
+//!
+//! A drive is divided into slabs. A slab holds either one segment of a shard's log, or units. A
+//! unit holds either sixteen neighbouring blocks of a volume, or sixteen pages.
 
-use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
-use baton_proto::{Extent, Position, VolumeId, checksum};
+use std::num::NonZeroU8;
+
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
+use baton_proto::{Extent, VolumeId, checksum};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The number of a 4 KiB block of the disk.
-pub type Location = u64;
+pub const UNIT_BLOCKS: u64 = 16;
+pub const UNIT_BYTES: usize = UNIT_BLOCKS as usize * BLOCK_BYTES;
+pub const EXTENT_UNITS: usize = (EXTENT_BLOCKS / UNIT_BLOCKS) as usize;
+/// A drive writes this much whole or not at all.
+pub const SECTOR_BYTES: usize = 512;
+const SUM_BYTES: usize = size_of::<u32>();
 
-/// The number of a segment: the unit in which space is taken, cleaned and given back. Segment 0
-/// holds the superblock and nothing else.
-pub type Segment = u32;
+/// The number of a block in a shard's log. It only grows.
+pub type Address = u64;
 
-/// The extent on whose behalf a block was written.
 pub type ExtentKey = (VolumeId, Extent);
+
+/// A drive's short name in the pool. A later drive may reuse it.
+pub type DriveNumber = NonZeroU8;
+
+/// Drawn at random when a drive is labelled, so an emptied drive is another drive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DriveId(pub u64);
+
+/// One block of one drive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Location {
+    pub drive: DriveNumber,
+    pub block: u64,
+}
+
+impl Location {
+    pub fn plus(self, blocks: u64) -> Self {
+        Self { block: self.block + blocks, ..self }
+    }
+}
+
+/// It is packed, since the index holds one for every 64 KiB of data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(C, packed)]
+pub struct Unit {
+    pub drive: DriveNumber,
+    pub number: u32,
+}
+
+impl Unit {
+    pub fn start(self) -> Location {
+        Location { drive: self.drive, block: u64::from(self.number) * UNIT_BLOCKS }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slab {
+    pub drive: DriveNumber,
+    /// Recovery follows the log before it has an index to tell which drive had that number.
+    pub drive_id: DriveId,
+    pub number: u32,
+}
+
+impl Slab {
+    /// The same place on a drive that no pool has, for a slab that is no longer ours.
+    pub fn into_lost(self) -> Self {
+        Self { drive_id: DriveId(self.drive_id.0.wrapping_add(1)), ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Geometry {
+    pub slab_blocks: u64,
+}
+
+impl Geometry {
+    /// Room for the longest write and its header.
+    pub const SLAB_BYTES_MIN: u64 = bytes(2 * IO_BLOCKS_MAX);
+    /// So that a slab has at most 256 units.
+    pub const SLAB_BYTES_MAX: u64 = bytes(256 * UNIT_BLOCKS);
+
+    pub fn at_most(slab_bytes: u64) -> Self {
+        let within = slab_bytes.clamp(Self::SLAB_BYTES_MIN, Self::SLAB_BYTES_MAX);
+        Self { slab_blocks: blocks(1 << within.ilog2()) }
+    }
+
+    pub fn slab_bytes(self) -> u64 {
+        bytes(self.slab_blocks)
+    }
+
+    pub fn slab_units(self) -> u64 {
+        self.slab_blocks / UNIT_BLOCKS
+    }
+
+    pub fn start(self, slab: Slab) -> Location {
+        Location { drive: slab.drive, block: u64::from(slab.number) * self.slab_blocks }
+    }
+
+    /// The number of the unit's slab, and its place in it.
+    pub fn split(self, unit: u32) -> (u32, u8) {
+        let units = self.slab_units() as u32;
+        (unit / units, (unit % units) as u8)
+    }
+
+    /// The number of the log's segment that holds `address`.
+    pub fn segment(self, address: Address) -> u64 {
+        address / self.slab_blocks
+    }
+
+    pub fn addresses(self, segment: u64) -> std::ops::Range<Address> {
+        segment * self.slab_blocks..(segment + 1) * self.slab_blocks
+    }
+}
+
+/// The blocks at the start of each drive. Each uses one sector, so that none is ever torn. The two
+/// copies lie apart, so that one bad patch of the drive is unlikely to take both.
+pub mod header {
+    pub const SHARDS_MAX: u64 = 256;
+    const SECOND_COPY: u64 = 1 + 2 * SHARDS_MAX;
+    pub const BLOCKS: u64 = 4 * SHARDS_MAX;
+    pub const LABELS: [u64; 2] = [0, SECOND_COPY];
+
+    pub fn roots(shard: u16) -> [u64; 2] {
+        LABELS.map(|label| label + 1 + u64::from(shard))
+    }
+
+    pub fn mark(shard: u16) -> u64 {
+        1 + SHARDS_MAX + u64::from(shard)
+    }
+}
 
 pub const fn bytes(blocks: u64) -> u64 {
     blocks * BLOCK_BYTES as u64
@@ -23,103 +140,24 @@ pub const fn blocks(bytes: u64) -> u64 {
     bytes / BLOCK_BYTES as u64
 }
 
-/// Where something lies, and its checksum. Whatever points to a block also vouches for it, so a
-/// lost or misdirected write is caught like any other damage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pointer {
-    pub location: Location,
-    pub sum: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Geometry {
-    pub segment_blocks: u64,
-}
-
-impl Geometry {
-    pub const SEGMENT_BYTES_MIN: u64 = bytes(2 * IO_BLOCKS_MAX);
-    pub const SEGMENT_BYTES_MAX: u64 = 16 << 20;
-
-    pub fn at_most(segment_bytes: u64) -> Self {
-        let within = segment_bytes.clamp(Self::SEGMENT_BYTES_MIN, Self::SEGMENT_BYTES_MAX);
-        Self { segment_blocks: blocks(1 << within.ilog2()) }
-    }
-
-    pub fn start(self, segment: Segment) -> Location {
-        u64::from(segment) * self.segment_blocks
-    }
-
-    pub fn end(self, segment: Segment) -> Location {
-        self.start(segment) + self.segment_blocks
-    }
-
-    pub fn segment(self, location: Location) -> Segment {
-        (location >> self.segment_blocks.trailing_zeros()) as Segment
-    }
-}
-
-/// The root of the store. There are two copies, written one after the other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Superblock {
-    pub format: Format,
-    /// Rises with each write, to tell the newer copy.
-    pub revision: u64,
-    pub geometry: Geometry,
-    /// A secret in every frame's header, so that no tenant's data can pass for one.
-    pub salt: u64,
-    /// Counts the times that the store was opened.
-    pub run: u64,
-    /// The end of the journal as this run found it. What earlier runs left beyond it is void.
-    pub inherited: Position,
-    pub checkpoint: Checkpoint,
-    /// Of use if the checkpoint proves damaged, unless its segments have been reused by then.
-    pub previous: Checkpoint,
-    /// This run found the journal cut short. Opening voids the evidence, so it is kept here, for
-    /// the case that the run ends before it has made a change.
-    pub cut_short: bool,
-}
-
-impl Superblock {
-    /// Apart, so that one bad patch of the device is unlikely to take both.
-    pub const COPIES: [Location; 2] = [0, IO_BLOCKS_MAX];
-}
-
-/// The start of the superblock, in every version to come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Format {
-    pub magic: [u8; 8],
-    pub version: u32,
-}
-
-impl Format {
-    pub const CURRENT: Self = Self { magic: *b"BatonLog", version: 3 };
-}
-
-/// A stretch of the journal that holds an image of everything. Replay starts here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub segment: Segment,
-    /// Of that segment's first frame.
-    pub first: Position,
-    /// The tables are whole once replay has come this far.
-    pub last: Position,
-}
-
-const SUM_BYTES: usize = size_of::<u32>();
-
-/// Fills a zeroed block with its own checksum, `value` and `tail`.
-pub fn seal(block: &mut [u8], value: &impl Serialize, tail: &[u8]) {
-    let (sum, body) = block.split_at_mut(SUM_BYTES);
-    let taken = postcard::to_slice(value, body).expect("a header fits in a block").len();
+/// Fills zeroed bytes with their own checksum, `value` and `tail`.
+pub fn seal(bytes: &mut [u8], value: &impl Serialize, tail: &[u8]) {
+    let (sum, body) = bytes.split_at_mut(SUM_BYTES);
+    let taken = postcard::to_slice(value, body).expect("a header fits").len();
     body[taken..][..tail.len()].copy_from_slice(tail);
     sum.copy_from_slice(&checksum(body).to_le_bytes());
 }
 
-/// The value in a sealed block, and all that follows it.
-pub fn unseal<T: DeserializeOwned>(block: &[u8]) -> Option<(T, &[u8])> {
-    let (sum, body) = block.split_first_chunk::<SUM_BYTES>()?;
+/// The value in sealed bytes, and all that follows it.
+pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let (sum, body) = bytes.split_first_chunk::<SUM_BYTES>()?;
     if u32::from_le_bytes(*sum) != checksum(body) {
         return None;
     }
     postcard::take_from_bytes(body).ok()
+}
+
+/// The value in one of the [`header`]'s blocks.
+pub fn unseal_sector<T: DeserializeOwned>(block: &[u8]) -> Option<T> {
+    unseal(&block[..SECTOR_BYTES]).map(|(value, _)| value)
 }

@@ -1,49 +1,56 @@
-//! A shard's log-structured store, over a disk trait. It has no thread, clock or randomness of
-//! its own, so the simulator runs it as it is.
+//! A node's storage: one pool of drives, and a store on it for each shard. It has no thread, clock
+//! or randomness of its own, so the simulator runs it as it is.
 //!
-//! Everything is written at the head of one journal, which is a chain of segments:
+//! Every block has a *home* in a 64 KiB *unit*, and each shard's *log* is a write buffer in front
+//! of the homes:
 //!
 //! ```text
-//!  superblock ─▶ segment ───────────────────────────────────▶ segment ─▶ …
-//!                │ frame          │ frame   │ … │ closing frame │
-//!                │ changes, data… │ changes │   │ summary       │
+//!  small write ──▶ log ──(if not overwritten by then)── write-back ──▶ its home, in place
+//!  whole units ──────────────────────────────────────────────────────▶ fresh units, written once
+//!  versions and checksums ──▶ log, and deltas in memory ── fold ──▶ a page for each extent
 //! ```
 //!
-//! A block stays where its log entry put it. Applying the entry only points the volume's map at
-//! it. Every call becomes a `Change`, which goes both to the journal and to the `Tables` in
-//! memory; a restart feeds the tables the same changes again. `upkeep` holds what runs in the
-//! background: checkpoints, the cleaner, the scrub, and the pool of free segments. Beneath it all,
-//! `stand_ins` moves a segment that takes no writes.
+//! Every call becomes a `Change`, which goes both to the log and to the index in memory. A restart
+//! loads the index from the latest checkpoint, and gives it the same changes again. Nothing else is
+//! kept on the drives: what is free is whatever no shard's index points to.
 //!
-//! | Word | Meaning |
+//! Each module uses only those above it:
+//!
+//! | Module | What it owns |
 //! | --- | --- |
-//! | commit | One durable write to the journal, of all the frames that have gathered since the last. |
-//! | key | The volume and extent that a block belongs to. |
-//! | slot, page | Where one of a volume's blocks is, and its version; and all the slots of one extent. |
-//! | delta | A slot that has changed since its page was written. A checkpoint folds these into pages. |
-//! | victim | The segment that the cleaner is emptying, so that it can be used again. |
-//! | cold head | The segment outside the journal to which the cleaner moves the victim's live blocks. |
+//! | `layout` | Addresses, and the fixed blocks at the start of a drive. |
+//! | `drive` | The traits for a drive and its queue, and the real ones. |
+//! | `io` | A shard's operations in flight, and its counts of them. |
+//! | `space` | The pool: the drives, their free space, and how full the node is. |
+//! | `log` | Frames, group commit, segments and the root; reading them back. |
+//! | `index` | Volumes and their maps, as a function of the changes. |
+//! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
+//! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |
+//! | `writeback`, `fold`, `checkpoint`, `scrub`, `probe` | The background tasks. |
+//! | `recovery`, `store` | Opening, and the [`Store`](baton_core::store::Store) trait. |
 
-mod change;
+mod bits;
+mod checkpoint;
 mod config;
-pub mod disk;
-mod doubts;
-mod flaws;
+pub mod drive;
+mod engine;
+mod fold;
+mod index;
 mod io;
 mod jobs;
-mod journal;
 mod layout;
-mod map;
-mod names;
+mod log;
+mod probe;
 mod recovery;
-mod repair;
-mod segments;
-mod stand_ins;
+mod scrub;
+mod space;
+mod stats;
 mod store;
-mod tables;
-mod upkeep;
-mod volume;
+mod writeback;
 
 pub use config::Config;
-pub use recovery::{OpenError, Recovery};
-pub use store::{LogStore, Stats};
+pub use layout::DriveId;
+pub use recovery::{Recovery, Replayed};
+pub use space::{DriveSpec, DriveState, DriveStatus, Pool, PoolError, PoolStatus};
+pub use stats::{DriveCounts, Stats};
+pub use store::ShardStore;

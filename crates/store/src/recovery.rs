@@ -1,228 +1,308 @@
-//! Opening a store: the superblock, then the journal from the latest checkpoint on.
+//! Opening a node's stores, in two steps.
+//!
+//! 1. [`Replayed::new`] reads one shard's root, checkpoint and log, and writes nothing. Shards can
+//!    do that side by side.
+//! 2. [`Replayed::open_all`] has each claim from the pool what its index points to. All else is free.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use baton_proto::Position;
 use baton_proto::limits::BLOCK_BYTES;
+use bytes::Bytes;
 
-use crate::Config;
-use crate::change::{Change, written};
-use crate::disk::{Buffer, Disk, Operation};
-use crate::journal::reader::{Found, Reader, read};
-use crate::journal::{Head, Kind};
-use crate::layout::{Checkpoint, Format, Geometry, Location, Pointer, Segment, Superblock};
-use crate::layout::{bytes, seal, unseal};
-use crate::segments::{Status, Summary};
-use crate::tables::Tables;
+use crate::drive::{Device, Queue, read_now};
+use crate::engine::{Engine, References};
+use crate::index::{Change, Image, Index, Logged, Loss, Mark, Place};
+use crate::layout::{Address, Location, Slab, UNIT_BLOCKS, bytes, header, unseal_sector};
+use crate::log::{Log, Reader, Root, Segments, Tail};
+use crate::probe::StoredMark;
+use crate::space::{Footprint, Lease};
+use crate::{Config, Pool, ShardStore};
 
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    /// Trying again may help.
-    #[error("the disk failed: {0}")]
-    Io(#[from] io::Error),
-    /// Nothing here can be used. The replicas must be rebuilt on an empty disk.
-    #[error("the store's {0} is damaged")]
-    Damaged(&'static str),
-    #[error("the store has format {0}, which this version of Baton cannot read")]
-    Format(u32),
-}
-
-/// What opening the store found.
+/// What opening a store found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Recovery {
-    /// The journal is damaged before its end, so changes that were reported flushed are lost. The
-    /// store is as it was at some earlier time, and its flushed position says when: an old disk.
+    /// There was a store, but its checkpoint is damaged or on a drive that is gone. This is a new one.
+    pub is_replaced: bool,
+    /// The log is damaged before its end, so changes that were reported flushed are lost. The store
+    /// is as it was at some earlier time, and its flushed position says when: an old disk.
     pub cut_short: bool,
     /// Unapplied writes whose data fails its checksums. They keep their place in the log, and
     /// their blocks count as damaged once they are applied and read.
     pub damaged_entries: u64,
+    /// Drives that are gone, empty or old. What they held must be repaired.
+    pub lost_drives: u64,
     pub replayed_bytes: u64,
 }
 
-pub struct Recovered {
-    /// As written for this run.
-    pub superblock: Superblock,
-    pub tables: Tables,
-    pub head: Head,
-    pub recovery: Recovery,
-}
-
-pub fn recover(disk: &mut impl Disk, config: &Config, seed: u64) -> Result<Recovered, OpenError> {
-    let found = read_superblock(disk)?;
-    let mut superblock = found.clone().unwrap_or_else(|| new_superblock(config.geometry(), seed));
-    let mut replay = Replay::new(&superblock, superblock.checkpoint, config);
-    if found.is_some() {
-        // A process that was killed may have left writes that can be read, but are not durable.
-        disk.run(&mut Operation::Flush)?;
-        replay.run(disk, &superblock)?;
-        if !replay.is_whole() {
-            replay = Replay::new(&superblock, superblock.previous, config);
-            replay.run(disk, &superblock)?;
-        }
-        if !replay.is_whole() {
-            return Err(OpenError::Damaged("checkpoint"));
-        }
-    }
-    replay.finish(disk)?;
-
-    superblock.revision += 1;
-    superblock.run += 1;
-    superblock.inherited = replay.last;
-    superblock.checkpoint = replay.checkpoint;
-    superblock.cut_short = replay.recovery.cut_short;
-    for copy in Superblock::COPIES {
-        disk.run(&mut write_superblock(&superblock, copy))?;
-    }
-    let Replay { tables, head, recovery, .. } = replay;
-    Ok(Recovered { superblock, tables, head, recovery })
-}
-
-pub fn write_superblock(superblock: &Superblock, copy: Location) -> Operation {
-    let mut buffer = Buffer::zeroed(BLOCK_BYTES);
-    seal(&mut buffer, superblock, &[]);
-    Operation::Write { offset: bytes(copy), buffer, durable: true }
-}
-
-/// `None` on a disk that has never been opened to the end.
-fn read_superblock(disk: &mut impl Disk) -> Result<Option<Superblock>, OpenError> {
-    let [first, second] = Superblock::COPIES.map(|copy| read(disk, copy, 1));
-    let mut newest = None::<Superblock>;
-    for block in [&first, &second].into_iter().flatten() {
-        if let Some((format, _)) = unseal::<Format>(block)
-            && format.magic == Format::CURRENT.magic
-            && format != Format::CURRENT
-        {
-            return Err(OpenError::Format(format.version));
-        }
-        let copy = unseal::<Superblock>(block).map(|(copy, _)| copy).filter(|copy| {
-            let segment_bytes = copy.geometry.segment_blocks.saturating_mul(bytes(1));
-            copy.format == Format::CURRENT && copy.geometry == Geometry::at_most(segment_bytes)
-        });
-        newest = newest.into_iter().chain(copy).max_by_key(|copy| copy.revision);
-    }
-    if newest.is_none() {
-        first?;
-        if second?.iter().any(|byte| *byte != 0) {
-            return Err(OpenError::Damaged("superblock"));
-        }
-    }
-    Ok(newest)
-}
-
-fn new_superblock(geometry: Geometry, salt: u64) -> Superblock {
-    let checkpoint = Checkpoint { segment: 1, first: Position(1), last: Position(0) };
-    Superblock {
-        format: Format::CURRENT,
-        revision: 0,
-        geometry,
-        salt,
-        run: 0,
-        inherited: Position(0),
-        checkpoint,
-        previous: checkpoint,
-        cut_short: false,
-    }
-}
-
-struct Replay {
-    checkpoint: Checkpoint,
-    tables: Tables,
-    head: Head,
-    last: Position,
-    /// The last frame that ended a change.
-    last_change: Position,
-    /// The segments that replay has been through.
-    closed: Vec<(Segment, Status)>,
-    /// The parts so far of a long change.
-    parts: Option<Vec<u8>>,
+/// One shard's store, read but not yet open.
+pub struct Replayed<D> {
+    config: Config,
+    lease: Lease<D>,
+    /// As it will be written for this run.
+    root: Root,
+    index: Index,
+    /// The slabs that the log still needs, each with the address from which it holds.
+    slabs: Vec<(Address, Slab)>,
+    end: Address,
+    footprint: Footprint,
+    references: References,
+    loss: Loss,
+    /// A mark is damaged, so its drive may be old.
+    is_in_doubt: bool,
     recovery: Recovery,
 }
 
-impl Replay {
-    fn new(superblock: &Superblock, checkpoint: Checkpoint, config: &Config) -> Self {
-        let Checkpoint { segment, first, .. } = checkpoint;
-        let end = superblock.geometry.start(segment);
-        Self {
-            checkpoint,
-            tables: Tables::new(superblock.geometry, config.cached_pages),
-            head: Head { segment, first, end, keys: Vec::new() },
-            last: Position(first.0.saturating_sub(1)),
-            last_change: Position(0),
-            closed: Vec::new(),
-            parts: None,
+/// The index as one pass over the log rebuilds it.
+#[derive(Default)]
+struct Replay {
+    index: Index,
+    /// The changes that lie among the image's pieces, until that is whole.
+    deferred: Option<Vec<(Change, Address)>>,
+    earlier_slabs: Vec<(Address, Slab)>,
+    /// Where the shard last saved its notes, which is how it acts on a loss.
+    noted: Position,
+    is_malformed: bool,
+}
+
+impl<D: Device> Replayed<D> {
+    /// An error is a drive's, and trying again may help.
+    pub fn new(pool: &Pool<D>, shard: u16) -> io::Result<Self> {
+        let lease = pool.lease(shard);
+        let (found, start) = (Root::read(&lease)?, lease.geometry().addresses(1).start);
+        let mut replayed = Self {
+            config: pool.config().clone(),
+            root: Root::new(found.as_ref().map_or(0, |root| root.revision), pool.random(), start),
+            lease,
+            index: Index::default(),
+            slabs: Vec::new(),
+            end: start,
+            footprint: Footprint::default(),
+            references: References::default(),
+            loss: Loss::default(),
+            is_in_doubt: false,
             recovery: Recovery::default(),
+        };
+        if let Some(root) = found {
+            replayed.replay(root)?;
+            replayed.check_marks();
+            replayed.load_entries()?;
+            replayed.survey();
         }
+        replayed.root.revision += 1;
+        replayed.root.run += 1;
+        replayed.root.has_lost_writes |=
+            replayed.recovery.cut_short || replayed.recovery.damaged_entries > 0;
+        Ok(replayed)
     }
 
-    fn is_whole(&self) -> bool {
-        self.last >= self.checkpoint.last
+    /// Takes every shard of the pool, in order, each with its queue.
+    ///
+    /// A log that has gone back in time may point to space that has been reused. Whichever shard
+    /// claims it first keeps it, and the other repairs what it thought was there. That is safe
+    /// either way, thanks to the checksums, but those that know of a loss go last.
+    pub fn open_all<Q: Queue<Device = D>>(
+        mut shards: Vec<(Self, Q)>,
+    ) -> io::Result<Vec<ShardStore<Q>>> {
+        let mut segments: Vec<_> =
+            shards.iter().map(|(it, _)| Segments::new(it.lease.geometry())).collect();
+        for has_lost_writes in [false, true] {
+            let is_its_turn = |it: &Self| it.root.has_lost_writes == has_lost_writes;
+            for ((shard, _), segments) in
+                shards.iter_mut().zip(&mut segments).filter(|((it, _), _)| is_its_turn(it))
+            {
+                shard.claim_log(segments);
+            }
+            for (shard, _) in shards.iter_mut().filter(|(it, _)| is_its_turn(it)) {
+                shard.loss.units = shard.lease.claim_units(std::mem::take(&mut shard.footprint));
+            }
+        }
+        shards
+            .into_iter()
+            .zip(segments)
+            .map(|((shard, queue), segments)| shard.open(queue, segments))
+            .collect()
     }
 
-    fn run(&mut self, disk: &mut impl Disk, superblock: &Superblock) -> Result<(), OpenError> {
-        let mut reader = Reader::new(disk, superblock, self.checkpoint);
-        while let Some(found) = reader.next()? {
-            self.take(found)?;
+    fn open<Q: Queue<Device = D>>(self, queue: Q, segments: Segments) -> io::Result<ShardStore<Q>> {
+        let Self {
+            config, lease, root, index, end, references, loss, is_in_doubt, recovery, ..
+        } = self;
+        let log = Log::open(root, segments, end, config.commit_bytes_max, &lease)?;
+        let mut engine = Engine::new(config, index, log, queue, lease, references);
+        engine.reconcile_drives(loss);
+        if is_in_doubt {
+            engine.record(Change::Distrust);
         }
-        let unheeded = superblock.cut_short && self.last_change <= superblock.inherited;
-        self.recovery.cut_short = unheeded || reader.attested() > self.last;
+        Ok(ShardStore::new(engine, recovery))
+    }
+
+    fn replay(&mut self, mut root: Root) -> io::Result<()> {
+        for checkpoint in [root.checkpoint, root.previous] {
+            let mut replay = Replay {
+                deferred: (checkpoint.last > Position(0)).then(Vec::new),
+                ..Replay::default()
+            };
+            let reader = Reader::new(&self.lease, &root, checkpoint);
+            let Tail { last, end, slabs, is_cut_short } =
+                reader.replay(|record, at, address| replay.take(record, at, address))?;
+            if replay.deferred.is_some() || replay.is_malformed {
+                continue;
+            }
+            self.recovery.cut_short =
+                is_cut_short || (root.has_lost_writes && replay.noted <= root.inherited);
+            self.recovery.replayed_bytes = bytes(end - checkpoint.start);
+            (root.checkpoint, root.inherited, root.has_lost_writes) = (checkpoint, last, false);
+            root.detours.retain(|(from, _)| (checkpoint.start..=end).contains(from));
+            let is_in_image = |(from, _): &(Address, Slab)| {
+                checkpoint.slab.is_some() && *from == checkpoint.start
+            };
+            replay.earlier_slabs.extend(slabs.into_iter().filter(|it| !is_in_image(it)));
+            (self.root, self.index, self.slabs, self.end) =
+                (root, replay.index, replay.earlier_slabs, end);
+            return Ok(());
+        }
+        tracing::error!(
+            shard = self.lease.shard(),
+            "the checkpoint is damaged or gone; starting empty"
+        );
+        self.recovery.is_replaced = true;
         Ok(())
     }
 
-    fn take(&mut self, Found { location, header, changes }: Found) -> Result<(), OpenError> {
-        let blocks = 1 + u64::from(header.payload_blocks);
-        self.recovery.replayed_bytes += bytes(blocks);
-        (self.last, self.head.end) = (header.position, location + blocks);
-        match header.kind {
-            Kind::Changes => self.make(&changes, location + 1)?,
-            Kind::Part { first, last } => {
-                if first {
-                    self.parts = Some(Vec::new());
+    fn check_marks(&mut self) {
+        let reached = Mark { run: self.root.run, position: self.root.inherited };
+        for (&number, known) in self.index.drives() {
+            let Some(drive) = self.lease.drive(number).filter(|drive| drive.id == known.id) else {
+                self.loss.drives.push(number);
+                continue;
+            };
+            let block = read_now(&drive.device, header::mark(self.lease.shard()), 1).ok();
+            let found = block.and_then(|block| match unseal_sector::<StoredMark>(&block) {
+                Some(stored) if stored.salt == self.root.salt => Some(stored.mark),
+                stored => {
+                    (stored.is_some() || block.iter().all(|byte| *byte == 0)).then(Mark::default)
                 }
-                // Replay may begin in the middle of a change that is older than the checkpoint.
-                self.parts.iter_mut().for_each(|parts| parts.extend_from_slice(&changes));
-                if let Some(whole) = self.parts.take_if(|_| last) {
-                    self.make(&whole, location + 1)?;
+            });
+            match found {
+                None => self.is_in_doubt = true,
+                Some(mark) if mark < known.mark => self.loss.drives.push(number),
+                Some(mark) => self.recovery.cut_short |= mark > reached,
+            }
+        }
+        self.recovery.lost_drives = self.loss.drives.len() as u64;
+    }
+
+    /// What can't be found reads as zeros, and so fails its checksum.
+    fn load_entries(&mut self) -> io::Result<()> {
+        let mut segments = Segments::new(self.lease.geometry());
+        self.slabs.iter().for_each(|(from, slab)| segments.insert(*from, *slab));
+        let (lease, loss, damaged) = (&self.lease, &self.loss, &mut self.recovery.damaged_entries);
+        self.index.load_entries(|logged: &Logged| {
+            let mut data = Vec::new();
+            for (block, place) in logged.places() {
+                let location: Option<Location> = match place {
+                    Place::Log(address) => segments
+                        .slab(address)
+                        .and_then(|it| lease.device_of(it))
+                        .and(segments.locate(address)),
+                    _ => logged
+                        .home_of(block)
+                        .filter(|unit| !loss.has_unit(*unit))
+                        .map(|it| it.start().plus(u64::from(block) % UNIT_BLOCKS)),
+                };
+                match location.and_then(|at| Some((lease.drive(at.drive)?, at.block))) {
+                    Some((drive, block)) => {
+                        data.extend_from_slice(&read_now(&drive.device, block, 1)?)
+                    }
+                    None => data.resize(data.len() + BLOCK_BYTES, 0),
                 }
             }
-            Kind::Closing => {
-                let pointer = Pointer { location: location + 1, sum: header.payload_sum };
-                let summary = Some(Summary { pointer, blocks: header.payload_blocks });
-                let status = Status::Used { first: self.head.first, summary };
-                self.closed.push((self.head.segment, status));
-                let (segment, first) = (header.next, Position(self.last.0 + 1));
-                let end = self.tables.segments.geometry.start(segment);
-                self.head = Head { segment, first, end, keys: Vec::new() };
-            }
-        }
-        Ok(())
+            let data = Bytes::from(data);
+            let is_intact =
+                Logged { data: data.clone(), ..logged.clone() }.whole().record.is_well_formed();
+            *damaged += u64::from(logged.blocks().is_some() && !is_intact);
+            Ok(data)
+        })
     }
 
-    fn make(&mut self, mut changes: &[u8], mut payload: Location) -> Result<(), OpenError> {
-        self.last_change = self.last;
-        while !changes.is_empty() {
-            let (change, rest) = postcard::take_from_bytes::<Change>(changes)
-                .map_err(|_| OpenError::Damaged("journal"))?;
-            let (key, blocks) = change.payload().unzip();
-            self.head.keys.extend(key);
-            self.tables.make(change, payload);
-            (changes, payload) = (rest, payload + blocks.unwrap_or(0));
+    /// The one pass over the whole index.
+    fn survey(&mut self) {
+        let Self { index, footprint, references, loss, lease, .. } = self;
+        let geometry = lease.geometry();
+        let mut add_unit = |unit| {
+            if !loss.has_unit(unit) {
+                footprint.add(geometry, unit);
+            }
+        };
+        let add_place = |references: &mut References, key, place| {
+            if let Place::Log(address) = place {
+                references.add_referrer(geometry.segment(address), key);
+            }
+        };
+        for (key, extent) in index.extents(Default::default()) {
+            extent
+                .row
+                .homes
+                .into_iter()
+                .flatten()
+                .chain(extent.row.page.map(|page| page.unit))
+                .for_each(&mut add_unit);
+            extent.row.page.into_iter().for_each(|page| references.add_page(page));
+            extent.deltas().for_each(|(_, slot)| add_place(references, key, slot.place));
         }
-        Ok(())
-    }
-
-    fn finish(&mut self, disk: &mut impl Disk) -> io::Result<()> {
-        let segments = &mut self.tables.segments;
-        self.closed.drain(..).for_each(|(segment, status)| segments.set(segment, status));
-        segments.set(self.head.segment, Status::Used { first: self.head.first, summary: None });
-        segments.fill_pools();
-
-        let volumes = self.tables.volumes.values_mut();
-        for logged in volumes.flat_map(|volume| &mut volume.replica.unapplied) {
-            if let Some((_, blocks)) = written(&logged.entry) {
-                logged.data = read(disk, logged.location, blocks.into())?.into();
-                self.recovery.damaged_entries += u64::from(!logged.whole().record.is_well_formed());
+        for (id, volume) in index.volumes() {
+            for (logged, blocks) in
+                volume.replica().unapplied.iter().filter_map(|it| Some((it, it.blocks()?)))
+            {
+                logged.units.iter().copied().for_each(&mut add_unit);
+                logged
+                    .places()
+                    .for_each(|(_, place)| add_place(references, (id, blocks.extent()), place));
             }
         }
-        Ok(())
+    }
+
+    /// A slab that it can't have counts as one on a drive that is gone.
+    fn claim_log(&mut self, segments: &mut Segments) {
+        let geometry = self.lease.geometry();
+        let replayed = geometry.segment(self.root.checkpoint.start);
+        let mut unplaced: BTreeSet<_> = self.references.segments().collect();
+        for slabs in self.slabs.chunk_by(|a, b| geometry.segment(a.0) == geometry.segment(b.0)) {
+            let segment = geometry.segment(slabs[0].0);
+            if !unplaced.remove(&segment) && segment < replayed {
+                continue;
+            }
+            for &(from, slab) in slabs {
+                segments.insert(
+                    from,
+                    if self.lease.claim_slab(slab) { slab } else { slab.into_lost() },
+                );
+            }
+        }
+        self.loss.log.extend(unplaced.into_iter().map(|segment| geometry.addresses(segment)));
+    }
+}
+
+impl Replay {
+    fn take(&mut self, record: &[u8], position: Position, address: Address) {
+        let Ok(change) = postcard::from_bytes::<Change>(record) else {
+            return self.is_malformed = true;
+        };
+        if let Change::Notes(_) = change {
+            self.noted = position;
+        }
+        match (change, &mut self.deferred) {
+            (Change::Image(Image::End(slabs)), Some(_)) => {
+                self.earlier_slabs = slabs;
+                for (change, address) in self.deferred.take().into_iter().flatten() {
+                    self.index.make(change, address, &mut Vec::new());
+                }
+            }
+            (Change::Image(piece), Some(_)) => self.index.load(piece),
+            (change, Some(deferred)) => deferred.push((change, address)),
+            (change, None) => drop(self.index.make(change, address, &mut Vec::new())),
+        }
     }
 }

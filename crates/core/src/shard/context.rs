@@ -109,6 +109,13 @@ impl<S: Store> Context<S> {
     }
 }
 
+impl<S: Store + ?Sized> Context<S> {
+    /// Whether there is room, in memory and in the store's log, for a target to log another write.
+    pub fn may_admit_writes(&self) -> bool {
+        self.budget.has_log_room() && self.store.takes_writes()
+    }
+}
+
 impl Context {
     pub fn send(&mut self, to: Party, message: Message) {
         self.outputs.push_back(Output::Send(to, message));

@@ -93,6 +93,7 @@ impl Identity {
         self.notes.runs.drain(..self.notes.runs.len() - 1);
         self.fresh = true;
         self.vouchers.clear();
+        store.distrust();
         self.durable_at = self.save(store);
     }
 

@@ -168,7 +168,7 @@ impl<S: Store + 'static> Shard<S> {
     pub fn poll_timeout(&self) -> Time {
         let cx = &self.cx;
         let alarm = cx.alarms.peek().map(|Reverse((at, _))| *at);
-        let may_admit = cx.budget.has_log_room() && cx.budget.own_lane.has_line();
+        let may_admit = cx.may_admit_writes() && cx.budget.own_lane.has_line();
         let call = (may_admit || cx.budget.lanes.may_call()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
         let others = [alarm, call, census, cx.repairs.next_at(), cx.store.poll_timeout()];
@@ -345,7 +345,7 @@ impl<S: Store + 'static> Shard<S> {
             self.with(volume, |replica, cx| replica.handle_call(cx, shard));
         }
         for _ in 0..ADMISSIONS_PER_TURN {
-            if !self.cx.budget.has_log_room() {
+            if !self.cx.may_admit_writes() {
                 break;
             }
             let Some(volume) = self.cx.budget.own_lane.call_next() else { break };

@@ -178,7 +178,7 @@ impl<S: Store + 'static> Shard<S> {
         let (shard, disk, store) = (self.cx.id, self.cx.identity.disk(), &mut self.cx.store);
         let old = store.state(id).expect("it has just been found");
         hosts.extend(old.ownership.hosts());
-        let epoch_ends = if store.flawed_extents(id) == 0 { old.epoch_ends() } else { Vec::new() };
+        let epoch_ends = if store.is_sound(id) { old.epoch_ends() } else { Vec::new() };
         let ancestor = Ancestor { shard, copy: order.copy, epoch_ends };
         let state = old.salvaged(&order, store.vote(id).epoch, disk, ancestor);
         tracing::warn!(%volume, from = old.applied.index, "going on from this copy alone");

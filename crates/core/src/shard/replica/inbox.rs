@@ -103,7 +103,8 @@ impl Replica {
             return;
         }
         // Writes that there is no room for are dropped here, and the target sends them again.
-        let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes;
+        let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes
+            || !cx.store.takes_writes();
         let (sent, last) = (entries.len(), previous.index + entries.len() as u64);
         if !has_room(cx) || is_backlogged {
             let fits = |entry: &&Entry| match entry.record {

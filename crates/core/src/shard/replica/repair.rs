@@ -252,7 +252,8 @@ impl Repair {
         if !matches!(self.pass, Pass::Ending) || !self.jobs.is_empty() {
             return;
         }
-        let is_sound = cx.store.flawed_extents(group.volume) == 0;
+        let is_sound = cx.store.is_sound(group.volume);
+        self.postponed |= cx.store.is_verifying(group.volume);
         // What nobody has must not keep a rebuilt replica from ever taking its place.
         let whole = is_sound || !self.postponed;
         if whole && !group.whole && !Bug::WholeBeforeDurable.is_planted() {

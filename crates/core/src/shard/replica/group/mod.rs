@@ -65,7 +65,7 @@ impl Group {
             placed,
             applied,
             floor: 0,
-            whole: cx.store.flawed_extents(volume) == 0,
+            whole: cx.store.is_sound(volume),
             has_lost_blocks: false,
             fate: Fate::Lives,
             sender: None,

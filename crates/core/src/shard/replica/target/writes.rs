@@ -80,7 +80,7 @@ impl Target {
 
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
         while self.may_admit(cx, group) && !self.pauses(cx, group) {
-            let has_room = cx.budget.has_log_room();
+            let has_room = cx.may_admit_writes();
             if !cx.budget.own_lane.ask(group.volume, &mut self.place, has_room) {
                 return;
             }

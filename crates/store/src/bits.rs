@@ -1,0 +1,77 @@
+//! A set of numbers below 256: the blocks of an extent, or the units of a slab.
+
+use std::ops::{BitAnd, BitOr, Not};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bits([u64; 4]);
+
+impl Bits {
+    pub const NONE: Self = Self([0; 4]);
+    pub const ALL: Self = Self([u64::MAX; 4]);
+
+    pub fn contains(&self, number: u8) -> bool {
+        self.0[usize::from(number / 64)] & 1 << (number % 64) != 0
+    }
+
+    pub fn set(&mut self, number: u8, is_in: bool) {
+        let (word, bit) = (&mut self.0[usize::from(number / 64)], number % 64);
+        *word = *word & !(1 << bit) | u64::from(is_in) << bit;
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::NONE
+    }
+
+    pub fn first(&self) -> Option<u8> {
+        let word = self.0.iter().position(|word| *word != 0)?;
+        Some(word as u8 * 64 + self.0[word].trailing_zeros() as u8)
+    }
+
+    /// In order.
+    pub fn iter(mut self) -> impl Iterator<Item = u8> {
+        std::iter::from_fn(move || self.first().inspect(|&number| self.set(number, false)))
+    }
+
+    /// Whether it has any of the sixteen numbers from `16 * group` on.
+    pub fn has_any_of_group(&self, group: usize) -> bool {
+        (self.0[group / 4] >> (group % 4 * 16)) as u16 != 0
+    }
+}
+
+impl FromIterator<u8> for Bits {
+    fn from_iter<I: IntoIterator<Item = u8>>(numbers: I) -> Self {
+        let mut bits = Self::NONE;
+        numbers.into_iter().for_each(|number| bits.set(number, true));
+        bits
+    }
+}
+
+impl BitOr for Bits {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+}
+
+impl BitAnd for Bits {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
+    }
+}
+
+impl Not for Bits {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(self.0.map(|word| !word))
+    }
+}

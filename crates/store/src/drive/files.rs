@@ -1,0 +1,308 @@
+//! A real drive, and blocking operations on it: a block device, or a few sparse files in a folder.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use baton_proto::planted::Bug;
+use parking_lot::Mutex;
+use rustix::fs::{Advice, FallocateFlags, OFlags};
+
+use super::{DEVICE_BYTES_MAX, Device, Operation, Provisioning};
+use crate::layout::Geometry;
+
+/// Each half of a folder is dealt out in stripes over this many files. Taking room locks a file, and
+/// so holds up only a part of the writes.
+const FILES_PER_HALF: u64 = 8;
+const HALF_BYTES: u64 = DEVICE_BYTES_MAX / 2;
+const STRIPE_BYTES: u64 = Geometry::SLAB_BYTES_MAX;
+/// The kernel holds a killed process's locks until its last write has landed.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A handle, which can be cloned.
+#[derive(Clone)]
+pub struct FileDevice(Arc<Files>);
+
+struct Files {
+    files: Vec<Part>,
+    /// Of a block device. A folder has none.
+    size_bytes: Option<u64>,
+    /// Without direct I/O, a write and its flush take turns with others. The kernel tells of a page
+    /// that it failed to write only once, and to whichever flush comes first.
+    turns: Option<Mutex<()>>,
+    failed_flushes: AtomicU64,
+    faults: Faults,
+}
+
+struct Part {
+    file: File,
+    /// How many changes to it have finished, and how many of them a flush has covered.
+    changes: AtomicU64,
+    flushed: AtomicU64,
+}
+
+/// What a test can make a drive suffer. Any thread may set it.
+#[derive(Debug, Default)]
+pub struct Faults {
+    delay_us: AtomicU64,
+    is_failing: AtomicBool,
+}
+
+impl Faults {
+    /// Each operation takes that much longer.
+    pub fn set_delay(&self, delay: Duration) {
+        self.delay_us.store(delay.as_micros().try_into().unwrap_or(u64::MAX), Ordering::Relaxed);
+    }
+
+    /// Each operation fails.
+    pub fn set_failing(&self, is_failing: bool) {
+        self.is_failing.store(is_failing, Ordering::Relaxed);
+    }
+
+    pub(super) fn delay(&self) -> Duration {
+        Duration::from_micros(self.delay_us.load(Ordering::Relaxed))
+    }
+
+    pub(super) fn is_failing(&self) -> bool {
+        self.is_failing.load(Ordering::Relaxed)
+    }
+}
+
+impl FileDevice {
+    /// Opens a block device, or a folder that exists. It fails with
+    ///
+    /// - [`ErrorKind::WouldBlock`] or [`ErrorKind::ResourceBusy`] if it is in use or mounted;
+    /// - [`ErrorKind::DirectoryNotEmpty`] if a folder holds files of someone else's;
+    /// - [`ErrorKind::NotFound`] if it is not there, or has lost a file.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let (files, size_bytes) = match fs::metadata(path)?.file_type().is_block_device() {
+            true => {
+                let mut file = open_locked(path, OFlags::EXCL)?;
+                let size_bytes = file.seek(SeekFrom::End(0))?;
+                (vec![file], Some(size_bytes))
+            }
+            false => (open_folder(path)?, None),
+        };
+        files.iter().try_for_each(forget_cache)?;
+        let is_direct = rustix::fs::fcntl_getfl(&files[0])?.contains(OFlags::DIRECT);
+        let part = |file| Part { file, changes: AtomicU64::new(0), flushed: AtomicU64::new(0) };
+        Ok(Self(Arc::new(Files {
+            files: files.into_iter().map(part).collect(),
+            size_bytes,
+            turns: (!is_direct).then(Mutex::default),
+            failed_flushes: AtomicU64::new(0),
+            faults: Faults::default(),
+        })))
+    }
+
+    pub fn faults(&self) -> &Faults {
+        &self.0.faults
+    }
+
+    pub(super) fn is_direct(&self) -> bool {
+        self.0.turns.is_none()
+    }
+
+    /// The file that holds `offset`, and the offset within it.
+    pub(super) fn locate(&self, offset: u64) -> (&File, u64) {
+        let (part, offset) = self.part(offset);
+        (&part.file, offset)
+    }
+
+    /// Judges a read or write that has moved this many bytes. Past a file's end lie zeros.
+    pub(super) fn finish(
+        &self,
+        operation: &mut Operation,
+        moved: io::Result<usize>,
+    ) -> io::Result<()> {
+        match operation {
+            Operation::Read { offset, buffer } => {
+                let (moved, (file, offset)) = (moved?, self.locate(*offset));
+                // The file may have grown since, but not over blocks that anyone was reading.
+                let is_short = || {
+                    Ok::<_, io::Error>(
+                        self.0.size_bytes.is_some()
+                            || (moved > 0 && offset + (moved as u64) < file.metadata()?.len()),
+                    )
+                };
+                if moved < buffer.len() && is_short()? {
+                    return Err(io::Error::other("a read stopped short"));
+                }
+                buffer[moved..].fill(0);
+                Ok(())
+            }
+            Operation::Write { offset, buffer, durable } => {
+                self.part(*offset).0.changes.fetch_add(u64::from(!*durable), Ordering::SeqCst);
+                let is_whole = moved.as_ref().is_ok_and(|moved| *moved == buffer.len());
+                // A durable write includes a flush.
+                self.0.failed_flushes.fetch_add(u64::from(*durable && !is_whole), Ordering::SeqCst);
+                moved.and(if is_whole {
+                    Ok(())
+                } else {
+                    Err(io::Error::other("a write stopped short"))
+                })
+            }
+            _ => moved.map(drop),
+        }
+    }
+
+    fn part(&self, offset: u64) -> (&Part, u64) {
+        if self.0.size_bytes.is_some() {
+            return (&self.0.files[0], offset);
+        }
+        let (half, stripe) = (offset / HALF_BYTES, offset % HALF_BYTES / STRIPE_BYTES);
+        let file = half * FILES_PER_HALF + stripe % FILES_PER_HALF;
+        (
+            &self.0.files[file as usize],
+            stripe / FILES_PER_HALF * STRIPE_BYTES + offset % STRIPE_BYTES,
+        )
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        let _turn = self.0.turns.as_ref().map(Mutex::lock);
+        for part in &self.0.files {
+            let changes = part.changes.load(Ordering::SeqCst);
+            if part.flushed.load(Ordering::SeqCst) < changes {
+                sync(&part.file)
+                    .inspect_err(|_| _ = self.0.failed_flushes.fetch_add(1, Ordering::SeqCst))?;
+                part.flushed.fetch_max(changes, Ordering::SeqCst);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Device for FileDevice {
+    fn run(&self, operation: &mut Operation) -> io::Result<()> {
+        if self.0.faults.is_failing() {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let (file, offset) = self.locate(operation.range().start);
+        let moved = match operation {
+            Operation::Read { buffer, .. } => {
+                rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut **buffer, offset))
+                    .map_err(io::Error::from)
+            }
+            Operation::Write { buffer, durable, .. } => {
+                let _turn = self.0.turns.as_ref().map(Mutex::lock);
+                let written = file.write_all_at(buffer, offset);
+                written
+                    .and_then(|()| if *durable { sync(file) } else { Ok(()) })
+                    .map(|()| buffer.len())
+            }
+            Operation::Flush => return self.flush(),
+            Operation::Allocate { bytes, .. } => {
+                return Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), offset, *bytes)?);
+            }
+            Operation::Discard { bytes, .. } => {
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                return Ok(rustix::fs::fallocate(file, flags, offset, *bytes)?);
+            }
+        };
+        self.finish(operation, moved)
+    }
+
+    fn provisioning(&self) -> Provisioning {
+        let thin = || {
+            let stats = rustix::fs::fstatvfs(&self.0.files[0].file);
+            Provisioning::Thin {
+                free_bytes: stats.map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize)),
+            }
+        };
+        self.0.size_bytes.map_or_else(thin, |size_bytes| Provisioning::Thick { size_bytes })
+    }
+
+    /// In each half, all up to the last byte that a file has reached.
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
+        let mut ranges = Vec::new();
+        for (part, number) in self.0.files.iter().zip(0..).filter(|_| self.0.size_bytes.is_none()) {
+            let Some(last) = part.file.metadata()?.len().checked_sub(1) else { continue };
+            let (start, stripe) = (
+                number / FILES_PER_HALF * HALF_BYTES,
+                last / STRIPE_BYTES * FILES_PER_HALF + number % FILES_PER_HALF,
+            );
+            ranges.push(start..start + stripe * STRIPE_BYTES + last % STRIPE_BYTES + 1);
+        }
+        Ok(ranges)
+    }
+
+    fn failed_flushes(&self) -> u64 {
+        self.0.failed_flushes.load(Ordering::SeqCst)
+    }
+}
+
+fn open_folder(folder: &Path) -> io::Result<Vec<File>> {
+    let half =
+        |name| (0..FILES_PER_HALF).map(move |number| folder.join(format!("{name}-{number}")));
+    let paths: Vec<_> = half("homes").chain(half("logs")).collect();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if !paths.contains(&path) && !path.ends_with("lost+found") {
+            let message = format!("it holds {}, which is not Baton's", path.display());
+            return Err(io::Error::new(ErrorKind::DirectoryNotEmpty, message));
+        }
+    }
+    // All of them are made before any is written to. One made later would read as zeros, which in a
+    // log look like its end.
+    let is_new = paths.iter().all(|path| !fs::metadata(path).is_ok_and(|file| file.len() > 0));
+    let flags = if is_new { OFlags::CREATE } else { OFlags::empty() };
+    let files = paths.iter().map(|path| open_locked(path, flags)).collect::<io::Result<_>>()?;
+    for folder in fs::canonicalize(folder)?.ancestors().take(2) {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(files)
+}
+
+fn sync(file: &File) -> io::Result<()> {
+    if Bug::NoFlush.is_planted() { Ok(()) } else { file.sync_data() }
+}
+
+/// A process that was killed may have left writes that can be read, but are not durable. And after a
+/// failed flush, the page cache shows as written what the device may never have taken.
+fn forget_cache(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+fn open_locked(path: &Path, flags: OFlags) -> io::Result<File> {
+    let open = |flags: OFlags| {
+        OpenOptions::new()
+            .read(true)
+            .write(true)
+            .mode(0o600)
+            .custom_flags(flags.bits() as i32)
+            .open(path)
+    };
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        let opened = match open(flags | OFlags::DIRECT) {
+            // The file system has no direct I/O.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => open(flags),
+            opened => opened,
+        };
+        let lock =
+            |file: File| file.try_lock().map(|()| file).map_err(|it: TryLockError| it.into());
+        match opened.and_then(lock) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::ResourceBusy)
+                    && Instant::now() < deadline =>
+            {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            Err(error) => return Err(error),
+            Ok(file) => {
+                // Or each read dirties the inode, which the next commit may wait for. Only an owner may ask.
+                let _ = rustix::fs::fcntl_setfl(
+                    &file,
+                    rustix::fs::fcntl_getfl(&file)? | OFlags::NOATIME,
+                );
+                return Ok(file);
+            }
+        }
+    }
+}

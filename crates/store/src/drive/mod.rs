@@ -1,0 +1,123 @@
+//! What the store needs of its drives, and the real ones: a folder, or a raw block device.
+
+mod buffer;
+mod files;
+mod queue;
+mod ring;
+mod workers;
+
+use std::io;
+use std::ops::Range;
+
+use baton_proto::limits::BLOCK_BYTES;
+pub use buffer::Buffer;
+pub use files::{Faults, FileDevice};
+pub use queue::FileQueue;
+use serde::Serialize;
+
+use crate::layout::{SECTOR_BYTES, bytes, seal};
+
+/// The size of a thin device, and the most that is used of any other: 2³² units.
+pub const DEVICE_BYTES_MAX: u64 = 1 << 48;
+
+/// The store's number for an operation under way.
+pub type Tag = u64;
+
+/// A handle on a drive: a run of bytes, all zeros when new. Offsets and lengths are multiples of
+/// 4 KiB, and no operation crosses a multiple of 16 MiB.
+///
+/// A write is seen by every read that starts after it has finished. Until it is durable, a power
+/// loss may keep any of its sectors and lose the rest.
+pub trait Device: Clone {
+    /// Does one operation and waits for it. Only opening a store and changing the pool use this.
+    fn run(&self, operation: &mut Operation) -> io::Result<()>;
+    fn provisioning(&self) -> Provisioning;
+    /// On a thin device, ranges outside of which nothing takes up room.
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>>;
+    /// How many flushes have failed, on any queue. Each may have dropped any write that was not yet
+    /// durable, and a later flush that succeeds says nothing of those.
+    fn failed_flushes(&self) -> u64;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provisioning {
+    /// All of it is ours, as a block device is.
+    Thick { size_bytes: u64 },
+    /// It is [`DEVICE_BYTES_MAX`] long, and takes room as it needs it from a file system that others
+    /// may share. Logs go in its upper half and homes in its lower, where room allows.
+    Thin { free_bytes: u64 },
+}
+
+/// One shard's way to all of the drives. Operations under way may finish in any order.
+pub trait Queue {
+    type Device: Device;
+
+    /// Queues an operation. It need not start before [`submit`](Self::submit).
+    fn push(&mut self, tag: Tag, device: &Self::Device, operation: Operation);
+    /// Starts all that is queued, without waiting.
+    fn submit(&mut self);
+    /// The next operation that has finished.
+    fn poll(&mut self) -> Option<Completion>;
+}
+
+#[derive(Debug)]
+pub enum Operation {
+    /// Fills the buffer.
+    Read { offset: u64, buffer: Buffer },
+    /// A `durable` write survives a power loss once it has finished. That says nothing of others.
+    Write { offset: u64, buffer: Buffer, durable: bool },
+    /// Makes durable every write to the device that had finished before this began.
+    Flush,
+    /// Takes room on a thin device, so that no write there fails for want of it. Contents stay.
+    Allocate { offset: u64, bytes: u64 },
+    /// Gives the room back. Its contents are then anything at all.
+    Discard { offset: u64, bytes: u64 },
+}
+
+impl Operation {
+    pub fn into_buffer(self) -> Option<Buffer> {
+        match self {
+            Self::Read { buffer, .. } | Self::Write { buffer, .. } => Some(buffer),
+            Self::Flush | Self::Allocate { .. } | Self::Discard { .. } => None,
+        }
+    }
+
+    /// The bytes that it touches.
+    pub fn range(&self) -> Range<u64> {
+        match *self {
+            Self::Read { offset, ref buffer } | Self::Write { offset, ref buffer, .. } => {
+                offset..offset + buffer.len() as u64
+            }
+            Self::Allocate { offset, bytes } | Self::Discard { offset, bytes } => {
+                offset..offset + bytes
+            }
+            Self::Flush => 0..0,
+        }
+    }
+
+    pub(crate) fn read(block: u64, blocks: u64) -> Self {
+        Self::Read { offset: bytes(block), buffer: Buffer::zeroed(bytes(blocks) as usize) }
+    }
+
+    /// A durable write of one of the drive's header blocks.
+    pub(crate) fn write_sector(block: u64, value: &impl Serialize) -> Self {
+        let mut buffer = Buffer::zeroed(BLOCK_BYTES);
+        seal(&mut buffer[..SECTOR_BYTES], value, &[]);
+        Self::Write { offset: bytes(block), buffer, durable: true }
+    }
+}
+
+/// An operation, handed back with its buffer. One that failed may have been done in part.
+#[derive(Debug)]
+pub struct Completion {
+    pub tag: Tag,
+    pub operation: Operation,
+    pub result: io::Result<()>,
+}
+
+/// Reads, and waits for it.
+pub(crate) fn read_now(device: &impl Device, block: u64, blocks: u64) -> io::Result<Buffer> {
+    let mut read = Operation::read(block, blocks);
+    device.run(&mut read)?;
+    Ok(read.into_buffer().expect("a read has a buffer"))
+}

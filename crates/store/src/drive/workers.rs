@@ -1,0 +1,85 @@
+//! Threads that do what would block: all of it where there is no io_uring, and otherwise only
+//! flushes, allocations and discards.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use crossbeam_channel::{Receiver, Sender};
+
+use super::{Completion, Device, FileDevice, Operation, Tag};
+
+const THREADS_MAX: usize = 16;
+
+type Channel<T> = (Sender<T>, Receiver<T>);
+
+pub struct Workers {
+    signal: Arc<OwnedFd>,
+    work: Channel<(Tag, FileDevice, Operation)>,
+    done: Channel<Completion>,
+    under_way: usize,
+    /// Started as they are needed.
+    threads: Vec<JoinHandle<()>>,
+    alarm: Option<Sender<Instant>>,
+}
+
+impl Workers {
+    pub fn new(signal: Arc<OwnedFd>) -> Self {
+        let (work, done) = (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
+        Self { signal, work, done, under_way: 0, threads: Vec::new(), alarm: None }
+    }
+
+    pub fn push(&mut self, tag: Tag, device: FileDevice, operation: Operation) {
+        self.under_way += 1;
+        if self.threads.len() < self.under_way.min(THREADS_MAX) {
+            let signal = self.signal.clone();
+            let (work, done) = (self.work.1.clone(), self.done.0.clone());
+            self.threads.push(thread::spawn(move || {
+                for (tag, device, mut operation) in work {
+                    let result = device.run(&mut operation);
+                    done.send(Completion { tag, operation, result }).ok();
+                    raise(&signal);
+                }
+            }));
+        }
+        self.work.0.send((tag, device, operation)).expect("the channel's other end is ours too");
+    }
+
+    pub fn poll(&mut self) -> Option<Completion> {
+        let done = (self.under_way > 0).then(|| self.done.1.try_recv().ok())??;
+        self.under_way -= 1;
+        Some(done)
+    }
+
+    /// Raises the signal at `time`, or once the alarms set before have rung.
+    pub fn set_alarm(&mut self, time: Instant) {
+        let alarm = self.alarm.get_or_insert_with(|| {
+            let (alarm, times) = crossbeam_channel::unbounded::<Instant>();
+            let signal = self.signal.clone();
+            thread::spawn(move || {
+                for time in times {
+                    thread::sleep(time.saturating_duration_since(Instant::now()));
+                    raise(&signal);
+                }
+            });
+            alarm
+        });
+        alarm.send(time).expect("the alarm's thread runs as long as its channel is open");
+    }
+}
+
+/// Waits, so that no write lands after the disk has been closed.
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.work = crossbeam_channel::unbounded();
+        for thread in self.threads.drain(..) {
+            thread.join().ok();
+        }
+    }
+}
+
+/// It fails only if the eventfd's counter is full, and then it is readable anyway.
+fn raise(signal: &OwnedFd) {
+    rustix::io::write(signal, &1u64.to_ne_bytes()).ok();
+}

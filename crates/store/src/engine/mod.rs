@@ -1,0 +1,585 @@
+//! The index, the log and the pool, joined. Every change goes through [`Engine::record`], and the
+//! space that it leaves behind goes back to the pool from here.
+
+mod page_space;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::peer::Space;
+use baton_proto::{Entry, Index as EntryIndex, Outcome, Position, Record, Time, VolumeId};
+use bytes::Bytes;
+
+use self::page_space::PageSpace;
+use crate::drive::Queue;
+use crate::index::{Change, Garbage, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot};
+use crate::index::{Logged, View, unit_of, whole_units, within};
+use crate::io::{Finished, Io};
+use crate::layout::{
+    Address, DriveNumber, ExtentKey, Location, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
+};
+use crate::layout::{blocks, bytes};
+use crate::log::{DirectWrite, Log};
+use crate::space::{Demand, LOG_FLOOR_SLABS, Lease};
+use crate::{Config, Stats};
+
+/// A checkpoint is due once the log since the last is this many times its size.
+pub const CHECKPOINT_SPACING: u64 = 4;
+/// The slabs that writes leave for write-back's own records, which free the rest.
+const RESERVE_SLABS: u64 = 3;
+/// A large store's log holds one part in this many of its data.
+const DATA_PER_LOG: u64 = 400;
+/// Garbage waits this long for a commit to settle it, before one is made for the purpose.
+const GARBAGE_PATIENCE: Duration = Duration::from_secs(1);
+const GARBAGE_PER_TURN: usize = 64;
+
+pub struct Engine<Q: Queue> {
+    config: Config,
+    index: Index,
+    log: Log,
+    io: Io<Q>,
+    lease: Lease<Q::Device>,
+    pages: PageSpace,
+    /// The extents that have had blocks in each segment. Write-back takes them from here.
+    referrers: BTreeMap<u64, Vec<ExtentKey>>,
+    /// Each with the position of the change that let it go.
+    garbage: VecDeque<(Position, Freed)>,
+    garbage_since: Option<Time>,
+    /// Segments that are kept only for blocks that can't be read or moved.
+    stuck_segments: u64,
+    stats: Stats,
+    record: Vec<u8>,
+}
+
+enum Freed {
+    Index(Garbage),
+    Slab(Slab),
+}
+
+/// Where a block's data can be had.
+#[derive(Clone, PartialEq)]
+pub enum Source {
+    Memory(Bytes),
+    Drive(Location),
+    /// It has no home, or none on any drive that is here.
+    Nowhere,
+}
+
+/// What an index points to, outside its rows' homes. Recovery finds it by a pass over the index.
+#[derive(Default)]
+pub struct References {
+    pages: PageSpace,
+    referrers: BTreeMap<u64, Vec<ExtentKey>>,
+}
+
+impl References {
+    pub fn add_page(&mut self, page: PagePointer) {
+        self.pages.claim(page);
+    }
+
+    pub fn add_referrer(&mut self, segment: u64, key: ExtentKey) {
+        note_referrer(&mut self.referrers, segment, key);
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = u64> {
+        self.referrers.keys().copied()
+    }
+}
+
+impl<Q: Queue> Engine<Q> {
+    pub fn new(
+        config: Config,
+        index: Index,
+        log: Log,
+        queue: Q,
+        lease: Lease<Q::Device>,
+        references: References,
+    ) -> Self {
+        let (References { pages, referrers }, io) = (references, Io::new(queue));
+        let (garbage, garbage_since, stuck_segments, stats, record) = Default::default();
+        let mut engine = Self {
+            config,
+            index,
+            log,
+            io,
+            lease,
+            pages,
+            referrers,
+            garbage,
+            garbage_since,
+            stuck_segments,
+            stats,
+            record,
+        };
+        engine.lease.provision_now(engine.demand());
+        engine
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
+    pub fn io(&self) -> &Io<Q> {
+        &self.io
+    }
+
+    pub fn io_mut(&mut self) -> &mut Io<Q> {
+        &mut self.io
+    }
+
+    pub fn lease(&self) -> &Lease<Q::Device> {
+        &self.lease
+    }
+
+    pub fn lease_mut(&mut self) -> &mut Lease<Q::Device> {
+        &mut self.lease
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (commits, log_blocks) = (self.log.commits(), self.log.logged_blocks());
+        Stats { device: self.io.totals(), commits, log_blocks, ..self.stats }
+    }
+
+    pub fn stats_mut(&mut self) -> &mut Stats {
+        &mut self.stats
+    }
+
+    // Making changes.
+
+    pub fn record(&mut self, change: Change) -> Option<Outcome> {
+        self.record_with(change, None, Vec::new(), Vec::new())
+    }
+
+    /// The units that a write covers whole go straight to fresh homes, and the rest to the log.
+    pub fn append(&mut self, volume: VolumeId, mut entry: Entry) {
+        let Record::Write { blocks, payload, .. } = &mut entry.record else {
+            self.record(Change::Append { volume, entry, units: Vec::new(), data: Bytes::new() });
+            return;
+        };
+        let (blocks, data) = (*blocks, std::mem::take(&mut payload.data));
+        self.stats.appended_blocks += u64::from(blocks.count);
+        let key = (volume, blocks.extent());
+        let units = self.take_direct_units(key, whole_units(blocks).len());
+        let mut rest = data.clone();
+        let head_blocks =
+            if units.is_empty() { 0 } else { blocks.first.wrapping_neg() % UNIT_BLOCKS as u32 };
+        let head = rest.split_to(head_blocks as usize * BLOCK_BYTES);
+        let direct = units.iter().zip(0..).map(|(&unit, at)| {
+            let first_block = blocks.first + head_blocks + at * UNIT_BLOCKS as u32;
+            DirectWrite { unit, first_block, data: rest.split_to(UNIT_BYTES) }
+        });
+        let direct = direct.collect();
+        let payloads = [head, rest].into_iter().filter(|part| !part.is_empty()).collect();
+        self.record_with(
+            Change::Append { volume, entry, units, data },
+            Some(key),
+            payloads,
+            direct,
+        );
+    }
+
+    /// Puts blocks that lie in one unit in the log, or in a fresh home if they fill it and `may_go_home`.
+    /// To `vacate` is to let go of its old home, in which no block may be left.
+    pub fn put_unit(
+        &mut self,
+        key: ExtentKey,
+        blocks: Vec<(u8, Slot, Bytes)>,
+        may_go_home: bool,
+        vacate: Option<usize>,
+    ) {
+        let is_whole = may_go_home && blocks.len() == UNIT_BLOCKS as usize;
+        if let [unit] = self.take_direct_units(key, is_whole.into())[..] {
+            let first = blocks[0].0;
+            let slots =
+                blocks.iter().map(|(block, slot, _)| (*block, slot.at(Place::Home))).collect();
+            let data =
+                blocks.iter().map(|(.., data)| &data[..]).collect::<Vec<_>>().concat().into();
+            let direct =
+                DirectWrite { unit, first_block: key.1 << u8::BITS | u32::from(first), data };
+            let homes = vec![(unit_of(first), Some(unit))];
+            self.record_with(Change::Put { key, homes, slots }, None, Vec::new(), vec![direct]);
+        } else {
+            let slots = blocks
+                .iter()
+                .zip(0..)
+                .map(|((block, slot, _), at)| (*block, slot.at(Place::Log(at))))
+                .collect();
+            let change = Change::Put {
+                key,
+                homes: vacate.map(|at| (at, None)).into_iter().collect(),
+                slots,
+            };
+            self.record_with(
+                change,
+                Some(key),
+                blocks.into_iter().map(|(.., data)| data).collect(),
+                Vec::new(),
+            );
+        }
+    }
+
+    /// Logs an unapplied write's data again, so that it needs nothing that it had before.
+    pub fn move_entry(&mut self, volume: VolumeId, index: EntryIndex) {
+        let stored = self.index.volume(volume);
+        let logged = &stored.replica().unapplied[stored.offset(index).expect("it is unapplied")];
+        let (key, data) =
+            (logged.blocks().map(|blocks| (volume, blocks.extent())), logged.data.clone());
+        self.stats.relogged_blocks += blocks(data.len() as u64);
+        self.record_with(Change::MoveEntry { volume, index }, key, vec![data], Vec::new());
+    }
+
+    /// The same for every such write that passes a test.
+    pub fn move_entries(&mut self, must_move: impl Fn(&Logged) -> bool) {
+        let entries = self.index.volumes().flat_map(|(id, volume)| {
+            let chosen = volume.replica().unapplied.iter().filter(|logged| must_move(logged));
+            chosen.map(move |logged| (id, logged.entry.stamp.index))
+        });
+        entries
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|(volume, index)| self.move_entry(volume, index));
+    }
+
+    pub fn rename(&mut self, from: VolumeId, to: VolumeId) {
+        self.record(Change::Rename { from, to });
+        for (volume, _) in
+            self.referrers.values_mut().flatten().filter(|(volume, _)| *volume == from)
+        {
+            *volume = to;
+        }
+    }
+
+    /// Brings the index in line with the pool's drives. `loss` has what else is known to be gone.
+    /// Returns whether anything is.
+    pub fn reconcile_drives(&mut self, mut loss: Loss) -> bool {
+        self.io.set_devices(self.lease.drives().iter().map(|it| (it.number, it.device.clone())));
+        let is_gone = |(number, known): &(&DriveNumber, &KnownDrive)| {
+            self.lease.drive(**number).is_none_or(|it| it.id != known.id)
+        };
+        loss.drives.extend(self.index.drives().iter().filter(is_gone).map(|(number, _)| number));
+        let written = self.log.written_end();
+        let gone =
+            self.log.segments().iter().filter(|(_, slab)| self.lease.device_of(*slab).is_none());
+        loss.log.extend(gone.map(|(range, _)| range.start..range.end.min(written)));
+        loss.log = baton_proto::union(std::mem::take(&mut loss.log));
+        let is_loss = !loss.is_empty();
+        if is_loss {
+            self.lose(loss);
+        }
+        for (number, id) in
+            self.lease.drives().iter().map(|it| (it.number, it.id)).collect::<Vec<_>>()
+        {
+            if !self.index.drives().contains_key(&number) {
+                self.record(Change::Drive {
+                    number,
+                    known: KnownDrive { id, mark: Mark::default() },
+                });
+            }
+        }
+        is_loss
+    }
+
+    // Finding data.
+
+    pub fn source(&self, view: &View, block: u8, place: Place) -> Source {
+        let offset = u64::from(block) % UNIT_BLOCKS;
+        let found = match place {
+            Place::Log(address) => (self.log.unwritten_block(address).map(Source::Memory))
+                .or_else(|| self.locate(address).map(Source::Drive)),
+            Place::Home => view.home(block).map(|unit| match self.log.unwritten_unit(unit) {
+                Some(data) => {
+                    Source::Memory(data.slice(bytes(offset) as usize..bytes(offset + 1) as usize))
+                }
+                None => Source::Drive(unit.start().plus(offset)),
+            }),
+            Place::Zeros | Place::Damaged => None,
+        };
+        found.unwrap_or(Source::Nowhere)
+    }
+
+    pub fn locate(&self, address: Address) -> Option<Location> {
+        self.lease
+            .device_of(self.log.segments().slab(address)?)
+            .and(self.log.segments().locate(address))
+    }
+
+    // Space.
+
+    pub fn space(&self) -> Space {
+        self.lease.outlook().space
+    }
+
+    /// Roughly what a checkpoint would take.
+    pub fn image_blocks(&self) -> u64 {
+        let (tally, volumes) = (self.index.tally(), self.index.volumes().len() as u64);
+        blocks(256 * volumes + 64 * tally.rows + 16 * tally.deltas)
+    }
+
+    /// The segments that hold blocks, or may.
+    pub fn live_segments(&self) -> u64 {
+        (self.referrers.len() as u64).saturating_sub(self.stuck_segments)
+    }
+
+    /// How many of those there may be before write-back begins, and how many slabs the whole log
+    /// may take before writes wait for it.
+    pub fn log_limits(&self) -> (u64, u64) {
+        let slab_blocks = self.lease.geometry().slab_blocks;
+        let data = self.index.tally().data_blocks;
+        // A log much longer than the data would hold little but blocks that have been overwritten.
+        let wanted = blocks(self.config.log_bytes).min(data).max(data / DATA_PER_LOG) / slab_blocks;
+        let (floor, share) = (self.demand().log_floor_slabs, self.lease.outlook().log_share_slabs);
+        let target = wanted.min(share * 3 / 4).max(floor - LOG_FLOOR_SLABS + 2);
+        (target, (2 * target + LOG_FLOOR_SLABS).min(share).max(floor - RESERVE_SLABS + 1))
+    }
+
+    /// Whether the log can take another write. If not, write-back and a checkpoint will make room.
+    pub fn has_log_room(&self) -> bool {
+        let length = self.log.segments().slab_count() + self.log.unplaced_segments();
+        length < self.log_limits().1 + self.stuck_segments && self.has_spare_slabs(RESERVE_SLABS)
+    }
+
+    /// Whether the pool has that many slabs for this log, beyond what its frames so far need.
+    pub fn has_spare_slabs(&self, count: u64) -> bool {
+        self.lease.outlook().available_slabs >= self.log.unplaced_segments() + count
+    }
+
+    /// A fresh home, beside the extent's others.
+    pub fn take_units(&mut self, key: ExtentKey, count: usize) -> Vec<Unit> {
+        self.lease.take_units(count, self.drive_of(key))
+    }
+
+    /// A place for a page, on the same drive as its extent's data if there is room there.
+    pub fn take_page(&mut self, key: ExtentKey, sum: u32) -> Option<PagePointer> {
+        let near = self.drive_of(key);
+        let usable = self
+            .lease
+            .drives()
+            .iter()
+            .filter(|it| !it.is_draining && !self.lease.is_suspect(it.number));
+        let usable: Vec<_> = usable
+            .map(|drive| drive.number)
+            .filter(|it| near.is_none_or(|near| near == *it))
+            .collect();
+        let found = usable.into_iter().find_map(|drive| self.pages.take(drive));
+        let (unit, within) = found.or_else(|| {
+            let unit = self.lease.take_units(1, near).pop()?;
+            self.pages.add(unit);
+            self.pages.take(unit.drive)
+        })?;
+        Some(PagePointer { unit, within, sum })
+    }
+
+    /// For a page that was never recorded.
+    pub fn free_page(&mut self, page: PagePointer) {
+        self.garbage.push_back((Position(0), Freed::Index(Garbage::Page(page))));
+    }
+
+    // Write-back's part in the life of a segment.
+
+    pub fn referred_segments(&self) -> impl Iterator<Item = u64> {
+        self.referrers.keys().copied()
+    }
+
+    /// In order, each once.
+    pub fn referrers(&mut self, segment: u64) -> Vec<ExtentKey> {
+        let Some(keys) = self.referrers.get_mut(&segment) else { return Vec::new() };
+        keys.sort_unstable();
+        keys.dedup();
+        keys.clone()
+    }
+
+    pub fn is_referred_to(&self, segment: u64) -> bool {
+        self.referrers.contains_key(&segment)
+    }
+
+    pub fn note_segment_empty(&mut self, segment: u64) {
+        self.referrers.remove(&segment);
+    }
+
+    pub fn set_stuck_segments(&mut self, count: u64) {
+        self.stuck_segments = count;
+    }
+
+    /// Lets go of the empty segments before this one, which replay no longer needs.
+    pub fn release_segments(&mut self, before: u64) {
+        let old = self.log.segments().numbers().take_while(|segment| *segment < before);
+        for segment in old.filter(|it| !self.referrers.contains_key(it)).collect::<Vec<_>>() {
+            let position = self.log.last();
+            self.garbage.extend(
+                self.log.segments_mut().remove(segment).map(|slab| (position, Freed::Slab(slab))),
+            );
+        }
+    }
+
+    // Driving it.
+
+    pub fn finish_commit_write(&mut self, number: usize, done: Finished, now: Time) {
+        let failed = self.log.finish_write(number, done, now);
+        if !failed.is_empty() {
+            failed.into_iter().for_each(|write| self.rescue(write));
+            self.log.note_rescue();
+        }
+    }
+
+    /// Ends a turn. Returns when it wants another.
+    pub fn submit(&mut self, now: Time) -> Option<Time> {
+        let collect_at = self.collect_garbage(now);
+        self.log.step(now, &mut self.io, &mut self.lease);
+        self.lease.exchange(now, self.demand(), &mut self.io);
+        self.io.submit();
+        let at_once = (self.io.has_refusals() || self.lease.have_drives_changed()).then_some(now);
+        [collect_at, at_once, self.log.timeout()].into_iter().flatten().min()
+    }
+
+    fn record_with(
+        &mut self,
+        change: Change,
+        owner: Option<ExtentKey>,
+        payloads: Vec<Bytes>,
+        direct: Vec<DirectWrite>,
+    ) -> Option<Outcome> {
+        self.record.clear();
+        postcard::to_io(&change, &mut self.record).expect("a change is plain data");
+        let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
+        self.stats.direct_blocks += direct.len() as u64 * UNIT_BLOCKS;
+        let address = self.log.push(&self.record, payloads, direct);
+        if let Some(key) = owner.filter(|_| payload_blocks > 0) {
+            for address in [address, address + payload_blocks - 1] {
+                note_referrer(&mut self.referrers, self.lease.geometry().segment(address), key);
+            }
+        }
+        let mut garbage = Vec::new();
+        let outcome = self.index.make(change, address, &mut garbage);
+        self.garbage.extend(garbage.into_iter().map(|it| (self.log.last(), Freed::Index(it))));
+        outcome
+    }
+
+    /// None while direct writes are failing, so that their rescue comes to an end.
+    fn take_direct_units(&mut self, key: ExtentKey, count: usize) -> Vec<Unit> {
+        if count == 0 || self.log.is_rescuing() { Vec::new() } else { self.take_units(key, count) }
+    }
+
+    fn drive_of(&self, key: ExtentKey) -> Option<DriveNumber> {
+        let homes = self.index.extent(key)?.row.homes.iter().flatten();
+        homes.map(|unit| unit.drive).find(|drive| self.lease.is_active(*drive))
+    }
+
+    fn demand(&self) -> Demand {
+        // From the start of one checkpoint to the end of the next, with room for the estimate to be low.
+        let replayed =
+            (CHECKPOINT_SPACING + 4) * self.image_blocks() / self.lease.geometry().slab_blocks;
+        Demand {
+            owed_units: self.index.tally().owed_units,
+            log_floor_slabs: LOG_FLOOR_SLABS + replayed,
+        }
+    }
+
+    /// Logs whatever the index still expects to find in a unit whose direct write has failed.
+    fn rescue(&mut self, DirectWrite { unit, first_block, data }: DirectWrite) {
+        let whole = baton_proto::Blocks { first: first_block, count: UNIT_BLOCKS as u32 };
+        let (extent, at) = (whole.extent(), unit_of(first_block as u8));
+        self.move_entries(|logged| logged.units.contains(&unit));
+        let owner = self
+            .index
+            .volumes()
+            .find(|(_, it)| it.map().extent(extent).row.homes[at] == Some(unit));
+        let Some((id, volume)) = owner else { return };
+        let view = volume.view(extent, None);
+        let blocks = within(whole, extent).zip(data.chunks(BLOCK_BYTES));
+        let blocks = blocks.map(|(block, bytes)| (block, view.slot(block), data.slice_ref(bytes)));
+        let blocks: Vec<_> = blocks.filter(|(_, slot, _)| slot.place == Place::Home).collect();
+        self.stats.relogged_blocks += blocks.len() as u64;
+        self.put_unit((id, extent), blocks, false, Some(at));
+    }
+
+    fn lose(&mut self, loss: Loss) {
+        self.move_entries(|logged| logged.is_hit_by(&loss));
+        self.record(Change::Lost(loss.clone()));
+        loss.drives.iter().for_each(|drive| self.log.drop_direct_writes(*drive));
+        self.log.note_rescue();
+
+        // What is lost is not ours to free: its number may be another drive's by now.
+        self.pages.forget(&loss);
+        for (position, freed) in std::mem::take(&mut self.garbage) {
+            let Freed::Index(garbage) = freed else {
+                self.garbage.push_back((position, freed));
+                continue;
+            };
+            let kept = garbage.into_parts().filter(|part| !part.is_hit_by(&loss));
+            self.garbage.extend(kept.map(|part| (position, Freed::Index(part))));
+        }
+    }
+
+    /// Space is reused only once no restart could point to it, and nothing is reading or writing it.
+    fn collect_garbage(&mut self, now: Time) -> Option<Time> {
+        let (mut units, slab_blocks) = (Vec::new(), self.lease.geometry().slab_blocks);
+        let mut wake_at = Some(now);
+        for _ in 0..GARBAGE_PER_TURN.min(self.garbage.len()) {
+            let Some((position, freed)) =
+                self.garbage.pop_front_if(|(at, _)| *at <= self.log.settled())
+            else {
+                break;
+            };
+            self.garbage_since = None;
+            let mut keep = |freed| {
+                self.garbage.push_back((position, freed));
+                // The end of the operation that it waits for brings the next turn.
+                wake_at = None;
+            };
+            match freed {
+                Freed::Slab(slab)
+                    if self.io.is_busy(self.lease.geometry().start(slab), slab_blocks) =>
+                {
+                    keep(freed)
+                }
+                Freed::Slab(slab) => self.lease.free_slab(slab),
+                Freed::Index(garbage) => {
+                    for part in garbage.into_parts() {
+                        match part {
+                            Garbage::Unit(unit) if !self.io.is_busy(unit.start(), UNIT_BLOCKS) => {
+                                units.push(unit)
+                            }
+                            Garbage::Page(page) if !self.io.is_busy(page.location(), 1) => {
+                                units.extend(self.pages.free(page))
+                            }
+                            part => keep(Freed::Index(part)),
+                        }
+                    }
+                }
+            }
+        }
+        if !units.is_empty() {
+            self.lease.free_units(units);
+        }
+        let &(position, _) = self.garbage.front()?;
+        if position <= self.log.settled() {
+            return wake_at;
+        }
+        let overdue_at = *self.garbage_since.get_or_insert(now) + GARBAGE_PATIENCE;
+        if now >= overdue_at || self.space() != Space::Ample || !self.has_log_room() {
+            self.log.settle(self.garbage.back().map_or(position, |(last, _)| position.max(*last)));
+            return None;
+        }
+        Some(overdue_at)
+    }
+}
+
+fn note_referrer(referrers: &mut BTreeMap<u64, Vec<ExtentKey>>, segment: u64, key: ExtentKey) {
+    let keys = referrers.entry(segment).or_default();
+    if keys.last() != Some(&key) {
+        keys.push(key);
+    }
+}

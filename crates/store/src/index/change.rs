@@ -1,0 +1,121 @@
+//! What the log records. New kinds go at the end: a kind's number is part of the format.
+
+use std::sync::Arc;
+
+use baton_core::store::Vote;
+use baton_proto::peer::Gaps;
+use baton_proto::{Blocks, Entry, Extent, Index, Position, ReplicaId, State, VolumeId};
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::map::{Chunk, Slot};
+use super::page::PagePointer;
+use super::volume::{Loss, Replica};
+use crate::bits::Bits;
+use crate::layout::{Address, DriveId, DriveNumber, ExtentKey, Slab, Unit};
+
+/// Some changes have a payload: blocks that follow their frame's header.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    Notes(Vec<u8>),
+    Vote {
+        volume: VolumeId,
+        vote: Vote,
+    },
+    Install {
+        volume: VolumeId,
+        vote: Vote,
+        state: Box<State>,
+        changed: RoaringBitmap,
+    },
+    Remove {
+        volume: VolumeId,
+        up_to: ReplicaId,
+    },
+    Rename {
+        from: VolumeId,
+        to: VolumeId,
+    },
+    /// A write's data is taken out of its entry. What is not in `units` is the payload.
+    Append {
+        volume: VolumeId,
+        entry: Entry,
+        units: Vec<Unit>,
+        #[serde(skip)]
+        data: Bytes,
+    },
+    Apply {
+        volume: VolumeId,
+    },
+    /// The payload is a new copy of all of an unapplied write's data.
+    MoveEntry {
+        volume: VolumeId,
+        index: Index,
+    },
+    /// The effect of an entry that has yet to be applied here.
+    Trim {
+        volume: VolumeId,
+        blocks: Blocks,
+        version: Index,
+    },
+    /// New homes and slots, from repair, write-back or a drain. Addresses count from the payload's.
+    Put {
+        key: ExtentKey,
+        homes: Vec<(usize, Option<Unit>)>,
+        slots: Vec<(u8, Slot)>,
+    },
+    Gaps {
+        key: ExtentKey,
+        gaps: Gaps,
+    },
+    /// The page is durable, and takes the place of the `folded` blocks' deltas.
+    Page {
+        key: ExtentKey,
+        page: PagePointer,
+        version: Index,
+        folded: Bits,
+    },
+    DropPage {
+        key: ExtentKey,
+        is_replaced: bool,
+    },
+    /// The drive has joined the pool, or has durably taken a new mark.
+    Drive {
+        number: DriveNumber,
+        known: KnownDrive,
+    },
+    Lost(Loss),
+    /// Every extent must be read and checked again.
+    Distrust,
+    Verified(ExtentKey),
+    Image(Image),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownDrive {
+    pub id: DriveId,
+    /// The drive holds at least this. If it turns out to hold less, it has gone back in time.
+    pub mark: Mark,
+}
+
+/// How far a shard had flushed when it wrote this to a drive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    pub run: u64,
+    pub position: Position,
+}
+
+/// A piece of a checkpoint: part of the index, as it was where the checkpoint began.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Image {
+    Shard {
+        notes: Vec<u8>,
+        tombstones: Vec<(VolumeId, ReplicaId)>,
+        drives: Vec<(DriveNumber, KnownDrive)>,
+    },
+    Volume(VolumeId, Box<Replica>),
+    Chunk(VolumeId, Extent, Arc<Chunk>),
+    /// With the slabs of the log before the checkpoint, and the address from which each holds.
+    End(Vec<(Address, Slab)>),
+}

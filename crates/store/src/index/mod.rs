@@ -1,0 +1,209 @@
+//! All that a shard knows of its volumes. It is a function of the changes alone, and does no I/O,
+//! so a live call and a replay go the same way: through [`Index::make`].
+
+mod change;
+mod flaws;
+mod map;
+mod page;
+mod volume;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use baton_proto::{Outcome, ReplicaId, VolumeId};
+use bytes::Bytes;
+pub use change::{Change, Image, KnownDrive, Mark};
+pub use flaws::difference;
+pub use map::{ExtentRef, Place, Slot, Tally};
+pub use page::{Page, PagePointer};
+pub use volume::{Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
+
+use self::map::Map;
+use crate::layout::{Address, DriveNumber, ExtentKey};
+
+/// A clone shares its volumes until they change, so it costs little.
+#[derive(Clone, Default)]
+pub struct Index {
+    notes: Vec<u8>,
+    tombstones: BTreeMap<VolumeId, ReplicaId>,
+    drives: BTreeMap<DriveNumber, KnownDrive>,
+    volumes: BTreeMap<VolumeId, Arc<Volume>>,
+    /// Of all the maps. Its `owed_units` include those of unapplied entries.
+    tally: Tally,
+}
+
+impl Index {
+    pub fn notes(&self) -> &[u8] {
+        &self.notes
+    }
+
+    pub fn tombstone(&self, volume: VolumeId) -> ReplicaId {
+        self.tombstones.get(&volume).copied().unwrap_or_default()
+    }
+
+    pub fn drives(&self) -> &BTreeMap<DriveNumber, KnownDrive> {
+        &self.drives
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    pub fn get(&self, volume: VolumeId) -> Option<&Volume> {
+        self.volumes.get(&volume).map(Arc::as_ref)
+    }
+
+    pub fn volume(&self, volume: VolumeId) -> &Volume {
+        self.get(volume).unwrap_or_else(|| panic!("the store has no {volume}"))
+    }
+
+    pub fn volumes(&self) -> impl ExactSizeIterator<Item = (VolumeId, &Volume)> {
+        self.volumes.iter().map(|(id, volume)| (*id, volume.as_ref()))
+    }
+
+    pub fn volumes_from(&self, first: VolumeId) -> impl Iterator<Item = (VolumeId, &Volume)> {
+        self.volumes.range(first..).map(|(id, volume)| (*id, volume.as_ref()))
+    }
+
+    pub fn extent(&self, (volume, extent): ExtentKey) -> Option<ExtentRef<'_>> {
+        Some(self.get(volume)?.map().extent(extent))
+    }
+
+    /// Every extent that has a row, from this one on.
+    pub fn extents(&self, from: ExtentKey) -> impl Iterator<Item = (ExtentKey, ExtentRef<'_>)> {
+        self.volumes_from(from.0).flat_map(move |(id, volume)| {
+            let extents = volume.map().extents(if id == from.0 { from.1 } else { 0 });
+            extents.map(move |(extent, it)| ((id, extent), it))
+        })
+    }
+
+    /// `address` is that of the change's payload. Only applying an entry has an outcome.
+    pub fn make(
+        &mut self,
+        change: Change,
+        address: Address,
+        garbage: &mut Vec<Garbage>,
+    ) -> Option<Outcome> {
+        match change {
+            Change::Apply { volume } => return self.edit(volume, |it| it.apply(garbage))?,
+            Change::Notes(notes) => self.notes = notes,
+            Change::Vote { volume, vote } => self.edit(volume, |it| it.set_vote(vote))?,
+            Change::Install { volume, vote, state, changed } if self.get(volume).is_none() => {
+                self.insert(volume, Volume::new(vote, *state, changed));
+            }
+            Change::Install { volume, vote, state, changed } => self.edit(volume, |it| {
+                it.set_vote(vote);
+                it.install(*state, changed, garbage);
+            })?,
+            Change::Remove { volume, up_to } => self.remove(volume, up_to)?.into_garbage(garbage),
+            Change::Rename { from, to } => {
+                let volume = self.remove(from, self.get(from)?.replica().vote.me)?;
+                self.insert(to, volume);
+            }
+            Change::Append { volume, entry, units, data } => {
+                let logged = Logged { entry, units, address, owed_units: 0, data };
+                self.edit(volume, |it| it.append(logged, garbage))??;
+            }
+            Change::MoveEntry { volume, index } => {
+                self.edit(volume, |it| it.move_entry(index, address, garbage))??
+            }
+            Change::Trim { volume, blocks, version } => {
+                self.edit(volume, |it| it.zero(blocks, version, garbage))?
+            }
+            Change::Put { key: (volume, extent), homes, slots } => {
+                let slots = slots.into_iter().map(|(block, slot)| match slot.place {
+                    Place::Log(offset) => (block, slot.at(Place::Log(address + offset))),
+                    _ => (block, slot),
+                });
+                self.edit(volume, |it| it.put(extent, homes, slots, garbage))?;
+            }
+            Change::Gaps { key: (volume, extent), gaps } => {
+                self.edit(volume, |it| it.set_gaps(extent, gaps))?
+            }
+            Change::Page { key: (volume, extent), page, version, folded } => {
+                self.edit(volume, |it| it.set_page(extent, page, version, folded, garbage))?;
+            }
+            Change::DropPage { key: (volume, extent), is_replaced } => {
+                self.edit(volume, |it| it.drop_page(extent, is_replaced, garbage))?;
+            }
+            Change::Drive { number, known } => drop(self.drives.insert(number, known)),
+            Change::Lost(loss) => {
+                self.drives.retain(|number, _| !loss.drives.contains(number));
+                self.edit_all(|it| it.lose(&loss, garbage));
+            }
+            Change::Distrust => self.edit_all(Volume::distrust),
+            Change::Verified((volume, extent)) => {
+                self.edit(volume, |it| it.set_verified(extent))?
+            }
+            Change::Image(_) => {}
+        }
+        None
+    }
+
+    /// Takes it apart, a piece at a time, so that what has been imaged is no longer shared.
+    pub fn into_image(self) -> impl Iterator<Item = Image> + Send {
+        let Self { notes, tombstones, drives, volumes, .. } = self;
+        let (tombstones, drives) = (tombstones.into_iter().collect(), drives.into_iter().collect());
+        let volumes = volumes.into_iter().flat_map(|(id, volume)| {
+            let (replica, mut map) = Arc::unwrap_or_clone(volume).into_parts();
+            let chunks = std::iter::from_fn(move || map.pop_chunk());
+            let chunks = chunks.map(move |(number, chunk)| Image::Chunk(id, number, chunk));
+            [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks)
+        });
+        [Image::Shard { notes, tombstones, drives }].into_iter().chain(volumes)
+    }
+
+    pub fn load(&mut self, image: Image) {
+        match image {
+            Image::Shard { notes, tombstones, drives } => {
+                self.notes = notes;
+                (self.tombstones, self.drives) =
+                    (tombstones.into_iter().collect(), drives.into_iter().collect());
+            }
+            Image::Volume(id, replica) => {
+                self.insert(id, Volume::from_parts(*replica, Map::default()))
+            }
+            Image::Chunk(id, number, chunk) => {
+                drop(self.edit(id, |it| it.add_chunk(number, chunk)))
+            }
+            Image::End(_) => {}
+        }
+    }
+
+    /// Gives the unapplied entries their data, after a restart.
+    pub fn load_entries<E>(
+        &mut self,
+        mut load: impl FnMut(&Logged) -> Result<Bytes, E>,
+    ) -> Result<(), E> {
+        self.volumes
+            .values_mut()
+            .try_for_each(|volume| Arc::make_mut(volume).load_entries(&mut load))
+    }
+
+    fn insert(&mut self, id: VolumeId, volume: Volume) {
+        self.tally += volume.tally();
+        self.volumes.insert(id, Arc::new(volume));
+    }
+
+    fn remove(&mut self, id: VolumeId, up_to: ReplicaId) -> Option<Volume> {
+        let tombstone = self.tombstones.entry(id).or_default();
+        *tombstone = up_to.max(*tombstone);
+        let volume = self.volumes.remove(&id)?;
+        self.tally -= volume.tally();
+        Some(Arc::unwrap_or_clone(volume))
+    }
+
+    fn edit<T>(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume) -> T) -> Option<T> {
+        let volume = Arc::make_mut(self.volumes.get_mut(&id)?);
+        self.tally -= volume.tally();
+        let result = change(volume);
+        self.tally += volume.tally();
+        Some(result)
+    }
+
+    fn edit_all(&mut self, mut change: impl FnMut(&mut Volume)) {
+        for id in self.volumes.keys().copied().collect::<Vec<_>>() {
+            self.edit(id, &mut change);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The log's unit: one header block that holds records, and then their payloads.
+//!
+//! Records are a stream of bytes, and a long one runs on through several frames. One that has a
+//! payload or direct writes lies whole in its frame. The header's size is fixed, so that a
+//! payload's address is known at once: an entry may be applied before this replica has flushed it.
+
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Position, checksum};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::drive::Buffer;
+use crate::layout::{Address, Slab, Unit, blocks, bytes, seal};
+
+/// What a header block has left after its checksum and the largest [`Header`] with no unit.
+const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
+/// What each unit adds to a header.
+const UNIT_ENTRY_BYTES: usize = 11;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub stamp: Stamp,
+    pub address: Address,
+    /// Where the log goes on after this segment.
+    pub next: Slab,
+    /// Its bytes begin with a new record.
+    pub is_aligned: bool,
+    /// The rest of the segment is skipped.
+    pub ends_segment: bool,
+    pub record_bytes: u16,
+    pub payload_blocks: u32,
+    pub payload_sum: u32,
+    /// The units that were written directly, along with this frame, and their checksums.
+    pub units: Vec<(Unit, u32)>,
+}
+
+/// What all the headers of a commit have in common.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    /// A secret of the store's, so that no tenant's data can pass for a header.
+    pub salt: u64,
+    pub run: u64,
+    /// Every frame up to this one was whole and durable before this commit began. That is how
+    /// replay tells damage from a torn write.
+    pub attested: Position,
+}
+
+/// Goes before each record.
+#[derive(Serialize, Deserialize)]
+pub struct Prefix {
+    pub bytes: usize,
+    pub payload_blocks: u64,
+}
+
+/// A whole unit of a volume's data, which goes straight to its home.
+#[derive(Clone)]
+pub struct DirectWrite {
+    pub unit: Unit,
+    /// Its place in its volume.
+    pub first_block: u32,
+    pub data: Bytes,
+}
+
+/// A frame that is not yet durable.
+pub struct Frame {
+    pub address: Address,
+    pub is_aligned: bool,
+    pub ends_segment: bool,
+    pub records: Vec<u8>,
+    pub payloads: Vec<Bytes>,
+    pub payload_blocks: u64,
+    pub direct: Vec<DirectWrite>,
+}
+
+impl Frame {
+    pub fn new(address: Address, is_aligned: bool) -> Self {
+        let (ends_segment, records, payloads, payload_blocks, direct) = Default::default();
+        Self { address, is_aligned, ends_segment, records, payloads, payload_blocks, direct }
+    }
+
+    pub fn end(&self) -> Address {
+        self.address + 1 + self.payload_blocks
+    }
+
+    /// How many more bytes of records would fit beside this many more units.
+    pub fn room(&self, units: usize) -> usize {
+        RECORD_BYTES_MAX
+            .saturating_sub(self.records.len() + (self.direct.len() + units) * UNIT_ENTRY_BYTES)
+    }
+
+    pub fn block(&self, address: Address) -> Option<Bytes> {
+        let mut offset = bytes(address.checked_sub(self.address + 1)?) as usize;
+        for payload in &self.payloads {
+            if offset < payload.len() {
+                return Some(payload.slice(offset..offset + BLOCK_BYTES));
+            }
+            offset -= payload.len();
+        }
+        None
+    }
+
+    pub fn attach(&mut self, payload: Bytes) {
+        self.payload_blocks += blocks(payload.len() as u64);
+        self.payloads.push(payload);
+    }
+
+    pub fn write_to(&self, buffer: &mut Buffer, stamp: Stamp, next: Slab) {
+        let start = buffer.len();
+        buffer.resize(start + BLOCK_BYTES);
+        self.payloads.iter().for_each(|payload| buffer.extend(payload));
+        let (block, payload) = buffer[start..].split_at_mut(BLOCK_BYTES);
+        let header = Header {
+            stamp,
+            address: self.address,
+            next,
+            is_aligned: self.is_aligned,
+            ends_segment: self.ends_segment,
+            record_bytes: self.records.len() as u16,
+            payload_blocks: self.payload_blocks as u32,
+            payload_sum: checksum(payload),
+            units: self.direct.iter().map(|write| (write.unit, checksum(&write.data))).collect(),
+        };
+        seal(block, &header, &self.records);
+    }
+}

@@ -1,0 +1,31 @@
+//! A shard's log: a chain of segments, each a run of frames.
+//!
+//! ```text
+//!  root ─▶ segment ─────────────────────────────────────────▶ segment ─▶ …
+//!          │ header: records │ payload… │ header │ payload… │
+//! ```
+//!
+//! A frame's [`Position`] is its address. It passes three marks:
+//!
+//! - *written*: its commit has finished;
+//! - *flushed*: a restart is sure to find it, so it may be acknowledged;
+//! - *settled*: a later commit attests it, so a restart will not check its direct writes again.
+//!   Only then may those units be changed or reused.
+
+mod frame;
+mod reader;
+mod root;
+mod segments;
+mod writer;
+
+use std::time::Duration;
+
+#[cfg(doc)]
+use baton_proto::Position;
+pub use frame::DirectWrite;
+pub use reader::{Reader, Tail};
+pub use root::{Checkpoint, Root};
+pub use segments::Segments;
+pub use writer::Log;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(20);

@@ -1,0 +1,204 @@
+//! Reads the log back from a checkpoint, and finds where it ends.
+//!
+//! The last commit may be torn anywhere. So a frame is trusted once a later one attests it, or else
+//! once its payload and its direct writes have been checked. If a frame is missing although a later
+//! one attests it, that is no torn write but damage.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
+use baton_proto::{Position, checksum};
+
+use super::frame::{Header, Prefix};
+use super::root::{Checkpoint, Root};
+use crate::drive::{Buffer, Device, read_now};
+use crate::layout::{Address, Geometry, Slab, UNIT_BLOCKS, blocks, bytes, unseal};
+use crate::space::Lease;
+
+/// Where the log ends, and how.
+pub struct Tail {
+    pub last: Position,
+    pub end: Address,
+    /// The slabs from the checkpoint's to the head's, each with the address from which it holds.
+    pub slabs: Vec<(Address, Slab)>,
+    /// The log once went further.
+    pub is_cut_short: bool,
+}
+
+pub struct Reader<'a, D> {
+    lease: &'a Lease<D>,
+    root: &'a Root,
+    geometry: Geometry,
+    slabs: BTreeMap<Address, Slab>,
+    window: (Address, Buffer),
+    /// A window that could not be read whole. Its blocks are read one at a time.
+    faulty: Range<Address>,
+    /// Where the next frame should be. `None` at the end.
+    expected: Option<Address>,
+    /// Of the latest frame. Runs never go back, but an earlier one may have left frames ahead.
+    run: u64,
+    attested: Position,
+    /// Frames that have been found, and are not yet trusted, with their records.
+    unconfirmed: VecDeque<(Header, Vec<u8>)>,
+    /// The start of a record that goes on in the next frame.
+    partial: Vec<u8>,
+    last: Position,
+    end: Address,
+}
+
+impl<'a, D: Device> Reader<'a, D> {
+    pub fn new(lease: &'a Lease<D>, root: &'a Root, from: Checkpoint) -> Self {
+        let detours = root.detours.iter().copied().filter(|(address, _)| *address >= from.start);
+        // A checkpoint may begin within a segment, whose earlier part the image speaks for.
+        let first = from.slab.map(|slab| (from.start, slab));
+        Self {
+            lease,
+            root,
+            geometry: lease.geometry(),
+            slabs: first.into_iter().chain(detours).collect(),
+            window: (0, Buffer::zeroed(0)),
+            faulty: 0..0,
+            expected: Some(from.start),
+            run: 0,
+            attested: root.inherited.max(root.checkpoint.last),
+            unconfirmed: VecDeque::new(),
+            partial: Vec::new(),
+            last: Position(0),
+            end: from.start,
+        }
+    }
+
+    /// Gives `take` each record in turn, with its frame's position and its payload's address.
+    pub fn replay(mut self, mut take: impl FnMut(&[u8], Position, Address)) -> io::Result<Tail> {
+        while let Some((header, records)) = self.next_frame()? {
+            (self.last, self.end) = (Position(header.address), self.after(&header));
+            // A run may have ended in the middle of a record.
+            if header.is_aligned {
+                self.partial.clear();
+            }
+            self.partial.extend(records);
+            let (mut rest, mut payload) = (&self.partial[..], header.address + 1);
+            while let Ok((Prefix { bytes, payload_blocks }, body)) = postcard::take_from_bytes(rest)
+                && let Some((record, later)) = body.split_at_checked(bytes)
+            {
+                take(record, self.last, payload);
+                (rest, payload) = (later, payload.saturating_add(payload_blocks));
+            }
+            self.partial.drain(..self.partial.len() - rest.len());
+        }
+        // On a drive that is gone, the log may have gone on for any length.
+        let is_head_gone = self.slab(self.end).is_some_and(|it| self.lease.device_of(it).is_none());
+        Ok(Tail {
+            last: self.last,
+            end: self.end,
+            slabs: self.slabs.into_iter().take_while(|(from, _)| *from <= self.end).collect(),
+            is_cut_short: is_head_gone || self.attested > self.last,
+        })
+    }
+
+    fn next_frame(&mut self) -> io::Result<Option<(Header, Vec<u8>)>> {
+        while let Some(address) = self.expected
+            && self.unconfirmed.front().is_none_or(|(header, _)| header.address > self.attested.0)
+        {
+            match self.frame_at(address)? {
+                Some(frame) => {
+                    self.learn_from(&frame.0);
+                    (self.expected, self.run) = (Some(self.after(&frame.0)), frame.0.stamp.run);
+                    self.unconfirmed.push_back(frame);
+                }
+                None => self.look_beyond(address),
+            }
+        }
+        let Some(frame) = self.unconfirmed.pop_front() else { return Ok(None) };
+        Ok((frame.0.address <= self.attested.0 || self.is_whole(&frame.0)?).then_some(frame))
+    }
+
+    fn after(&self, header: &Header) -> Address {
+        let end = header.address + 1 + u64::from(header.payload_blocks);
+        if header.ends_segment { end.next_multiple_of(self.geometry.slab_blocks) } else { end }
+    }
+
+    fn learn_from(&mut self, header: &Header) {
+        self.attested = self.attested.max(header.stamp.attested);
+        let next = self.segment_end(header.address);
+        if self.root.detours.iter().all(|(from, _)| *from != next) {
+            self.slabs.insert(next, header.next);
+        }
+    }
+
+    /// Searches the rest of this segment, and the next, for word of frames that are missing. A
+    /// block that cannot be read says as little as one that is damaged.
+    fn look_beyond(&mut self, missing: Address) {
+        self.expected = None;
+        for address in missing + 1..self.segment_end(missing) + self.geometry.slab_blocks {
+            if let Ok(Some((header, _))) = self.frame_at(address) {
+                self.learn_from(&header);
+            }
+        }
+    }
+
+    /// A direct write to a drive that is gone can't be checked. It counts as lost with the drive.
+    fn is_whole(&mut self, header: &Header) -> io::Result<bool> {
+        let mut payload = Vec::new();
+        for address in (header.address + 1..).take(header.payload_blocks as usize) {
+            payload.extend_from_slice(self.block(address)?.unwrap_or_default());
+        }
+        for &(unit, sum) in &header.units {
+            if let Some(drive) = self.lease.drive(unit.drive)
+                && checksum(&read_now(&drive.device, unit.start().block, UNIT_BLOCKS)?) != sum
+            {
+                return Ok(false);
+            }
+        }
+        Ok(checksum(&payload) == header.payload_sum)
+    }
+
+    fn frame_at(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
+        let Root { salt, run, inherited, .. } = *self.root;
+        let least_run = if address > inherited.0 { run } else { self.run };
+        let slab_blocks = self.geometry.slab_blocks;
+        let Some(block) = self.block(address)? else { return Ok(None) };
+        Ok(unseal::<Header>(block).and_then(|(header, rest)| {
+            let records = rest.get(..header.record_bytes.into())?.to_vec();
+            let is_ours = (header.stamp.salt, header.address) == (salt, address);
+            let is_sound =
+                header.stamp.run >= least_run && u64::from(header.payload_blocks) < slab_blocks;
+            (is_ours && is_sound).then_some((header, records))
+        }))
+    }
+
+    /// `None` if it has no slab on any drive that is here.
+    fn block(&mut self, address: Address) -> io::Result<Option<&[u8]>> {
+        let (start, window) = &self.window;
+        if !(*start..*start + blocks(window.len() as u64)).contains(&address) {
+            let Some(slab) = self.slab(address) else { return Ok(None) };
+            let Some(device) = self.lease.device_of(slab) else { return Ok(None) };
+            let first = self.geometry.start(slab).block + address % self.geometry.slab_blocks;
+            let slab_end =
+                self.slabs.range(address + 1..).next().map_or(Address::MAX, |(from, _)| *from);
+            let end = slab_end.min(self.segment_end(address)).min(address + EXTENT_BLOCKS);
+            let window =
+                (!self.faulty.contains(&address)).then(|| read_now(device, first, end - address));
+            if let Some(Err(_)) = window {
+                self.faulty = address..end;
+            }
+            self.window = (
+                address,
+                window.and_then(Result::ok).map_or_else(|| read_now(device, first, 1), Ok)?,
+            );
+        }
+        let (start, window) = &self.window;
+        Ok(Some(&window[bytes(address - *start) as usize..][..BLOCK_BYTES]))
+    }
+
+    fn slab(&self, address: Address) -> Option<Slab> {
+        let segment = self.geometry.addresses(self.geometry.segment(address));
+        self.slabs.range(segment.start..=address).next_back().map(|(_, slab)| *slab)
+    }
+
+    fn segment_end(&self, address: Address) -> Address {
+        self.geometry.addresses(self.geometry.segment(address)).end
+    }
+}

@@ -1,0 +1,59 @@
+//! Where the log's addresses are on the drives.
+//!
+//! Each segment has a slab. If a write to it keeps failing, the rest of the segment takes a
+//! *detour* to the same place in another slab, on another drive if need be.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::layout::{Address, Geometry, Location, Slab};
+
+pub struct Segments {
+    geometry: Geometry,
+    /// Each segment's slabs, in the order given, with the address from which each holds.
+    slabs: BTreeMap<u64, Vec<(Address, Slab)>>,
+    count: u64,
+}
+
+impl Segments {
+    pub fn new(geometry: Geometry) -> Self {
+        Self { geometry, slabs: BTreeMap::new(), count: 0 }
+    }
+
+    pub fn insert(&mut self, from: Address, slab: Slab) {
+        self.slabs.entry(self.geometry.segment(from)).or_default().push((from, slab));
+        self.count += 1;
+    }
+
+    pub fn remove(&mut self, segment: u64) -> impl Iterator<Item = Slab> + use<> {
+        let slabs = self.slabs.remove(&segment).unwrap_or_default();
+        self.count -= slabs.len() as u64;
+        slabs.into_iter().map(|(_, slab)| slab)
+    }
+
+    pub fn slab(&self, address: Address) -> Option<Slab> {
+        let slabs = self.slabs.get(&self.geometry.segment(address))?;
+        slabs.iter().rfind(|(from, _)| *from <= address).map(|(_, slab)| *slab)
+    }
+
+    pub fn locate(&self, address: Address) -> Option<Location> {
+        Some(self.geometry.start(self.slab(address)?).plus(address % self.geometry.slab_blocks))
+    }
+
+    pub fn slab_count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn numbers(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.slabs.keys().copied()
+    }
+
+    /// Each slab, with the addresses that it holds, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (Range<Address>, Slab)> {
+        self.slabs.iter().flat_map(|(&segment, slabs)| {
+            let ends = slabs[1..].iter().map(|(from, _)| *from);
+            let ends = ends.chain([self.geometry.addresses(segment).end]);
+            slabs.iter().zip(ends).map(|(&(from, slab), end)| (from..end, slab))
+        })
+    }
+}

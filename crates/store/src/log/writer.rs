@@ -1,0 +1,503 @@
+//! The log's head: frames gather in memory, and go to the drives by group commit.
+//!
+//! One commit is in flight at a time. It is a durable write of its frames, and beside that one for
+//! each run of its direct writes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use baton_proto::limits::EXTENT_BYTES;
+use baton_proto::{Position, Time};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::RETRY_PAUSE;
+use super::frame::{DirectWrite, Frame, Prefix, Stamp};
+use super::root::{Checkpoint, Root, RootWriter};
+use super::segments::Segments;
+use crate::drive::{Buffer, Device, Queue};
+use crate::io::{Finished, Io, Purpose};
+use crate::layout::{Address, DriveNumber, Geometry, UNIT_BLOCKS, UNIT_BYTES, Unit, blocks, bytes};
+use crate::space::Lease;
+
+/// How long records that no one waits for may stay in memory,
+const LINGER: Duration = Duration::from_secs(1);
+/// and how many blocks of them. It bounds what they add to the next commit that is awaited.
+const LINGER_BLOCKS_MAX: u64 = 32;
+/// A write that fails this often in one place takes a detour.
+const TRIES_IN_PLACE: u32 = 3;
+/// How soon to ask the pool again for a slab.
+const SLAB_POLL: Duration = Duration::from_millis(1);
+/// A flush longer ago than this says nothing about the drive now.
+const HEALTH_MEMORY: Duration = Duration::from_secs(10);
+
+pub struct Log {
+    geometry: Geometry,
+    commit_blocks_max: u64,
+    root: RootWriter,
+    segments: Segments,
+
+    /// The frames that are not yet written. Only the last can be open to more.
+    frames: VecDeque<Frame>,
+    is_open: bool,
+    /// Their direct writes, for reads meanwhile.
+    direct: FxHashMap<Unit, Bytes>,
+    backlog_blocks: u64,
+    end: Address,
+    last: Position,
+
+    flushed: Position,
+    settled: Position,
+    /// What the next commit attests: all up to here is written, or has been logged again.
+    attested: Position,
+    /// The data of every direct write that has failed is logged again by here.
+    rescued: Position,
+    awaited: Position,
+    awaited_settled: Position,
+
+    commit: Option<Commit>,
+    /// No frame is written until the root has this revision, which names the latest detour.
+    detour_revision: u64,
+    /// When the oldest record that no commit has taken was first seen, and first due.
+    lingering: Option<Time>,
+    due_since: Option<Time>,
+    wake_at: Option<Time>,
+    /// A moving average, and when it last moved.
+    flush_time: (Duration, Time),
+    spare: Option<Buffer>,
+    commits: u64,
+    logged_blocks: u64,
+}
+
+struct Commit {
+    frames: usize,
+    attests: Position,
+    started: Time,
+    /// `None` once it has ended.
+    writes: Vec<Option<Write>>,
+    failed: Vec<DirectWrite>,
+}
+
+enum Write {
+    /// While it waits to be started, it has its buffer and its time.
+    Frames {
+        address: Address,
+        tries: u32,
+        waiting: Option<(Buffer, Time)>,
+    },
+    Direct(Vec<DirectWrite>),
+}
+
+impl Log {
+    /// Goes on from `end`, once the root is on the drives.
+    pub fn open<D: Device>(
+        root: Root,
+        segments: Segments,
+        end: Address,
+        commit_bytes_max: u64,
+        lease: &Lease<D>,
+    ) -> io::Result<Self> {
+        let last = root.inherited;
+        Ok(Self {
+            geometry: lease.geometry(),
+            commit_blocks_max: blocks(commit_bytes_max),
+            root: RootWriter::open(root, lease)?,
+            segments,
+            frames: VecDeque::new(),
+            is_open: false,
+            direct: FxHashMap::default(),
+            backlog_blocks: 0,
+            end,
+            last,
+            flushed: last,
+            settled: last,
+            attested: last,
+            rescued: last,
+            awaited: last,
+            awaited_settled: last,
+            commit: None,
+            detour_revision: 0,
+            lingering: None,
+            due_since: None,
+            wake_at: None,
+            flush_time: Default::default(),
+            spare: None,
+            commits: 0,
+            logged_blocks: 0,
+        })
+    }
+
+    // Adding to it.
+
+    /// Returns the address of the record's payload.
+    pub fn push(
+        &mut self,
+        record: &[u8],
+        payloads: Vec<Bytes>,
+        direct: Vec<DirectWrite>,
+    ) -> Address {
+        let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
+        let mut prefix = [0; 2 * 10];
+        let prefix =
+            postcard::to_slice(&Prefix { bytes: record.len(), payload_blocks }, &mut prefix)
+                .expect("it is two numbers");
+        let needs = match payloads.is_empty() && direct.is_empty() {
+            true => prefix.len(),
+            false => prefix.len() + record.len(),
+        };
+        // So every segment has a header, to name the next.
+        let blocks_max = self.geometry.slab_blocks.min(blocks(EXTENT_BYTES as u64));
+        let fits = |frame: &Frame| {
+            frame.room(direct.len()) >= needs && frame.payload_blocks + payload_blocks < blocks_max
+        };
+        if !(self.is_open && self.frames.back().is_some_and(fits)) {
+            self.begin_frame(true);
+        }
+        let frame = self.frames.back_mut().expect("one is open");
+        assert!(fits(frame), "a record with data fits in a frame");
+        let address = frame.end();
+        payloads.into_iter().for_each(|payload| frame.attach(payload));
+        self.direct.extend(direct.iter().map(|write| (write.unit, write.data.clone())));
+        self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
+        frame.direct.extend(direct);
+        frame.records.extend_from_slice(prefix);
+        self.end = frame.end();
+
+        let mut rest = record;
+        loop {
+            let frame = self.frames.back_mut().expect("one is open");
+            let taken = rest.split_off(..rest.len().min(frame.room(0))).expect("it is no longer");
+            frame.records.extend_from_slice(taken);
+            if rest.is_empty() {
+                return address;
+            }
+            self.begin_frame(false);
+        }
+    }
+
+    /// The next record begins a frame, at the address returned.
+    pub fn close_frame(&mut self) -> Address {
+        self.is_open = false;
+        self.end
+    }
+
+    /// The next record begins a segment.
+    pub fn close_segment(&mut self) {
+        self.begin_frame(true);
+        self.frames.back_mut().expect("one is open").ends_segment = true;
+        (self.is_open, self.end) = (false, self.end.next_multiple_of(self.geometry.slab_blocks));
+        self.sync();
+    }
+
+    /// Asks for all so far to be flushed.
+    pub fn sync(&mut self) -> Position {
+        self.awaited = self.last;
+        self.last
+    }
+
+    /// Asks for this to be settled.
+    pub fn settle(&mut self, position: Position) {
+        self.awaited_settled = self.awaited_settled.max(position);
+        self.awaited = self.awaited.max(position);
+    }
+
+    /// The data of the direct writes that have failed, or were dropped, has now been logged again.
+    /// Replay would end at those writes unless it was told to trust them. So nothing more counts as
+    /// flushed until a commit attests all of this.
+    pub fn note_rescue(&mut self) {
+        self.rescued = self.last;
+        self.settle(self.last);
+    }
+
+    /// Drops the direct writes to a drive that has left the pool. A rescue must follow.
+    pub fn drop_direct_writes(&mut self, drive: DriveNumber) {
+        self.direct.retain(|unit, _| unit.drive != drive);
+        for frame in &mut self.frames {
+            let dropped = frame.direct.extract_if(.., |write| write.unit.drive == drive).count();
+            self.backlog_blocks -= dropped as u64 * UNIT_BLOCKS;
+        }
+    }
+
+    /// Returns the root's new revision.
+    pub fn set_checkpoint(&mut self, checkpoint: Checkpoint, has_lost_writes: bool) -> u64 {
+        self.root.update(|root| {
+            root.previous = std::mem::replace(&mut root.checkpoint, checkpoint);
+            root.detours.retain(|(from, _)| *from > checkpoint.start);
+            root.has_lost_writes = has_lost_writes;
+        })
+    }
+
+    // Looking at it.
+
+    pub fn end(&self) -> Address {
+        self.end
+    }
+
+    /// Nothing before this address is waiting to be written.
+    pub fn written_end(&self) -> Address {
+        self.frames.front().map_or(self.end, |frame| frame.address)
+    }
+
+    pub fn last(&self) -> Position {
+        self.last
+    }
+
+    pub fn flushed(&self) -> Position {
+        self.flushed
+    }
+
+    pub fn settled(&self) -> Position {
+        self.settled
+    }
+
+    pub fn is_rescuing(&self) -> bool {
+        self.settled < self.rescued
+    }
+
+    pub fn backlog_blocks(&self) -> u64 {
+        self.backlog_blocks
+    }
+
+    /// The slabs that it must yet take for the frames so far.
+    pub fn unplaced_segments(&self) -> u64 {
+        let head = self.geometry.segment(self.end);
+        (head + 1).saturating_sub(self.segments.numbers().next_back().unwrap_or(head))
+    }
+
+    pub fn unwritten_block(&self, address: Address) -> Option<Bytes> {
+        let after = self.frames.partition_point(|frame| frame.address < address);
+        self.frames[after.checked_sub(1)?].block(address)
+    }
+
+    pub fn unwritten_unit(&self, unit: Unit) -> Option<&Bytes> {
+        self.direct.get(&unit)
+    }
+
+    pub fn segments(&self) -> &Segments {
+        &self.segments
+    }
+
+    pub fn segments_mut(&mut self) -> &mut Segments {
+        &mut self.segments
+    }
+
+    pub fn root(&self) -> &Root {
+        self.root.get()
+    }
+
+    pub fn is_root_durable(&self, revision: u64) -> bool {
+        self.root.is_durable(revision)
+    }
+
+    pub fn commits(&self) -> u64 {
+        self.commits
+    }
+
+    pub fn logged_blocks(&self) -> u64 {
+        self.logged_blocks
+    }
+
+    /// What a flush has lately taken, or what the one that is due has taken so far if that is more.
+    pub fn flush_time(&self, now: Time) -> Duration {
+        let since = self.commit.as_ref().map(|commit| commit.started).or(self.due_since);
+        self.usual_flush(now).max(since.map(|since| now - since).unwrap_or_default())
+    }
+
+    pub fn timeout(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    // Driving it.
+
+    pub fn step<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
+        self.wake_at = None;
+        if self.commit.is_none() && self.is_due(now) {
+            self.due_since.get_or_insert(now);
+            self.begin_commit(now, io, lease);
+        }
+        self.start_frame_writes(now, io, lease);
+        self.root.step(now, io, lease).into_iter().for_each(|at| self.wake_by(at));
+    }
+
+    pub fn finish_root(&mut self, revision: u64, done: &Finished, now: Time) {
+        self.root.finish(revision, done, now);
+    }
+
+    /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.
+    pub fn finish_write(&mut self, number: usize, done: Finished, now: Time) -> Vec<DirectWrite> {
+        let commit = self.commit.as_mut().expect("a write belongs to a commit");
+        let buffer = done.operation.into_buffer().expect("a write has a buffer");
+        match (commit.writes[number].take().expect("it ends once"), done.result) {
+            (Write::Frames { .. }, Ok(())) => self.spare = Some(buffer),
+            (Write::Direct(_), Ok(())) => {}
+            // After a failed flush nothing is known of what the drive holds, so all is written again.
+            (Write::Frames { address, tries, .. }, Err(_)) => {
+                let waiting = Some((buffer, now + RETRY_PAUSE));
+                commit.writes[number] = Some(Write::Frames { address, tries: tries + 1, waiting });
+            }
+            (Write::Direct(writes), Err(_)) => commit.failed.extend(writes),
+        }
+        let has_ended = |commit: &mut Commit| commit.writes.iter().all(Option::is_none);
+        let Some(commit) = self.commit.take_if(has_ended) else { return Vec::new() };
+
+        let written = Position(self.frames[commit.frames - 1].address);
+        for frame in self.frames.drain(..commit.frames) {
+            frame.direct.iter().for_each(|write| drop(self.direct.remove(&write.unit)));
+            self.backlog_blocks -= size(&frame);
+        }
+        self.settled = commit.attests;
+        if commit.failed.is_empty() && written >= self.rescued {
+            self.attested = written;
+        }
+        if !self.is_rescuing() {
+            self.flushed = self.attested;
+        }
+        self.flush_time = ((3 * self.usual_flush(now) + (now - commit.started)) / 4, now);
+        commit.failed
+    }
+
+    fn begin_frame(&mut self, is_aligned: bool) {
+        self.frames.push_back(Frame::new(self.end, is_aligned));
+        (self.is_open, self.last) = (true, Position(self.end));
+        self.end += 1;
+        self.backlog_blocks += 1;
+    }
+
+    fn is_due(&mut self, now: Time) -> bool {
+        let must_attest = self.settled < self.awaited_settled;
+        if self.frames.is_empty() {
+            if !must_attest {
+                return false;
+            }
+            self.begin_frame(true);
+        }
+        let until = *self.lingering.get_or_insert(now) + LINGER;
+        let is_awaited = must_attest || self.awaited > self.flushed;
+        let is_due = is_awaited || self.backlog_blocks >= LINGER_BLOCKS_MAX || now >= until;
+        if !is_due {
+            self.wake_by(until);
+        }
+        is_due
+    }
+
+    fn begin_commit<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
+        let (mut frames, mut blocks) = (0, 0);
+        while frames < self.frames.len()
+            && blocks < self.commit_blocks_max
+            && self.place(self.frames[frames].address, lease)
+        {
+            blocks += size(&self.frames[frames]);
+            frames += 1;
+        }
+        if frames == 0 {
+            return self.wake_by(now + SLAB_POLL);
+        }
+        self.is_open &= frames < self.frames.len();
+        let mut writes = self.frame_writes(frames, now);
+        let direct: Vec<_> =
+            self.frames.range(..frames).flat_map(|frame| &frame.direct).cloned().collect();
+        let are_neighbours = |a: &DirectWrite, b: &DirectWrite| {
+            a.unit.start().plus(UNIT_BLOCKS) == b.unit.start()
+                && self.geometry.split(b.unit.number).1 > 0
+        };
+        for run in direct.chunk_by(are_neighbours) {
+            let mut buffer = Buffer::with_capacity(run.len() * UNIT_BYTES);
+            run.iter().for_each(|write| buffer.extend(&write.data));
+            io.write(Purpose::Commit(writes.len()), run[0].unit.start(), buffer, true);
+            writes.push(Some(Write::Direct(run.to_vec())));
+        }
+        let started = self.due_since.take().unwrap_or(now);
+        self.commit =
+            Some(Commit { frames, attests: self.attested, started, writes, failed: Vec::new() });
+        self.lingering = None;
+        self.commits += 1;
+    }
+
+    /// Gets the slabs that a frame at `address` needs: its own, and the next, which it names.
+    fn place<D: Device>(&mut self, address: Address, lease: &mut Lease<D>) -> bool {
+        let next = self.geometry.addresses(self.geometry.segment(address)).end;
+        if self.segments.slab(address).is_none() && !self.take_detour(address, lease) {
+            return false;
+        }
+        self.segments.slab(next).is_some()
+            || lease.take_slab().map(|slab| self.segments.insert(next, slab)).is_some()
+    }
+
+    fn take_detour<D: Device>(&mut self, from: Address, lease: &mut Lease<D>) -> bool {
+        let slab = self.root.get().has_room_for_detour().then(|| lease.take_slab());
+        let Some(slab) = slab.flatten() else { return false };
+        self.segments.insert(from, slab);
+        self.detour_revision = self.root.update(|root| {
+            root.detours.retain(|(earlier, _)| *earlier != from);
+            root.detours.push((from, slab));
+        });
+        true
+    }
+
+    /// One write for each segment that the first `count` frames touch, which is nearly always one.
+    fn frame_writes(&mut self, count: usize, now: Time) -> Vec<Option<Write>> {
+        let Root { salt, run, .. } = *self.root.get();
+        let (stamp, geometry) = (Stamp { salt, run, attested: self.attested }, self.geometry);
+        let mut runs = Vec::<(Address, Buffer)>::new();
+        for frame in self.frames.range(..count) {
+            let segment = geometry.addresses(geometry.segment(frame.address));
+            if runs.last().is_none_or(|(start, _)| *start < segment.start) {
+                let mut buffer = self.spare.take().unwrap_or_else(|| Buffer::with_capacity(0));
+                buffer.resize(0);
+                runs.push((frame.address, buffer));
+            }
+            let (start, buffer) = runs.last_mut().expect("there is one");
+            frame.write_to(buffer, stamp, self.segments.slab(segment.end).expect("it is placed"));
+            self.logged_blocks += 1 + frame.payload_blocks;
+            if frame.end() > segment.end {
+                let overflow = buffer.split_off(bytes(segment.end - *start) as usize);
+                runs.push((segment.end, overflow));
+            }
+        }
+        let write = |(address, buffer)| {
+            Some(Write::Frames { address, tries: 0, waiting: Some((buffer, now)) })
+        };
+        runs.into_iter().map(write).collect()
+    }
+
+    fn start_frame_writes<Q: Queue>(
+        &mut self,
+        now: Time,
+        io: &mut Io<Q>,
+        lease: &mut Lease<Q::Device>,
+    ) {
+        let Some(mut commit) = self.commit.take() else { return };
+        for (number, write) in commit.writes.iter_mut().enumerate() {
+            let Some(Write::Frames { address, tries, waiting }) = write else { continue };
+            let Some((_, at)) = *waiting else { continue };
+            let slab = |log: &Self| log.segments.slab(*address).expect("it is placed");
+            let is_hopeless = *tries >= TRIES_IN_PLACE || lease.device_of(slab(self)).is_none();
+            if now >= at && is_hopeless && self.take_detour(*address, lease) {
+                *tries = 0;
+            }
+            if now < at || lease.device_of(slab(self)).is_none() {
+                self.wake_by(at.max(now + SLAB_POLL));
+            } else if self.root.is_durable(self.detour_revision) {
+                let (buffer, _) = waiting.take().expect("it is waiting");
+                let location = self.segments.locate(*address).expect("it is placed");
+                io.write(Purpose::Commit(number), location, buffer, true);
+            }
+        }
+        self.commit = Some(commit);
+    }
+
+    fn usual_flush(&self, now: Time) -> Duration {
+        let (average, measured) = self.flush_time;
+        if now - measured < HEALTH_MEMORY { average } else { Duration::ZERO }
+    }
+
+    fn wake_by(&mut self, time: Time) {
+        self.wake_at = Some(self.wake_at.map_or(time, |at| at.min(time)));
+    }
+}
+
+/// In blocks, with its direct writes.
+fn size(frame: &Frame) -> u64 {
+    1 + frame.payload_blocks + frame.direct.len() as u64 * UNIT_BLOCKS
+}

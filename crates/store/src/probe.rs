@@ -1,0 +1,91 @@
+//! Marks, which show a drive that has gone back in time, and which probe one that is failing.
+//!
+//! Soon after a drive's data changes, the shard writes how far it has flushed to a block on that
+//! drive. Once that is durable, the log records it. A drive that comes back with a lower mark counts
+//! as empty. (Peers witness the log's own drive, so a node with one drive needs no marks.)
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_proto::{Position, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::drive::{Operation, Queue};
+use crate::engine::Engine;
+use crate::index::{Change, KnownDrive, Mark};
+use crate::io::{Finished, Purpose};
+use crate::layout::{DriveId, DriveNumber, header};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+/// A mark as a drive has it.
+#[derive(Serialize, Deserialize)]
+pub struct StoredMark {
+    /// Tells it from the marks of an earlier store of the same shard.
+    pub salt: u64,
+    pub mark: Mark,
+}
+
+pub struct Probes {
+    drives: BTreeMap<DriveNumber, Probe>,
+    next_at: Time,
+    /// What opening has made of the old marks is recorded by here. They are the evidence till then.
+    opened: Position,
+}
+
+#[derive(Default)]
+struct Probe {
+    is_due: bool,
+    in_flight: Option<(DriveId, Mark)>,
+    /// In a row, with no other operation succeeding in between. Counting them needs no clock.
+    failures: u32,
+}
+
+impl Probes {
+    pub fn new(opened: Position) -> Self {
+        Self { drives: BTreeMap::new(), next_at: Time(0), opened }
+    }
+
+    /// Returns when it wants another turn, other than for an operation's end.
+    pub fn step<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<Time> {
+        if engine.lease().drives().len() < 2 {
+            return None;
+        }
+        if now < self.next_at {
+            return Some(self.next_at);
+        }
+        for drive in engine.io_mut().take_changed() {
+            self.drives.entry(drive).or_default().is_due = true;
+        }
+        let (root, flushed) = (engine.log().root(), engine.log().flushed());
+        let stored =
+            StoredMark { salt: root.salt, mark: Mark { run: root.run, position: flushed } };
+        for (number, id) in
+            engine.lease().drives().iter().map(|it| (it.number, it.id)).collect::<Vec<_>>()
+        {
+            let (probe, is_suspect) =
+                (self.drives.entry(number).or_default(), engine.lease().is_suspect(number));
+            probe.failures *= u32::from(is_suspect);
+            if (probe.is_due || is_suspect) && probe.in_flight.is_none() && flushed >= self.opened {
+                (probe.is_due, probe.in_flight) = (false, Some((id, stored.mark)));
+                let write = Operation::write_sector(header::mark(engine.lease().shard()), &stored);
+                engine.io_mut().start(Purpose::Probe, number, write);
+                self.next_at = now + INTERVAL;
+            }
+        }
+        Some(self.next_at).filter(|at| *at > now)
+    }
+
+    pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, done: &Finished) {
+        let (number, probe) = (done.drive, self.drives.entry(done.drive).or_default());
+        let (id, mark) = probe.in_flight.take().expect("it was started");
+        if done.result.is_err() {
+            (probe.is_due, probe.failures) = (true, probe.failures + 1);
+            if probe.failures * INTERVAL >= engine.config().drive_patience {
+                engine.lease_mut().report_failed(number);
+            }
+        } else if engine.index().drives().get(&number).is_some_and(|known| known.id == id) {
+            engine.record(Change::Drive { number, known: KnownDrive { id, mark } });
+        }
+    }
+}

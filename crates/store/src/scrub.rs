@@ -1,0 +1,140 @@
+//! Walks over every extent, each for its own reason:
+//!
+//! - The scrub reads the data, slowly, to find damage before a second copy has it too.
+//! - Verification reads it at full speed, after the log has gone back in time. Homes and pages may
+//!   then be newer than the index, or be another's.
+//! - A drain moves whatever is on a draining drive.
+
+use std::time::Duration;
+
+use baton_proto::{Time, VolumeId};
+
+use crate::bits::Bits;
+use crate::drive::Queue;
+use crate::engine::Engine;
+use crate::fold::Fold;
+use crate::jobs::{Jobs, Permit, Task};
+use crate::layout::{ExtentKey, Unit, blocks, bytes};
+
+const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+const PIECE_BLOCKS: usize = 16;
+/// How many extents verification, and a drain, work on at once.
+const WIDTH: usize = 2;
+const EXTENTS_PER_TURN: usize = 256;
+/// The pause between two rounds of a drain. The second finds what was in flux during the first.
+const DRAIN_REST: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Scrub {
+    /// The next block to check, and when.
+    cursor: (ExtentKey, u8),
+    check_at: Time,
+    checking: Permit,
+    /// The next extent to verify. `None` when there are none.
+    unverified: Option<ExtentKey>,
+    verifying: Permit,
+    drain_cursor: ExtentKey,
+    drain_at: Time,
+    draining: Permit,
+}
+
+impl Scrub {
+    pub fn look_for_unverified(&mut self) {
+        self.unverified = Some(ExtentKey::default());
+    }
+
+    /// Returns when it wants another turn, other than for an operation's end.
+    pub fn step<Q: Queue>(
+        &mut self,
+        now: Time,
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+        fold: &mut Fold,
+    ) -> Option<Time> {
+        if self.checking.lent() == 0 && now >= self.check_at {
+            self.check_next(now, engine, jobs);
+        }
+        let check_at = (self.checking.lent() == 0).then_some(self.check_at);
+        [check_at, self.verify(engine, jobs).then_some(now), self.drain(now, engine, jobs, fold)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn check_next<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>, jobs: &mut Jobs) {
+        let (from, first) = self.cursor;
+        let Some((key, data)) =
+            engine.index().extents(from).next().map(|(key, it)| (key, it.row.data))
+        else {
+            (self.cursor, self.check_at) = (Default::default(), now + engine.config().scrub_rest);
+            return;
+        };
+        let in_time = bytes(engine.index().tally().data_blocks) / ROUND_MAX.as_secs();
+        let blocks_per_s = blocks(engine.config().scrub_bytes_per_s.max(in_time)).max(1);
+        self.check_at = now + Duration::from_micros(1_000_000 * PIECE_BLOCKS as u64 / blocks_per_s);
+        let mut rest = data.iter().skip_while(|block| key == from && *block < first);
+        let piece = rest.by_ref().take(PIECE_BLOCKS).collect();
+        self.cursor = rest.next().map_or(((key.0, key.1 + 1), 0), |next| (key, next));
+        jobs.start(engine, key, Task::Check(self.checking.clone(), piece));
+    }
+
+    /// Returns whether it has more to start at once.
+    fn verify<Q: Queue>(&mut self, engine: &mut Engine<Q>, jobs: &mut Jobs) -> bool {
+        let Some(from) = self.unverified.filter(|_| self.verifying.lent() < WIDTH) else {
+            return false;
+        };
+        let mut volumes = engine.index().volumes_from(from.0);
+        let first_from = |id: VolumeId| if id == from.0 { from.1 } else { 0 };
+        let next = volumes.find_map(|(id, it)| {
+            Some((id, it.replica().unverified.range(first_from(id)..).next()?))
+        });
+        drop(volumes);
+        self.unverified = next.map(|(volume, extent)| (volume, extent + 1));
+        next.into_iter().for_each(|key| {
+            jobs.start(engine, key, Task::Check(self.verifying.clone(), Bits::ALL))
+        });
+        next.is_some()
+    }
+
+    fn drain<Q: Queue>(
+        &mut self,
+        now: Time,
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+        fold: &mut Fold,
+    ) -> Option<Time> {
+        if now < self.drain_at || !engine.lease().is_drain_unfinished() {
+            return Some(self.drain_at).filter(|at| now < *at);
+        }
+        for _ in 0..EXTENTS_PER_TURN {
+            let is_behind =
+                engine.log().backlog_blocks() > blocks(engine.config().commit_bytes_max);
+            if self.draining.lent() >= WIDTH
+                || is_behind
+                || !fold.takes_requests()
+                || !engine.has_log_room()
+            {
+                return None;
+            }
+            let Some((key, extent)) = engine.index().extents(self.drain_cursor).next() else {
+                let draining = engine.lease().drives().iter().filter(|drive| drive.is_draining);
+                let draining: Vec<_> = draining.map(|drive| drive.number).collect();
+                engine.move_entries(|logged| {
+                    logged.units.iter().any(|it| draining.contains(&{ it.drive }))
+                });
+                (self.drain_cursor, self.drain_at) = (ExtentKey::default(), now + DRAIN_REST);
+                return Some(self.drain_at);
+            };
+            self.drain_cursor = (key.0, key.1 + 1);
+            let must_move = |unit: &Unit| !engine.lease().is_active(unit.drive);
+            let homes: Vec<_> = extent.row.homes.into_iter().flatten().filter(must_move).collect();
+            if extent.row.page.is_some_and(|page| must_move(&{ page.unit })) {
+                fold.request(key);
+            }
+            if !homes.is_empty() {
+                jobs.start(engine, key, Task::Vacate(self.draining.clone(), homes));
+            }
+        }
+        Some(now)
+    }
+}

@@ -1,0 +1,270 @@
+//! One drive's free space.
+//!
+//! Only *backed* slabs are handed out: those that have their room on the device. On a thick device
+//! that is all of them. On a thin one the pool keeps a stock, ahead of need.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use roaring::RoaringBitmap;
+
+use crate::bits::Bits;
+use crate::drive::{DEVICE_BYTES_MAX, Provisioning};
+use crate::layout::{Geometry, header};
+
+/// Each kind of slab keeps to its own half of the drive while it can. In a folder that puts them in
+/// different files, so that a commit never waits for a home's file system metadata.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Half {
+    Homes,
+    Logs,
+}
+
+pub struct Allocator {
+    geometry: Geometry,
+    is_thin: bool,
+    halves: [Range<u32>; 2],
+    /// The most slabs that may be backed, by the configuration; and by the device's free space.
+    quota: u64,
+    device_limit: u64,
+    backed: u64,
+    /// Backed, and wholly unused.
+    free: RoaringBitmap,
+    /// The free units of each slab that has both free and used ones.
+    partial: BTreeMap<u32, Bits>,
+    /// Where the search for a unit goes on, so that runs are handed out whole.
+    cursor: u32,
+    /// In each half, nothing is backed from here on.
+    frontiers: [u32; 2],
+    /// Slabs before a frontier that are not backed,
+    holes: RoaringBitmap,
+    /// and those that an earlier run may have left backed.
+    unknown: RoaringBitmap,
+    used_units: u64,
+    log_slabs: u64,
+}
+
+impl Allocator {
+    pub fn new(
+        geometry: Geometry,
+        provisioning: Provisioning,
+        capacity_bytes: Option<u64>,
+        allocated: &[Range<u64>],
+    ) -> Self {
+        let slab_bytes = geometry.slab_bytes();
+        let quota = capacity_bytes.unwrap_or(u64::MAX) / slab_bytes;
+        let first = header::BLOCKS.div_ceil(geometry.slab_blocks) as u32;
+        let size_bytes = match provisioning {
+            Provisioning::Thick { size_bytes } => size_bytes.min(DEVICE_BYTES_MAX),
+            Provisioning::Thin { .. } => DEVICE_BYTES_MAX,
+        };
+        let end = first.max((size_bytes / slab_bytes) as u32);
+        let middle = first.max(end / 2);
+        let mut allocator = Self {
+            geometry,
+            is_thin: matches!(provisioning, Provisioning::Thin { .. }),
+            halves: [first..middle, middle..end],
+            quota,
+            device_limit: 0,
+            backed: 0,
+            free: RoaringBitmap::new(),
+            partial: BTreeMap::new(),
+            cursor: 0,
+            frontiers: [first, middle],
+            holes: RoaringBitmap::new(),
+            unknown: RoaringBitmap::new(),
+            used_units: 0,
+            log_slabs: 0,
+        };
+        if !allocator.is_thin {
+            allocator.backed = allocator.free.insert_range(first..end);
+            allocator.frontiers = [middle, end];
+        }
+        for range in allocated.iter().filter(|range| range.end > u64::from(first) * slab_bytes) {
+            allocator.reach(((range.end - 1) / slab_bytes) as u32);
+        }
+        allocator.measure(provisioning);
+        allocator
+    }
+
+    pub fn measure(&mut self, provisioning: Provisioning) {
+        self.device_limit = match provisioning {
+            Provisioning::Thick { .. } => self.backed,
+            Provisioning::Thin { free_bytes } => {
+                self.backed + free_bytes / self.geometry.slab_bytes()
+            }
+        };
+    }
+
+    pub fn is_thin(&self) -> bool {
+        self.is_thin
+    }
+
+    pub fn capacity_slabs(&self) -> u64 {
+        self.quota.min(self.device_limit.max(self.backed))
+    }
+
+    pub fn backed_slabs(&self) -> u64 {
+        self.backed
+    }
+
+    pub fn used_units(&self) -> u64 {
+        self.used_units
+    }
+
+    pub fn log_slabs(&self) -> u64 {
+        self.log_slabs
+    }
+
+    /// Whole slabs that can be handed out now.
+    pub fn free_slabs(&self) -> u64 {
+        self.free.len().saturating_sub(self.backed.saturating_sub(self.quota))
+    }
+
+    pub fn free_slabs_in(&self, half: Half) -> u64 {
+        self.free.range_cardinality(self.halves[half as usize].clone())
+    }
+
+    /// How many more slabs could be backed.
+    pub fn obtainable_slabs(&self) -> u64 {
+        self.capacity_slabs().saturating_sub(self.backed)
+    }
+
+    pub fn has_partial_slab(&self) -> bool {
+        !self.partial.is_empty()
+    }
+
+    // Handing out and taking back.
+
+    pub fn take_slab(&mut self) -> Option<u32> {
+        self.take_whole(Half::Logs).inspect(|_| self.log_slabs += 1)
+    }
+
+    pub fn free_slab(&mut self, slab: u32) {
+        assert!(self.free.insert(slab), "slab {slab} is freed twice");
+        self.log_slabs -= 1;
+    }
+
+    pub fn take_unit(&mut self, may_open_slab: bool) -> Option<u32> {
+        if self.partial.is_empty() && may_open_slab {
+            let slab = self.take_whole(Half::Homes)?;
+            self.partial.insert(slab, self.all_units());
+        }
+        self.cursor = *self.partial.range(self.cursor..).chain(&self.partial).next()?.0;
+        let free = self.partial.remove(&self.cursor).expect("it was just found");
+        let unit = free.first().expect("a partial slab has a free unit");
+        self.set_free_units(self.cursor, free & !Bits::from_iter([unit]));
+        self.used_units += 1;
+        Some(self.cursor * self.geometry.slab_units() as u32 + u32::from(unit))
+    }
+
+    pub fn free_unit(&mut self, unit: u32) {
+        let (slab, unit) = self.geometry.split(unit);
+        let free = self.partial.remove(&slab).unwrap_or_default();
+        assert!(!free.contains(unit) && !self.free.contains(slab), "a unit is freed twice");
+        self.set_free_units(slab, free | Bits::from_iter([unit]));
+        self.used_units -= 1;
+    }
+
+    // At start-up, each shard claims what it points to.
+
+    /// Fails if another has claimed any of it.
+    pub fn claim_slab(&mut self, slab: u32) -> bool {
+        let is_unused = self.claim_unused(slab);
+        self.log_slabs += u64::from(is_unused);
+        is_unused
+    }
+
+    /// Returns those that another has claimed.
+    pub fn claim_units(&mut self, slab: u32, units: Bits) -> Bits {
+        let free = match self.claim_unused(slab) {
+            true => self.all_units(),
+            false => self.partial.remove(&slab).unwrap_or_default(),
+        };
+        self.used_units += (units & free).len();
+        self.set_free_units(slab, free & !units);
+        units & !free
+    }
+
+    // Keeping a thin device's stock. A slab is in no set while its operation is under way.
+
+    /// The slab to back next. An unknown one may need no new room, so it is worth a try in any case.
+    pub fn begin_backing(&mut self, half: Half) -> Option<u32> {
+        let (range, has_room) = (self.halves[half as usize].clone(), self.obtainable_slabs() > 0);
+        let unknown = self.unknown.range(range.clone()).next();
+        let unknown = unknown.or(self.unknown.min().filter(|_| !has_room));
+        let slab = match unknown.filter(|_| self.backed < self.quota) {
+            Some(slab) => slab,
+            None if has_room => {
+                self.holes.range(range).next().unwrap_or(self.frontiers[half as usize])
+            }
+            None => return None,
+        };
+        self.reach(slab);
+        self.unknown.remove(slab);
+        self.holes.remove(slab);
+        self.backed += 1;
+        Some(slab)
+    }
+
+    pub fn finish_backing(&mut self, slab: u32, is_backed: bool) {
+        self.backed -= u64::from(!is_backed);
+        if is_backed {
+            self.free.insert(slab)
+        } else {
+            self.holes.insert(slab)
+        };
+    }
+
+    /// The slab to give back next: a free one of this half, or with `None` an unknown one.
+    pub fn begin_discard(&mut self, half: Option<Half>) -> Option<u32> {
+        let slab = match half {
+            Some(half) => self.free.range(self.halves[half as usize].clone()).next_back()?,
+            None => self.unknown.max()?,
+        };
+        self.unknown.remove(slab);
+        self.backed -= u64::from(self.free.remove(slab));
+        Some(slab)
+    }
+
+    pub fn finish_discard(&mut self, slab: u32) {
+        self.holes.insert(slab);
+    }
+
+    fn take_whole(&mut self, half: Half) -> Option<u32> {
+        let own = self.free.range(self.halves[half as usize].clone()).next();
+        let other = || self.free.min().filter(|_| self.obtainable_slabs() == 0);
+        let slab = own.or_else(other).filter(|_| self.free_slabs() > 0)?;
+        self.free.remove(slab);
+        Some(slab)
+    }
+
+    fn claim_unused(&mut self, slab: u32) -> bool {
+        self.reach(slab);
+        let was_unknown = self.unknown.remove(slab);
+        self.backed += u64::from(was_unknown);
+        was_unknown || self.free.remove(slab)
+    }
+
+    /// Moves a frontier past `slab`.
+    fn reach(&mut self, slab: u32) {
+        for (half, frontier) in self.halves.iter().zip(&mut self.frontiers) {
+            if half.contains(&slab) && slab >= *frontier {
+                self.unknown.insert_range(*frontier..=slab);
+                *frontier = slab + 1;
+            }
+        }
+    }
+
+    fn set_free_units(&mut self, slab: u32, free: Bits) {
+        if free.len() == self.geometry.slab_units() {
+            self.free.insert(slab);
+        } else if !free.is_empty() {
+            self.partial.insert(slab, free);
+        }
+    }
+
+    fn all_units(&self) -> Bits {
+        (0..self.geometry.slab_units()).map(|unit| unit as u8).collect()
+    }
+}

@@ -1,0 +1,87 @@
+//! The label that says whose a drive is.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::drive::{Device, Operation, Provisioning, read_now};
+use crate::layout::{DriveId, DriveNumber, Geometry, blocks, bytes, header, unseal_sector};
+
+/// The start of the label, in every version to come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Format {
+    pub magic: [u8; 8],
+    pub version: u32,
+}
+
+impl Format {
+    pub const CURRENT: Self = Self { magic: *b"BatonLog", version: 4 };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub format: Format,
+    pub pool: PoolIdentity,
+    pub id: DriveId,
+    pub number: DriveNumber,
+    /// Rises with each drive that joins the pool. Of two with one number, the later has it.
+    pub joined: u64,
+    pub is_draining: bool,
+}
+
+/// What all the drives of a pool have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolIdentity {
+    /// Names the node and its cluster.
+    pub owner: u64,
+    pub id: u64,
+    pub geometry: Geometry,
+}
+
+pub enum Contents {
+    Blank,
+    Labelled(Label),
+    OtherFormat(u32),
+    Foreign,
+}
+
+impl Label {
+    pub fn write(&self, device: &impl Device) -> io::Result<()> {
+        let [first, second] =
+            header::LABELS.map(|copy| device.run(&mut Operation::write_sector(copy, self)));
+        first.or(second)
+    }
+}
+
+/// Only reads.
+pub fn examine(device: &impl Device) -> io::Result<Contents> {
+    for copy in header::LABELS {
+        let Ok(block) = read_now(device, copy, 1) else { continue };
+        match unseal_sector::<Format>(&block) {
+            Some(Format::CURRENT) => {
+                let is_sound = |label: &Label| {
+                    let geometry = label.pool.geometry;
+                    geometry == Geometry::at_most(geometry.slab_blocks.saturating_mul(bytes(1)))
+                };
+                if let Some(label) = unseal_sector(&block).filter(is_sound) {
+                    return Ok(Contents::Labelled(label));
+                }
+            }
+            Some(other) if other.magic == Format::CURRENT.magic => {
+                return Ok(Contents::OtherFormat(other.version));
+            }
+            _ => {}
+        }
+    }
+    // File systems, volume managers and partition tables all leave a signature near one end.
+    let tail = match device.provisioning() {
+        Provisioning::Thick { size_bytes } => blocks(size_bytes).checked_sub(header::BLOCKS),
+        Provisioning::Thin { .. } => None,
+    };
+    for start in [Some(0), tail].into_iter().flatten() {
+        if read_now(device, start, header::BLOCKS)?.iter().any(|byte| *byte != 0) {
+            return Ok(Contents::Foreign);
+        }
+    }
+    Ok(Contents::Blank)
+}

@@ -1,0 +1,216 @@
+//! The pool as one shard sees it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_proto::Time;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::ledger::{Demand, DriveState, Ledger, Outlook, Provision};
+use crate::bits::Bits;
+use crate::drive::{Device, Queue};
+use crate::io::{Io, Purpose};
+use crate::layout::{DriveId, DriveNumber, Geometry, Slab, Unit};
+
+/// How stale a shard's outlook may be, unless it has taken or returned space since.
+const EXCHANGE_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A drive that has not failed.
+#[derive(Clone)]
+pub struct DriveView<D> {
+    pub number: DriveNumber,
+    pub id: DriveId,
+    pub device: D,
+    pub is_draining: bool,
+}
+
+/// The units that a shard's index points to, by slab.
+#[derive(Default)]
+pub struct Footprint(FxHashMap<(DriveNumber, u32), Bits>);
+
+impl Footprint {
+    pub fn add(&mut self, geometry: Geometry, unit: Unit) {
+        let (slab, within) = geometry.split(unit.number);
+        self.0.entry((unit.drive, slab)).or_default().set(within, true);
+    }
+}
+
+pub struct Lease<D> {
+    ledger: Arc<Mutex<Ledger<D>>>,
+    geometry: Geometry,
+    shard: u16,
+    outlook: Outlook,
+    /// The drives as of this revision of the ledger.
+    drives: (u64, Vec<DriveView<D>>),
+    suspects: Vec<DriveNumber>,
+    told: Option<(Demand, Time)>,
+    provision: Option<Provision>,
+}
+
+impl<D: Device> Lease<D> {
+    pub fn new(ledger: Arc<Mutex<Ledger<D>>>, geometry: Geometry, shard: u16) -> Self {
+        let (outlook, drives, suspects, told, provision) = Default::default();
+        let mut lease =
+            Self { ledger, geometry, shard, outlook, drives, suspects, told, provision };
+        lease.refresh_drives();
+        lease
+    }
+
+    pub fn geometry(&self) -> Geometry {
+        self.geometry
+    }
+
+    pub fn shard(&self) -> u16 {
+        self.shard
+    }
+
+    pub fn outlook(&self) -> &Outlook {
+        &self.outlook
+    }
+
+    pub fn drives(&self) -> &[DriveView<D>] {
+        &self.drives.1
+    }
+
+    pub fn drive(&self, number: DriveNumber) -> Option<&DriveView<D>> {
+        self.drives().iter().find(|drive| drive.number == number)
+    }
+
+    /// The device that holds this slab, unless it has left the pool.
+    pub fn device_of(&self, slab: Slab) -> Option<&D> {
+        self.drive(slab.drive).filter(|drive| drive.id == slab.drive_id).map(|drive| &drive.device)
+    }
+
+    /// Whether new data may go to this drive.
+    pub fn is_active(&self, number: DriveNumber) -> bool {
+        self.drive(number).is_some_and(|drive| !drive.is_draining)
+    }
+
+    pub fn is_active_slab(&self, slab: Slab) -> bool {
+        self.device_of(slab).is_some() && self.is_active(slab.drive)
+    }
+
+    pub fn is_suspect(&self, number: DriveNumber) -> bool {
+        self.suspects.contains(&number)
+    }
+
+    /// Whether a draining drive still holds anything, of any shard.
+    pub fn is_drain_unfinished(&self) -> bool {
+        self.drives().iter().any(|drive| drive.is_draining)
+            && self.ledger.lock().drives().any(|drive| drive.state() == DriveState::Draining)
+    }
+
+    pub fn have_drives_changed(&self) -> bool {
+        self.outlook.revision != self.drives.0
+    }
+
+    /// From now on the shard may be given space on any of [`drives`](Self::drives). It must forget
+    /// the others before it next takes or returns any.
+    pub fn refresh_drives(&mut self) {
+        let ledger = &mut *self.ledger.lock();
+        let views = ledger.drives().filter(|drive| !drive.has_failed).map(|drive| DriveView {
+            number: drive.label.number,
+            id: drive.label.id,
+            device: drive.device.clone(),
+            is_draining: drive.label.is_draining,
+        });
+        self.drives.1 = views.collect();
+        self.drives.0 = ledger.acknowledge(self.shard);
+        self.outlook = ledger.outlook(self.shard);
+    }
+
+    /// Tells the pool what the shard needs and what its drives have done, and takes the next step
+    /// in keeping the stock.
+    pub fn exchange<Q: Queue<Device = D>>(&mut self, now: Time, demand: Demand, io: &mut Io<Q>) {
+        if self.told.is_some_and(|(told, at)| told == demand && now - at < EXCHANGE_INTERVAL) {
+            return;
+        }
+        self.told = Some((demand, now));
+        let ledger = &mut *self.ledger.lock();
+        ledger.set_demand(self.shard, demand);
+        io.take_counts().into_iter().for_each(|(drive, counts)| ledger.count(drive, counts));
+        ledger.measure(now);
+        if self.provision.is_none()
+            && let Some(provision) = ledger.next_provision(true)
+        {
+            self.provision = Some(provision);
+            io.start(Purpose::Provision, provision.slab.drive, provision.operation(self.geometry));
+        }
+        self.outlook = ledger.outlook(self.shard);
+        self.suspects.clear();
+        self.suspects.extend(ledger.drives().filter(|it| it.is_suspect).map(|it| it.label.number));
+    }
+
+    pub fn finish_provision(&mut self, is_done: bool) {
+        let provision = self.provision.take().expect("one was started");
+        self.change(|ledger, _| ledger.finish_provision(provision, is_done));
+    }
+
+    /// Fills the stock, and waits for that. It is for start-up, when no shard runs yet.
+    pub fn provision_now(&mut self, demand: Demand) {
+        let ledger = &mut *self.ledger.lock();
+        ledger.set_demand(self.shard, demand);
+        while let Some(provision) = ledger.next_provision(false) {
+            let mut operation = provision.operation(self.geometry);
+            let is_done =
+                self.device_of(provision.slab).is_some_and(|it| it.run(&mut operation).is_ok());
+            ledger.finish_provision(provision, is_done);
+        }
+        self.outlook = ledger.outlook(self.shard);
+    }
+
+    /// Gives up a drive that has long failed every operation.
+    pub fn report_failed(&mut self, drive: DriveNumber) {
+        self.change(|ledger, _| ledger.fail(drive));
+    }
+
+    pub fn take_slab(&mut self) -> Option<Slab> {
+        self.change(Ledger::take_slab)
+    }
+
+    pub fn free_slab(&mut self, slab: Slab) {
+        self.change(|ledger, shard| ledger.free_slab(shard, slab));
+    }
+
+    /// All of them, or none.
+    pub fn take_units(&mut self, count: usize, near: Option<DriveNumber>) -> Vec<Unit> {
+        self.change(|ledger, shard| {
+            let mut units: Vec<_> =
+                (0..count).map_while(|_| ledger.take_unit(shard, near)).collect();
+            if units.len() < count {
+                units.drain(..).for_each(|unit| ledger.free_unit(unit));
+            }
+            units
+        })
+    }
+
+    pub fn free_units(&mut self, units: impl IntoIterator<Item = Unit>) {
+        self.change(|ledger, _| units.into_iter().for_each(|unit| ledger.free_unit(unit)));
+    }
+
+    /// At start-up. Fails if its drive is gone, or if another shard has claimed it.
+    pub fn claim_slab(&mut self, slab: Slab) -> bool {
+        self.change(|ledger, shard| ledger.claim_slab(shard, slab))
+    }
+
+    /// At start-up. Returns those that another shard has claimed, in order. That happens only if
+    /// one of the two logs has gone back in time.
+    pub fn claim_units(&mut self, footprint: Footprint) -> Vec<Unit> {
+        let (ledger, mut contested) = (&mut *self.ledger.lock(), Vec::new());
+        for ((drive, number), units) in footprint.0 {
+            let slab = self.drive(drive).map(|view| Slab { drive, drive_id: view.id, number });
+            let Some(allocator) = slab.and_then(|slab| ledger.allocator_of(slab)) else { continue };
+            let first = number * self.geometry.slab_units() as u32;
+            let unit = |within| Unit { drive, number: first + u32::from(within) };
+            contested.extend(allocator.claim_units(number, units).iter().map(unit));
+        }
+        contested.sort_unstable();
+        contested
+    }
+
+    fn change<T>(&mut self, change: impl FnOnce(&mut Ledger<D>, u16) -> T) -> T {
+        self.told = None;
+        change(&mut self.ledger.lock(), self.shard)
+    }
+}

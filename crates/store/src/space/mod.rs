@@ -1,0 +1,14 @@
+//! The pool: a node's drives, and the space on them that all of its shards draw on.
+//!
+//! It is the one thing that shards share. They take its lock to get or return space, and a few
+//! times a second to say what they need. Nothing waits for a drive while it is held.
+
+mod allocator;
+mod label;
+mod lease;
+mod ledger;
+mod pool;
+
+pub use lease::{Footprint, Lease};
+pub use ledger::{Demand, DriveState, LOG_FLOOR_SLABS};
+pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};

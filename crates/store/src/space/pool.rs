@@ -1,0 +1,348 @@
+//! The pool as a node sees it: opening its drives, and adding, draining and removing one.
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+
+use baton_proto::peer::Space;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+use super::allocator::Allocator;
+use super::label::{Contents, Format, Label, PoolIdentity, examine};
+use super::lease::Lease;
+use super::ledger::{Drive, DriveState, Ledger};
+use crate::drive::{Device, Provisioning};
+use crate::layout::{DriveId, Geometry, UNIT_BYTES, header};
+use crate::{Config, DriveCounts};
+
+/// A new pool with a small capacity takes smaller slabs, so as to have this many.
+const SLABS_MIN: u64 = 2048;
+
+pub struct DriveSpec<D> {
+    /// What the operator knows it by, such as its path.
+    pub name: String,
+    pub device: D,
+    /// The most of it that may be used.
+    pub capacity_bytes: Option<u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PoolError {
+    /// Trying again may help.
+    #[error("drive {0} failed: {1}")]
+    Io(String, io::Error),
+    #[error(
+        "drive {0} holds someone else's data, and was left untouched; erase it if it is meant for this node"
+    )]
+    Foreign(String),
+    #[error(
+        "drive {0} has format {1}, which this version of Baton cannot read; run the version that wrote it"
+    )]
+    Format(String, u32),
+    #[error(
+        "drive {0} is from another life of this node than its other drives; erase whichever is out of date"
+    )]
+    OtherPool(String),
+    #[error("drive {0} is in the pool already, or is a copy of one that is")]
+    Duplicate(String),
+    #[error("none of the node's drives works")]
+    NoDrive,
+    #[error("a node can have at most 255 drives")]
+    TooManyDrives,
+    #[error("the node has no drive {0}")]
+    Unknown(String),
+    #[error("the other drives have no room for what drive {0} holds; add one first")]
+    NoRoom(String),
+    #[error("drive {0} still holds data; drain it first")]
+    InUse(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct PoolStatus {
+    pub space: Space,
+    /// Homes and pages, and the homes that are kept for blocks still in the logs.
+    pub used_bytes: u64,
+    /// Of the active drives.
+    pub capacity_bytes: u64,
+    pub drives: Vec<DriveStatus>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DriveStatus {
+    pub name: String,
+    /// `None` if its label could not be read.
+    pub id: Option<DriveId>,
+    pub state: DriveState,
+    /// Its latest operations have all failed.
+    pub is_suspect: bool,
+    /// On a thin device, no more than what it holds and what its file system has free.
+    pub capacity_bytes: u64,
+    /// Homes and pages.
+    pub used_bytes: u64,
+    pub log_bytes: u64,
+    /// What it takes of a thin device, free stock included.
+    pub allocated_bytes: u64,
+    pub counts: DriveCounts,
+}
+
+/// A handle, which can be cloned. Its methods may wait for a drive, so no shard calls them.
+#[derive(Clone)]
+pub struct Pool<D> {
+    config: Config,
+    identity: PoolIdentity,
+    ledger: Arc<Mutex<Ledger<D>>>,
+    /// Held through each change to the set of drives.
+    admin: Arc<Mutex<Admin>>,
+}
+
+struct Admin {
+    random: Pcg64,
+    /// The drives that failed before their labels were read.
+    unopened: Vec<String>,
+}
+
+impl<D: Device> Pool<D> {
+    /// Opens the drives that are labelled, and labels those that are blank. If any is refused,
+    /// none is written to. One that fails is left out, and what it held counts as lost.
+    ///
+    /// `owner` names the node and its cluster. `seed` must be one that tenants cannot guess.
+    pub fn open(
+        drives: Vec<DriveSpec<D>>,
+        owner: u64,
+        shards: u16,
+        config: Config,
+        seed: u64,
+    ) -> Result<Self, PoolError> {
+        assert!((1..=header::SHARDS_MAX).contains(&shards.into()));
+        let mut admin = Admin { random: Pcg64::seed_from_u64(seed), unopened: Vec::new() };
+        let mut found = Vec::new();
+        for spec in drives {
+            match read_label(&spec, owner) {
+                Err(error @ PoolError::Io(..)) => admin.leave_out(spec.name, &error),
+                label => found.push((label?, spec)),
+            }
+        }
+        found.sort_by_key(|(label, _)| Reverse(label.map(|label| label.joined)));
+        let identity = found.first().ok_or(PoolError::NoDrive)?.0.map(|label| label.pool);
+        let identity = identity.unwrap_or_else(|| {
+            let capacity: u64 = found.iter().map(|(_, spec)| spec.size_bytes()).sum();
+            let geometry = Geometry::at_most(config.slab_bytes.min(capacity / SLABS_MIN));
+            PoolIdentity { owner, id: admin.random.random(), geometry }
+        });
+        for (at, (label, spec)) in found.iter().enumerate() {
+            let earlier = found[..at].iter().filter_map(|(label, _)| label.as_ref());
+            check_belongs(&spec.name, label.as_ref(), identity, earlier)?;
+        }
+        let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
+        let pool = Self { config, identity, ledger, admin: Arc::new(Mutex::new(admin)) };
+        // Those that keep their numbers go first, or another might take one.
+        let mut numbers = std::collections::BTreeSet::new();
+        for (label, _) in &mut found {
+            label.take_if(|label| !numbers.insert(label.number));
+        }
+        found.sort_by_key(|(label, _)| label.is_none());
+        for (label, spec) in found {
+            let (name, admin) = (spec.name.clone(), &mut *pool.admin.lock());
+            match pool.admit(spec, label, admin) {
+                Err(error @ PoolError::Io(..)) => admin.leave_out(name, &error),
+                admitted => admitted?,
+            }
+        }
+        let draining: Vec<_> =
+            pool.ledger.lock().drives().map(|drive| drive.label.number).collect();
+        if pool.ledger.lock().active().next().is_none() {
+            // The drives that it was being drained to are gone.
+            pool.ledger.lock().set_draining(*draining.first().ok_or(PoolError::NoDrive)?, false);
+        }
+        Ok(pool)
+    }
+
+    /// Adds a drive while the node runs. It is blank, or has been in this pool before; either way it
+    /// joins empty. It takes the place of a failed drive of the same name.
+    pub fn add(&self, spec: DriveSpec<D>) -> Result<(), PoolError> {
+        let admin = &mut *self.admin.lock();
+        let label = read_label(&spec, self.identity.owner)?;
+        let ledger = self.ledger.lock();
+        let working = || ledger.drives().filter(|drive| !drive.has_failed);
+        check_belongs(&spec.name, label.as_ref(), self.identity, working().map(|it| &it.label))?;
+        if working().any(|drive| drive.name == spec.name) {
+            return Err(PoolError::Duplicate(spec.name));
+        }
+        let failed = find(&ledger, &spec.name).ok().map(|drive| drive.label.number);
+        drop(ledger);
+        let name = spec.name.clone();
+        self.admit(spec, None, admin)?;
+        failed.into_iter().for_each(|number| self.ledger.lock().remove(number));
+        admin.unopened.retain(|unopened| *unopened != name);
+        Ok(())
+    }
+
+    /// Begins or ends moving a drive's contents to the others. A drain goes on after a restart.
+    pub fn set_draining(&self, name: &str, is_draining: bool) -> Result<(), PoolError> {
+        let _admin = self.admin.lock();
+        let ledger = self.ledger.lock();
+        let drive = find(&ledger, name)?;
+        let own_units = drive.allocator.capacity_slabs() * self.identity.geometry.slab_units();
+        let is_leaving = is_draining && drive.state() == DriveState::Active;
+        if is_leaving && ledger.space(ledger.capacity_units() - own_units) != Space::Ample {
+            return Err(PoolError::NoRoom(name.into()));
+        }
+        let (label, device) = (Label { is_draining, ..drive.label }, drive.device.clone());
+        drop(ledger);
+        label.write(&device).map_err(|error| PoolError::Io(name.into(), error))?;
+        self.ledger.lock().set_draining(label.number, is_draining);
+        Ok(())
+    }
+
+    /// Forgets a drive that is drained or has failed.
+    pub fn remove(&self, name: &str) -> Result<(), PoolError> {
+        let unopened = &mut self.admin.lock().unopened;
+        if unopened.extract_if(.., |unopened| unopened == name).count() > 0 {
+            return Ok(());
+        }
+        let ledger = &mut *self.ledger.lock();
+        let drive = find(ledger, name)?;
+        if !matches!(drive.state(), DriveState::Drained | DriveState::Failed) {
+            return Err(PoolError::InUse(name.into()));
+        }
+        ledger.remove(drive.label.number);
+        Ok(())
+    }
+
+    pub fn status(&self) -> PoolStatus {
+        let unopened = self.admin.lock().unopened.clone();
+        let (ledger, slab_bytes) = (self.ledger.lock(), self.identity.geometry.slab_bytes());
+        let failed = |name| DriveStatus {
+            name,
+            id: None,
+            state: DriveState::Failed,
+            is_suspect: true,
+            capacity_bytes: 0,
+            used_bytes: 0,
+            log_bytes: 0,
+            allocated_bytes: 0,
+            counts: DriveCounts::default(),
+        };
+        let status = |drive: &Drive<D>| match drive.state() {
+            DriveState::Failed => DriveStatus {
+                id: Some(drive.label.id),
+                counts: drive.counts,
+                ..failed(drive.name.clone())
+            },
+            state => DriveStatus {
+                name: drive.name.clone(),
+                id: Some(drive.label.id),
+                state,
+                is_suspect: drive.is_suspect,
+                capacity_bytes: drive.allocator.capacity_slabs() * slab_bytes,
+                used_bytes: drive.allocator.used_units() * UNIT_BYTES as u64,
+                log_bytes: drive.allocator.log_slabs() * slab_bytes,
+                allocated_bytes: drive.allocator.backed_slabs() * slab_bytes,
+                counts: drive.counts,
+            },
+        };
+        PoolStatus {
+            space: ledger.space(ledger.capacity_units()),
+            used_bytes: ledger.data_units() * UNIT_BYTES as u64,
+            capacity_bytes: ledger.capacity_units() * UNIT_BYTES as u64,
+            drives: ledger.drives().map(status).chain(unopened.into_iter().map(failed)).collect(),
+        }
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub(crate) fn random(&self) -> u64 {
+        self.admin.lock().random.random()
+    }
+
+    pub(crate) fn lease(&self, shard: u16) -> Lease<D> {
+        Lease::new(self.ledger.clone(), self.identity.geometry, shard)
+    }
+
+    /// Without a label, the drive gets a new one, and so a new identity.
+    fn admit(
+        &self,
+        spec: DriveSpec<D>,
+        label: Option<Label>,
+        admin: &mut Admin,
+    ) -> Result<(), PoolError> {
+        let DriveSpec { name, device, capacity_bytes } = spec;
+        let failure = |error| PoolError::Io(name.clone(), error);
+        let label = match label {
+            Some(label) => label,
+            None => {
+                let ledger = self.ledger.lock();
+                let label = Label {
+                    format: Format::CURRENT,
+                    pool: self.identity,
+                    id: DriveId(admin.random.random()),
+                    number: ledger.unused_number().ok_or(PoolError::TooManyDrives)?,
+                    joined: ledger.drives().map(|drive| drive.label.joined + 1).max().unwrap_or(0),
+                    is_draining: false,
+                };
+                drop(ledger);
+                label.write(&device).map_err(failure)?;
+                label
+            }
+        };
+        let allocated = device.allocated().map_err(failure)?;
+        let allocator = Allocator::new(
+            self.identity.geometry,
+            device.provisioning(),
+            capacity_bytes,
+            &allocated,
+        );
+        self.ledger.lock().add(name, device, label, allocator);
+        Ok(())
+    }
+}
+
+impl<D: Device> DriveSpec<D> {
+    fn size_bytes(&self) -> u64 {
+        let (Provisioning::Thick { size_bytes: room } | Provisioning::Thin { free_bytes: room }) =
+            self.device.provisioning();
+        self.capacity_bytes.map_or(room, |capacity| capacity.min(room))
+    }
+}
+
+impl Admin {
+    fn leave_out(&mut self, name: String, error: &PoolError) {
+        tracing::error!(%error, "going on without a drive; its contents will be rebuilt");
+        self.unopened.push(name);
+    }
+}
+
+/// `None` if the drive is blank.
+fn read_label<D: Device>(spec: &DriveSpec<D>, owner: u64) -> Result<Option<Label>, PoolError> {
+    let name = spec.name.clone();
+    match examine(&spec.device) {
+        Ok(Contents::Blank) => Ok(None),
+        Ok(Contents::Labelled(label)) if label.pool.owner == owner => Ok(Some(label)),
+        Ok(Contents::Labelled(_) | Contents::Foreign) => Err(PoolError::Foreign(name)),
+        Ok(Contents::OtherFormat(version)) => Err(PoolError::Format(name, version)),
+        Err(error) => Err(PoolError::Io(name, error)),
+    }
+}
+
+fn check_belongs<'a>(
+    name: &str,
+    label: Option<&Label>,
+    pool: PoolIdentity,
+    mut others: impl Iterator<Item = &'a Label>,
+) -> Result<(), PoolError> {
+    match label {
+        Some(label) if label.pool != pool => Err(PoolError::OtherPool(name.into())),
+        Some(label) if others.any(|other| other.id == label.id) => {
+            Err(PoolError::Duplicate(name.into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn find<'a, D: Device>(ledger: &'a Ledger<D>, name: &str) -> Result<&'a Drive<D>, PoolError> {
+    ledger.drives().find(|drive| drive.name == name).ok_or_else(|| PoolError::Unknown(name.into()))
+}

@@ -1,0 +1,54 @@
+//! What a store has done since it was opened.
+
+use std::ops::AddAssign;
+
+/// A block is 4 KiB.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// Over all drives.
+    pub device: DriveCounts,
+    /// The part of `device.read_bytes` that was the data of VMs' own reads.
+    pub client_read_bytes: u64,
+    pub commits: u64,
+    /// Headers and payloads.
+    pub log_blocks: u64,
+    pub appended_blocks: u64,
+    pub repaired_blocks: u64,
+    /// Blocks that went straight to fresh units, and not through the log.
+    pub direct_blocks: u64,
+    pub written_back_blocks: u64,
+    /// Blocks that could not go home, and were logged again.
+    pub relogged_blocks: u64,
+    pub written_back_segments: u64,
+    pub pages_written: u64,
+    pub checkpoints: u64,
+    pub scrubbed_blocks: u64,
+    pub damaged_blocks: u64,
+    pub damaged_pages: u64,
+    /// Pages included.
+    pub unreadable_blocks: u64,
+}
+
+/// Finished reads, writes and flushes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DriveCounts {
+    pub operations: u64,
+    /// Durable writes count too.
+    pub flushes: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    pub errors: u64,
+    /// The time that the operations took, added up.
+    pub latency_us: u64,
+}
+
+impl AddAssign for DriveCounts {
+    fn add_assign(&mut self, more: Self) {
+        self.operations += more.operations;
+        self.flushes += more.flushes;
+        self.read_bytes += more.read_bytes;
+        self.written_bytes += more.written_bytes;
+        self.errors += more.errors;
+        self.latency_us += more.latency_us;
+    }
+}

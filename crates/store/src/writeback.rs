@@ -1,0 +1,427 @@
+//! Write-back: the blocks that survive in the log's oldest segment go to their homes, in place.
+//!
+//! ```text
+//!  choose survivors, ──▶ read them, and wait ──▶ write them home, ──▶ flush ──▶ record that
+//!  give each a home      for the log to settle   sorted
+//! ```
+//!
+//! Until that record is settled, a restart finds the blocks in the log, which hides a torn home.
+//! There is one batch at a time, so two versions of a block are never on their way home together.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Position, Time, checksum};
+use bytes::Bytes;
+
+use crate::drive::{Buffer, Queue};
+use crate::engine::Engine;
+use crate::index::{Change, Place, Slot, unit_of};
+use crate::io::{Finished, Purpose, WriteBatch, run_length};
+use crate::jobs::{Jobs, Permit, Task};
+use crate::layout::{Address, ExtentKey, Location, UNIT_BLOCKS, Unit, bytes};
+
+/// Operations in flight while the log is at its target length, and when it is at its limit.
+const DEPTH: Range<u64> = 2..64;
+/// Dead blocks that are read to save an operation: a frame's header, and one more.
+const READ_HOLES: u64 = 2;
+/// After this long without a write, all goes home, so that what was written in order reads in order.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+/// The pause after a segment most of whose blocks could not go home.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const VACATES_MAX: usize = 8;
+
+#[derive(Default)]
+pub struct WriteBack {
+    batch: Option<Batch>,
+    /// Segments with blocks that could be neither written home nor logged again, and when to retry.
+    stuck: BTreeMap<u64, Time>,
+    rest_until: Time,
+    /// The blocks that had been written to the store, and when that last changed.
+    activity: (u64, Time),
+    checks: Permit,
+}
+
+struct Batch {
+    segment: u64,
+    survivors: Vec<Survivor>,
+    /// No home is written until this is settled: by then the older versions there are needless.
+    position: Position,
+    stage: Stage,
+    /// The next survivor to start on in this stage.
+    next: usize,
+    /// Which survivors each operation is for.
+    operations: Vec<Range<usize>>,
+    reads: usize,
+    rereads: Vec<usize>,
+    writes: WriteBatch,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Reading,
+    Writing,
+}
+
+struct Survivor {
+    key: ExtentKey,
+    block: u8,
+    slot: Slot,
+    address: Address,
+    /// `None` if it is ahead of the applied entry, or there is no room.
+    home: Option<Unit>,
+    /// Once it has been read, if it is intact.
+    data: Option<Bytes>,
+    is_written: bool,
+}
+
+impl WriteBack {
+    /// Whether the store has been idle for long enough to empty its log.
+    fn is_idle(&self, now: Time) -> bool {
+        now - self.activity.1 >= IDLE_AFTER
+    }
+
+    /// Returns when it wants another turn, other than for an operation's end.
+    pub fn step<Q: Queue>(
+        &mut self,
+        now: Time,
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+    ) -> Option<Time> {
+        let written = engine.stats_mut().appended_blocks + engine.stats_mut().repaired_blocks;
+        if self.activity.0 != written || self.activity.1 == Time(0) {
+            self.activity = (written, now);
+        }
+        if let Some(mut batch) = self.batch.take() {
+            match batch.advance(engine, depth(engine)) {
+                true => self.conclude(now, batch, engine, jobs),
+                false => self.batch = Some(batch),
+            }
+        }
+        if self.batch.is_none()
+            && now >= self.rest_until
+            && let Some(segment) = self.choose(now, engine)
+        {
+            let batch = self.batch.insert(Batch::new(segment, engine));
+            return batch.advance(engine, depth(engine)).then_some(now);
+        }
+        let retry_at =
+            self.stuck.values().copied().chain([self.rest_until]).filter(|at| *at > now).min();
+        retry_at.filter(|_| self.batch.is_none())
+    }
+
+    pub fn finish(&mut self, number: usize, done: Finished) {
+        self.batch.as_mut().expect("an operation belongs to a batch").finish(number, done);
+    }
+
+    fn choose<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<u64> {
+        let (geometry, log) = (engine.lease().geometry(), engine.log());
+        let is_due = |segment: &u64| self.stuck.get(segment).is_none_or(|at| *at <= now);
+        let oldest = engine.referred_segments().find(is_due)?;
+        let is_leaving = |segment| {
+            let slab = log.segments().slab(geometry.addresses(segment).start);
+            slab.is_some_and(|slab| !engine.lease().is_active_slab(slab))
+        };
+        let is_wanted = engine.live_segments() > engine.log_limits().0
+            || !engine.has_log_room()
+            || self.is_idle(now)
+            || self.stuck.contains_key(&oldest)
+            || is_leaving(oldest);
+        let end = geometry.addresses(oldest).end;
+        if is_wanted && end <= log.written_end() {
+            return Some(oldest);
+        }
+        if self.is_idle(now) && end > log.end() && engine.has_log_room() {
+            engine.log_mut().close_segment();
+        }
+        None
+    }
+
+    fn conclude<Q: Queue>(
+        &mut self,
+        now: Time,
+        batch: Batch,
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+    ) {
+        let Batch { segment, mut survivors, writes, .. } = batch;
+        survivors.retain(|survivor| survivor.is_current(engine));
+        survivors.sort_unstable_by_key(|survivor| (survivor.key, survivor.block));
+        let mut left_in_log = 0;
+        for unit in
+            survivors.chunk_by(|a, b| (a.key, unit_of(a.block)) == (b.key, unit_of(b.block)))
+        {
+            let key = unit[0].key;
+            let is_home = |it: &&Survivor| {
+                it.is_written
+                    && it.has_its_home(engine)
+                    && it.home.is_some_and(|home| writes.is_durable(engine.io(), home.drive))
+            };
+            let (home, rest): (Vec<_>, Vec<_>) = unit.iter().partition(is_home);
+            if !home.is_empty() {
+                engine.stats_mut().written_back_blocks += home.len() as u64;
+                let slots = home.iter().map(|it| (it.block, it.slot.at(Place::Home))).collect();
+                engine.record(Change::Put { key, homes: Vec::new(), slots });
+            }
+            left_in_log += rest.len() as u64;
+            self.deal_with(key, &rest, engine, jobs);
+        }
+        if is_empty(segment, engine) {
+            engine.stats_mut().written_back_segments += 1;
+            engine.note_segment_empty(segment);
+            self.stuck.remove(&segment);
+        } else {
+            self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
+        }
+        engine.set_stuck_segments(self.stuck.len() as u64);
+        // Logging the same blocks again frees nothing, so it must not go on at full speed.
+        if left_in_log > 0
+            && (self.is_idle(now) || 2 * left_in_log > engine.lease().geometry().slab_blocks)
+        {
+            (self.rest_until, self.activity.1) = (now + RETRY_PAUSE, now);
+        }
+    }
+
+    /// Sees to those of a unit's survivors that did not get home.
+    fn deal_with<Q: Queue>(
+        &mut self,
+        key: ExtentKey,
+        survivors: &[&Survivor],
+        engine: &mut Engine<Q>,
+        jobs: &mut Jobs,
+    ) {
+        let intact: Vec<_> =
+            survivors.iter().filter_map(|it| Some((it.block, it.slot, it.data.clone()?))).collect();
+        if intact.len() < survivors.len() {
+            let unread =
+                survivors.iter().filter(|it| it.data.is_none()).map(|it| it.block).collect();
+            jobs.start(engine, key, Task::Check(self.checks.clone(), unread));
+        }
+        if !intact.is_empty() && engine.has_spare_slabs(2) {
+            engine.stats_mut().relogged_blocks += intact.len() as u64;
+            engine.put_unit(key, intact, false, None);
+        }
+        // A home that takes no writes may have a bad sector.
+        let failed =
+            survivors.iter().find(|it| it.data.is_some() && !it.is_written).and_then(|it| it.home);
+        if let Some(home) = failed.filter(|_| self.checks.lent() < VACATES_MAX) {
+            jobs.start(engine, key, Task::Vacate(self.checks.clone(), vec![home]));
+        }
+    }
+}
+
+impl Batch {
+    fn new<Q: Queue>(segment: u64, engine: &mut Engine<Q>) -> Self {
+        let (addresses, keys) =
+            (engine.lease().geometry().addresses(segment), engine.referrers(segment));
+        for volume in keys.chunk_by(|a, b| a.0 == b.0).map(|keys| keys[0].0) {
+            let unapplied =
+                engine.index().get(volume).into_iter().flat_map(|it| &it.replica().unapplied);
+            let here = unapplied.filter(|logged| {
+                logged.places().any(|(_, place)| lies_in(place, &addresses).is_some())
+            });
+            for index in here.map(|logged| logged.entry.stamp.index).collect::<Vec<_>>() {
+                if engine.has_spare_slabs(2) {
+                    engine.move_entry(volume, index);
+                }
+            }
+        }
+        let mut survivors = Vec::new();
+        for key in keys {
+            find_survivors(key, &addresses, engine, &mut survivors);
+        }
+        survivors.sort_unstable_by_key(|survivor| survivor.address);
+        let position = engine.log().last();
+        if !survivors.is_empty() {
+            engine.log_mut().settle(position);
+        }
+        let (next, operations, reads, rereads, writes) = Default::default();
+        Self {
+            segment,
+            survivors,
+            position,
+            stage: Stage::Reading,
+            next,
+            operations,
+            reads,
+            rereads,
+            writes,
+        }
+    }
+
+    /// Starts what it can, and returns whether it is over.
+    fn advance<Q: Queue>(&mut self, engine: &mut Engine<Q>, depth: usize) -> bool {
+        if self.stage == Stage::Reading {
+            while self.reads < depth && self.next < self.survivors.len() {
+                self.next += self.start_read(engine, self.next..self.survivors.len());
+            }
+            while self.reads < depth
+                && let Some(at) = self.rereads.pop()
+            {
+                self.start_read(engine, at..at + 1);
+            }
+            if self.reads > 0
+                || (engine.log().settled() < self.position && !self.survivors.is_empty())
+            {
+                return false;
+            }
+            self.survivors.sort_unstable_by_key(Survivor::destination);
+            (self.stage, self.next) = (Stage::Writing, 0);
+        }
+        while self.writes.in_flight() < depth && self.next < self.survivors.len() {
+            self.start_write(engine);
+        }
+        self.next == self.survivors.len()
+            && self.writes.flush(engine.io_mut(), Purpose::WriteBack(usize::MAX))
+    }
+
+    /// Reads as many of these as lie together, and returns how many that is.
+    fn start_read<Q: Queue>(&mut self, engine: &mut Engine<Q>, which: Range<usize>) -> usize {
+        let rest = &self.survivors[which.clone()];
+        let locations = rest.iter().map_while(|survivor| engine.locate(survivor.address));
+        let count = run_length(locations, READ_HOLES, engine.lease().geometry().slab_blocks);
+        if let Some(start) = engine.locate(rest[0].address) {
+            let blocks = rest[count - 1].address + 1 - rest[0].address;
+            engine.io_mut().read(Purpose::WriteBack(self.operations.len()), start, blocks);
+            self.operations.push(which.start..which.start + count);
+            self.reads += 1;
+        }
+        count.max(1)
+    }
+
+    /// A home may have been let go since it was chosen, and be another's by now.
+    fn start_write<Q: Queue>(&mut self, engine: &mut Engine<Q>) {
+        let rest = &self.survivors[self.next..];
+        let may_go =
+            |it: &&Survivor| it.data.is_some() && it.is_current(engine) && it.has_its_home(engine);
+        let locations = rest.iter().take_while(may_go).map_while(Survivor::destination);
+        let count = run_length(locations, 0, engine.lease().geometry().slab_blocks);
+        if let Some(start) = rest[0].destination().filter(|_| count > 0) {
+            let mut buffer = Buffer::with_capacity(count * BLOCK_BYTES);
+            rest[..count].iter().flat_map(|it| &it.data).for_each(|data| buffer.extend(data));
+            self.writes.write(
+                engine.io_mut(),
+                Purpose::WriteBack(self.operations.len()),
+                start,
+                buffer,
+            );
+            self.operations.push(self.next..self.next + count);
+        }
+        self.next += count.max(1);
+    }
+
+    fn finish(&mut self, number: usize, done: Finished) {
+        let survivors =
+            &mut self.survivors[self.operations.get(number).cloned().unwrap_or_default()];
+        if self.stage == Stage::Writing {
+            survivors.iter_mut().for_each(|survivor| survivor.is_written = done.result.is_ok());
+            return self.writes.finish(&done);
+        }
+        self.reads -= 1;
+        let Some(data) =
+            done.operation.into_buffer().filter(|_| done.result.is_ok()).map(Bytes::from)
+        else {
+            // One bad sector fails a whole read, so each is tried alone.
+            let which = self.operations[number].clone();
+            return self.rereads.extend(which.clone().filter(|_| which.len() > 1));
+        };
+        let first = survivors[0].address;
+        for survivor in survivors {
+            let start = bytes(survivor.address - first) as usize;
+            survivor.data = Some(data.slice(start..start + BLOCK_BYTES))
+                .filter(|it| checksum(it) == survivor.slot.sum);
+        }
+    }
+}
+
+impl Survivor {
+    fn destination(&self) -> Option<Location> {
+        Some(self.home?.start().plus(u64::from(self.block) % UNIT_BLOCKS))
+    }
+
+    fn is_current<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
+        engine
+            .index()
+            .extent(self.key)
+            .is_some_and(|extent| extent.delta(self.block) == Some(self.slot))
+    }
+
+    fn has_its_home<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
+        engine
+            .index()
+            .extent(self.key)
+            .is_some_and(|it| it.row.homes[unit_of(self.block)] == self.home)
+    }
+}
+
+/// Adds an extent's blocks in these addresses, and records a home for each unit that lacks one.
+fn find_survivors<Q: Queue>(
+    key: ExtentKey,
+    addresses: &Range<Address>,
+    engine: &mut Engine<Q>,
+    survivors: &mut Vec<Survivor>,
+) {
+    let Some(volume) = engine.index().get(key.0) else { return };
+    let (applied, extent) = (volume.applied(), volume.map().extent(key.1));
+    let here: Vec<_> = extent
+        .deltas()
+        .filter_map(|(block, slot)| Some((block, slot, lies_in(slot.place, addresses)?)))
+        .collect();
+    let mut homes = extent.row.homes;
+    let may_go_home = here.iter().filter(|(_, slot, _)| slot.version <= applied);
+    let mut homeless: Vec<_> =
+        may_go_home.map(|(block, ..)| unit_of(*block)).filter(|at| homes[*at].is_none()).collect();
+    homeless.dedup();
+    if !homeless.is_empty() {
+        let units = engine.take_units(key, homeless.len());
+        let given: Vec<_> =
+            homeless.into_iter().zip(units).map(|(at, unit)| (at, Some(unit))).collect();
+        given.iter().for_each(|(at, home)| homes[*at] = *home);
+        engine.record(Change::Put { key, homes: given, slots: Vec::new() });
+    }
+    survivors.extend(here.into_iter().map(|(block, slot, address)| {
+        let home = homes[unit_of(block)].filter(|_| slot.version <= applied);
+        Survivor { key, block, slot, address, home, data: None, is_written: false }
+    }));
+}
+
+fn is_empty<Q: Queue>(segment: u64, engine: &mut Engine<Q>) -> bool {
+    let addresses = engine.lease().geometry().addresses(segment);
+    let is_here = |place| lies_in(place, &addresses).is_some();
+    engine.referrers(segment).chunk_by(|a, b| a.0 == b.0).all(|keys| {
+        let Some(volume) = engine.index().get(keys[0].0) else { return true };
+        let deltas = keys
+            .iter()
+            .flat_map(|key| volume.map().extent(key.1).deltas())
+            .map(|(_, slot)| slot.place);
+        let entries = volume
+            .replica()
+            .unapplied
+            .iter()
+            .flat_map(|logged| logged.places())
+            .map(|(_, place)| place);
+        !deltas.chain(entries).any(is_here)
+    })
+}
+
+fn lies_in(place: Place, addresses: &Range<Address>) -> Option<Address> {
+    if let Place::Log(address) = place {
+        Some(address).filter(|it| addresses.contains(it))
+    } else {
+        None
+    }
+}
+
+/// It rises with the debt, so that write-back keeps up, and fills the drive's queue no more than that takes.
+fn depth<Q: Queue>(engine: &Engine<Q>) -> usize {
+    let (target, limit) = engine.log_limits();
+    let span = limit.saturating_sub(target).max(1);
+    let debt = if engine.has_log_room() {
+        engine.live_segments().saturating_sub(target + 1)
+    } else {
+        span
+    };
+    (DEPTH.start + (DEPTH.end - DEPTH.start) * debt.min(span) / span) as usize
+}
