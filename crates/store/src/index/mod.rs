@@ -164,7 +164,7 @@ impl Index {
                 self.insert(id, Volume::from_parts(*replica, Map::default()))
             }
             Image::Chunk(id, number, chunk) => {
-                drop(self.edit(id, |it| it.add_chunk(number, chunk)))
+                self.edit(id, |it| it.add_chunk(number, chunk));
             }
             Image::End(_) => {}
         }

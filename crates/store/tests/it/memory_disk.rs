@@ -1,11 +1,13 @@
 //! A disk that finishes operations in any order, fails some, and tears writes at a power loss.
 
+use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::rc::Rc;
 
 use baton_proto::limits::BLOCK_BYTES;
-use baton_store::disk::{Completion, Disk, Operation, Tag};
+use baton_store::drive::{Completion, Device, Operation, Provisioning, Queue, Tag};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
@@ -22,12 +24,23 @@ pub struct Platter {
     blank: BTreeSet<u64>,
 }
 
-pub struct MemoryDisk {
+/// A handle on a [`Drive`]. The store holds some, and the test another.
+#[derive(Clone)]
+pub struct MemoryDisk(Rc<RefCell<Drive>>);
+
+/// One shard's queue. Dropping it is the death of the process: writes under way may land, though
+/// not durably.
+#[derive(Default)]
+pub struct MemoryQueue {
+    under_way: Vec<(Tag, MemoryDisk, Operation)>,
+}
+
+pub struct Drive {
     pub platter: Platter,
     pub size_bytes: u64,
     /// The chance that a poll finishes an operation.
     pub eagerness: f64,
-    /// The chance that a write fails.
+    /// The chance that a write or a flush fails.
     pub failures: f64,
     /// Reads and writes that start at this block never happen.
     pub stuck_at: Option<u64>,
@@ -37,11 +50,13 @@ pub struct MemoryDisk {
     pub unwritable: Option<u64>,
     /// The next read of this block has a bit wrong.
     pub misread: Option<u64>,
-    /// Writes of nothing but zeros wait, for as long as this is set.
-    pub holds_zeros: bool,
+    /// It is a block device of its size, and not a file system.
+    pub is_thick: bool,
+    /// Every operation fails.
+    pub is_dead: bool,
     /// If set, it gets each block that is written, with its number.
     pub history: Option<Vec<(u64, Block)>>,
-    under_way: Vec<(Tag, Operation)>,
+    failed_flushes: u64,
     random: Pcg64,
 }
 
@@ -50,20 +65,22 @@ fn zeros() -> Block {
 }
 
 fn covered(operation: &Operation) -> Range<u64> {
-    let (offset, bytes) = match operation {
-        Operation::Read { offset, buffer } | Operation::Write { offset, buffer, .. } => {
-            (*offset, buffer.len() as u64)
-        }
-        Operation::Allocate { offset, bytes } | Operation::Discard { offset, bytes } => {
-            (*offset, *bytes)
-        }
-        Operation::Flush => (0, 0),
-    };
-    offset / BLOCK_BYTES as u64..(offset + bytes) / BLOCK_BYTES as u64
+    let Range { start, end } = operation.range();
+    start / BLOCK_BYTES as u64..end / BLOCK_BYTES as u64
 }
 
 impl MemoryDisk {
     pub fn new(seed: u64) -> Self {
+        Self(Rc::new(RefCell::new(Drive::new(seed))))
+    }
+
+    pub fn drive(&self) -> RefMut<'_, Drive> {
+        self.0.borrow_mut()
+    }
+}
+
+impl Drive {
+    fn new(seed: u64) -> Self {
         Self {
             platter: Platter::default(),
             size_bytes: 1 << 40,
@@ -73,9 +90,10 @@ impl MemoryDisk {
             unreadable: None,
             unwritable: None,
             misread: None,
-            holds_zeros: false,
+            is_thick: false,
+            is_dead: false,
             history: None,
-            under_way: Vec::new(),
+            failed_flushes: 0,
             random: Pcg64::seed_from_u64(seed),
         }
     }
@@ -84,13 +102,12 @@ impl MemoryDisk {
         ((self.platter.blocks.len() + self.platter.blank.len()) * BLOCK_BYTES) as u64
     }
 
-    /// Writes under way may land, though not durably.
-    pub fn kill_process(&mut self) {
-        for (_, mut operation) in std::mem::take(&mut self.under_way) {
-            if self.random.random_bool(0.7) && self.has_room_for(&operation) {
-                self.perform(&mut operation, false);
-            }
-        }
+    pub fn free_bytes(&self) -> u64 {
+        self.size_bytes.saturating_sub(self.used_bytes())
+    }
+
+    pub fn flush(&mut self) {
+        self.platter.before.clear();
     }
 
     pub fn lose_power(&mut self) {
@@ -122,7 +139,7 @@ impl MemoryDisk {
             Operation::Write { .. } => self.unwritable,
             _ => None,
         };
-        bad.is_some_and(|block| covered(operation).contains(&block))
+        self.is_dead || bad.is_some_and(|block| covered(operation).contains(&block))
     }
 
     fn has_room_for(&self, operation: &Operation) -> bool {
@@ -168,53 +185,86 @@ impl MemoryDisk {
     }
 }
 
-impl Disk for MemoryDisk {
-    fn push(&mut self, tag: Tag, operation: Operation) {
-        if let Operation::Read { offset, .. } | Operation::Write { offset, .. } = operation
-            && self.stuck_at == Some(offset / BLOCK_BYTES as u64)
-        {
-            return;
+impl Drive {
+    fn finish(&mut self, operation: &mut Operation) -> io::Result<()> {
+        if !self.has_room_for(operation) {
+            return Err(io::ErrorKind::StorageFull.into());
         }
-        self.under_way.push((tag, operation));
+        let may_fail = matches!(operation, Operation::Write { .. } | Operation::Flush);
+        if !self.meets_bad_sector(operation)
+            && !(may_fail && self.random.random_bool(self.failures))
+        {
+            self.perform(operation, true);
+            return Ok(());
+        }
+        if let Operation::Flush = operation {
+            self.failed_flushes += 1;
+            self.lose_power();
+        } else if !self.is_dead && self.random.random_bool(0.5) {
+            self.perform(operation, false);
+        }
+        Err(io::Error::other("injected"))
+    }
+}
+
+impl Device for MemoryDisk {
+    fn run(&self, operation: &mut Operation) -> io::Result<()> {
+        let mut drive = self.drive();
+        let failures = std::mem::take(&mut drive.failures);
+        let result = drive.finish(operation);
+        drive.failures = failures;
+        result
+    }
+
+    fn provisioning(&self) -> Provisioning {
+        let drive = self.drive();
+        match drive.is_thick {
+            true => Provisioning::Thick { size_bytes: drive.size_bytes },
+            false => Provisioning::Thin { free_bytes: drive.free_bytes() },
+        }
+    }
+
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
+        let Platter { blocks, blank, .. } = &self.drive().platter;
+        let bytes = |block: &u64| block * BLOCK_BYTES as u64..(block + 1) * BLOCK_BYTES as u64;
+        Ok(blocks.keys().chain(blank).map(bytes).collect())
+    }
+
+    fn failed_flushes(&self) -> u64 {
+        self.drive().failed_flushes
+    }
+}
+
+impl Queue for MemoryQueue {
+    type Device = MemoryDisk;
+
+    fn push(&mut self, tag: Tag, disk: &MemoryDisk, operation: Operation) {
+        let is_transfer = matches!(operation, Operation::Read { .. } | Operation::Write { .. });
+        if !(is_transfer && disk.drive().stuck_at == Some(covered(&operation).start)) {
+            self.under_way.push((tag, disk.clone(), operation));
+        }
     }
 
     fn submit(&mut self) {}
 
     fn poll(&mut self) -> Option<Completion> {
-        if self.under_way.is_empty() || !self.random.random_bool(self.eagerness) {
-            return None;
-        }
-        let chosen = self.random.random_range(0..self.under_way.len());
-        if self.holds_zeros
-            && let Operation::Write { buffer, .. } = &self.under_way[chosen].1
-            && buffer.iter().all(|byte| *byte == 0)
-        {
-            return None;
-        }
-        let (tag, mut operation) = self.under_way.swap_remove(chosen);
-        if !self.has_room_for(&operation) {
-            let result = Err(io::ErrorKind::StorageFull.into());
-            return Some(Completion { tag, operation, result });
-        }
-        let is_write = matches!(operation, Operation::Write { .. });
-        let fails =
-            self.meets_bad_sector(&operation) || is_write && self.random.random_bool(self.failures);
-        if !fails || self.random.random_bool(0.5) {
-            self.perform(&mut operation, !fails);
-        }
-        let result = if fails { Err(io::Error::other("injected")) } else { Ok(()) };
+        let chosen = {
+            let Drive { random, eagerness, .. } = &mut *self.under_way.first()?.1.drive();
+            random.random_bool(*eagerness).then(|| random.random_range(0..self.under_way.len()))?
+        };
+        let (tag, disk, mut operation) = self.under_way.swap_remove(chosen);
+        let result = disk.drive().finish(&mut operation);
         Some(Completion { tag, operation, result })
     }
+}
 
-    fn run(&mut self, operation: &mut Operation) -> io::Result<()> {
-        if self.meets_bad_sector(operation) {
-            return Err(io::Error::other("a bad sector"));
+impl Drop for MemoryQueue {
+    fn drop(&mut self) {
+        for (_, disk, operation) in &mut self.under_way {
+            let drive = &mut *disk.drive();
+            if drive.random.random_bool(0.7) && drive.has_room_for(operation) && !drive.is_dead {
+                drive.perform(operation, false);
+            }
         }
-        self.perform(operation, true);
-        Ok(())
-    }
-
-    fn free_bytes(&self) -> u64 {
-        self.size_bytes.saturating_sub(self.used_bytes())
     }
 }

@@ -23,6 +23,7 @@ enum Action {
     Notes(usize),
     Turns(usize, Duration),
     Crash { power: bool },
+    Drain(usize, bool),
 }
 
 /// Spans count back from a little past the applied index.
@@ -40,15 +41,22 @@ enum Call {
 }
 
 fn blocks() -> impl Strategy<Value = Blocks> {
-    (0..EXTENTS, 0..256u32, prop_oneof![1..4u32, 1..=64u32]).prop_map(|(extent, first, count)| {
-        Blocks { first: extent * 256 + first, count: count.min(256 - first) }
-    })
+    let first = prop_oneof![3 => 0..256u32, 1 => (0..16u32).prop_map(|unit| 16 * unit)];
+    (0..EXTENTS, first, prop_oneof![1..4u32, 4..32u32, 1..=64u32]).prop_map(
+        |(extent, first, count)| Blocks {
+            first: extent * 256 + first,
+            count: count.min(256 - first),
+        },
+    )
 }
 
 fn call() -> impl Strategy<Value = Call> {
     let edge = || prop_oneof![0..=EXTENTS * 256, (0..=EXTENTS).prop_map(|extent| extent * 256)];
     let span = || (0..20u64, 0..20u64).prop_map(|(start, length)| start..start + length);
-    let patch = prop::collection::btree_map(any::<u8>(), (0..20u64, 0..12u8), 0..80);
+    let scattered = prop::collection::btree_map(any::<u8>(), (0..20u64, 0..12u8), 0..80);
+    let whole_units = (0..15u8, 0..8u64)
+        .prop_map(|(unit, age)| (0..32).map(|at| (16 * unit + at, (age, 2))).collect());
+    let patch = prop_oneof![2 => scattered, 1 => whole_units];
     prop_oneof![
         60 => (blocks(), 0..12usize, prop::bool::weighted(0.8)).prop_map(|(blocks, back, apply)| {
             Call::Write { blocks, replacing: back.saturating_sub(9), apply }
@@ -74,13 +82,14 @@ fn action() -> impl Strategy<Value = Action> {
         100 => (0..VOLUMES, call()).prop_map(|(volume, call)| Action::On(VolumeId(volume), call)),
         2 => prop_oneof![0..100usize, 0..20_000usize].prop_map(Action::Notes),
         50 => (1..12usize, 0..8000u64).prop_map(|(n, us)| Action::Turns(n, Duration::from_micros(us))),
+        1 => (0..3usize, any::<bool>()).prop_map(|(drive, begins)| Action::Drain(drive, begins)),
         3 => any::<bool>().prop_map(|power| Action::Crash { power }),
     ]
 }
 
 /// Mostly overwrites of one extent, which keep it hot.
 fn hot_action() -> impl Strategy<Value = Action> {
-    let overwrite = (0..192u32, 1..=32u32).prop_map(|(first, count)| {
+    let overwrite = (0..192u32, 1..=15u32).prop_map(|(first, count)| {
         let blocks = Blocks { first, count };
         Action::On(VolumeId(0), Call::Write { blocks, replacing: 0, apply: true })
     });
@@ -99,17 +108,21 @@ struct Trial {
     /// What each read under way may answer.
     reads: BTreeMap<Ticket, (VolumeId, Blocks, Vec<Answer>)>,
     last_fill: u64,
-    /// The blocks that were sent round the ring again, up to the last crash.
-    relapped_blocks: u64,
+    /// Up to the last crash.
+    written_back_blocks: u64,
 }
 
 impl Trial {
     fn new(seed: u64, failures: f64, config: Config) -> Self {
-        let mut disk = MemoryDisk::new(seed);
-        (disk.eagerness, disk.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], failures);
-        let rig = Rig::open(disk, config).unwrap();
+        let disks: Vec<_> =
+            (0..=seed / 3 % 3).map(|number| MemoryDisk::new(seed ^ number)).collect();
+        for disk in &disks {
+            let drive = &mut *disk.drive();
+            (drive.eagerness, drive.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], failures);
+        }
+        let rig = Rig::open(disks, config).unwrap();
         let (model, flushed, unflushed, reads) = Default::default();
-        Self { rig, model, flushed, unflushed, reads, last_fill: 0, relapped_blocks: 0 }
+        Self { rig, model, flushed, unflushed, reads, last_fill: 0, written_back_blocks: 0 }
     }
 
     fn act(mut self, action: Action) -> Self {
@@ -121,6 +134,10 @@ impl Trial {
                 self.step(Step::Notes(notes), Some(position));
             }
             Action::Turns(count, each) => (0..count).for_each(|_| self.rig.turn(each)),
+            // It is refused for a drive that the node lacks, or its last.
+            Action::Drain(drive, begins) => {
+                _ = self.rig.pool.set_draining(&drive.to_string(), begins)
+            }
             Action::Crash { power } => return self.crash(power),
         }
         self.check_reads();
@@ -249,7 +266,7 @@ impl Trial {
 
     fn crash(mut self, power: bool) -> Self {
         let flushed = self.rig.store.flushed();
-        self.relapped_blocks += self.rig.store.stats().relapped_blocks;
+        self.written_back_blocks += self.rig.store.stats().written_back_blocks;
         self.rig = if power { self.rig.lose_power() } else { self.rig.restart(|_| {}).unwrap() };
         assert!(self.rig.store.flushed() >= flushed);
         assert!(!self.rig.store.recovery().cut_short);
@@ -283,8 +300,7 @@ impl Trial {
             let flawed = damaged.map(|(block, _)| block / 256);
             let flawed: BTreeSet<_> = flawed.chain(volume.missing.iter().map(|m| m.0)).collect();
             assert_eq!(self.rig.store.flawed_extents(*id), flawed.len() as u64);
-            // Gathering has loaded every page, which makes the count exact.
-            let data = volume.blocks.values().filter(|(_, fill)| fill.is_some_and(|f| f > 0));
+            let data = volume.blocks.values().filter(|(_, fill)| *fill != Some(0));
             assert_eq!(self.rig.store.used_bytes(*id), 4096 * data.count() as u64);
         }
     }
@@ -296,7 +312,7 @@ impl Trial {
     }
 }
 
-/// Returns how many blocks were sent round the ring again.
+/// Returns how many blocks were written back.
 fn try_out(trial: Trial, actions: Vec<Action>) -> u64 {
     let mut trial = actions.into_iter().fold(trial, Trial::act);
     trial.check_everything();
@@ -304,7 +320,7 @@ fn try_out(trial: Trial, actions: Vec<Action>) -> u64 {
     let expected = trial.model.clone();
     let trial = trial.crash(true);
     assert!(trial.model == expected);
-    trial.relapped_blocks
+    trial.written_back_blocks
 }
 
 proptest! {
@@ -318,7 +334,7 @@ proptest! {
         try_out(Trial::new(seed, 0.02, Config::tiny()), actions);
     }
 
-    /// Three failures in a row are then common, and each moves a segment.
+    /// Three failures in a row are then common, and each takes a detour.
     #[test]
     fn the_store_agrees_with_the_model_though_half_of_all_writes_fail(seed: u64, actions in vec(action(), 0..600)) {
         try_out(Trial::new(seed, 0.5, Config::tiny()), actions);
@@ -326,18 +342,17 @@ proptest! {
 }
 
 #[test]
-fn the_store_agrees_with_the_model_while_hot_blocks_go_round_again() {
+fn the_store_agrees_with_the_model_while_hot_blocks_are_written_back() {
     const CASES: u32 = 128;
-    // A block goes round only if its page is at hand, and the cleaner takes young segments.
-    let config = Config { cached_pages: 6, spread_percent: 1000, ..Config::tiny() };
+    let config = Config { cached_pages: 6, ..Config::tiny() };
     let options = ProptestConfig { cases: CASES, failure_persistence: None, ..Default::default() };
-    let relapping = Cell::new(0);
+    let writing_back = Cell::new(0);
     let cases = (any::<u64>(), vec(hot_action(), 400..1200));
     let verdict = TestRunner::new(options).run(&cases, |(seed, actions)| {
-        let relapped = try_out(Trial::new(seed, 0.02, config.clone()), actions);
-        relapping.set(relapping.get() + u32::from(relapped > 0));
+        let written_back = try_out(Trial::new(seed, 0.02, config.clone()), actions);
+        writing_back.set(writing_back.get() + u32::from(written_back > 0));
         Ok(())
     });
     verdict.unwrap();
-    assert!(relapping.get() > CASES / 2, "only {} cases sent any round", relapping.get());
+    assert!(writing_back.get() > CASES / 2, "only {} cases wrote any back", writing_back.get());
 }

@@ -8,11 +8,11 @@ use baton_proto::peer::{Patch, Want};
 use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index, NodeId, RackId};
 use baton_proto::{Outcome, Payload, Record, SessionId, ShardId, Stamp, State, Time};
 use baton_proto::{VolumeId, Writer};
-use baton_store::disk::Disk;
-use baton_store::{Config, LogStore, OpenError};
+use baton_store::drive::Queue;
+use baton_store::{Config, DriveSpec, Pool, ShardStore};
 use roaring::RoaringBitmap;
 
-use crate::memory_disk::MemoryDisk;
+use crate::memory_disk::{Drive, MemoryDisk, MemoryQueue};
 
 const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const SESSION: SessionId = SessionId(1);
@@ -20,11 +20,17 @@ const SESSION: SessionId = SessionId(1);
 const PRELUDE: Index = 3;
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub struct Rig<D = MemoryDisk> {
-    pub store: LogStore<D>,
+pub type OpenError = Box<dyn std::error::Error>;
+
+/// A node of one shard.
+pub struct Rig<Q: Queue = MemoryQueue> {
+    pub store: ShardStore<Q>,
+    pub pool: Pool<Q::Device>,
+    pub disks: Vec<Q::Device>,
     pub now: Time,
     pub events: Vec<StoreEvent>,
     config: Config,
+    seed: u64,
     last_ticket: Ticket,
 }
 
@@ -73,32 +79,56 @@ pub fn skip_writes(state: &mut State, writes: u64) {
     }
 }
 
+/// Drives are named by their places in the list.
+pub fn spec<D>(number: usize, device: D) -> DriveSpec<D> {
+    DriveSpec { name: number.to_string(), device, capacity_bytes: None }
+}
+
 impl Rig {
     pub fn tiny() -> Self {
-        Self::open(MemoryDisk::new(1), Config::tiny()).unwrap()
+        Self::open(vec![MemoryDisk::new(1)], Config::tiny()).unwrap()
     }
 
-    /// Kills the process, and opens the store again.
-    pub fn restart(self, meanwhile: impl FnOnce(&mut MemoryDisk)) -> Result<Self, OpenError> {
-        let mut disk = self.store.into_disk();
-        disk.kill_process();
-        meanwhile(&mut disk);
-        Self::open(disk, self.config)
+    pub fn open(disks: Vec<MemoryDisk>, config: Config) -> Result<Self, OpenError> {
+        Self::open_with(disks, MemoryQueue::default(), config, 0x5eed)
+    }
+
+    /// Kills the process, does something to each drive, and opens the store again.
+    pub fn restart(self, mut meanwhile: impl FnMut(&mut Drive)) -> Result<Self, OpenError> {
+        drop(self.store);
+        for disk in &self.disks {
+            meanwhile(&mut disk.drive());
+            // As opening a real drive does.
+            disk.drive().flush();
+        }
+        Self::open_with(self.disks, MemoryQueue::default(), self.config, self.seed + 1)
     }
 
     pub fn lose_power(self) -> Self {
-        self.restart(MemoryDisk::lose_power).unwrap()
+        self.restart(Drive::lose_power).unwrap()
     }
 }
 
-impl<D: Disk> Rig<D> {
-    pub fn open(disk: D, config: Config) -> Result<Self, OpenError> {
-        Self::seeded(disk, config, 0x5eed)
-    }
-
-    pub fn seeded(disk: D, config: Config, seed: u64) -> Result<Self, OpenError> {
-        let store = LogStore::open(disk, config.clone(), seed)?;
-        Ok(Self { store, now: Time(1), events: Vec::new(), config, last_ticket: 0 })
+impl<Q: Queue> Rig<Q> {
+    pub fn open_with(
+        disks: Vec<Q::Device>,
+        queue: Q,
+        config: Config,
+        seed: u64,
+    ) -> Result<Self, OpenError> {
+        let specs = disks.iter().cloned().enumerate().map(|(number, disk)| spec(number, disk));
+        let pool = Pool::open(specs.collect(), 1, 1, config.clone(), seed)?;
+        let store = ShardStore::open_all(&pool, [queue])?.remove(0);
+        Ok(Self {
+            store,
+            pool,
+            disks,
+            now: Time(1),
+            events: Vec::new(),
+            config,
+            seed,
+            last_ticket: 0,
+        })
     }
 
     pub fn turn(&mut self, elapsed: Duration) {
@@ -118,7 +148,7 @@ impl<D: Disk> Rig<D> {
         panic!("gave up waiting for {what}");
     }
 
-    pub fn wait_until(&mut self, what: &str, holds: impl Fn(&LogStore<D>) -> bool) {
+    pub fn wait_until(&mut self, what: &str, holds: impl Fn(&ShardStore<Q>) -> bool) {
         self.wait_for(what, |rig| holds(&rig.store).then_some(()));
     }
 
