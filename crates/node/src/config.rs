@@ -29,13 +29,16 @@ pub struct Config {
     pub cpus: Vec<usize>,
     /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
     pub credentials: PathBuf,
-    /// The folder on the disk that holds the replicas. Emptying it is like replacing that disk.
+    /// The folder for the node's own few files.
     pub data: PathBuf,
+    /// The folders or raw block devices that hold the replicas. The default is one folder in `data`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drives: Vec<PathBuf>,
     pub controllers: Vec<SocketAddr>,
-    /// How many bytes all its shards together may use. The default is the whole file system.
+    /// How many bytes it may use, split evenly over `drives`. The default is all that they have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<u64>,
-    /// Lets anyone who can reach the metrics port slow the disk down. For tests only.
+    /// Lets anyone who can reach the metrics port slow or fail its drives. For tests only.
     #[serde(default)]
     pub fault_injection: bool,
 }
@@ -56,6 +59,8 @@ pub enum ConfigError {
     MetricsPort,
     #[error("`controllers` is empty: list them all, as in `controllers = [\"10.0.0.1:7401\"]`")]
     NoController,
+    #[error("`drives` names the same path twice")]
+    Drives,
 }
 
 impl Config {
@@ -72,6 +77,13 @@ impl Config {
         let ports = self.port..=last_port.ok_or(ConfigError::Ports)?;
         let is_free = self.metrics_port != 0 && !ports.contains(&self.metrics_port);
         require(is_free, ConfigError::MetricsPort)?;
+        let drives: BTreeSet<_> = self.drives.iter().collect();
+        require(drives.len() == self.drives.len(), ConfigError::Drives)?;
         require(!self.controllers.is_empty(), ConfigError::NoController)
+    }
+
+    /// `drives`, or its default.
+    pub fn drive_paths(&self) -> Vec<PathBuf> {
+        if self.drives.is_empty() { vec![self.data.join("drive")] } else { self.drives.clone() }
     }
 }

@@ -1,36 +1,31 @@
 //! One shard's thread: it waits for the network and the disk, and gives the protocol its turns.
 
 use std::convert::Infallible;
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
 
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now, until};
 use baton_proto::admin::AdminMessage;
 use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
-use baton_store::disk::{Delay, FileDisk};
-use baton_store::{LogStore, OpenError};
+use baton_store::ShardStore;
+use baton_store::drive::FileQueue;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
-use tracing::{error, info, info_span};
+use tracing::{info, info_span};
 
 use crate::monitor::{Gauge, Reading};
 use crate::{Config, Error};
 
-type Shard = baton_core::shard::Shard<LogStore<FileDisk>>;
+pub type Store = ShardStore<FileQueue>;
+type Shard = baton_core::shard::Shard<Store>;
 
 const DISK: Token = Token(0);
 const EVENTS_PER_TURN: usize = 1024;
 
 pub struct Driver {
     id: ShardId,
-    folder: PathBuf,
-    /// The whole node's, of which each of its `shards` gets an equal part.
-    capacity: Option<u64>,
-    shards: u16,
     cpu: Option<usize>,
     /// The first message to each controller.
     joins: AdminMessage,
@@ -57,9 +52,6 @@ impl Driver {
         endpoint.join(directory.clone(), &config.controllers);
         Ok(Self {
             id: ShardId { node: NodeId::named(&config.name), index },
-            folder: config.data.join(format!("shard-{index}")),
-            capacity: config.capacity,
-            shards: config.cores,
             cpu: config.cpus.get(usize::from(index)).copied(),
             joins: AdminMessage::NodeJoins {
                 rack: config.rack.clone(),
@@ -78,9 +70,9 @@ impl Driver {
         self.gauge.clone()
     }
 
-    pub fn run(mut self, delay: Delay) -> Result<Infallible, Error> {
+    pub fn run(mut self, store: Store) -> Result<Infallible, Error> {
         let _span = info_span!("shard", index = self.id.index).entered();
-        let mut shard = self.open(delay)?;
+        let mut shard = self.open(store)?;
         self.take_core()?;
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         loop {
@@ -101,46 +93,11 @@ impl Driver {
         sched_setaffinity(None, &own).map_err(|error| Error::Cpu { cpu, error: error.into() })
     }
 
-    fn open(&self, delay: Delay) -> Result<Shard, Error> {
-        let start = now();
-        let store = match self.open_store(delay.clone()) {
-            Err(Error::Store { error: error @ OpenError::Damaged(_), .. }) => {
-                let kept = self.set_aside()?;
-                error!(%error, ?kept, "starting empty; delete what is kept once all volumes are healthy");
-                self.open_store(delay)
-            }
-            opened => opened,
-        }?;
-        let disk = store.disk().as_raw_fd();
-        self.poll.registry().register(&mut SourceFd(&disk), DISK, Interest::READABLE)?;
-        let recovery = *store.recovery();
-        let shard = Shard::new(self.id, store, entropy(), now());
-        info!(id = %self.id, took = ?now() - start, ?recovery, "opened the store");
-        Ok(shard)
-    }
-
-    fn open_store(&self, delay: Delay) -> Result<LogStore<FileDisk>, Error> {
-        let path = || self.folder.clone();
-        let disk = FileDisk::open(&self.folder, delay).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => {
-                Error::Store { path: path(), error: OpenError::Damaged("set of files") }
-            }
-            _ => Error::File { path: path(), error },
-        })?;
-        let capacity = self.capacity.map_or_else(|| disk.total_bytes(), Ok)?;
-        let capacity_bytes = Some(capacity / u64::from(self.shards));
-        let config = baton_store::Config { capacity_bytes, ..Default::default() };
-        LogStore::open(disk, config, entropy())
-            .map_err(|error| Error::Store { path: path(), error })
-    }
-
-    /// A store that can't be read is as good as a replaced disk, and its replicas are rebuilt. It
-    /// is not erased, in case it turns out to hold the last copy of something.
-    fn set_aside(&self) -> Result<PathBuf, Error> {
-        let kept = self.folder.with_extension(format!("damaged-{:08x}", entropy() as u32));
-        fs::rename(&self.folder, &kept)
-            .map_err(|error| Error::File { path: self.folder.clone(), error })?;
-        Ok(kept)
+    fn open(&self, store: Store) -> Result<Shard, Error> {
+        let queue = store.queue().as_raw_fd();
+        self.poll.registry().register(&mut SourceFd(&queue), DISK, Interest::READABLE)?;
+        info!(id = %self.id, recovery = ?store.recovery(), "opened the store");
+        Ok(Shard::new(self.id, store, entropy(), now()))
     }
 
     /// The disk's event needs no handling, since every turn takes in what the disk has finished.
@@ -193,11 +150,10 @@ impl Driver {
             turns: self.turns,
             busy_us: self.busy_us,
             shard: *shard.stats(),
-            store: *shard.store().stats(),
+            store: shard.store().stats(),
             net: *self.endpoint.stats(),
             health: report.health,
             used_bytes: report.used_bytes,
-            allocated_bytes: shard.store().allocated_bytes(),
             capacity_bytes: report.capacity_bytes,
             replicas: report.replicas,
             targets: report.targets,

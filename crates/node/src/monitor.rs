@@ -8,7 +8,6 @@ use std::time::Duration;
 use baton_daemon::{Monitor, Response};
 use baton_proto::Time;
 use baton_proto::peer::{Health, Space};
-use baton_store::disk::Delay;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -16,6 +15,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+use crate::drives::Drives;
 use crate::{Config, Error};
 
 /// Even an idle shard takes many turns a second, so one that has taken none for this long is stuck.
@@ -37,7 +37,6 @@ pub struct Reading {
     pub net: baton_net::Stats,
     pub health: Health,
     pub used_bytes: u64,
-    pub allocated_bytes: u64,
     pub capacity_bytes: u64,
     pub replicas: u32,
     pub targets: u32,
@@ -64,26 +63,45 @@ impl Gauge {
     }
 }
 
-pub fn serve(config: &Config, gauges: Vec<Gauge>, delay: Delay) -> Result<(), Error> {
-    let mut registry = Registry::with_prefix("baton_node");
-    registry.register_collector(Box::new(Shards(gauges.clone())));
+pub fn serve(config: &Config, gauges: Vec<Gauge>, drives: Arc<Drives>) -> Result<(), Error> {
+    let mut registry = Registry::with_prefix("baton");
+    for (prefix, counters, levels) in
+        [("node", COUNTERS, GAUGES), ("device", DEVICE, &[]), ("client", CLIENT, &[])]
+    {
+        let shards = Shards { readings: gauges.clone(), counters, gauges: levels };
+        registry.sub_registry_with_prefix(prefix).register_collector(Box::new(shards));
+    }
     let is_ready =
         |reading: Reading| reading.has_controller && baton_net::now() - reading.at < STUCK;
     let mut monitor = Monitor::new(registry, move || gauges.iter().map(Gauge::get).all(is_ready));
     if config.fault_injection {
-        monitor =
-            monitor.route("POST", "/faults/disk-delay", move |query| slow_disk(&delay, query));
+        let slowed = drives.clone();
+        monitor = monitor
+            .route("POST", "/faults/disk-delay", move |query| slow_drives(&slowed, query))
+            .route("POST", "/fault/drive", move |query| fail_drive(&drives, query));
     }
     let address = SocketAddr::new(config.address, config.metrics_port);
     monitor.serve(address).map(drop).map_err(|error| Error::Listen { address, error })
 }
 
-fn slow_disk(delay: &Delay, query: &str) -> Response {
+fn slow_drives(drives: &Drives, query: &str) -> Response {
     let Some(Ok(ms)) = query.strip_prefix("ms=").map(str::parse::<u32>) else {
         return Response::text(400, "give the delay in whole milliseconds, as in ?ms=50\n");
     };
     tracing::warn!(ms, "injecting a delay into each disk operation");
-    delay.set(Duration::from_millis(ms.into()));
+    for device in drives.devices().iter().flatten() {
+        device.faults().set_delay(Duration::from_millis(ms.into()));
+    }
+    Response::text(200, "ok\n")
+}
+
+fn fail_drive(drives: &Drives, query: &str) -> Response {
+    let index = query.strip_prefix("index=").and_then(|it| it.parse::<usize>().ok());
+    let Some(device) = index.and_then(|index| drives.devices().into_iter().nth(index)?) else {
+        return Response::text(400, "give a drive's place in `drives`, as in ?index=0\n");
+    };
+    tracing::warn!(index, "injecting an error into each operation of a drive");
+    device.faults().set_failing(true);
     Response::text(200, "ok\n")
 }
 
@@ -105,17 +123,17 @@ const COUNTERS: &[Metric] = &[
     ("quarantines", "Times that the disk was found to be old", |r| r.shard.quarantines as f64),
     ("halts", "Targets stopped for lacking an acknowledged write", |r| r.shard.halts as f64),
     ("replica_panics", "Replicas restarted after a panic", |r| r.shard.panics as f64),
-    ("commits", "Flushes of the journal", |r| r.store.commits as f64),
-    ("journal_blocks", "Blocks written to the journal, for any reason", |r| r.store.journal_blocks as f64),
+    ("commits", "Flushes of the log", |r| r.store.commits as f64),
+    ("log_blocks", "Blocks written to the log, for any reason", |r| r.store.log_blocks as f64),
     ("appended_blocks", "Blocks of volumes' writes", |r| r.store.appended_blocks as f64),
-    ("moved_blocks", "Blocks rewritten by the cleaner", |r| r.store.moved_blocks as f64),
-    ("relapped_blocks", "Those that it put back in the journal", |r| r.store.relapped_blocks as f64),
-    ("primed_segments", "Segments written ahead with zeros", |r| r.store.primed_segments as f64),
+    ("direct_blocks", "Blocks that went straight to fresh units", |r| r.store.direct_blocks as f64),
+    ("written_back_blocks", "Blocks moved from the log to their homes", |r| r.store.written_back_blocks as f64),
+    ("relogged_blocks", "Blocks that could not go home, and were logged again", |r| r.store.relogged_blocks as f64),
+    ("written_pages", "Map pages written", |r| r.store.pages_written as f64),
     ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),
     ("damaged_blocks", "Blocks that failed their checksum", |r| r.store.damaged_blocks as f64),
     ("unreadable_blocks", "Blocks that the disk failed to read", |r| r.store.unreadable_blocks as f64),
     ("damaged_pages", "Map pages that failed their checksum", |r| r.store.damaged_pages as f64),
-    ("disk_write_errors", "Writes that the disk failed", |r| r.store.write_errors as f64),
     ("checkpoints", "Checkpoints of the store", |r| r.store.checkpoints as f64),
     ("received_bytes", "Bytes read from the network", |r| r.net.bytes_received as f64),
     ("sent_bytes", "Bytes written to the network", |r| r.net.bytes_sent as f64),
@@ -137,7 +155,6 @@ const GAUGES: &[Metric] = &[
     ("quarantined_replicas", "Replicas kept from an old disk", |r| r.quarantined.into()),
     ("flawed_extents", "Extents yet to be fetched", |r| r.flawed_extents as f64),
     ("used_bytes", "Live data", |r| r.used_bytes as f64),
-    ("allocated_bytes", "Space taken on the disk", |r| r.allocated_bytes as f64),
     ("capacity_bytes", "Room for live data", |r| r.capacity_bytes as f64),
     ("out_of_space", "1 while writes are refused", |r| (r.health.space != Space::Ample).into()),
     ("flush_seconds", "What a flush has lately taken", |r| f64::from(r.health.flush_us) / 1e6),
@@ -148,13 +165,32 @@ const GAUGES: &[Metric] = &[
     ("controller_connected", "1 while a controller is in touch", |r| r.has_controller.into()),
 ];
 
+#[rustfmt::skip]
+const DEVICE: &[Metric] = &[
+    ("written_bytes", "Bytes written to the drives", |r| r.store.device.written_bytes as f64),
+    ("read_bytes", "Bytes read from the drives", |r| r.store.device.read_bytes as f64),
+    ("operations", "Operations that the drives have finished", |r| r.store.device.operations as f64),
+    ("flushes", "Flushes and durable writes", |r| r.store.device.flushes as f64),
+];
+
+#[rustfmt::skip]
+const CLIENT: &[Metric] = &[
+    ("read_bytes", "Device bytes read as the data of VMs' reads", |r| r.store.client_read_bytes as f64),
+];
+
 #[derive(Debug)]
-struct Shards(Vec<Gauge>);
+struct Shards {
+    readings: Vec<Gauge>,
+    counters: &'static [Metric],
+    gauges: &'static [Metric],
+}
 
 impl Collector for Shards {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let readings: Vec<_> = self.0.iter().map(Gauge::get).collect();
-        for (kind, metrics) in [(MetricType::Counter, COUNTERS), (MetricType::Gauge, GAUGES)] {
+        let readings: Vec<_> = self.readings.iter().map(Gauge::get).collect();
+        for (kind, metrics) in
+            [(MetricType::Counter, self.counters), (MetricType::Gauge, self.gauges)]
+        {
             for (name, help, value) in metrics {
                 let mut family = encoder.encode_descriptor(name, help, None, kind)?;
                 for (index, reading) in readings.iter().enumerate() {
