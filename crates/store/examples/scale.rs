@@ -1,0 +1,243 @@
+//! Measures the memory and the restart of a large store, with its real metadata.
+//!
+//! ```text
+//! cargo run --release -p baton-store --example scale -- fill FOLDER --terabytes 1
+//! cargo run --release -p baton-store --example scale -- restart FOLDER --terabytes 1
+//! ```
+//!
+//! The volumes hold zeros, and the drive skips writes of zeros to homes. So the log, the checkpoints
+//! and the pages are really written and read, and a terabyte takes about 8 GB of disk. `fill` writes
+//! every block, and then overwrites at random until the log and the deltas are at their budgets. It
+//! stops just before each shard's next checkpoint is complete, which is the worst time for a restart.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use baton_core::store::{Store, Vote};
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
+use baton_proto::{
+    Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Payload, RackId,
+};
+use baton_proto::{Record, SessionId, ShardId, Stamp, State, Time, VolumeId, Writer};
+use baton_store::drive::{Completion, Device, FileDevice, Operation, Provisioning, Queue, Tag};
+use baton_store::{Config, DriveSpec, Pool, Replayed, ShardStore};
+use clap::{Parser, ValueEnum};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
+const VOLUMES_PER_SHARD: u64 = 8;
+/// Homes lie below this offset, and logs above.
+const HALF_BYTES: u64 = baton_store::drive::DEVICE_BYTES_MAX / 2;
+
+#[derive(Parser)]
+struct Options {
+    step: Step,
+    folder: PathBuf,
+    #[arg(long)]
+    terabytes: f64,
+    #[arg(long, default_value_t = 8)]
+    shards: u16,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Step {
+    Fill,
+    Restart,
+}
+
+/// A folder that seems to have room without end.
+#[derive(Clone)]
+struct Hollow(FileDevice);
+
+impl Device for Hollow {
+    fn run(&self, operation: &mut Operation) -> io::Result<()> {
+        let is_zeros =
+            |buffer: &[u8]| buffer.chunks(BLOCK_BYTES).all(|block| block == [0; BLOCK_BYTES]);
+        match operation {
+            Operation::Write { offset, buffer, .. } if *offset < HALF_BYTES && is_zeros(buffer) => {
+                Ok(())
+            }
+            Operation::Allocate { .. } | Operation::Discard { .. } | Operation::Flush => Ok(()),
+            // Nothing here outlives a power cut, and the fill would wait long for its flushes.
+            Operation::Write { durable, .. } => {
+                *durable = false;
+                self.0.run(operation)
+            }
+            Operation::Read { .. } => self.0.run(operation),
+        }
+    }
+
+    fn provisioning(&self) -> Provisioning {
+        Provisioning::Thin { free_bytes: HALF_BYTES }
+    }
+
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
+        self.0.allocated()
+    }
+
+    fn failed_flushes(&self) -> u64 {
+        0
+    }
+}
+
+#[derive(Default)]
+struct Blocking(VecDeque<Completion>);
+
+impl Queue for Blocking {
+    type Device = Hollow;
+
+    fn push(&mut self, tag: Tag, device: &Hollow, mut operation: Operation) {
+        let result = device.run(&mut operation);
+        self.0.push_back(Completion { tag, operation, result });
+    }
+
+    fn submit(&mut self) {}
+
+    fn poll(&mut self) -> Option<Completion> {
+        self.0.pop_front()
+    }
+}
+
+struct Load {
+    store: ShardStore<Blocking>,
+    volume_blocks: u64,
+    zeros: Payload,
+    random: Pcg64,
+    now: Time,
+}
+
+impl Load {
+    fn run(mut self) {
+        for volume in (1..=VOLUMES_PER_SHARD).map(VolumeId) {
+            let founder =
+                |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
+            let mut state = State::new(self.volume_blocks, [1, 2, 3].map(founder));
+            state.ownership.offer(GRANT);
+            state.ownership.claim(GRANT);
+            state.ownership.open(GRANT, None, SessionId(1));
+            self.store.install(volume, Vote::default(), state, &Default::default());
+            for first in (0..self.volume_blocks).step_by(IO_BLOCKS_MAX as usize) {
+                self.write(volume, first, IO_BLOCKS_MAX);
+                if first.is_multiple_of(2 * EXTENT_BLOCKS) {
+                    self.turn();
+                }
+            }
+        }
+        // Four for each extent bring the log and the deltas to their budgets.
+        while self.store.stats().written_back_blocks
+            < 4 * VOLUMES_PER_SHARD * self.volume_blocks / EXTENT_BLOCKS
+        {
+            self.overwrite();
+        }
+        self.overwrite_until_checkpoint();
+        let period = self.overwrite_until_checkpoint();
+        (0..period * 97 / 100).for_each(|_| self.overwrite());
+    }
+
+    fn overwrite_until_checkpoint(&mut self) -> usize {
+        let checkpoints = self.store.stats().checkpoints;
+        (0..)
+            .take_while(|_| (self.overwrite(), self.store.stats().checkpoints == checkpoints).1)
+            .count()
+    }
+
+    fn overwrite(&mut self) {
+        for _ in 0..32 {
+            let volume = VolumeId(self.random.random_range(1..=VOLUMES_PER_SHARD));
+            let block = self.random.random_range(0..self.volume_blocks);
+            self.write(volume, block, 1);
+        }
+        self.turn();
+    }
+
+    fn write(&mut self, volume: VolumeId, first: u64, count: u64) {
+        while !self.store.takes_writes() {
+            self.turn();
+        }
+        let sequence = self.store.state(volume).expect("it is installed").applied.index;
+        let (data, sums) = (
+            self.zeros.data.slice(..count as usize * BLOCK_BYTES),
+            self.zeros.sums[..count as usize].to_vec(),
+        );
+        let record = Record::Write {
+            writer: Writer { grant: GRANT, session: SessionId(1), sequence },
+            blocks: Blocks { first: first as u32, count: count as u32 },
+            payload: Payload { data, sums },
+            is_edge: false,
+        };
+        self.store.append(
+            volume,
+            Entry { stamp: Stamp { epoch: Epoch(1), index: sequence + 1 }, record },
+        );
+        self.store.apply(volume);
+    }
+
+    fn turn(&mut self) {
+        self.now = self.now + Duration::from_micros(100);
+        while self.store.poll_event(self.now).is_some() {}
+        self.store.submit(self.now);
+    }
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let Options { step, folder, terabytes, shards } = Options::parse();
+    std::fs::create_dir_all(&folder)?;
+    // With no least sizes, all is in proportion to the data, as it is at 100 TB.
+    let config = Config {
+        log_bytes: 0,
+        checkpoint_bytes: 0,
+        deltas: 0,
+        cached_pages: 0,
+        ..Config::default()
+    };
+    let began = Instant::now();
+    let drive = DriveSpec {
+        name: "drive".into(),
+        device: Hollow(FileDevice::open(&folder)?),
+        capacity_bytes: None,
+    };
+    let pool = &Pool::open(vec![drive], 1, shards, config, 1)?;
+    let replayed = thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..shards).map(|shard| scope.spawn(move || Replayed::new(pool, shard))).collect();
+        let join =
+            |thread: thread::ScopedJoinHandle<_>| thread.join().expect("replay does not panic");
+        threads.into_iter().map(join).collect::<io::Result<Vec<_>>>()
+    })?;
+    let replay_took = began.elapsed();
+    let stores =
+        Replayed::open_all(replayed.into_iter().map(|it| (it, Blocking::default())).collect())?;
+    let replayed_bytes: u64 = stores.iter().map(|store| store.recovery().replayed_bytes).sum();
+    println!(
+        "opened in {:.2?}, of which {replay_took:.2?} replayed {} MiB",
+        began.elapsed(),
+        replayed_bytes >> 20
+    );
+    if let Step::Fill = step {
+        let extents = (terabytes * 1e12) as u64 / (u64::from(shards) * VOLUMES_PER_SHARD) >> 20;
+        let zeros = Payload::new(vec![0; IO_BLOCKS_MAX as usize * BLOCK_BYTES].into());
+        thread::scope(|scope| {
+            for (store, seed) in stores.into_iter().zip(0..) {
+                let (volume_blocks, random) = (extents * EXTENT_BLOCKS, Pcg64::seed_from_u64(seed));
+                let load =
+                    Load { store, volume_blocks, zeros: zeros.clone(), random, now: Time(1) };
+                scope.spawn(|| load.run());
+            }
+        });
+    }
+    let (memory, status) = (procfs::process::Process::myself()?.status()?, pool.status());
+    let peak_mib = memory.vmhwm.unwrap_or(0) >> 10;
+    println!(
+        "{:.3} TB used, after {:.0?}; at most {peak_mib} MiB resident",
+        status.used_bytes as f64 / 1e12,
+        began.elapsed()
+    );
+    Ok(())
+}
