@@ -7,23 +7,21 @@
 use baton_core::store::{Store, StoreEvent};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Blocks, Time, checksum};
-use baton_sim::{Dice, Image, SimDisk, ms};
-use baton_store::disk::{Buffer, Disk, Operation};
-use baton_store::{Config, LogStore};
+use baton_sim::{Dice, Image, Model, SimDisk, SimQueue, ms};
+use baton_store::ShardStore;
+use baton_store::drive::{Buffer, Device, Operation};
 
-use crate::trio::{BLOCKS_WRITTEN, Trio, VOLUME, contents};
+use crate::trio::{BLOCKS_WRITTEN, Trio, VOLUME, contents, open};
 
-/// Further than the sample's journal goes.
-const DISK_BLOCKS: u64 = 2048;
+const SECTOR_BYTES: usize = 512;
 
 thread_local! {
     /// The disk, and where its sealed blocks and its other blocks are.
     static USED: (Image, [Vec<u64>; 2]) = {
-        let mut disk = Trio::after_a_long_life().shards[0].store().disk().clone();
-        let used: Vec<_> = (0..DISK_BLOCKS).map(|at| (at, read(&mut disk, at))).collect();
-        let used = used.into_iter().filter(|(_, block)| block.iter().any(|&byte| byte != 0));
-        let (sealed, other): (Vec<_>, _) = used.partition(|(_, block)| block[..4] == seal(block));
+        let [disk, ..] = Trio::after_a_long_life().disks;
         let image = disk.device().image();
+        let used = image.written().map(|at| (at, read(&disk, at)));
+        let (sealed, other): (Vec<_>, _) = used.partition(|(_, block)| sealed_bytes(block).is_some());
         (image, [sealed, other].map(|blocks| blocks.into_iter().map(|(at, _)| at).collect()))
     };
 }
@@ -31,31 +29,32 @@ thread_local! {
 /// The input is a series of edits: what kind, which block, where in it, and the new byte.
 pub fn run(input: &[u8]) {
     let (image, places) = USED.with(Clone::clone);
-    let (mut disk, mut is_forged) = (SimDisk::new(Dice::new(0), image), false);
+    let (disk, mut is_forged) = (SimDisk::new(Dice::new(0), Model::FOLDER, image), false);
     for &[kind, which, which_low, at, at_low, byte] in input.as_chunks().0 {
         let places = &places[usize::from(kind & 1)];
         let place = places[usize::from(u16::from_be_bytes([which, which_low])) % places.len()];
-        let mut buffer = read(&mut disk, place);
+        let mut buffer = read(&disk, place);
+        let sealed = sealed_bytes(&buffer).unwrap_or(BLOCK_BYTES);
         buffer[usize::from(u16::from_be_bytes([at, at_low])) % BLOCK_BYTES] = byte;
         if kind & 3 == 2 {
-            let sum = seal(&buffer);
+            let sum = seal(&buffer[..sealed]);
             buffer[..4].copy_from_slice(&sum);
             is_forged = true;
         }
         let offset = place * BLOCK_BYTES as u64;
         disk.run(&mut Operation::Write { offset, buffer, durable: true }).expect("it has room");
     }
-    if let (Ok(store), false) = (LogStore::open(disk, Config::tiny(), 0), is_forged) {
-        read_back(store);
+    if let (Some(store), false) = (open(&disk), is_forged) {
+        read_back(store, &disk);
     }
 }
 
-fn read_back(mut store: LogStore<SimDisk>) {
+fn read_back(mut store: ShardStore<SimQueue>, disk: &SimDisk) {
     for first in (0..BLOCKS_WRITTEN).filter(|_| store.state(VOLUME).is_some()).collect::<Vec<_>>() {
         store.read(first.into(), VOLUME, Blocks { first, count: 1 });
     }
     for now in (0..20).map(|step| Time(0) + ms(10 * step)) {
-        store.disk().device().advance(now);
+        disk.device().advance(now);
         while let Some(event) = store.poll_event(now) {
             if let StoreEvent::Read { ticket, result: Ok(payload), .. } = event {
                 // A journal that is cut short ends before some of the writes.
@@ -67,11 +66,16 @@ fn read_back(mut store: LogStore<SimDisk>) {
     }
 }
 
-fn read(disk: &mut SimDisk, place: u64) -> Buffer {
+fn read(disk: &SimDisk, place: u64) -> Buffer {
     let offset = place * BLOCK_BYTES as u64;
     let mut operation = Operation::Read { offset, buffer: Buffer::zeroed(BLOCK_BYTES) };
     disk.run(&mut operation).expect("it is sound");
     operation.into_buffer().expect("a read has a buffer")
+}
+
+/// A frame's checksum covers its block, and a label's or a root's one sector.
+fn sealed_bytes(block: &[u8]) -> Option<usize> {
+    [BLOCK_BYTES, SECTOR_BYTES].into_iter().find(|&bytes| block[..4] == seal(&block[..bytes]))
 }
 
 fn seal(block: &[u8]) -> [u8; 4] {

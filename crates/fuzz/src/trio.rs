@@ -14,8 +14,8 @@ use baton_proto::{
     Op, Outcome, Output, Party, Payload, Placement, RackId, Record, Reply, Request, SessionId,
 };
 use baton_proto::{ShardId, Stamp, State, Time, VolumeId, Writer};
-use baton_sim::{Dice, Image, SimDisk, ms};
-use baton_store::{Config, LogStore};
+use baton_sim::{Dice, Image, Model, SimDisk, SimQueue, ms};
+use baton_store::{Config, DriveSpec, Pool, ShardStore};
 
 pub const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 /// The volume that [`GRANT`] owns, and one that is another host's.
@@ -28,7 +28,8 @@ const HOST: Party = Party::Host(GRANT.host);
 const SESSION: SessionId = SessionId(1);
 
 pub struct Trio {
-    pub shards: [Shard<LogStore<SimDisk>>; 3],
+    pub shards: [Shard<ShardStore<SimQueue>>; 3],
+    pub disks: [SimDisk; 3],
     /// The first few messages of each shape, with the sender and receiver.
     pub overheard: Vec<(Party, usize, Message)>,
     is_listening: bool,
@@ -44,13 +45,13 @@ impl Trio {
     /// Shard 0 is the target of both volumes.
     pub fn new() -> Self {
         let now = Time(0) + ms(1000);
+        let disks = [(); 3].map(|()| SimDisk::new(Dice::new(0), Model::FOLDER, Image::default()));
         let shards = std::array::from_fn(|n| {
-            let disk = SimDisk::new(Dice::new(0), Image::default());
-            let store = LogStore::open(disk, Config::tiny(), 0).expect("a blank disk opens");
+            let store = open(&disks[n]).expect("a blank disk opens");
             Shard::new(shard_id(n), store, n as u64, now)
         });
         let mut trio =
-            Self { shards, overheard: Vec::new(), is_listening: false, cut_off: None, now };
+            Self { shards, disks, overheard: Vec::new(), is_listening: false, cut_off: None, now };
         trio.run_ms(10);
         let founders =
             std::array::from_fn(|n| (shard_id(n), rack_id(n), trio.shards[n].report().disk));
@@ -123,7 +124,7 @@ impl Trio {
         for _ in 0..span_ms {
             self.now = self.now + ms(1);
             for from in 0..self.shards.len() {
-                self.shards[from].store().disk().device().advance(self.now);
+                self.disks[from].device().advance(self.now);
                 self.shards[from].turn(self.now);
                 while let Some(output) = self.shards[from].poll_output() {
                     self.carry(from, output);
@@ -165,6 +166,13 @@ impl Trio {
         let request = Request { tag: 1, volume, seen: Stamp::default(), relay: false, op };
         self.send(from, 0, Message::Request(request));
     }
+}
+
+/// The store of a node that has one shard, and this one disk.
+pub fn open(disk: &SimDisk) -> Option<ShardStore<SimQueue>> {
+    let drive = DriveSpec { name: String::new(), device: disk.clone(), capacity_bytes: None };
+    let pool = Pool::open(vec![drive], 0, 1, Config::tiny(), 0).ok()?;
+    ShardStore::open_all(&pool, [SimQueue::new(0)]).ok()?.pop()
 }
 
 pub fn shard_id(node: usize) -> ShardId {

@@ -29,12 +29,12 @@ mod world;
 
 pub use controller::{Plan, Upkeep};
 pub use dice::{Dice, ms, us};
-pub use disk::{Ailments, Image, SimDisk};
+pub use disk::{Ailments, Image, Model, SimDisk, SimQueue};
 pub use fleet::Fleet;
 pub use guest::{Load, VOLUME_BLOCKS, Verb};
 pub use layout::Layout;
 pub use network::Pid;
-pub use node::SimStore;
+pub use node::{Bay, Drives, SimStore};
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};
 pub use world::{Backup, Fault, Shape, World, shard_of};

@@ -1,33 +1,36 @@
 //! A storage node: what `baton-node` does, less the sockets and threads.
 //!
-//! Only this module knows which store the shards have, and how their stores lie on its drives. For
-//! now each shard has a drive to itself.
+//! Only this module knows which store the shards have, and how their stores lie on its drives.
 
 use std::cell::RefMut;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
 
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::{Blocks, NodeId, Output, Party, Payload, Record, ShardId, Time, VolumeId};
-use baton_store::{Config, LogStore};
+use baton_store::{Config, DriveSpec, Pool, PoolError, Replayed, ShardStore};
 
 use crate::check::{Verdict, require};
 use crate::clock::{Clock, NEVER};
 use crate::dice::Dice;
-use crate::disk::{Device, Image, SimDisk};
+use crate::disk::{Device, Image, Model, SimDisk, SimQueue};
 use crate::network::Input;
 use crate::recorder::{Fact, Recorder};
 
 /// No shard draws this ticket, so it ignores the answer.
 const OUR_TICKET: u64 = u64::MAX;
 
-pub type SimStore = Recorder<LogStore<SimDisk>>;
+pub type SimStore = Recorder<ShardStore<SimQueue>>;
+
+/// A drive's number in its node. A node's first drives count from 0.
+pub type Bay = usize;
 
 /// A copy of all of a node's drives.
 #[derive(Clone)]
 pub struct Images {
-    drives: Vec<Image>,
-    damaged: BTreeSet<u16>,
+    drives: BTreeMap<Bay, Image>,
+    damaged: BTreeSet<Bay>,
 }
 
 /// Its methods name a shard by its index.
@@ -35,11 +38,16 @@ pub struct Node {
     id: NodeId,
     memory: Memory,
     config: Config,
-    drives: Vec<SimDisk>,
-    /// Empty while the process is not running.
+    shard_count: u16,
+    /// For new drives.
+    dice: Dice,
+    model: Model,
+    drives: BTreeMap<Bay, SimDisk>,
+    /// These two are empty while the process is not running.
+    pool: Option<Pool<SimDisk>>,
     shards: Vec<Shard<SimStore>>,
     /// The drives that may hold damage that nobody has found yet.
-    damaged: BTreeSet<u16>,
+    damaged: BTreeSet<Bay>,
     /// The volumes in which a store found damage while it was being examined.
     damage_unheard: Vec<(u16, VolumeId)>,
     /// A drive has lost writes at some time, so it is right if a shard says so.
@@ -48,13 +56,38 @@ pub struct Node {
     pub may_halt: bool,
 }
 
+/// The drives that a node begins with.
+#[derive(Clone, Copy, Debug)]
+pub struct Drives {
+    pub count: usize,
+    pub are_thick: bool,
+}
+
+impl Drives {
+    pub const ONE: Self = Self { count: 1, are_thick: false };
+}
+
 impl Node {
-    pub fn new(id: NodeId, shards: usize, dice: &mut Dice, memory: Memory, config: Config) -> Self {
+    pub fn new(
+        id: NodeId,
+        (shards, drives): (usize, Drives),
+        dice: &mut Dice,
+        memory: Memory,
+        config: Config,
+    ) -> Self {
+        // A pool on less would take smaller slabs than it is configured to.
+        let model = Model { capacity_bytes: 2048 * config.slab_bytes, is_thick: drives.are_thick };
+        let mut dice = dice.fork();
+        let blank = |bay| (bay, SimDisk::new(dice.fork(), model, Image::default()));
         Self {
             id,
             memory,
             config,
-            drives: (0..shards).map(|_| SimDisk::new(dice.fork(), Image::default())).collect(),
+            shard_count: shards as u16,
+            drives: (0..drives.count).map(blank).collect(),
+            dice,
+            model,
+            pool: None,
             shards: Vec::new(),
             damaged: BTreeSet::new(),
             damage_unheard: Vec::new(),
@@ -65,8 +98,8 @@ impl Node {
 
     pub fn start(&mut self, now: Time, local: Time, dice: &mut Dice) -> Verdict {
         self.drives().for_each(|mut drive| drive.advance(now));
-        for index in 0..self.drives.len() as u16 {
-            let (id, store) = (self.shard_id(index), self.open(index, dice)?);
+        for (store, index) in self.open(dice)?.into_iter().map(Recorder::new).zip(0..) {
+            let id = self.shard_id(index);
             // A replica that starts two changes behind counts a majority that need not meet the
             // true one.
             for volume in store.volumes() {
@@ -81,17 +114,35 @@ impl Node {
     }
 
     /// A drive that is too damaged to open is replaced with an empty one.
-    fn open(&mut self, index: u16, dice: &mut Dice) -> Verdict<SimStore> {
-        let drive = self.drives[usize::from(index)].clone();
-        match LogStore::open(drive, self.config.clone(), dice.entropy()) {
-            Ok(store) => Ok(Recorder::new(store)),
+    fn open(&mut self, dice: &mut Dice) -> Verdict<Vec<ShardStore<SimQueue>>> {
+        let mut open = || -> Result<_, Box<dyn Error>> {
+            let pool = self.open_pool(&self.drives, dice.entropy())?;
+            Ok((ShardStore::open_all(&pool, (0..self.shard_count).map(SimQueue::new))?, pool))
+        };
+        match open() {
+            Ok((stores, pool)) => {
+                self.pool = Some(pool);
+                Ok(stores)
+            }
             Err(error) => {
-                let id = self.shard_id(index);
-                require!(FreshReads, self.damaged.remove(&index), "{id} can't open: {error}");
-                self.drive(index).replace(Image::default());
-                self.open(index, dice)
+                let damaged = self.damaged.pop_first();
+                require!(FreshReads, damaged.is_some(), "{} can't open: {error}", self.id);
+                damaged
+                    .and_then(|bay| self.drive(bay))
+                    .into_iter()
+                    .for_each(|mut it| it.replace(Image::default()));
+                self.open(dice)
             }
         }
+    }
+
+    fn open_pool(
+        &self,
+        drives: &BTreeMap<Bay, SimDisk>,
+        seed: u64,
+    ) -> Result<Pool<SimDisk>, PoolError> {
+        let specs = drives.iter().map(|(bay, disk)| spec(*bay, disk)).collect();
+        Pool::open(specs, self.id.0, self.shard_count, self.config.clone(), seed)
     }
 
     /// The process dies. Returns its shards, whose memory a caller may want to weigh.
@@ -100,6 +151,7 @@ impl Node {
             drive.advance(now);
             if loses_power { drive.lose_power() } else { drive.abandon() }
         }
+        self.pool = None;
         std::mem::take(&mut self.shards)
     }
 
@@ -113,15 +165,17 @@ impl Node {
 
     /// Returns what the shard asks of the network, and when it next needs a turn.
     pub fn turn(&mut self, index: u16, now: Time, clock: &Clock) -> Verdict<(Vec<Output>, Time)> {
-        self.drive(index).advance(now);
+        self.drives().for_each(|mut drive| drive.advance(now));
         let Some(shard) = self.shards.get_mut(usize::from(index)) else {
             return Ok((Vec::new(), NEVER));
         };
+        shard.store().inner.queue().advance(now);
         shard.turn(clock.read(now));
         let outputs = std::iter::from_fn(|| shard.poll_output()).collect();
         let timeout = clock.reaches(shard.poll_timeout());
+        let completion = shard.store().inner.queue().next_completion();
         self.check(index)?;
-        Ok((outputs, self.drive(index).next_completion().unwrap_or(NEVER).min(timeout)))
+        Ok((outputs, completion.unwrap_or(NEVER).min(timeout)))
     }
 
     /// What the shard's store has flushed and applied since this was last asked.
@@ -132,8 +186,12 @@ impl Node {
     /// The store that the shard would start with if power were lost now, unless a drive is damaged.
     pub fn after_power_loss(&self, index: u16) -> Option<impl Store + use<>> {
         (!self.is_damaged()).then(|| {
-            let drive = SimDisk::new(Dice::new(0), self.drive(index).image());
-            LogStore::open(drive, self.config.clone(), 0).expect("a sound drive opens")
+            let copy =
+                |disk: &SimDisk| SimDisk::new(Dice::new(0), self.model, disk.device().image());
+            let copies = self.drives.iter().map(|(bay, disk)| (*bay, copy(disk))).collect();
+            let pool = self.open_pool(&copies, 0).expect("sound drives open");
+            let replayed = Replayed::new(&pool, index).expect("a sound log replays");
+            Replayed::open_all(vec![(replayed, SimQueue::new(index))]).expect("it opens").remove(0)
         })
     }
 
@@ -166,19 +224,27 @@ impl Node {
     // The drives.
 
     pub fn drives(&self) -> impl Iterator<Item = RefMut<'_, Device>> {
-        self.drives.iter().map(SimDisk::device)
+        self.drives.values().map(SimDisk::device)
     }
 
-    /// A drive that this shard uses.
-    pub fn drive(&self, index: u16) -> RefMut<'_, Device> {
-        self.drives[usize::from(index)].device()
+    pub fn bays(&self) -> Vec<Bay> {
+        self.drives.keys().copied().collect()
     }
 
-    /// The same drive, for a caller that is about to spoil some of it.
-    pub fn damage(&mut self, index: u16) -> RefMut<'_, Device> {
-        self.damaged.insert(index);
+    pub fn drive(&self, bay: Bay) -> Option<RefMut<'_, Device>> {
+        self.drives.get(&bay).map(SimDisk::device)
+    }
+
+    /// The drive that this shard prefers.
+    pub fn bay_of(&self, index: u16) -> Bay {
+        self.bays()[usize::from(index) % self.drives.len()]
+    }
+
+    /// A drive, for a caller that is about to spoil some of it.
+    pub fn damage(&mut self, bay: Bay) -> RefMut<'_, Device> {
+        self.damaged.insert(bay);
         self.has_forgotten = true;
-        self.drive(index)
+        self.drives[&bay].device()
     }
 
     /// Whether a drive may hold damage that nobody has found yet.
@@ -187,14 +253,21 @@ impl Node {
     }
 
     pub fn images(&self) -> Images {
-        let drives = self.drives().map(|drive| drive.image()).collect();
+        let drives = self.drives.iter().map(|(bay, disk)| (*bay, disk.device().image())).collect();
         Images { drives, damaged: self.damaged.clone() }
     }
 
     /// Gives a stopped node these contents for its drives, or else empty drives.
     pub fn replace_drives(&mut self, images: Option<&Images>) {
-        for (index, mut drive) in self.drives().enumerate() {
-            drive.replace(images.map(|it| it.drives[index].clone()).unwrap_or_default());
+        if let Some(images) = images {
+            self.drives.retain(|bay, _| images.drives.contains_key(bay));
+            for &bay in images.drives.keys() {
+                let blank = SimDisk::new(self.dice.fork(), self.model, Image::default());
+                self.drives.entry(bay).or_insert(blank);
+            }
+        }
+        for (bay, disk) in &self.drives {
+            disk.device().replace(images.map(|it| it.drives[bay].clone()).unwrap_or_default());
         }
         self.damaged = images.map(|it| it.damaged.clone()).unwrap_or_default();
         self.has_forgotten = true;
@@ -225,8 +298,7 @@ impl Node {
         blocks: Blocks,
     ) -> Result<Payload, Flawed> {
         self.scrub(index, volume, blocks);
-        let (store, drive) =
-            (self.shards[usize::from(index)].store_mut(), &self.drives[usize::from(index)]);
+        let store = self.shards[usize::from(index)].store_mut();
         loop {
             let mut answer = None;
             while let Some(event) = store.poll_event(clock.read(*now)) {
@@ -241,9 +313,14 @@ impl Node {
             }
             store.submit(clock.read(*now));
             let timeout = store.poll_timeout().map(|at| clock.reaches(at));
-            let next = timeout.into_iter().chain(drive.device().next_completion()).min();
+            let next = timeout.into_iter().chain(store.inner.queue().next_completion()).min();
             *now = next.expect("a read ends").max(*now);
-            drive.device().advance(*now);
+            self.drives.values().for_each(|disk| disk.device().advance(*now));
+            store.inner.queue().advance(*now);
         }
     }
+}
+
+fn spec(bay: Bay, disk: &SimDisk) -> DriveSpec<SimDisk> {
+    DriveSpec { name: bay.to_string(), device: disk.clone(), capacity_bytes: None }
 }

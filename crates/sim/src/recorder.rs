@@ -101,6 +101,8 @@ impl<S: Store> Store for Recorder<S> {
         fn used_bytes(&self, volume: VolumeId) -> u64;
         fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
         fn flawed_extents(&self, volume: VolumeId) -> u64;
+        fn is_verifying(&self, volume: VolumeId) -> bool;
+        fn takes_writes(&self) -> bool;
         fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
         fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;
         fn poll_timeout(&self) -> Option<Time>;
@@ -110,6 +112,7 @@ impl<S: Store> Store for Recorder<S> {
 
     forward! {
         fn save_notes(&mut self, notes: Vec<u8>) -> Position;
+        fn distrust(&mut self);
         fn sync(&mut self) -> Position;
         fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position;
         fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;

@@ -23,7 +23,7 @@ use crate::dice::{Dice, ms, us};
 use crate::guest::{Load, Logbook, VOLUME_BLOCKS, VOLUME_SECTORS};
 use crate::host::Host;
 use crate::network::{Input, Pid};
-use crate::node::{Node, SimStore};
+use crate::node::{Drives, Node, SimStore};
 
 const STEP: Duration = us(500);
 /// One host in this many has busy guests. The rest are idle.
@@ -67,7 +67,8 @@ impl Fleet {
         for (pid, local) in fleet.clocks.iter().map(|clock| clock.read(now)).enumerate() {
             if pid < nodes {
                 let id = NodeId(pid as u64);
-                let mut node = Node::new(id, 1, &mut dice, Memory::DEFAULT, Config::default());
+                let mut node =
+                    Node::new(id, (1, Drives::ONE), &mut dice, Memory::DEFAULT, Config::default());
                 node.start(now, local, &mut dice)?;
                 node.handle(0, local, CONTROL, Input::Link(Link::Up));
                 fleet.nodes.push(node);

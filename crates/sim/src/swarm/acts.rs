@@ -170,8 +170,11 @@ impl Swarm {
             _ => ailments.free_bytes = Some(dice.pick(&[0, 64 << 10, 1 << 20])),
         }
         let is_one_drive = !self.is_flat && dice.percent(50);
-        let fault = if is_one_drive { Fault::Drive } else { Fault::Disk };
-        self.world.inflict(fault(node, ailments), span);
+        let fault = match is_one_drive {
+            true => Fault::Drive(node, self.world.any_bay(node), ailments),
+            false => Fault::Disk(node, ailments),
+        };
+        self.world.inflict(fault, span);
     }
 
     fn harm(&mut self, act: Act, node: Pid, span: Duration) {

@@ -17,7 +17,7 @@ use strum::VariantArray;
 use self::acts::Act;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
-use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS, World};
+use crate::{Backup, Drives, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS, World};
 
 /// The moments at which a fault may lie in wait.
 const AMBUSHES: [Kind; 11] = {
@@ -116,7 +116,11 @@ impl Swarm {
         let longest = dice.pick(&[ms(300), ms(1200), ms(1200), ms(4000)]);
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
-        let shape = Shape { nodes, shards, racks, hosts, memory, size_blocks, vms };
+        let mut drive_dice = Dice::new(!seed);
+        let drives =
+            Drives { count: drive_dice.pick(&[1, 2, 2, 3]), are_thick: drive_dice.percent(30) };
+        let drives = if is_flat { Drives::ONE } else { drives };
+        let shape = Shape { nodes, shards, racks, drives, hosts, memory, size_blocks, vms };
         let mut world = World::new(dice.fork(), &shape, trace)?;
         if !is_flat && dice.percent(60) {
             world.keep_up(Some(choose_upkeep(&mut dice)));

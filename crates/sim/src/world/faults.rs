@@ -12,6 +12,7 @@ use crate::clock::Clock;
 use crate::dice::ms;
 use crate::disk::Ailments;
 use crate::network::{Pid, Presence};
+use crate::node::Bay;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -54,8 +55,8 @@ pub enum Fault {
     /// The same, but its connections aren't closed, and its disk loses what isn't flushed.
     PowerOff(Pid),
     Disk(Pid, Ailments),
-    /// The same, for one drive of this shard's.
-    Drive(Pid, Ailments),
+    /// The same, for one of its drives.
+    Drive(Pid, Bay, Ailments),
     ClockJump(Pid, Duration),
     /// The clock runs at this percentage of the true rate.
     Drift(Pid, u64),
@@ -81,7 +82,7 @@ impl World {
             Fault::Stall(pid) => self.pause(pid),
             Fault::Kill(pid) => self.stop(pid, Presence::Dead),
             Fault::PowerOff(pid) => self.stop(pid, Presence::Off),
-            Fault::Disk(_, ailments) | Fault::Drive(_, ailments) => {
+            Fault::Disk(_, ailments) | Fault::Drive(_, _, ailments) => {
                 self.logbook.space_was_short |= ailments.free_bytes.is_some();
                 self.afflict(fault, ailments);
             }
@@ -230,9 +231,8 @@ impl World {
             Fault::Disk(node, _) => {
                 self.node(node).drives().for_each(|mut it| it.afflict(ailments))
             }
-            Fault::Drive(shard, _) => {
-                let (node, index) = self.node_mut(shard);
-                node.drive(index).afflict(ailments);
+            Fault::Drive(node, bay, _) => {
+                self.node(node).drive(bay).into_iter().for_each(|mut it| it.afflict(ailments))
             }
             _ => unreachable!("{fault:?} is no fault of a drive"),
         }

@@ -73,13 +73,13 @@ impl World {
         self.demand_progress()
     }
 
-    /// A store needs data before it takes stand-ins, and a moment to do so.
+    /// A pool needs data before it takes a stock of slabs, and a moment to do so.
     fn fill_up(&mut self, node: Pid) -> Verdict {
         let has_data = |pid| self.store(pid).is_some_and(|store| store.usage().used_bytes > 0);
         if has_data(node) {
             self.run_for(ms(1500))?;
             let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-            self.inflict(Fault::Drive(node, full), 3 * PROGRESS);
+            self.inflict(Fault::Disk(node, full), 3 * PROGRESS);
             let span = self.dice.span(ms(1), ms(1000));
             self.run_for(span)?;
         }

@@ -22,7 +22,7 @@ use super::{Fault, World};
 use crate::check::{SECTOR_BYTES, Verdict, is_promise, origin, require};
 use crate::disk::{Ailments, Device};
 use crate::network::Pid;
-use crate::node::{Images, Node, SimStore};
+use crate::node::{Bay, Images, Node, SimStore};
 
 #[derive(Default)]
 pub struct Losses {
@@ -204,7 +204,8 @@ impl World {
 
     pub fn flip_bits(&mut self, shard: Pid, bits: u64) {
         self.trace.note(self.now, format_args!("FAULT {bits} flipped bits on {shard}"));
-        let mut drive = self.damage(shard);
+        let bay = self.any_bay(shard);
+        let mut drive = self.damage(shard, bay);
         (0..bits).for_each(|_| drive.flip_bit());
     }
 
@@ -212,26 +213,40 @@ impl World {
     /// and only if it leaves no copy may a read of it be refused.
     pub fn spoil(&mut self, shards: &[Pid], volume: VolumeId, sector: u64) {
         let has = |page: &[u8]| origin(&page[..SECTOR_BYTES as usize], volume, sector) > Some(0);
-        shards.iter().for_each(|&shard| self.damage(shard).spoil(has));
+        for &shard in shards {
+            self.bays(shard).into_iter().for_each(|bay| self.damage(shard, bay).spoil(has));
+        }
         self.logbook.data_was_lost |= self.placement(volume).iter().all(|it| shards.contains(it));
     }
 
     pub fn make_unreadable(&mut self, shard: Pid, pages: u64) {
         self.trace.note(self.now, format_args!("FAULT {pages} unreadable pages on {shard}"));
-        let mut drive = self.damage(shard);
+        let bay = self.any_bay(shard);
+        let mut drive = self.damage(shard, bay);
         (0..pages).for_each(|_| drive.make_a_page_unreadable());
     }
 
     pub fn garble_reads(&mut self, shard: Pid, garbled_reads_percent: u64, span: Duration) {
-        self.damage(shard);
+        let bay = self.any_bay(shard);
+        self.damage(shard, bay);
         let ailments = Ailments { garbled_reads_percent, ..Ailments::default() };
-        self.inflict(Fault::Drive(shard, ailments), span);
+        self.inflict(Fault::Drive(shard, bay, ailments), span);
     }
 
-    fn damage(&mut self, shard: Pid) -> RefMut<'_, Device> {
-        self.losses.harmed = Some(self.layout.machine_of(shard));
-        let (node, index) = self.node_mut(shard);
-        node.damage(index)
+    pub fn bays(&self, node: Pid) -> Vec<Bay> {
+        self.node(node).bays()
+    }
+
+    /// More often than not, the drive with the shard's log.
+    pub fn any_bay(&mut self, shard: Pid) -> Bay {
+        let (bays, own) =
+            (self.bays(shard), self.node(shard).bay_of(self.layout.shard_of(shard).index));
+        if bays.len() > 1 && self.dice.percent(50) { self.dice.pick(&bays) } else { own }
+    }
+
+    fn damage(&mut self, node: Pid, bay: Bay) -> RefMut<'_, Device> {
+        self.losses.harmed = Some(self.layout.machine_of(node));
+        self.node_mut(node).0.damage(bay)
     }
 
     fn replace_drives(&mut self, node: Pid, images: Option<&Images>, span: Duration) {

@@ -84,10 +84,10 @@ pub struct World {
 
 impl World {
     fn empty(mut dice: Dice, shape: &Shape, store: &Config, trace: Trace) -> Self {
-        let &Shape { nodes, shards, racks, hosts, memory, .. } = shape;
+        let &Shape { nodes, shards, racks, drives, hosts, memory, .. } = shape;
         let layout = Layout { nodes, shards, racks };
         let nodes: Vec<_> = (0..nodes as u64)
-            .map(|n| Node::new(NodeId(n), shards, &mut dice, memory, store.clone()))
+            .map(|n| Node::new(NodeId(n), (shards, drives), &mut dice, memory, store.clone()))
             .collect();
         let shards: Vec<_> = layout.shard_pids().map(|pid| layout.shard_of(pid)).collect();
         let host_ids = (shards.len()..).take(hosts).map(|pid| HostId(pid as u64));

@@ -20,7 +20,7 @@ use crate::dice::{Dice, ms};
 use crate::guest::{Guest, Load, VOLUME_BLOCKS, VOLUME_SECTORS, Verb};
 use crate::layout::Layout;
 use crate::network::Pid;
-use crate::node::SimStore;
+use crate::node::{Drives, SimStore};
 use crate::trace::Trace;
 use crate::traffic::Traffic;
 
@@ -29,6 +29,7 @@ pub struct Shape {
     /// Of each node.
     pub shards: usize,
     pub racks: usize,
+    pub drives: Drives,
     pub hosts: usize,
     pub memory: Memory,
     /// How large each volume is at first.

@@ -42,7 +42,7 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
         fill(world)?;
         // A checkpoint puts all of that in pages. The next is then a long way off, unless the
         // cleaner follows it by filling the journal.
-        let stats = |world: &World| *world.shard(2).expect("it runs").store().inner.stats();
+        let stats = |world: &World| world.shard(2).expect("it runs").store().inner.stats();
         for tries in 0.. {
             assert!(tries < 20, "the store never comes to rest");
             let checkpoints = stats(world).checkpoints;
@@ -50,9 +50,9 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
                 world.request(Verb::Write, VolumeId(2), 0..64);
                 world.run_for(ms(100))?;
             }
-            let journal_blocks = stats(world).journal_blocks;
+            let log_blocks = stats(world).log_blocks;
             world.run_for(ms(3000))?;
-            if stats(world).journal_blocks < journal_blocks + 32 {
+            if stats(world).log_blocks < log_blocks + 32 {
                 break;
             }
         }

@@ -23,7 +23,7 @@ use std::time::Duration;
 use baton_core::shard::Memory;
 use baton_proto::{Blocks, Grant, Op, Request, Stamp, VolumeId};
 use baton_sim::check::Verdict;
-use baton_sim::{Dice, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World, ms, us};
+use baton_sim::{Dice, Drives, Load, Pid, Shape, Trace, VOLUME_BLOCKS, World, ms, us};
 
 const SEEDS: u64 = 8;
 const EXTENT_SECTORS: u64 = 2048;
@@ -52,6 +52,7 @@ fn shape() -> Shape {
         nodes: 4,
         shards: 1,
         racks: 4,
+        drives: Drives::ONE,
         hosts: 2,
         memory: Memory::DEFAULT,
         size_blocks: VOLUME_BLOCKS,

@@ -16,11 +16,19 @@ const SECOND: Pid = 1;
 const THIRD: Pid = 2;
 
 fn within_a_node() -> Shape {
-    Shape { nodes: 3, shards: 2, racks: 3, vms: vec![vec![[TARGET, SECOND, THIRD]]], ..shape() }
+    let drives = Drives { count: 2, ..Drives::ONE };
+    Shape {
+        nodes: 3,
+        shards: 2,
+        racks: 3,
+        drives,
+        vms: vec![vec![[TARGET, SECOND, THIRD]]],
+        ..shape()
+    }
 }
 
 fn within_a_rack() -> Shape {
-    Shape { nodes: 4, shards: 1, ..within_a_node() }
+    Shape { nodes: 4, shards: 1, drives: Drives::ONE, ..within_a_node() }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,7 +55,7 @@ fn pile_up(shape: &Shape, killed: Killed) {
         let slow = Ailments { delay: ms(150), ..Ailments::default() };
         let is_rebuilt = |world: &World| role(world, SECOND) == Some(MemberRole::Learner);
         if killed == Killed::BeforeTheCopyEnds {
-            world.inflict(Fault::Drive(NEIGHBOUR, slow), ms(4000));
+            world.inflict(Fault::Drive(NEIGHBOUR, 1, slow), ms(4000));
         }
         world.wipe(SECOND, ms(10));
         assert!(world.run_until(ms(5000), is_rebuilt)?);
@@ -154,7 +162,7 @@ fn no_step_towards_two_racks_follows_a_placement_in_three() {
         world.place(LEAD, [TARGET, SECOND, NEIGHBOUR]);
         // The learner is ready while the next placement is in the log, and not yet applied.
         assert!(world.run_until(ms(5000), |it| role(it, NEIGHBOUR).is_some())?);
-        world.inflict(Fault::Drive(NEIGHBOUR, Ailments { delay: ms(5), ..slow }), ms(2000));
+        world.inflict(Fault::Drive(NEIGHBOUR, 1, Ailments { delay: ms(5), ..slow }), ms(2000));
         world.place(LEAD, [TARGET, SECOND, THIRD]);
         world.run_for(ms(2000))
     });

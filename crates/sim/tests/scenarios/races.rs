@@ -158,7 +158,7 @@ fn a_segment_that_is_free_only_in_memory_keeps_its_data_through_a_power_cut() {
         rest(world)?;
         world.run_for(ms(5000))?;
         let cleaned =
-            |w: &World| w.shard(2).expect("it runs").store().inner.stats().cleaned_segments;
+            |w: &World| w.shard(2).expect("it runs").store().inner.stats().written_back_segments;
         let (before, failing) =
             (cleaned(world), Ailments { failing_percent: 100, ..Ailments::default() });
         world.inflict(Fault::Disk(2, failing), ms(4000));
