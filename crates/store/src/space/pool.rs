@@ -13,7 +13,7 @@ use super::allocator::Allocator;
 use super::label::{Contents, Format, Label, PoolIdentity, examine};
 use super::lease::Lease;
 use super::ledger::{Drive, DriveState, Ledger};
-use crate::drive::{Device, Provisioning};
+use crate::drive::{Device, Operation, Provisioning};
 use crate::layout::{DriveId, Geometry, UNIT_BYTES, header};
 use crate::{Config, DriveCounts};
 
@@ -289,6 +289,8 @@ impl<D: Device> Pool<D> {
                 label
             }
         };
+        // A process that was killed may have left writes that replay would see, and take for durable.
+        device.run(&mut Operation::Flush).map_err(failure)?;
         let allocated = device.allocated().map_err(failure)?;
         let allocator = Allocator::new(
             self.identity.geometry,
