@@ -22,6 +22,10 @@ pub struct Stats {
     pub written_back_segments: u64,
     pub pages_written: u64,
     pub checkpoints: u64,
+    /// Times that the log went on in another slab, because a write kept failing.
+    pub detours: u64,
+    /// Direct writes that failed, and were logged instead.
+    pub rescues: u64,
     pub scrubbed_blocks: u64,
     pub damaged_blocks: u64,
     pub damaged_pages: u64,

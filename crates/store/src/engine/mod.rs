@@ -150,7 +150,13 @@ impl<Q: Queue> Engine<Q> {
 
     pub fn stats(&self) -> Stats {
         let (commits, log_blocks) = (self.log.commits(), self.log.logged_blocks());
-        Stats { device: self.io.totals(), commits, log_blocks, ..self.stats }
+        Stats {
+            device: self.io.totals(),
+            commits,
+            log_blocks,
+            detours: self.log.detours(),
+            ..self.stats
+        }
     }
 
     pub fn stats_mut(&mut self) -> &mut Stats {
@@ -429,6 +435,7 @@ impl<Q: Queue> Engine<Q> {
     pub fn finish_commit_write(&mut self, number: usize, done: Finished, now: Time) {
         let failed = self.log.finish_write(number, done, now);
         if !failed.is_empty() {
+            self.stats.rescues += failed.len() as u64;
             failed.into_iter().for_each(|write| self.rescue(write));
             self.log.note_rescue();
         }

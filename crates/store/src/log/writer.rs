@@ -68,6 +68,7 @@ pub struct Log {
     spare: Option<Buffer>,
     commits: u64,
     logged_blocks: u64,
+    detours: u64,
 }
 
 struct Commit {
@@ -125,6 +126,7 @@ impl Log {
             spare: None,
             commits: 0,
             logged_blocks: 0,
+            detours: 0,
         })
     }
 
@@ -292,6 +294,10 @@ impl Log {
 
     pub fn commits(&self) -> u64 {
         self.commits
+    }
+
+    pub fn detours(&self) -> u64 {
+        self.detours
     }
 
     pub fn logged_blocks(&self) -> u64 {
@@ -474,7 +480,7 @@ impl Log {
             let slab = |log: &Self| log.segments.slab(*address).expect("it is placed");
             let is_hopeless = *tries >= TRIES_IN_PLACE || lease.device_of(slab(self)).is_none();
             if now >= at && is_hopeless && self.take_detour(*address, lease) {
-                *tries = 0;
+                (*tries, self.detours) = (0, self.detours + 1);
             }
             if now < at || lease.device_of(slab(self)).is_none() {
                 self.wake_by(at.max(now + SLAB_POLL));

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use baton_proto::limits::BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::drive::{Device, Operation, Provisioning, read_now};
@@ -79,7 +80,8 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
         Provisioning::Thin { .. } => None,
     };
     for start in [Some(0), tail].into_iter().flatten() {
-        if read_now(device, start, header::BLOCKS)?.iter().any(|byte| *byte != 0) {
+        let found = read_now(device, start, header::BLOCKS)?;
+        if found.chunks(BLOCK_BYTES).any(|block| block != [0; BLOCK_BYTES]) {
             return Ok(Contents::Foreign);
         }
     }
