@@ -25,6 +25,7 @@ mod recorder;
 pub mod swarm;
 mod trace;
 mod traffic;
+mod work;
 mod world;
 
 pub use controller::{Plan, Upkeep};
@@ -37,4 +38,5 @@ pub use network::Pid;
 pub use node::{Bay, Drives, SimStore};
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};
+pub use work::Work;
 pub use world::{Backup, Fault, Shape, World, shard_of};

@@ -8,8 +8,10 @@ use std::error::Error;
 
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
-use baton_proto::{Blocks, NodeId, Output, Party, Payload, Record, ShardId, Time, VolumeId};
-use baton_store::{Config, DriveSpec, Pool, PoolError, Replayed, ShardStore};
+use baton_proto::{
+    Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, Time, VolumeId,
+};
+use baton_store::{Config, DriveSpec, DriveState, Pool, PoolError, Replayed, ShardStore};
 
 use crate::check::{Verdict, require};
 use crate::clock::{Clock, NEVER};
@@ -17,6 +19,7 @@ use crate::dice::Dice;
 use crate::disk::{Device, Image, Model, SimDisk, SimQueue};
 use crate::network::Input;
 use crate::recorder::{Fact, Recorder};
+use crate::work::Work;
 
 /// No shard draws this ticket, so it ignores the answer.
 const OUR_TICKET: u64 = u64::MAX;
@@ -33,6 +36,12 @@ pub struct Images {
     damaged: BTreeSet<Bay>,
 }
 
+impl Images {
+    pub fn bays(&self) -> impl Iterator<Item = Bay> {
+        self.drives.keys().copied()
+    }
+}
+
 /// Its methods name a shard by its index.
 pub struct Node {
     id: NodeId,
@@ -43,6 +52,10 @@ pub struct Node {
     dice: Dice,
     model: Model,
     drives: BTreeMap<Bay, SimDisk>,
+    next_bay: Bay,
+    /// How far each shard had flushed when the process last stopped, and what its runs have done.
+    flushed: Vec<Position>,
+    work: Work,
     /// These two are empty while the process is not running.
     pool: Option<Pool<SimDisk>>,
     shards: Vec<Shard<SimStore>>,
@@ -87,6 +100,9 @@ impl Node {
             drives: (0..drives.count).map(blank).collect(),
             dice,
             model,
+            next_bay: drives.count,
+            flushed: Vec::new(),
+            work: Work::default(),
             pool: None,
             shards: Vec::new(),
             damaged: BTreeSet::new(),
@@ -96,10 +112,17 @@ impl Node {
         }
     }
 
-    pub fn start(&mut self, now: Time, local: Time, dice: &mut Dice) -> Verdict {
+    /// Returns the shards that have lost some of what they had flushed.
+    pub fn start(&mut self, now: Time, local: Time, dice: &mut Dice) -> Verdict<Vec<u16>> {
+        let mut gone_back = Vec::new();
         self.drives().for_each(|mut drive| drive.advance(now));
         for (store, index) in self.open(dice)?.into_iter().map(Recorder::new).zip(0..) {
             let id = self.shard_id(index);
+            if self.flushed.get(usize::from(index)).is_some_and(|it| store.flushed() < *it) {
+                require!(Durable, self.has_forgotten, "{id} has lost what it had flushed");
+                gone_back.push(index);
+            }
+            self.work.lost_drives += store.inner.recovery().lost_drives;
             // A replica that starts two changes behind counts a majority that need not meet the
             // true one.
             for volume in store.volumes() {
@@ -110,7 +133,7 @@ impl Node {
             self.shards.push(Shard::with_memory(id, store, dice.entropy(), local, self.memory));
             self.check(index)?;
         }
-        Ok(())
+        Ok(gone_back)
     }
 
     /// A drive that is too damaged to open is replaced with an empty one.
@@ -147,6 +170,11 @@ impl Node {
 
     /// The process dies. Returns its shards, whose memory a caller may want to weigh.
     pub fn stop(&mut self, now: Time, loses_power: bool) -> Vec<Shard<SimStore>> {
+        if self.pool.is_some() {
+            self.flushed = self.shards.iter().map(|shard| shard.store().flushed()).collect();
+            self.work = self.work();
+            self.work.torn_write_backs += u64::from(loses_power && self.is_writing_back());
+        }
         for mut drive in self.drives() {
             drive.advance(now);
             if loses_power { drive.lose_power() } else { drive.abandon() }
@@ -193,6 +221,11 @@ impl Node {
             let replayed = Replayed::new(&pool, index).expect("a sound log replays");
             Replayed::open_all(vec![(replayed, SimQueue::new(index))]).expect("it opens").remove(0)
         })
+    }
+
+    /// What its stores have done, in all their runs.
+    pub fn work(&self) -> Work {
+        self.shards.iter().fold(self.work, |sum, shard| sum + shard.store().inner.stats().into())
     }
 
     pub fn shard(&self, index: u16) -> Option<&Shard<SimStore>> {
@@ -271,6 +304,56 @@ impl Node {
         }
         self.damaged = images.map(|it| it.damaged.clone()).unwrap_or_default();
         self.has_forgotten = true;
+    }
+
+    /// The same for one drive.
+    pub fn replace_drive(&mut self, bay: Bay, images: Option<&Images>) {
+        self.drives[&bay]
+            .device()
+            .replace(images.map(|it| it.drives[&bay].clone()).unwrap_or_default());
+        self.has_forgotten = true;
+        // Its very latest writes have no mark yet, so only their checksums show that they are gone.
+        match images {
+            Some(_) => self.damaged.insert(bay),
+            None => self.damaged.remove(&bay),
+        };
+    }
+
+    pub fn is_writing_back(&self) -> bool {
+        self.drives().any(|drive| drive.is_writing_back())
+    }
+
+    // What an operator does with the drives of a running node. The pool may refuse.
+
+    pub fn drive_state(&self, bay: Bay) -> Option<DriveState> {
+        let drives = self.pool.as_ref()?.status().drives;
+        drives.iter().find(|drive| drive.name == bay.to_string()).map(|drive| drive.state)
+    }
+
+    pub fn add_drive(&mut self) -> Option<Bay> {
+        let (bay, disk) =
+            (self.next_bay, SimDisk::new(self.dice.fork(), self.model, Image::default()));
+        self.pool.as_ref()?.add(spec(bay, &disk)).expect("a blank drive is welcome");
+        self.drives.insert(bay, disk);
+        self.next_bay += 1;
+        Some(bay)
+    }
+
+    pub fn set_draining(&mut self, bay: Bay, is_draining: bool) -> bool {
+        self.pool
+            .as_ref()
+            .is_some_and(|pool| pool.set_draining(&bay.to_string(), is_draining).is_ok())
+    }
+
+    /// It is pulled out at once, so whatever still needs it fails.
+    pub fn remove_drive(&mut self, bay: Bay) -> bool {
+        let is_removed =
+            self.pool.as_ref().is_some_and(|pool| pool.remove(&bay.to_string()).is_ok());
+        if is_removed {
+            self.drives.remove(&bay).into_iter().for_each(|disk| disk.device().die());
+            self.work.removed_drives += 1;
+        }
+        is_removed
     }
 
     // Reading behind a shard's back.

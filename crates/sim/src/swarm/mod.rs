@@ -3,6 +3,7 @@
 //! testing").
 
 mod acts;
+mod drives;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -15,9 +16,10 @@ use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
 use strum::VariantArray;
 
 use self::acts::Act;
+use self::drives::DriveActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
-use crate::{Backup, Drives, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS, World};
+use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS, Work, World};
 
 /// The moments at which a fault may lie in wait.
 const AMBUSHES: [Kind; 11] = {
@@ -39,6 +41,7 @@ pub struct Tally {
     pub snapshots: u64,
     /// Those that the planner chose.
     pub moves: u64,
+    pub work: Work,
 }
 
 impl std::ops::Add for Tally {
@@ -53,6 +56,7 @@ impl std::ops::Add for Tally {
             target_changes: self.target_changes + other.target_changes,
             snapshots: self.snapshots + other.snapshots,
             moves: self.moves + other.moves,
+            work: self.work + other.work,
         }
     }
 }
@@ -86,6 +90,7 @@ struct Swarm {
     vms: usize,
     load: Load,
     acts: Vec<Act>,
+    drive_acts: DriveActs,
     backups: Vec<Backup>,
     /// The longest that a fault lasts.
     longest: Duration,
@@ -116,10 +121,8 @@ impl Swarm {
         let longest = dice.pick(&[ms(300), ms(1200), ms(1200), ms(4000)]);
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
-        let mut drive_dice = Dice::new(!seed);
-        let drives =
-            Drives { count: drive_dice.pick(&[1, 2, 2, 3]), are_thick: drive_dice.percent(30) };
-        let drives = if is_flat { Drives::ONE } else { drives };
+        let drive_acts = DriveActs::new(seed, is_flat);
+        let drives = drive_acts.drives;
         let shape = Shape { nodes, shards, racks, drives, hosts, memory, size_blocks, vms };
         let mut world = World::new(dice.fork(), &shape, trace)?;
         if !is_flat && dice.percent(60) {
@@ -132,6 +135,7 @@ impl Swarm {
             vms: disks.len(),
             load,
             acts,
+            drive_acts,
             backups: Vec::new(),
             longest,
         })
@@ -158,6 +162,7 @@ impl Swarm {
             let (victim, other) = self.dice.pick(&[(a, b), (b, a)]);
             let act = self.dice.pick(&self.acts);
             self.act(act, victim, other)?;
+            self.drive_acts.maybe_act(&mut self.world, self.longest)?;
             self.world.run_for(self.dice.span(us(100), gap / 4))?;
             if self.world.vacated().is_some() {
                 self.world.complete_removal(self.dice.span(ms(1), self.longest))?;
@@ -192,6 +197,7 @@ impl Swarm {
             target_changes: changes.sum(),
             snapshots: traffic.messages(Kind::Snapshot),
             moves: world.causes_of_moves().len() as u64,
+            work: world.work(),
         })
     }
 

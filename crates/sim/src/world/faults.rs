@@ -152,7 +152,10 @@ impl World {
             self.network.set_presence(now, pid, Presence::Running);
         }
         match self.role(machine) {
-            Role::Shard(node, _) => self.nodes[node].start(now, local, &mut self.dice)?,
+            Role::Shard(node, _) => {
+                let gone_back = self.nodes[node].start(now, local, &mut self.dice)?;
+                self.note_start(node, &gone_back);
+            }
             Role::Host(host) => self.hosts[host].start(now, local),
             Role::Controller => {
                 self.controller.restart(now);

@@ -46,6 +46,7 @@ impl World {
         self.demand(PROGRESS, "the data was not read back", |w| w.waiting_since().is_none())?;
         self.run_for(GLANCE)?;
         self.demand_repair()?;
+        self.demand(REPAIR, "a drive is not drained", Self::are_drains_over)?;
         self.sweep_deleted()?;
         self.sweep()?;
         self.wiretap.conclude()?;

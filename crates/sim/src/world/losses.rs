@@ -5,6 +5,7 @@
 //!   flushed that. A move may be under way. A disk with flipped bits,
 //!   bad sectors or garbled reads stays the harmed one until it is replaced, since the damage may
 //!   lie unnoticed. Reads that only fail for a while harm nothing, and may strike any disk.
+//!   The loss of one drive of several harms its node. A drive that is added or drained harms nothing.
 //! - An old disk must be one that others can tell is old: the catalog has a later mark, and so has
 //!   one fellow of each of its replicas. Until it is found out, those fellows may be silent but
 //!   don't crash, since they write their marks down only once a second.
@@ -30,6 +31,8 @@ pub struct Losses {
     harmed: Option<Pid>,
     /// The shards whose old disks have been put back and not yet found out, with their identities.
     impostors: BTreeMap<Pid, DiskId>,
+    /// The node that has one old drive, until it starts. Only some of its shards will have gone back.
+    partly_old: Option<Pid>,
     /// What each shard, in this run of it, has shown that it knows of other disks.
     testimony: BTreeMap<(Pid, DiskId), Mark>,
     /// Each shard's disk, by its last beat.
@@ -233,6 +236,55 @@ impl World {
         self.inflict(Fault::Drive(shard, bay, ailments), span);
     }
 
+    /// The node returns after `span` with this one drive empty.
+    pub fn wipe_drive(&mut self, node: Pid, bay: Bay, span: Duration) {
+        self.trace.note(self.now, format_args!("FAULT empty drive {bay} of {node}"));
+        self.replace_drive(self.layout.machine_of(node), bay, None, span);
+    }
+
+    /// The drives that the backup has an earlier state of, if it may be restored.
+    pub fn restorable_bays(&self, backup: &Backup) -> Vec<Bay> {
+        let is_current = |it: &ShardBackup| self.losses.disks.get(&it.pid) == Some(&it.disk);
+        let may_restore = self.may_restore(backup) && backup.shards.iter().all(is_current);
+        let bays = self.bays(backup.node);
+        backup.images.bays().filter(|bay| may_restore && bays.contains(bay)).collect()
+    }
+
+    /// The node returns after `span` with this one drive old.
+    pub fn restore_drive(&mut self, backup: &Backup, bay: Bay, span: Duration) {
+        self.trace.note(self.now, format_args!("FAULT old drive {bay}, of {:?}", backup.shards));
+        self.replace_drive(backup.node, bay, Some(&backup.images), span);
+        self.losses.impostors.extend(backup.shards.iter().map(|shard| (shard.pid, shard.disk)));
+        self.losses.partly_old = Some(backup.node);
+    }
+
+    /// It fails every operation from now on, while its node runs.
+    pub fn kill_drive(&mut self, node: Pid, bay: Bay) {
+        self.trace.note(self.now, format_args!("FAULT dead drive {bay} of {node}"));
+        self.damage(node, bay).die();
+    }
+
+    /// Whatever made a shard lose what it had flushed, none of its replicas may vouch again.
+    pub(super) fn note_start(&mut self, node: Pid, gone_back: &[u16]) {
+        let is_partly_old = self.losses.partly_old.take_if(|it| *it == node).is_some();
+        for (pid, index) in self.layout.siblings(node).zip(0..) {
+            if gone_back.contains(&index) {
+                self.trace.note(self.now, format_args!("{pid} has gone back in time"));
+                for &(_, volume, replica) in self.losses.replicas.iter().filter(|it| it.0 == pid) {
+                    self.wiretap.note_amnesia(volume, replica);
+                }
+            } else if is_partly_old {
+                self.losses.impostors.remove(&pid);
+            }
+        }
+    }
+
+    fn replace_drive(&mut self, node: Pid, bay: Bay, images: Option<&Images>, span: Duration) {
+        self.inflict(Fault::PowerOff(node), span);
+        self.nodes[node].replace_drive(bay, images);
+        self.losses.harmed = Some(node);
+    }
+
     pub fn bays(&self, node: Pid) -> Vec<Bay> {
         self.node(node).bays()
     }
@@ -254,6 +306,7 @@ impl World {
         self.nodes[node].replace_drives(images);
         self.losses.harmed = Some(node);
         self.losses.impostors.clear();
+        self.losses.partly_old = None;
         let is_there = |key: &&(Pid, _, _)| self.layout.machine_of(key.0) == node;
         for &(_, volume, replica) in self.losses.replicas.iter().filter(is_there) {
             self.wiretap.note_amnesia(volume, replica);

@@ -1,6 +1,7 @@
 //! The processes, and the loop that always runs whichever is due first.
 
 mod claims;
+mod drives;
 mod faults;
 mod finish;
 mod losses;

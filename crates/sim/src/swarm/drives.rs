@@ -1,0 +1,103 @@
+//! What a swarm does to single drives. It has dice of its own, so that a seed which failed before
+//! nodes had pools still draws the same cluster, load and other acts.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+
+use crate::check::Verdict;
+use crate::dice::{Dice, ms, us};
+use crate::guest::{BLOCK_SECTORS, VOLUME_BLOCKS};
+use crate::{Backup, Drives, Fault, Pid, Verb, World};
+
+const DRIVES_MAX: usize = 4;
+
+#[derive(Clone, Copy, Debug, VariantArray)]
+enum Act {
+    Empty,
+    Old,
+    Kill,
+    Add,
+    Drain,
+    /// The guests write enough to start write-back.
+    Churn,
+    /// The same, and power fails while it is under way.
+    Tear,
+}
+
+pub struct DriveActs {
+    dice: Dice,
+    pub drives: Drives,
+    acts: Vec<Act>,
+    backups: Vec<Backup>,
+}
+
+impl DriveActs {
+    pub fn new(seed: u64, is_flat: bool) -> Self {
+        let mut dice = Dice::new(!seed);
+        let drives = Drives { count: dice.pick(&[1, 2, 2, 3]), are_thick: dice.percent(30) };
+        let (drives, share) =
+            if is_flat { (Drives::ONE, 0) } else { (drives, dice.pick(&[0, 30, 60])) };
+        let acts = Act::VARIANTS.iter().copied().filter(|_| dice.percent(share)).collect();
+        Self { dice, drives, acts, backups: Vec::new() }
+    }
+
+    pub fn maybe_act(&mut self, world: &mut World, longest: Duration) -> Verdict {
+        let Self { dice, acts, backups, .. } = self;
+        let Some(&act) = dice.choose(acts.iter()).filter(|_| dice.percent(30)) else {
+            return Ok(());
+        };
+        let volume = dice.pick(&world.volumes());
+        let node = dice.pick(&world.placement(volume));
+        let (span, bays, active) =
+            (dice.span(ms(1), longest), world.bays(node), world.active_bays(node));
+        let (bay, spare) = (dice.pick(&bays), dice.choose(&active).filter(|_| active.len() > 1));
+        match (act, spare) {
+            (Act::Empty, _) if world.may_harm(node) => world.wipe_drive(node, bay, span),
+            (Act::Old, _) => {
+                let each = |backup| {
+                    world.restorable_bays(backup).into_iter().map(move |bay| (backup, bay))
+                };
+                match dice.choose(backups.iter().flat_map(each)) {
+                    Some((backup, bay)) => world.restore_drive(backup, bay, span),
+                    None => backups.extend(world.back_up(node)),
+                }
+            }
+            (Act::Kill, Some(&bay)) if world.may_harm(node) => world.kill_drive(node, bay),
+            (Act::Add, _) if bays.len() < DRIVES_MAX => _ = world.add_drive(node),
+            (Act::Drain, Some(&bay)) => {
+                world.set_draining(node, bay, true);
+                world.run_until(span, |world| world.is_drained(node, bay))?;
+                if !world.remove_drive(node, bay) && dice.percent(20) {
+                    world.set_draining(node, bay, false);
+                }
+            }
+            (Act::Drain, None) => _ = world.remove_drive(node, bay),
+            (Act::Churn | Act::Tear, _) => {
+                // Too short to go straight home.
+                for _ in 0..dice.pick(&[10, 30]) {
+                    let first = dice.below(VOLUME_BLOCKS - 15) * BLOCK_SECTORS;
+                    world.request(Verb::Write, volume, first..first + 15 * BLOCK_SECTORS);
+                }
+                if matches!(act, Act::Tear) {
+                    tear(world, dice, node, span)?;
+                }
+            }
+            (Act::Empty | Act::Kill | Act::Add, _) => {}
+        }
+        Ok(())
+    }
+}
+
+fn tear(world: &mut World, dice: &mut Dice, node: Pid, span: Duration) -> Verdict {
+    if world.run_until(ms(100), |world| world.is_writing_back(node))? {
+        world.run_for(dice.span(us(10), ms(4)))?;
+        let struck = if dice.percent(30) { world.node_pids().collect() } else { vec![node] };
+        for node in struck {
+            if world.may_crash(node) {
+                world.inflict(Fault::PowerOff(node), span);
+            }
+        }
+    }
+    Ok(())
+}

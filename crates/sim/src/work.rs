@@ -1,0 +1,39 @@
+//! How often the stores have taken each of their paths, to show that the runs reach them all.
+
+use baton_store::Stats;
+
+macro_rules! counts {
+    (of_stores: $($stat:ident),*; of_nodes: $($own:ident),*) => {
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct Work {
+            $(pub $stat: u64,)*
+            $(pub $own: u64,)*
+        }
+
+        impl From<Stats> for Work {
+            fn from(stats: Stats) -> Self {
+                Self { $($stat: stats.$stat,)* ..Self::default() }
+            }
+        }
+
+        impl std::ops::Add for Work {
+            type Output = Self;
+
+            fn add(self, more: Self) -> Self {
+                Self { $($stat: self.$stat + more.$stat,)* $($own: self.$own + more.$own,)* }
+            }
+        }
+
+        impl Work {
+            pub fn counts(self) -> Vec<(&'static str, u64)> {
+                vec![$((stringify!($stat), self.$stat),)* $((stringify!($own), self.$own),)*]
+            }
+        }
+    };
+}
+
+counts! {
+    of_stores: direct_blocks, written_back_blocks, relogged_blocks, pages_written, checkpoints,
+        detours, rescues;
+    of_nodes: torn_write_backs, lost_drives, removed_drives
+}
