@@ -40,13 +40,16 @@ pub struct Up {
     /// Shards in each node, one for each core [default: 1]
     #[arg(long, value_name = "N")]
     cores_per_node: Option<usize>,
+    /// Drives in each node, each a folder [default: 1]
+    #[arg(long, value_name = "N")]
+    drives_per_node: Option<usize>,
     /// Controllers, named c1, c2, …; more than one needs --etcd [default: 1]
     #[arg(long, value_name = "N")]
     controllers: Option<usize>,
     /// Keep the catalog in this etcd, instead of an embedded one
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     etcd: Option<Vec<String>>,
-    /// The most that each node stores, such as 10G [default: the whole file system]
+    /// The most that each node stores, such as 10G, split evenly over its drives [default: the whole file system]
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
     capacity: Option<u64>,
     /// How long a node may be away before its replicas are rebuilt elsewhere [default: 600]
@@ -82,6 +85,7 @@ impl Up {
             racks: self.racks.unwrap_or(or.racks),
             hosts: self.hosts.unwrap_or(or.hosts),
             cores_per_node: self.cores_per_node.unwrap_or(or.cores_per_node),
+            drives_per_node: self.drives_per_node.unwrap_or(or.drives_per_node),
             controllers: self.controllers.unwrap_or(or.controllers),
             etcd: self.etcd.clone().unwrap_or(or.etcd),
             capacity_bytes: self.capacity.or(or.capacity_bytes),

@@ -65,6 +65,10 @@ fn text(layout: &Layout, member: &Member) -> String {
         if let Some(cpus) = shape.cpus.chunks(shape.cores_per_node).nth(member.index) {
             config["cpus"] = json!(cpus);
         }
+        // A single drive is the node's default.
+        if shape.drives_per_node > 1 {
+            config["drives"] = json!(layout.drives(member));
+        }
         config["port"] = json!(subnet.shards_port());
         config["fault_injection"] = json!(true);
         if let Some(capacity) = shape.capacity_bytes {

@@ -11,6 +11,7 @@ use crate::subnet::{self, Reservation, Subnet};
 use crate::{Entry, Error, Role};
 
 const TOKEN_CHARS: usize = 40;
+const DRIVES_MAX: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
@@ -18,13 +19,14 @@ pub struct Shape {
     pub racks: usize,
     pub hosts: usize,
     pub cores_per_node: usize,
+    pub drives_per_node: usize,
     /// The CPU of each shard, node by node. Empty if they have none of their own.
     #[serde(default)]
     pub cpus: Vec<usize>,
     pub controllers: usize,
     /// Empty for the embedded catalog.
     pub etcd: Vec<String>,
-    /// Of each node. Without it, each takes the whole file system for its own.
+    /// Of each node, split evenly over its drives. Without it, each takes the whole file system for its own.
     pub capacity_bytes: Option<u64>,
     /// How long a node may be away before its replicas are rebuilt elsewhere.
     pub repair_grace_s: Option<u64>,
@@ -37,6 +39,7 @@ impl Default for Shape {
             racks: 3,
             hosts: 2,
             cores_per_node: 1,
+            drives_per_node: 1,
             cpus: Vec::new(),
             controllers: 1,
             etcd: Vec::new(),
@@ -58,6 +61,7 @@ impl Shape {
             ("racks", self.racks, 1..=self.nodes),
             ("hosts", self.hosts, 0..=subnet::HOSTS_MAX),
             ("cores per node", self.cores_per_node, 1..=subnet::CORES_MAX),
+            ("drives per node", self.drives_per_node, 1..=DRIVES_MAX),
             ("controllers", self.controllers, 1..=subnet::CONTROLLERS_MAX),
         ];
         if let Some((what, count, range)) = ranges.iter().find(|(_, n, range)| !range.contains(n)) {
@@ -150,6 +154,7 @@ impl Layout {
             pid: 0,
             address: member.address,
             data: self.data(member),
+            drives: self.drives(member),
             metrics: format!("http://{}/metrics", self.metrics(member)),
             api: (member.role == Role::Control).then(|| self.api(member.address)),
             log: self.logs().join(format!("{}.log", member.name)),
@@ -167,6 +172,16 @@ impl Layout {
 
     pub fn data(&self, member: &Member) -> PathBuf {
         self.dir.join(&member.name)
+    }
+
+    /// Only a node has any. It makes these folders itself, as it must after `data` is emptied.
+    pub fn drives(&self, member: &Member) -> Vec<PathBuf> {
+        let data = self.data(member);
+        match (member.role, self.shape.drives_per_node) {
+            (Role::Node, 1) => vec![data.join("drive")],
+            (Role::Node, count) => (1..=count).map(|it| data.join(format!("drive-{it}"))).collect(),
+            _ => Vec::new(),
+        }
     }
 
     pub fn authority(&self) -> PathBuf {

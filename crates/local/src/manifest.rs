@@ -31,6 +31,9 @@ pub struct Entry {
     pub pid: u32,
     pub address: Ipv4Addr,
     pub data: PathBuf,
+    /// A node's drives, each a folder within `data`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drives: Vec<PathBuf>,
     pub metrics: String,
     /// A controller's own API.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -98,6 +98,20 @@ fn a_signal_stops_every_process_even_a_paused_one() {
 }
 
 #[test]
+fn each_drive_of_a_node_is_a_folder_within_its_data() {
+    let parent = temporary_folder();
+    let (_up, manifest, api) = up(parent.path(), "--drives-per-node 3 --capacity 3G");
+    api.vm("vm", "h1", &["disk"], GIB);
+    for process in &manifest.processes {
+        assert_eq!(process.drives.len(), if process.name.starts_with('n') { 3 } else { 0 });
+        for drive in &process.drives {
+            assert_eq!(drive.parent(), Some(&*process.data));
+            assert!(fs::read_dir(drive).unwrap().next().is_some(), "{drive:?} is not in use");
+        }
+    }
+}
+
+#[test]
 fn a_killed_process_stays_gone_until_its_argv_is_run() {
     let parent = temporary_folder();
     let (mut up, manifest, api) = up(parent.path(), "");

@@ -21,7 +21,8 @@ pub struct Outage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Effect {
-    /// The hosts and nodes do nothing, or hear nothing.
+    /// The hosts and nodes do nothing, or hear nothing. A node with a failed drive counts as one:
+    /// that is its one fault, and excuses a stall only while another replica is away too.
     Away,
     /// The hosts can't reach the nodes; with no hosts, the nodes can't reach each other.
     Cut,

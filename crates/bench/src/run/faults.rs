@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use baton_api::{Replica, ReplicaState, VolumeHealth};
 use baton_local::Role;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use rand::SeedableRng;
+use rand::seq::IteratorRandom;
 
 use super::Run;
 use super::events::Scene;
@@ -74,10 +75,11 @@ impl Run {
             _ => Effect::Away,
         };
         let outage = Outage { span: self.clock.now()..NEVER, effect, hosts, nodes };
-        let lasts = scene.event.for_s.is_none()
+        let may_last = scene.event.for_s.is_none()
             && !matches!(action, Action::SlowLink { .. })
             && self.can_last(&outage)
             && !self.is_disk_lost_after(scene.event.at_s);
+        let lasts = may_last || matches!(action, Action::FailDrive { .. });
         let entry = self.faults.outages.borrow().len();
         self.faults.outages.borrow_mut().push((outage, lasts));
 
@@ -154,12 +156,14 @@ impl Run {
             && (lost.len() <= 1 || is_one_of_three_racks)
     }
 
-    /// A node that returns without its data needs both other replicas in order to catch up.
+    /// A node that has lost data needs both other replicas in order to catch up.
     fn is_disk_lost_after(&self, at_s: f64) -> bool {
-        self.workload.events.iter().any(|event| {
-            let loses_disk =
-                matches!(event.action, Action::Kill { disk: Disk::Empty | Disk::Old, .. });
-            loses_disk && event.for_s.is_some_and(|for_s| event.at_s + for_s >= at_s)
+        self.workload.events.iter().any(|event| match event.action {
+            Action::Kill { disk: Disk::Empty | Disk::Old, .. } => {
+                event.for_s.is_some_and(|for_s| event.at_s + for_s >= at_s)
+            }
+            Action::FailDrive { .. } => event.at_s >= at_s,
+            _ => false,
         })
     }
 
@@ -179,6 +183,7 @@ impl Run {
             Action::SlowDisk { delay_ms, .. } => {
                 (Role::Node, &scene.nodes[..], Hold::SlowDisk { delay_ms })
             }
+            Action::FailDrive { .. } => return self.fail_drives(scene).await,
             Action::SlowLink { mbit_s, .. } => {
                 let bottleneck = self.narrow_links(scene, mbit_s.get()).await?;
                 self.clock.sleep_until(self.end_of(scene.event)).await;
@@ -212,6 +217,19 @@ impl Run {
         }
         self.clock.sleep_until(end).await;
         self.release(role, indexes, hold).await
+    }
+
+    /// One of each node, drawn by the seed from those that still work.
+    async fn fail_drives(&self, scene: &Scene<'_>) -> Result<(), Error> {
+        let mut rng = scene.rng.clone();
+        let fail = |&node: &usize| {
+            let failed = self.holds.failed_drives(node);
+            let working =
+                (0..self.workload.cluster.drives_per_node).filter(|it| !failed.contains(it));
+            let hold = Hold::FailedDrive { index: working.choose(&mut rng).unwrap_or(0) };
+            async move { self.hold(Role::Node, &[node], hold).await }
+        };
+        try_join_all(scene.nodes.iter().map(fail)).await.map(drop)
     }
 
     /// When a fault that begins now ends.

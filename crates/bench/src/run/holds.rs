@@ -1,4 +1,4 @@
-//! Killing and stopping processes, and slowing their disks.
+//! Killing and stopping processes, and slowing or failing their drives.
 //!
 //! Events may overlap on one process, so each takes a hold on it. A process is dead while any event
 //! holds it killed, and otherwise stopped while any holds it stopped. Disk delays add up.
@@ -24,6 +24,7 @@ pub enum Hold {
     Kill,
     Stop,
     SlowDisk { delay_ms: u64 },
+    FailedDrive { index: usize },
 }
 
 #[derive(Default)]
@@ -63,6 +64,14 @@ impl Holds {
         self.signalling.try_lock().is_err()
     }
 
+    pub fn failed_drives(&self, node: usize) -> Vec<usize> {
+        let index = |hold: &Hold| match *hold {
+            Hold::FailedDrive { index } => Some(index),
+            _ => None,
+        };
+        self.on.borrow().get(&(Role::Node, node)).into_iter().flatten().filter_map(index).collect()
+    }
+
     fn delay_ms(&self, role: Role, index: usize) -> u64 {
         let on = self.on.borrow();
         on.get(&(role, index)).into_iter().flatten().map(|hold| hold.delay_ms()).sum()
@@ -78,7 +87,7 @@ impl Hold {
 impl Run {
     pub async fn hold(&self, role: Role, indexes: &[usize], hold: Hold) -> Result<(), Error> {
         self.change_holds(role, indexes, |holds| holds.push(hold)).await?;
-        self.delay_disks(role, indexes, hold).await
+        self.impair_drives(role, indexes, hold).await
     }
 
     pub async fn release(&self, role: Role, indexes: &[usize], hold: Hold) -> Result<(), Error> {
@@ -86,7 +95,7 @@ impl Run {
             holds.remove(holds.iter().position(|held| *held == hold).expect("it was held"));
         };
         self.change_holds(role, indexes, release).await?;
-        self.delay_disks(role, indexes, hold).await
+        self.impair_drives(role, indexes, hold).await
     }
 
     async fn change_holds(
@@ -127,25 +136,36 @@ impl Run {
         Ok(())
     }
 
-    /// Tells nodes their disks' delays: because `changed` is one, or because a restart forgets
+    /// Tells nodes their drives' faults: because `changed` is one, or because a restart forgets
     /// them.
-    async fn delay_disks(&self, role: Role, indexes: &[usize], changed: Hold) -> Result<(), Error> {
-        let is_slow =
-            |index: &&usize| changed.delay_ms() != 0 || self.holds.delay_ms(role, **index) != 0;
-        let delays = indexes.iter().filter(is_slow).map(|node| self.delay_disk(*node));
-        try_join_all(delays).await.map(drop)
+    async fn impair_drives(
+        &self,
+        role: Role,
+        indexes: &[usize],
+        changed: Hold,
+    ) -> Result<(), Error> {
+        let impair = async |&node: &usize| {
+            for index in self.holds.failed_drives(node) {
+                self.inject(node, || format!("/fault/drive?index={index}")).await?;
+            }
+            let delay_ms = || self.holds.delay_ms(Role::Node, node);
+            if changed.delay_ms() != 0 || delay_ms() != 0 {
+                self.inject(node, || format!("/faults/disk-delay?ms={}", delay_ms())).await?;
+            }
+            Ok(())
+        };
+        try_join_all(indexes.iter().filter(|_| role == Role::Node).map(impair)).await.map(drop)
     }
 
     /// A node that is down is told when it returns, and may then need a moment to listen.
-    async fn delay_disk(&self, node: usize) -> Result<(), Error> {
+    async fn inject(&self, node: usize, path: impl Fn() -> String) -> Result<(), Error> {
         let (process, began) = (self.stage.local().process(Role::Node, node), self.clock.now());
         while self.holds.is_node_up(node) {
-            let delay_ms = self.holds.delay_ms(Role::Node, node);
-            match http::post(process.url(&format!("/faults/disk-delay?ms={delay_ms}"))).await {
+            match http::post(process.url(&path())).await {
                 Err(_) if self.clock.now() < began + super::PATIENCE => {
                     tokio::time::sleep(RETRY_PAUSE).await
                 }
-                told => return told.doing(format!("slow {}'s disk", process.name())),
+                told => return told.doing(format!("impair {}'s drives", process.name())),
             }
         }
         Ok(())

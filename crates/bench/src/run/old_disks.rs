@@ -70,7 +70,10 @@ impl Run {
 
 fn copy_disk(local: &Local, event: usize, node: usize) -> Result<(), Error> {
     let (data, copy) = (local.process(Role::Node, node).entry().data, old_disk(local, event, node));
-    execute(Command::new("cp").args(["-a", "--reflink=auto"]).args([&data, &copy]))?;
+    // A drive's files are sparse, and far larger than what they hold.
+    execute(
+        Command::new("cp").args(["-a", "--reflink=auto", "--sparse=always"]).args([&data, &copy]),
+    )?;
     execute(Command::new("sync").arg("--file-system").arg(&copy))
 }
 

@@ -50,10 +50,19 @@ impl Stage {
         LocalSite { dir, keep, cpus }: LocalSite,
         workers: usize,
     ) -> Result<(Self, Workers), Error> {
-        let crate::workload::Shape { nodes, racks, cores_per_node, hosts, .. } = workload.cluster;
+        let crate::workload::Shape { nodes, racks, cores_per_node, hosts, drives_per_node, .. } =
+            workload.cluster;
         let capacity_bytes = workload.cluster.capacity_bytes();
-        let shape =
-            Shape { nodes, racks, hosts, cores_per_node, cpus, capacity_bytes, ..Shape::default() };
+        let shape = Shape {
+            nodes,
+            racks,
+            hosts,
+            cores_per_node,
+            drives_per_node,
+            cpus,
+            capacity_bytes,
+            ..Shape::default()
+        };
         let local = blocking(move || {
             let scratch = Scratch::new(dir, keep)?;
             let cluster = Cluster::start(scratch.path(), &shape, &Program::current()?)?;

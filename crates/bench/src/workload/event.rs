@@ -65,6 +65,10 @@ pub enum Action {
         pick: Option<Pick>,
         delay_ms: u64,
     },
+    FailDrive {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+    },
     Restart {
         nodes: Option<usize>,
         pick: Option<Pick>,
@@ -137,7 +141,9 @@ impl Event {
             }
             Action::Zombie { .. } => touches(hosts > 0).and(may_move()),
             Action::Cut { .. } => touches(nodes > usize::from(hosts == 0)),
-            Action::Restart { .. } => has_no_length.and(touches(nodes > 0)),
+            Action::Restart { .. } | Action::FailDrive { .. } => {
+                has_no_length.and(touches(nodes > 0))
+            }
             Action::KillControl {} => Ok(()),
             Action::Pileup { republish, ownership: 0 } => has_no_length.and(touches(republish > 0)),
             Action::Pileup { .. } => has_no_length.and(may_move()),
@@ -170,6 +176,7 @@ impl Action {
             | Self::Cut { nodes, pick, .. }
             | Self::Kill { nodes, pick, .. }
             | Self::Pause { nodes, pick }
+            | Self::FailDrive { nodes, pick }
             | Self::Restart { nodes, pick }
             | Self::SlowDisk { nodes, pick, .. }
             | Self::SlowLink { nodes, pick, .. } => (nodes, pick),

@@ -47,7 +47,7 @@ pub struct Shape {
     #[serde(default = "number::<1>")]
     pub cores_per_node: usize,
     pub hosts: usize,
-    /// Of each node.
+    /// Of each node, split evenly over its drives.
     capacity_gib: Option<f64>,
     #[serde(default = "number::<1>")]
     pub drives_per_node: usize,
@@ -232,6 +232,8 @@ mod tests {
         assert!(problem("colour = 1").contains("colour"));
         assert!(problem("[[events]]\nat_s = 1\ndo = 'kill_control'\nhosts = 1").contains("hosts"));
         assert!(problem("[[events]]\nat_s = 1\ndo = 'pause'\ndisk = 'old'").contains("disk"));
+        let mended = "[[events]]\nat_s = 1\ndo = 'fail_drive'\nnodes = 1\nfor_s = 1";
+        assert!(problem(mended).contains("for_s"));
         let timed_drain = "[[events]]\nat_s = 1\ndo = 'drain'\nhosts = 1\nfor_s = 1";
         assert!(problem(timed_drain).contains("for_s"));
     }

@@ -69,6 +69,13 @@ fn a_node_that_returns_with_an_empty_disk_can_stand_in_for_another() {
 }
 
 #[test]
+fn a_node_with_a_failed_drive_serves_on_and_can_stand_in_for_another() {
+    let run = survives("drive-failed", 1..=2);
+    // The checker excuses a stall beside two faults, and the second of these lasts for 12 s.
+    assert!(run.get("stall_ms/max") < 10_000.0);
+}
+
+#[test]
 fn a_rebuild_keeps_its_pace_when_every_disk_is_slow() {
     survives("disk-empty-and-slow", 1..=2);
 }
