@@ -47,6 +47,8 @@ pub struct WriteBack {
 struct Batch {
     segment: u64,
     survivors: Vec<Survivor>,
+    /// Of unapplied entries, which it has logged again.
+    moved_blocks: u64,
     /// No home is written until this is settled: by then the older versions there are needless.
     position: Position,
     stage: Stage,
@@ -133,7 +135,8 @@ impl WriteBack {
         if is_wanted && end <= log.written_end() {
             return Some(oldest);
         }
-        if self.is_idle(now) && end > log.end() && engine.has_log_room() {
+        let has_blocks = engine.index().tally().logged > 0;
+        if self.is_idle(now) && has_blocks && end > log.end() && engine.has_log_room() {
             engine.log_mut().close_segment();
         }
         None
@@ -146,10 +149,10 @@ impl WriteBack {
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
     ) {
-        let Batch { segment, mut survivors, writes, .. } = batch;
+        let Batch { segment, mut survivors, moved_blocks, writes, .. } = batch;
         survivors.retain(|survivor| survivor.is_current(engine));
         survivors.sort_unstable_by_key(|survivor| (survivor.key, survivor.block));
-        let mut left_in_log = 0;
+        let mut left_in_log = moved_blocks;
         for unit in
             survivors.chunk_by(|a, b| (a.key, unit_of(a.block)) == (b.key, unit_of(b.block)))
         {
@@ -216,6 +219,7 @@ impl Batch {
     fn new<Q: Queue>(segment: u64, engine: &mut Engine<Q>) -> Self {
         let (addresses, keys) =
             (engine.lease().geometry().addresses(segment), engine.referrers(segment));
+        let relogged = engine.stats_mut().relogged_blocks;
         for volume in keys.chunk_by(|a, b| a.0 == b.0).map(|keys| keys[0].0) {
             let unapplied =
                 engine.index().get(volume).into_iter().flat_map(|it| &it.replica().unapplied);
@@ -241,6 +245,7 @@ impl Batch {
         Self {
             segment,
             survivors,
+            moved_blocks: engine.stats_mut().relogged_blocks - relogged,
             position,
             stage: Stage::Reading,
             next,

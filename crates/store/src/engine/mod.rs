@@ -14,7 +14,7 @@ use bytes::Bytes;
 use self::page_space::PageSpace;
 use crate::drive::Queue;
 use crate::index::{Change, Garbage, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot};
-use crate::index::{Logged, View, unit_of, whole_units, within};
+use crate::index::{Logged, Tally, View, unit_of, whole_units, within};
 use crate::io::{Finished, Io};
 use crate::layout::{
     Address, DriveNumber, ExtentKey, Location, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
@@ -343,9 +343,11 @@ impl<Q: Queue> Engine<Q> {
     /// may take before writes wait for it.
     pub fn log_limits(&self) -> (u64, u64) {
         let slab_blocks = self.lease.geometry().slab_blocks;
-        let data = self.index.tally().data_blocks;
+        let Tally { data_blocks: data, unapplied, .. } = self.index.tally();
         // A log much longer than the data would hold little but blocks that have been overwritten.
         let wanted = blocks(self.config.log_bytes).min(data).max(data / DATA_PER_LOG) / slab_blocks;
+        // Write-back could only log these again. Each may have a header to itself.
+        let wanted = wanted + 2 * unapplied / slab_blocks;
         let (floor, share) = (self.demand().log_floor_slabs, self.lease.outlook().log_share_slabs);
         let target = wanted.min(share * 3 / 4).max(floor - LOG_FLOOR_SLABS + 2);
         (target, (2 * target + LOG_FLOOR_SLABS).min(share).max(floor - RESERVE_SLABS + 1))

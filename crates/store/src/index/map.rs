@@ -96,6 +96,8 @@ pub struct Tally {
     pub deltas: u64,
     /// The deltas whose blocks are in the log. The others can be folded.
     pub logged: u64,
+    /// The blocks of unapplied entries, which can't leave the log yet.
+    pub unapplied: u64,
 }
 
 #[derive(Clone, Default)]
@@ -236,6 +238,7 @@ impl<'a> ExtentRef<'a> {
             owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
             deltas: self.deltas.len() as u64,
             logged: self.deltas.iter().filter(|delta| delta.is_logged()).count() as u64,
+            unapplied: 0,
         }
     }
 }
@@ -339,6 +342,7 @@ impl AddAssign for Tally {
         self.owed_units += more.owed_units;
         self.deltas += more.deltas;
         self.logged += more.logged;
+        self.unapplied += more.unapplied;
     }
 }
 
@@ -349,5 +353,6 @@ impl SubAssign for Tally {
         self.owed_units -= less.owed_units;
         self.deltas -= less.deltas;
         self.logged -= less.logged;
+        self.unapplied -= less.unapplied;
     }
 }

@@ -27,7 +27,7 @@ pub struct Volume {
     replica: Replica,
     map: Map,
     /// The sum of the unapplied entries'.
-    owed_units: u64,
+    entries: Tally,
 }
 
 /// All of a volume but its map.
@@ -88,8 +88,9 @@ impl Volume {
     }
 
     pub fn from_parts(replica: Replica, map: Map) -> Self {
-        let owed_units = replica.unapplied.iter().map(|logged| logged.owed_units).sum();
-        Self { replica, map, owed_units }
+        let mut entries = Tally::default();
+        replica.unapplied.iter().for_each(|logged| entries += logged.tally());
+        Self { replica, map, entries }
     }
 
     pub fn into_parts(self) -> (Replica, Map) {
@@ -107,8 +108,9 @@ impl Volume {
     }
 
     pub fn tally(&self) -> Tally {
-        let tally = self.map.tally();
-        Tally { owed_units: tally.owed_units + self.owed_units, ..tally }
+        let mut tally = self.map.tally();
+        tally += self.entries;
+        tally
     }
 
     pub fn applied(&self) -> Index {
@@ -177,7 +179,7 @@ impl Volume {
                 .filter(|unit| homes[*unit].is_none() && !direct.contains(unit))
                 .count() as u64;
         }
-        self.owed_units += logged.owed_units;
+        self.entries += logged.tally();
         self.replica.unapplied.push_back(logged);
         Some(())
     }
@@ -210,7 +212,7 @@ impl Volume {
     /// `None` if there is no entry to apply.
     pub fn apply(&mut self, garbage: &mut Vec<Garbage>) -> Option<Outcome> {
         let logged = self.replica.unapplied.pop_front()?;
-        self.owed_units -= logged.owed_units;
+        self.entries -= logged.tally();
         let (version, outcome) =
             (logged.entry.stamp.index, self.replica.state.apply(&logged.entry));
         match (&logged.entry.record, outcome) {
@@ -378,7 +380,7 @@ impl Volume {
 
     fn truncate(&mut self, length: usize, garbage: &mut Vec<Garbage>) {
         for logged in self.replica.unapplied.drain(length..) {
-            self.owed_units -= logged.owed_units;
+            self.entries -= logged.tally();
             garbage.extend(logged.units.into_iter().map(Garbage::Unit));
         }
     }
@@ -400,6 +402,11 @@ impl Logged {
             payload.data = self.data.clone();
         }
         entry
+    }
+
+    fn tally(&self) -> Tally {
+        let unapplied = self.blocks().map_or(0, |blocks| blocks.count.into());
+        Tally { owed_units: self.owed_units, unapplied, ..Tally::default() }
     }
 
     /// Those that it has data for.
