@@ -384,8 +384,8 @@ impl<Q: Queue> Engine<Q> {
         let found = usable.into_iter().find_map(|drive| self.pages.take(drive));
         let (unit, within) = found.or_else(|| {
             let unit = self.lease.take_units(1, near).pop()?;
-            self.pages.add(unit);
-            self.pages.take(unit.drive)
+            self.pages.claim(PagePointer { unit, within: 0, sum });
+            Some((unit, 0))
         })?;
         Some(PagePointer { unit, within, sum })
     }

@@ -13,10 +13,6 @@ pub struct PageSpace {
 }
 
 impl PageSpace {
-    pub fn add(&mut self, unit: Unit) {
-        self.set(unit, 0);
-    }
-
     pub fn take(&mut self, drive: DriveNumber) -> Option<(Unit, u8)> {
         let unit = *self
             .with_room
