@@ -355,7 +355,9 @@ impl<Q: Queue> Engine<Q> {
 
     /// Whether the log can take another write. If not, write-back and a checkpoint will make room.
     pub fn has_log_room(&self) -> bool {
-        let length = self.log.segments().slab_count() + self.log.unplaced_segments();
+        // Detours and frames in memory are no debt of write-back's. A target whose drive takes no
+        // writes has both, and serves on from the other replicas.
+        let length = self.log.segments().count();
         length < self.log_limits().1 + self.stuck_segments && self.has_spare_slabs(RESERVE_SLABS)
     }
 

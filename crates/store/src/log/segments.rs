@@ -12,22 +12,19 @@ pub struct Segments {
     geometry: Geometry,
     /// Each segment's slabs, in the order given, with the address from which each holds.
     slabs: BTreeMap<u64, Vec<(Address, Slab)>>,
-    count: u64,
 }
 
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, slabs: BTreeMap::new(), count: 0 }
+        Self { geometry, slabs: BTreeMap::new() }
     }
 
     pub fn insert(&mut self, from: Address, slab: Slab) {
         self.slabs.entry(self.geometry.segment(from)).or_default().push((from, slab));
-        self.count += 1;
     }
 
     pub fn remove(&mut self, segment: u64) -> impl Iterator<Item = Slab> + use<> {
         let slabs = self.slabs.remove(&segment).unwrap_or_default();
-        self.count -= slabs.len() as u64;
         slabs.into_iter().map(|(_, slab)| slab)
     }
 
@@ -40,8 +37,8 @@ impl Segments {
         Some(self.geometry.start(self.slab(address)?).plus(address % self.geometry.slab_blocks))
     }
 
-    pub fn slab_count(&self) -> u64 {
-        self.count
+    pub fn count(&self) -> u64 {
+        self.slabs.len() as u64
     }
 
     pub fn numbers(&self) -> impl DoubleEndedIterator<Item = u64> {
