@@ -24,8 +24,11 @@ use crate::layout::{DriveNumber, Geometry, Slab, Unit};
 pub const LOG_FLOOR_SLABS: u64 = 8;
 /// Space is `Scarce` and `Low` with this share of the capacity left, or this many slabs more than
 /// the logs' floors. What lies beyond `Scarce` is for writes that a majority can't do without.
-const SCARCE: (u64, u64) = (6, 8);
-const LOW: (u64, u64) = (8, 12);
+const SCARCE: (u64, u64) = (6, 12);
+const LOW: (u64, u64) = (8, 16);
+/// Free slabs kept for homes on thin devices. A stock runs a few over, and a node that has nothing
+/// else left must still be `Scarce`.
+const STOCK_SLABS: u64 = 8;
 /// A shard's data stays on its log's drive until that is this much fuller than another. A lost
 /// drive then touches few shards.
 const AFFINITY: f64 = 0.1;
@@ -256,7 +259,7 @@ impl<D: Device> Ledger<D> {
             shards,
             capacity_units,
             data_units,
-            log_share_slabs: spare_slabs.saturating_sub(SCARCE.1) / shards,
+            log_share_slabs: spare_slabs.saturating_sub(STOCK_SLABS) / shards,
             available_slabs: self.active().map(unclaimed).sum::<u64>().saturating_sub(others_need),
         }
     }
@@ -366,7 +369,7 @@ impl<D: Device> Ledger<D> {
     pub fn next_provision(&mut self, may_discard: bool) -> Option<Provision> {
         let drives = self.active().count().max(1) as u64;
         let owed_slabs = self.owed_units().div_ceil(self.geometry.slab_units());
-        let homes = owed_slabs + if self.data_units() > 0 { SCARCE.1 } else { 1 };
+        let homes = owed_slabs + if self.data_units() > 0 { STOCK_SLABS } else { 1 };
         let logs = self.log_deficit().max(self.accounts.len() as u64);
         let mut discardable = None;
         for drive in self
