@@ -13,9 +13,11 @@ use bytes::Bytes;
 
 use crate::drive::{Device, Queue, read_now};
 use crate::engine::{Engine, References};
-use crate::index::{Change, Image, Index, Logged, Loss, Mark, Place};
-use crate::layout::{Address, Location, Slab, UNIT_BLOCKS, bytes, header, unseal_sector};
-use crate::log::{Log, Reader, Root, Segments, Tail};
+use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
+use crate::layout::{
+    Address, DriveNumber, Location, Slab, UNIT_BLOCKS, bytes, header, unseal_sector,
+};
+use crate::log::{Log, Reader, Root, Segments, Sink, Tail};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
 use crate::{Config, Pool, ShardStore};
@@ -55,8 +57,9 @@ pub struct Replayed<D> {
 }
 
 /// The index as one pass over the log rebuilds it.
-#[derive(Default)]
-struct Replay {
+struct Replay<'a, D> {
+    lease: &'a Lease<D>,
+    salt: u64,
     index: Index,
     /// The changes that lie among the image's pieces, until that is whole.
     deferred: Option<Vec<(Change, Address)>>,
@@ -141,12 +144,16 @@ impl<D: Device> Replayed<D> {
     fn replay(&mut self, mut root: Root) -> io::Result<()> {
         for checkpoint in [root.checkpoint, root.previous] {
             let mut replay = Replay {
+                lease: &self.lease,
+                salt: root.salt,
+                index: Index::default(),
                 deferred: (checkpoint.last > Position(0)).then(Vec::new),
-                ..Replay::default()
+                earlier_slabs: Vec::new(),
+                noted: Position(0),
+                is_malformed: false,
             };
             let reader = Reader::new(&self.lease, &root, checkpoint);
-            let Tail { last, end, slabs, is_cut_short } =
-                reader.replay(|record, at, address| replay.take(record, at, address))?;
+            let Tail { last, end, slabs, is_cut_short } = reader.replay(&mut replay)?;
             if replay.deferred.is_some() || replay.is_malformed {
                 continue;
             }
@@ -174,21 +181,10 @@ impl<D: Device> Replayed<D> {
     fn check_marks(&mut self) {
         let reached = Mark { run: self.root.run, position: self.root.inherited };
         for (&number, known) in self.index.drives() {
-            let Some(drive) = self.lease.drive(number).filter(|drive| drive.id == known.id) else {
-                self.loss.drives.push(number);
-                continue;
-            };
-            let block = read_now(&drive.device, header::mark(self.lease.shard()), 1).ok();
-            let found = block.and_then(|block| match unseal_sector::<StoredMark>(&block) {
-                Some(stored) if stored.salt == self.root.salt => Some(stored.mark),
-                stored => {
-                    (stored.is_some() || block.iter().all(|byte| *byte == 0)).then(Mark::default)
-                }
-            });
-            match found {
-                None => self.is_in_doubt = true,
-                Some(mark) if mark < known.mark => self.loss.drives.push(number),
-                Some(mark) => self.recovery.cut_short |= mark > reached,
+            match Standing::of(&self.lease, self.root.salt, number, known) {
+                Standing::Lost => self.loss.drives.push(number),
+                Standing::InDoubt => self.is_in_doubt = true,
+                Standing::Marked(mark) => self.recovery.cut_short |= mark > reached,
             }
         }
         self.recovery.lost_drives = self.loss.drives.len() as u64;
@@ -285,7 +281,38 @@ impl<D: Device> Replayed<D> {
     }
 }
 
-impl Replay {
+/// What has become of a drive that the index knows of.
+enum Standing {
+    /// It is gone, empty or old.
+    Lost,
+    /// Its mark is damaged.
+    InDoubt,
+    Marked(Mark),
+}
+
+impl Standing {
+    fn of<D: Device>(lease: &Lease<D>, salt: u64, number: DriveNumber, known: &KnownDrive) -> Self {
+        let Some(drive) = lease.drive(number).filter(|drive| drive.id == known.id) else {
+            return Self::Lost;
+        };
+        let Ok(block) = read_now(&drive.device, header::mark(lease.shard()), 1) else {
+            return Self::InDoubt;
+        };
+        let mark = match unseal_sector::<StoredMark>(&block) {
+            Some(stored) if stored.salt == salt => stored.mark,
+            None if block.iter().any(|byte| *byte != 0) => return Self::InDoubt,
+            _ => Mark::default(),
+        };
+        if mark < known.mark { Self::Lost } else { Self::Marked(mark) }
+    }
+}
+
+impl<D: Device> Sink for Replay<'_, D> {
+    fn is_lost(&self, drive: DriveNumber) -> bool {
+        let standing = |known| Standing::of(self.lease, self.salt, drive, known);
+        matches!(self.index.drives().get(&drive).map(standing), Some(Standing::Lost))
+    }
+
     fn take(&mut self, record: &[u8], position: Position, address: Address) {
         let Ok(change) = postcard::from_bytes::<Change>(record) else {
             return self.is_malformed = true;

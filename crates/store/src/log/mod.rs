@@ -23,7 +23,7 @@ use std::time::Duration;
 #[cfg(doc)]
 use baton_proto::Position;
 pub use frame::DirectWrite;
-pub use reader::{Reader, Tail};
+pub use reader::{Reader, Sink, Tail};
 pub use root::{Checkpoint, Root};
 pub use segments::Segments;
 pub use writer::Log;

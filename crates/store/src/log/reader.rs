@@ -14,7 +14,7 @@ use baton_proto::{Position, checksum};
 use super::frame::{Header, Prefix};
 use super::root::{Checkpoint, Root};
 use crate::drive::{Buffer, Device, read_now};
-use crate::layout::{Address, Geometry, Slab, UNIT_BLOCKS, blocks, bytes, unseal};
+use crate::layout::{Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, blocks, bytes, unseal};
 use crate::space::Lease;
 
 /// Where the log ends, and how.
@@ -25,6 +25,14 @@ pub struct Tail {
     pub slabs: Vec<(Address, Slab)>,
     /// The log once went further.
     pub is_cut_short: bool,
+}
+
+/// Whoever the log is read for.
+pub trait Sink {
+    /// Takes each record in turn, with its frame's position and its payload's address.
+    fn take(&mut self, record: &[u8], position: Position, payload: Address);
+    /// Whether the drive that had this number, as of the records so far, is gone, empty or old.
+    fn is_lost(&self, drive: DriveNumber) -> bool;
 }
 
 pub struct Reader<'a, D> {
@@ -70,9 +78,8 @@ impl<'a, D: Device> Reader<'a, D> {
         }
     }
 
-    /// Gives `take` each record in turn, with its frame's position and its payload's address.
-    pub fn replay(mut self, mut take: impl FnMut(&[u8], Position, Address)) -> io::Result<Tail> {
-        while let Some((header, records)) = self.next_frame()? {
+    pub fn replay(mut self, sink: &mut impl Sink) -> io::Result<Tail> {
+        while let Some((header, records)) = self.next_frame(sink)? {
             (self.last, self.end) = (Position(header.address), self.after(&header));
             // A run may have ended in the middle of a record.
             if header.is_aligned {
@@ -83,7 +90,7 @@ impl<'a, D: Device> Reader<'a, D> {
             while let Ok((Prefix { bytes, payload_blocks }, body)) = postcard::take_from_bytes(rest)
                 && let Some((record, later)) = body.split_at_checked(bytes)
             {
-                take(record, self.last, payload);
+                sink.take(record, self.last, payload);
                 (rest, payload) = (later, payload.saturating_add(payload_blocks));
             }
             self.partial.drain(..self.partial.len() - rest.len());
@@ -98,7 +105,7 @@ impl<'a, D: Device> Reader<'a, D> {
         })
     }
 
-    fn next_frame(&mut self) -> io::Result<Option<(Header, Vec<u8>)>> {
+    fn next_frame(&mut self, sink: &impl Sink) -> io::Result<Option<(Header, Vec<u8>)>> {
         while let Some(address) = self.expected
             && self.unconfirmed.front().is_none_or(|(header, _)| header.address > self.attested.0)
         {
@@ -112,7 +119,7 @@ impl<'a, D: Device> Reader<'a, D> {
             }
         }
         let Some(frame) = self.unconfirmed.pop_front() else { return Ok(None) };
-        Ok((frame.0.address <= self.attested.0 || self.is_whole(&frame.0)?).then_some(frame))
+        Ok((frame.0.address <= self.attested.0 || self.is_whole(&frame.0, sink)?).then_some(frame))
     }
 
     fn after(&self, header: &Header) -> Address {
@@ -139,14 +146,14 @@ impl<'a, D: Device> Reader<'a, D> {
         }
     }
 
-    /// A direct write to a drive that is gone can't be checked. It counts as lost with the drive.
-    fn is_whole(&mut self, header: &Header) -> io::Result<bool> {
+    /// A direct write to a drive that is lost can't be checked. It counts as lost with the drive.
+    fn is_whole(&mut self, header: &Header, sink: &impl Sink) -> io::Result<bool> {
         let mut payload = Vec::new();
         for address in (header.address + 1..).take(header.payload_blocks as usize) {
             payload.extend_from_slice(self.block(address)?.unwrap_or_default());
         }
         for &(unit, sum) in &header.units {
-            if let Some(drive) = self.lease.drive(unit.drive)
+            if let Some(drive) = self.lease.drive(unit.drive).filter(|_| !sink.is_lost(unit.drive))
                 && checksum(&read_now(&drive.device, unit.start().block, UNIT_BLOCKS)?) != sum
             {
                 return Ok(false);
