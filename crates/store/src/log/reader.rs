@@ -43,8 +43,9 @@ pub struct Reader<'a, D> {
     window: (Address, Buffer),
     /// A window that could not be read whole. Its blocks are read one at a time.
     faulty: Range<Address>,
-    /// Where the next frame should be. `None` at the end.
-    expected: Option<Address>,
+    /// Where the next frame should be, and whether it has proved to be missing.
+    expected: Address,
+    is_missing: bool,
     /// Of the latest frame. Runs never go back, but an earlier one may have left frames ahead.
     run: u64,
     attested: Position,
@@ -68,7 +69,8 @@ impl<'a, D: Device> Reader<'a, D> {
             slabs: first.into_iter().chain(detours).collect(),
             window: (0, Buffer::zeroed(0)),
             faulty: 0..0,
-            expected: Some(from.start),
+            expected: from.start,
+            is_missing: false,
             run: 0,
             attested: root.inherited.max(root.checkpoint.last),
             unconfirmed: VecDeque::new(),
@@ -96,7 +98,8 @@ impl<'a, D: Device> Reader<'a, D> {
             self.partial.drain(..self.partial.len() - rest.len());
         }
         // On a drive that is gone, the log may have gone on for any length.
-        let is_head_gone = self.slab(self.end).is_some_and(|it| self.lease.device_of(it).is_none());
+        let is_head_gone =
+            self.slab(self.expected).is_some_and(|it| self.lease.device_of(it).is_none());
         Ok(Tail {
             last: self.last,
             end: self.end,
@@ -106,16 +109,16 @@ impl<'a, D: Device> Reader<'a, D> {
     }
 
     fn next_frame(&mut self, sink: &impl Sink) -> io::Result<Option<(Header, Vec<u8>)>> {
-        while let Some(address) = self.expected
+        while !self.is_missing
             && self.unconfirmed.front().is_none_or(|(header, _)| header.address > self.attested.0)
         {
-            match self.frame_at(address)? {
+            match self.frame_at(self.expected)? {
                 Some(frame) => {
                     self.learn_from(&frame.0);
-                    (self.expected, self.run) = (Some(self.after(&frame.0)), frame.0.stamp.run);
+                    (self.expected, self.run) = (self.after(&frame.0), frame.0.stamp.run);
                     self.unconfirmed.push_back(frame);
                 }
-                None => self.look_beyond(address),
+                None => self.look_beyond(self.expected),
             }
         }
         let Some(frame) = self.unconfirmed.pop_front() else { return Ok(None) };
@@ -138,7 +141,7 @@ impl<'a, D: Device> Reader<'a, D> {
     /// Searches the rest of this segment, and the next, for word of frames that are missing. A
     /// block that cannot be read says as little as one that is damaged.
     fn look_beyond(&mut self, missing: Address) {
-        self.expected = None;
+        self.is_missing = true;
         for address in missing + 1..self.segment_end(missing) + self.geometry.slab_blocks {
             if let Ok(Some((header, _))) = self.frame_at(address) {
                 self.learn_from(&header);
