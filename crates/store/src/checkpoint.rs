@@ -86,13 +86,14 @@ impl Checkpointer {
         let (root, first) = (log.root(), geometry.segment(self.start));
         let since = log.end() - root.checkpoint.last.0.max(self.start);
         let is_worth_it = since >= CHECKPOINT_SPACING * engine.image_blocks();
-        // Its first segment is empty, and only replay keeps it.
-        let would_free = first < geometry.segment(log.end()) && !engine.is_referred_to(first);
+        // Only replay keeps the empty ones. The first may never empty, if it can't be read.
+        let mut empty = (first..geometry.segment(log.end())).map(|it| !engine.is_referred_to(it));
         let must_move = is_inactive(engine, self.start) && !is_inactive(engine, log.end());
         !root.detours.is_empty()
             || must_move
             || (is_worth_it && since >= blocks(engine.config().checkpoint_bytes))
-            || (would_free && (is_worth_it || !engine.has_log_room()))
+            || (is_worth_it && empty.clone().next() == Some(true))
+            || (!engine.has_log_room() && empty.any(|is_empty| is_empty))
     }
 }
 
