@@ -41,6 +41,9 @@ pub struct WriteBack {
     rest_until: Time,
     /// The blocks that had been written to the store, and when that last changed.
     activity: (u64, Time),
+    /// The log's end at that time. Idleness sends home only what lies before it, since what had to
+    /// be logged again would otherwise go round for ever.
+    active_end: Address,
     checks: Permit,
 }
 
@@ -80,11 +83,6 @@ struct Survivor {
 }
 
 impl WriteBack {
-    /// Whether the store has been idle for long enough to empty its log.
-    fn is_idle(&self, now: Time) -> bool {
-        now - self.activity.1 >= IDLE_AFTER
-    }
-
     /// Returns when it wants another turn, other than for an operation's end.
     pub fn step<Q: Queue>(
         &mut self,
@@ -94,7 +92,7 @@ impl WriteBack {
     ) -> Option<Time> {
         let written = engine.stats_mut().appended_blocks + engine.stats_mut().repaired_blocks;
         if self.activity.0 != written || self.activity.1 == Time(0) {
-            self.activity = (written, now);
+            (self.activity, self.active_end) = ((written, now), engine.log().end());
         }
         if let Some(mut batch) = self.batch.take() {
             match batch.advance(engine, depth(engine)) {
@@ -126,17 +124,17 @@ impl WriteBack {
             let slab = log.segments().slab(geometry.addresses(segment).start);
             slab.is_some_and(|slab| !engine.lease().is_active_slab(slab))
         };
+        let Range { start, end } = geometry.addresses(oldest);
+        let is_idle = now - self.activity.1 >= IDLE_AFTER && start < self.active_end;
         let is_wanted = engine.live_segments() > engine.log_limits().0
             || !engine.has_log_room()
-            || self.is_idle(now)
+            || is_idle
             || self.stuck.contains_key(&oldest)
             || is_leaving(oldest);
-        let end = geometry.addresses(oldest).end;
         if is_wanted && end <= log.written_end() {
             return Some(oldest);
         }
-        let has_blocks = engine.index().tally().logged > 0;
-        if self.is_idle(now) && has_blocks && end > log.end() && engine.has_log_room() {
+        if is_idle && end > log.end() && engine.has_log_room() {
             engine.log_mut().close_segment();
         }
         None
@@ -180,10 +178,8 @@ impl WriteBack {
         }
         engine.set_stuck_segments(self.stuck.len() as u64);
         // Logging the same blocks again frees nothing, so it must not go on at full speed.
-        if left_in_log > 0
-            && (self.is_idle(now) || 2 * left_in_log > engine.lease().geometry().slab_blocks)
-        {
-            (self.rest_until, self.activity.1) = (now + RETRY_PAUSE, now);
+        if 2 * left_in_log > engine.lease().geometry().slab_blocks {
+            self.rest_until = now + RETRY_PAUSE;
         }
     }
 
