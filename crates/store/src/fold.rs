@@ -20,14 +20,14 @@ use crate::layout::ExtentKey;
 const DELTAS_PER_ROW: u64 = 2;
 const BATCH_PAGES: usize = 32;
 const EXTENTS_PER_TURN: usize = 256;
-/// The pause after a whole round that found nothing to fold, or a batch that failed.
+/// The pause after a whole round that folded nothing, or a batch that failed.
 const REST: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Fold {
     cursor: ExtentKey,
-    /// Whether this round has found anything.
-    has_found: bool,
+    /// Whether this round has written any page.
+    has_written: bool,
     rest_until: Time,
     /// Extents whose pages must move, however few their deltas.
     requested: Vec<ExtentKey>,
@@ -85,10 +85,11 @@ impl Fold {
     ) -> Option<Time> {
         let is_over =
             |batch: &mut Batch| batch.writes.flush(engine.io_mut(), Purpose::Fold(usize::MAX));
-        if let Some(batch) = self.batch.take_if(is_over)
-            && !batch.conclude(engine, jobs)
-        {
-            self.rest_until = now + REST;
+        if let Some(batch) = self.batch.take_if(is_over) {
+            match batch.conclude(engine, jobs) {
+                true => self.has_written = true,
+                false => self.rest_until = now + REST,
+            }
         }
         if self.batch.is_some() || self.loading.lent() > 0 {
             return None;
@@ -139,14 +140,13 @@ impl Fold {
         let mut extents = engine.index().extents(self.cursor);
         for _ in 0..EXTENTS_PER_TURN {
             let Some((key, extent)) = extents.next() else {
-                if !std::mem::take(&mut self.has_found) {
+                if !std::mem::take(&mut self.has_written) {
                     self.rest_until = now + REST;
                 }
                 return self.cursor = ExtentKey::default();
             };
             self.cursor = (key.0, key.1 + 1);
             if foldable(engine, key, extent).count() as u64 >= share.max(1) {
-                self.has_found = true;
                 chosen.push(key);
             }
             if chosen.len() >= BATCH_PAGES {
