@@ -385,9 +385,12 @@ impl<Q: Queue> Engine<Q> {
             .collect();
         let found = usable.into_iter().find_map(|drive| self.pages.take(drive));
         let (unit, within) = found.or_else(|| {
+            // The pool may choose another drive, where some unit of ours has room already.
             let unit = self.lease.take_units(1, near).pop()?;
-            self.pages.claim(PagePointer { unit, within: 0, sum });
-            Some((unit, 0))
+            self.pages.take(unit.drive).inspect(|_| self.lease.free_units([unit])).or_else(|| {
+                self.pages.claim(PagePointer { unit, within: 0, sum });
+                Some((unit, 0))
+            })
         })?;
         Some(PagePointer { unit, within, sum })
     }
