@@ -25,7 +25,7 @@ pub struct Config {
     pub scrub_bytes_per_s: u64,
     /// The pause between two rounds of the scrub.
     pub scrub_rest: Duration,
-    /// A drive that fails every operation for this long is given up, unless it is the last.
+    /// A drive that fails every write for this long is given up, unless it is the last.
     pub drive_patience: Duration,
 }
 

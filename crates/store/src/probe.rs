@@ -37,7 +37,7 @@ pub struct Probes {
 struct Probe {
     is_due: bool,
     in_flight: Option<(DriveId, Mark)>,
-    /// In a row, with no other operation succeeding in between. Counting them needs no clock.
+    /// In a row, with no other write succeeding in between. Counting them needs no clock.
     failures: u32,
 }
 

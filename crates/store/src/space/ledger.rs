@@ -52,7 +52,7 @@ pub struct Drive<D> {
     pub device: D,
     pub label: Label,
     pub has_failed: bool,
-    /// Its latest operations have all failed, so new data goes elsewhere.
+    /// It has failed operations, and made nothing durable since, so new data goes elsewhere.
     pub is_suspect: bool,
     pub counts: DriveCounts,
     pub allocator: Allocator,
@@ -229,7 +229,11 @@ impl<D: Device> Ledger<D> {
     pub fn count(&mut self, number: DriveNumber, counts: DriveCounts) {
         if let Some(drive) = self.drives.get_mut(&number) {
             drive.counts += counts;
-            drive.is_suspect = counts.errors == counts.operations;
+            // Reads don't clear a drive: a worn-out one still serves them.
+            drive.is_suspect = match counts.flushes {
+                0 => drive.is_suspect || counts.errors == counts.operations,
+                flushes => counts.errors >= flushes,
+            };
         }
     }
 

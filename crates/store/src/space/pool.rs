@@ -75,7 +75,7 @@ pub struct DriveStatus {
     /// `None` if its label could not be read.
     pub id: Option<DriveId>,
     pub state: DriveState,
-    /// Its latest operations have all failed.
+    /// It has failed operations, and made nothing durable since.
     pub is_suspect: bool,
     /// On a thin device, no more than what it holds and what its file system has free.
     pub capacity_bytes: u64,
