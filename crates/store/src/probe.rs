@@ -31,6 +31,8 @@ pub struct Probes {
     next_at: Time,
     /// What opening has made of the old marks is recorded by here. They are the evidence till then.
     opened: Position,
+    /// How far the latest marks go. The commit that records them calls for no more.
+    marked: Position,
 }
 
 #[derive(Default)]
@@ -43,7 +45,7 @@ struct Probe {
 
 impl Probes {
     pub fn new(opened: Position) -> Self {
-        Self { drives: BTreeMap::new(), next_at: Time(0), opened }
+        Self { drives: BTreeMap::new(), next_at: Time(0), opened, marked: Position(0) }
     }
 
     /// Returns when it wants another turn, other than for an operation's end.
@@ -54,8 +56,11 @@ impl Probes {
         if now < self.next_at {
             return Some(self.next_at);
         }
-        for drive in engine.io_mut().take_changed() {
-            self.drives.entry(drive).or_default().is_due = true;
+        if self.marked < engine.changed() {
+            self.marked = engine.log().flushed();
+            for drive in engine.io_mut().take_changed() {
+                self.drives.entry(drive).or_default().is_due = true;
+            }
         }
         let (root, flushed) = (engine.log().root(), engine.log().flushed());
         let stored =

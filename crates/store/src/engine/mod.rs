@@ -48,6 +48,8 @@ pub struct Engine<Q: Queue> {
     garbage_since: Option<Time>,
     /// Segments that are kept only for blocks that can't be read or moved.
     stuck_segments: u64,
+    /// The position of the latest change, other than to a drive's mark.
+    changed: Position,
     stats: Stats,
     record: Vec<u8>,
 }
@@ -97,7 +99,7 @@ impl<Q: Queue> Engine<Q> {
         references: References,
     ) -> Self {
         let (References { pages, referrers }, io) = (references, Io::new(queue));
-        let (garbage, garbage_since, stuck_segments, stats, record) = Default::default();
+        let (garbage, garbage_since, stuck_segments, changed, stats, record) = Default::default();
         let mut engine = Self {
             config,
             index,
@@ -109,6 +111,7 @@ impl<Q: Queue> Engine<Q> {
             garbage,
             garbage_since,
             stuck_segments,
+            changed,
             stats,
             record,
         };
@@ -157,6 +160,10 @@ impl<Q: Queue> Engine<Q> {
             detours: self.log.detours(),
             ..self.stats
         }
+    }
+
+    pub fn changed(&self) -> Position {
+        self.changed
     }
 
     pub fn stats_mut(&mut self) -> &mut Stats {
@@ -474,6 +481,9 @@ impl<Q: Queue> Engine<Q> {
             for address in [address, address + payload_blocks - 1] {
                 note_referrer(&mut self.referrers, self.lease.geometry().segment(address), key);
             }
+        }
+        if !matches!(change, Change::Drive { .. }) {
+            self.changed = self.log.last();
         }
         let mut garbage = Vec::new();
         let outcome = self.index.make(change, address, &mut garbage);
