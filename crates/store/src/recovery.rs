@@ -76,7 +76,7 @@ impl<D: Device> Replayed<D> {
         let (found, start) = (Root::read(&lease)?, lease.geometry().addresses(1).start);
         let mut replayed = Self {
             config: pool.config().clone(),
-            root: Root::new(found.as_ref().map_or(0, |root| root.revision), pool.random(), start),
+            root: Root::new(found.as_ref().map_or(0, |root| root.run), pool.random(), start),
             lease,
             index: Index::default(),
             slabs: Vec::new(),

@@ -17,7 +17,8 @@ const DETOURS_MAX: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
-    /// Rises with each write, to tell the newest copy.
+    /// Rises with each write. It tells the newest copy of a run: a drive that a later run lacked may
+    /// have a higher one.
     pub revision: u64,
     pub salt: u64,
     /// Counts the times that the store was opened.
@@ -45,9 +46,9 @@ pub struct Checkpoint {
 }
 
 impl Root {
-    pub fn new(revision: u64, salt: u64, start: Address) -> Self {
+    pub fn new(run: u64, salt: u64, start: Address) -> Self {
         let checkpoint = Checkpoint { start, slab: None, last: Position(0) };
-        let (run, inherited, has_lost_writes, detours) = Default::default();
+        let (revision, inherited, has_lost_writes, detours) = Default::default();
         Self {
             revision,
             salt,
@@ -70,7 +71,7 @@ impl Root {
                         newest = newest
                             .into_iter()
                             .chain(unseal_sector(&block))
-                            .max_by_key(|root| root.revision)
+                            .max_by_key(|root| (root.run, root.revision))
                     }
                     Err(error) => failure = Some(error),
                 }
