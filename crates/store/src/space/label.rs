@@ -25,8 +25,9 @@ pub struct Label {
     pub pool: PoolIdentity,
     pub id: DriveId,
     pub number: DriveNumber,
-    /// Rises with each drive that joins the pool. Of two with one number, the later has it.
-    pub joined: u64,
+    /// Rises on all the pool's drives whenever another joins. So of two with one number, the one
+    /// that was absent meanwhile has the lower.
+    pub joins: u64,
     pub is_draining: bool,
 }
 

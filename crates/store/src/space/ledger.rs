@@ -198,6 +198,10 @@ impl<D: Device> Ledger<D> {
         assert!(self.drives.insert(label.number, drive).is_none(), "two drives have one number");
     }
 
+    pub fn set_joins(&mut self, joins: u64) {
+        self.drives.values_mut().for_each(|drive| drive.label.joins = joins);
+    }
+
     pub fn set_draining(&mut self, number: DriveNumber, is_draining: bool) {
         self.revision += 1;
         self.drives.entry(number).and_modify(|drive| drive.label.is_draining = is_draining);

@@ -124,7 +124,7 @@ impl<D: Device> Pool<D> {
                 label => found.push((label?, spec)),
             }
         }
-        found.sort_by_key(|(label, _)| Reverse(label.map(|label| label.joined)));
+        found.sort_by_key(|(label, _)| Reverse(label.map(|label| label.joins)));
         let identity = found.first().ok_or(PoolError::NoDrive)?.0.map(|label| label.pool);
         let identity = identity.unwrap_or_else(|| {
             let capacity: u64 = found.iter().map(|(_, spec)| spec.size_bytes()).sum();
@@ -275,16 +275,21 @@ impl<D: Device> Pool<D> {
         let label = match label {
             Some(label) => label,
             None => {
-                let ledger = self.ledger.lock();
+                let mut ledger = self.ledger.lock();
                 let label = Label {
                     format: Format::CURRENT,
                     pool: self.identity,
                     id: DriveId(admin.random.random()),
                     number: ledger.unused_number().ok_or(PoolError::TooManyDrives)?,
-                    joined: ledger.drives().map(|drive| drive.label.joined + 1).max().unwrap_or(0),
+                    joins: ledger.drives().map(|drive| drive.label.joins + 1).max().unwrap_or(0),
                     is_draining: false,
                 };
+                ledger.set_joins(label.joins);
+                let others = ledger.drives().filter(|drive| !drive.has_failed);
+                let others: Vec<_> = others.map(|it| (it.label, it.device.clone())).collect();
                 drop(ledger);
+                // One that is failing must not keep its replacement out.
+                others.iter().for_each(|(label, device)| drop(label.write(device)));
                 label.write(&device).map_err(failure)?;
                 label
             }
