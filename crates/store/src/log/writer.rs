@@ -219,6 +219,13 @@ impl Log {
             let dropped = frame.direct.extract_if(.., |write| write.unit.drive == drive).count();
             self.backlog_blocks -= dropped as u64 * UNIT_BLOCKS;
         }
+        // By the time that one of them fails, its unit's number may be another's.
+        let Some(Commit { writes, failed, .. }) = &mut self.commit else { return };
+        let runs = writes.iter_mut().filter_map(|write| match write {
+            Some(Write::Direct(run)) => Some(run),
+            _ => None,
+        });
+        runs.chain([failed]).for_each(|run| run.retain(|write| write.unit.drive != drive));
     }
 
     /// Returns the root's new revision.
