@@ -108,7 +108,7 @@ impl RootWriter {
             for copy in header::roots(lease.shard()) {
                 match drive.device.run(&mut Operation::write_sector(copy, &root)) {
                     Ok(()) => {
-                        drop(copies.insert(drive.number, Copies::new(drive.id, root.revision)))
+                        copies.insert(drive.number, Copies::new(drive.id, root.revision));
                     }
                     Err(error) => failure = error,
                 }

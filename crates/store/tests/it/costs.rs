@@ -19,7 +19,7 @@ use baton_store::{Config, Stats};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
-use crate::rig::{Rig, entry, writer};
+use crate::rig::{Rig, Setup, entry, writer};
 
 const VOLUME: VolumeId = VolumeId(1);
 const GIB: u64 = 1 << 30;
@@ -103,7 +103,12 @@ struct Cost {
 impl Trial {
     fn new(size_bytes: u64, percent_full: u64, config: Config) -> Self {
         let disk = CountingDisk { size_bytes, blocks: Rc::default() };
-        let mut rig = Rig::open_with(vec![disk], Lockstep::default(), config, 1).unwrap();
+        let mut rig = Rig::open_with(
+            vec![disk],
+            Lockstep::default,
+            Setup { config, seed: 1, ..Setup::default() },
+        )
+        .unwrap();
         rig.create(VOLUME);
         let data_blocks =
             size_bytes / BLOCK_BYTES as u64 * percent_full / 100 / EXTENT_BLOCKS * EXTENT_BLOCKS;

@@ -1,4 +1,4 @@
-//! A shard whose journal was cut short never passes for the disk that it was.
+//! A shard whose log was cut short never passes for the disk that it was.
 
 use std::time::Duration;
 
@@ -7,11 +7,12 @@ use baton_core::store::Store;
 use baton_proto::peer::{Beat, PeerMessage};
 use baton_proto::{BootId, DiskId, Mark, Message, NodeId, Party, Position, ShardId};
 use baton_proto::{Time, VolumeId};
-use baton_store::{Config, LogStore};
+use baton_store::{Config, Pool, ShardStore};
 
-use crate::memory_disk::{MemoryDisk, Platter};
+use crate::memory_disk::{MemoryDisk, MemoryQueue, Platter};
+use crate::rig::spec;
 
-struct Run(Shard<LogStore<MemoryDisk>>, Time);
+struct Run(Shard<ShardStore<MemoryQueue>>, Time, MemoryDisk);
 
 fn shard(node: u64) -> ShardId {
     ShardId { node: NodeId(node), index: 0 }
@@ -19,10 +20,11 @@ fn shard(node: u64) -> ShardId {
 
 impl Run {
     fn start(platter: Platter, seed: u64) -> Self {
-        let mut disk = MemoryDisk::new(seed);
-        disk.platter = platter;
-        let store = LogStore::open(disk, Config::default(), seed).unwrap();
-        Self(Shard::new(shard(0), store, seed, Time(1)), Time(1))
+        let disk = MemoryDisk::new(seed);
+        disk.drive().platter = platter;
+        let pool = Pool::open(vec![spec(0, disk.clone())], 1, 1, Config::default(), seed).unwrap();
+        let store = ShardStore::open_all(&pool, [MemoryQueue::default()]).unwrap().remove(0);
+        Self(Shard::new(shard(0), store, seed, Time(1)), Time(1), disk)
     }
 
     fn turn(&mut self, turns: usize) {
@@ -33,7 +35,7 @@ impl Run {
     }
 
     fn platter(&self) -> Platter {
-        self.0.store().disk().platter.clone()
+        self.2.drive().platter.clone()
     }
 
     /// Its notes then take several frames.
@@ -50,7 +52,7 @@ impl Run {
 
 #[test]
 fn a_cut_is_not_forgotten_wherever_the_first_commit_after_it_is_torn() {
-    let mut first = Run::start(MemoryDisk::new(1).platter, 1);
+    let mut first = Run::start(Platter::default(), 1);
     first.witness_many_disks();
     first.turn(30);
     assert!(first.0.store().notes().len() > 2 * 4096);
@@ -59,7 +61,7 @@ fn a_cut_is_not_forgotten_wherever_the_first_commit_after_it_is_torn() {
         first.0.store_mut().remove(VolumeId(volume), Default::default());
         first.turn(2);
     }
-    first.0.store_mut().disk_mut().flip_bit(cut_at);
+    first.2.drive().flip_bit(cut_at);
 
     let mut second = Run::start(first.platter(), 2);
     let mut torn = second.platter();

@@ -1,23 +1,30 @@
-//! Damaged data is refused and can be repaired; a damaged journal is never taken for a whole one.
+//! Damaged data is refused and can be repaired; a damaged log is never taken for a whole one.
 
 use std::time::Duration;
 
 use baton_core::store::{Flawed, Store, StoreEvent, Vote};
 use baton_proto::peer::Want;
 use baton_proto::{Blocks, Payload, Record, ReplicaId, VolumeId};
-use baton_store::{Config, OpenError};
+use baton_store::{Config, PoolError};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::memory_disk::MemoryDisk;
-use crate::rig::{Rig, block, entry, payload, write_entry, writer};
+use crate::memory_disk::{Drive, HOMES, MemoryDisk, MemoryQueue};
+use crate::rig::{Rig, Setup, block, entry, payload, write_entry, writer};
 
 pub const VOLUME: VolumeId = VolumeId(1);
 pub const FIRST: Blocks = Blocks { first: 0, count: 4 };
 pub const SECOND: Blocks = Blocks { first: 4, count: 4 };
 
+/// A store that gives a page even to an extent with few blocks.
+pub fn eager_to_fold() -> Rig {
+    Rig::open(vec![MemoryDisk::new(1)], Config { deltas: 0, ..Config::tiny() }).unwrap()
+}
+
 pub fn with_two_writes() -> Rig {
-    let mut rig = Rig::tiny();
+    let mut rig = eager_to_fold();
+    // So that its first checkpoint lies before them.
+    rig.rest(1);
     rig.create(VOLUME);
     for (blocks, fill) in [(FIRST, 10), (SECOND, 20)] {
         rig.write(VOLUME, blocks, fill);
@@ -26,12 +33,12 @@ pub fn with_two_writes() -> Rig {
     rig
 }
 
-fn damage(disk: &mut MemoryDisk, fill: u64) {
+fn damage(disk: &mut Drive, fill: u64) {
     disk.find(&block(fill)).into_iter().for_each(|number| disk.flip_bit(number));
 }
 
 /// The header of the frame whose payload starts with this block.
-fn damage_header(disk: &mut MemoryDisk, fill: u64) {
+fn damage_header(disk: &mut Drive, fill: u64) {
     disk.flip_bit(disk.find(&block(fill))[0] - 1);
 }
 
@@ -42,23 +49,29 @@ pub fn repair(rig: &mut Rig, from: &mut Rig) {
     assert_eq!(rig.store.flawed_extents(VOLUME), 0);
 }
 
-/// Writes to another extent until there has been a checkpoint.
+/// Writes to another extent, and waits until all is at home, in pages and in a checkpoint.
 pub fn pass_a_checkpoint(rig: &mut Rig) {
+    rig.flush();
     let before = rig.store.stats().checkpoints;
     for fill in 1..=3 {
         rig.write(VOLUME, Blocks { first: 256, count: 64 }, 1000 * fill);
     }
-    rig.wait_until("a checkpoint", |store| store.stats().checkpoints > before);
+    rig.rest(8);
+    assert!(rig.store.stats().checkpoints > before);
 }
 
-/// The page of the extent that starts with this block. It starts with the block's checksum.
-pub fn find_page(disk: &MemoryDisk, fill: u64) -> u64 {
+/// The pages, old and current, of the extent that starts with this block.
+fn pages(disk: &Drive, fill: u64) -> Vec<u64> {
     let sum = payload(fill, 1).sums[0].to_le_bytes();
-    let page = disk.platter.blocks.iter().find(|(_, block)| block.starts_with(&sum));
-    *page.unwrap().0
+    let pages = disk.platter.blocks.range(HOMES).filter(|(_, block)| block[8..12] == sum);
+    pages.map(|(number, _)| *number).collect()
 }
 
-fn damage_page(disk: &mut MemoryDisk, fill: u64) {
+pub fn find_page(disk: &Drive, fill: u64) -> u64 {
+    *pages(disk, fill).last().expect("the extent has a page")
+}
+
+fn damage_page(disk: &mut Drive, fill: u64) {
     disk.flip_bit(find_page(disk, fill));
 }
 
@@ -69,7 +82,7 @@ fn lose_first_page(rig: Rig) -> Rig {
 #[test]
 fn a_damaged_block_is_refused_remembered_and_repaired() {
     let mut rig = with_two_writes();
-    damage(rig.store.disk_mut(), 11);
+    damage(&mut rig.drive(), 11);
     assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
     assert!(matches!(rig.events[..], [StoreEvent::Damaged { volume: VOLUME }]));
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
@@ -85,7 +98,7 @@ fn a_damaged_block_is_refused_remembered_and_repaired() {
 #[test]
 fn the_scrub_finds_damage_that_no_one_reads() {
     let mut rig = with_two_writes();
-    damage(rig.store.disk_mut(), 23);
+    damage(&mut rig.drive(), 23);
     rig.wait_until("the scrub", |store| store.flawed_extents(VOLUME) == 1);
     assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [7]);
 }
@@ -107,25 +120,30 @@ fn a_damaged_page_becomes_a_gap_that_a_replica_without_the_later_writes_can_fill
 
 #[test]
 fn a_page_lost_at_any_point_of_a_checkpoint_is_still_a_gap_after_a_restart() {
-    let start = |extent: u64| Blocks { first: extent as u32 * 256, count: 1 };
-    let config = Config { spread_percent: 1000, ..Config::tiny() };
-    let mut rig = Rig::open(MemoryDisk::new(1), config).unwrap();
+    let start = |extent: u64| Blocks { first: extent as u32 * 256, count: 16 };
+    let mut rig = Rig::tiny();
     rig.create(VOLUME);
-    (2..2000).for_each(|extent| rig.write(VOLUME, start(extent), 1_000_000 + extent));
-    (0..2000).for_each(|_| rig.turn(Duration::from_millis(5)));
+    (2..2000).for_each(|extent| rig.commit(VOLUME, start(extent), 1_000_000 + 100 * extent));
+    rig.rest(10);
+    let mut rig = rig.lose_power();
 
     // The last extents are the last to be imaged.
-    let (before, mut lost) = (rig.store.stats().checkpoints, 1990..1990);
-    while rig.store.stats().checkpoints == before {
-        lost.start -= 1;
-        damage_page(rig.store.disk_mut(), 1_000_000 + lost.start);
-        assert_eq!(rig.read(VOLUME, start(lost.start)), Err(Flawed));
+    let mut lost = Vec::new();
+    for extent in (2..2000).rev() {
+        let Some(page) = pages(&rig.drive(), 1_000_000 + 100 * extent).pop() else { continue };
+        rig.drive().flip_bit(page);
+        assert_eq!(rig.read(VOLUME, start(extent)), Err(Flawed));
+        lost.push(extent);
         rig.write(VOLUME, FIRST, 10);
+        if rig.store.stats().checkpoints == 2 {
+            break;
+        }
     }
+    assert_eq!(rig.store.stats().checkpoints, 2);
     rig.flush();
     let mut rig = rig.lose_power();
-    let served = lost.filter(|extent| rig.read(VOLUME, start(*extent)).is_ok());
-    assert_eq!(served.collect::<Vec<_>>(), [0; 0]);
+    lost.retain(|extent| rig.read(VOLUME, start(*extent)).is_ok());
+    assert_eq!(lost, [0; 0]);
 }
 
 #[test]
@@ -159,7 +177,7 @@ fn a_patch_that_waits_for_a_page_is_not_merged_into_a_later_replica_of_the_volum
 }
 
 #[test]
-fn damaged_data_in_the_middle_of_the_journal_costs_only_that_block() {
+fn damaged_data_in_the_middle_of_the_log_costs_only_that_block() {
     let rig = with_two_writes();
     let flushed = rig.store.flushed();
     let mut rig = rig.restart(|disk| damage(disk, 10)).unwrap();
@@ -169,7 +187,7 @@ fn damaged_data_in_the_middle_of_the_journal_costs_only_that_block() {
 }
 
 #[test]
-fn a_damaged_header_in_the_middle_of_the_journal_is_not_taken_for_its_end() {
+fn a_damaged_header_in_the_middle_of_the_log_is_not_taken_for_its_end() {
     let mut rig = with_two_writes();
     rig.write(VOLUME, FIRST, 30);
     rig.flush();
@@ -179,6 +197,7 @@ fn a_damaged_header_in_the_middle_of_the_journal_is_not_taken_for_its_end() {
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
 
     // A frame of the same length leads up to the one that the cut left behind.
+    rig.store.save_notes(b"an old disk".into());
     rig.write(VOLUME, SECOND, 40);
     rig.flush();
     let mut rig = rig.lose_power();
@@ -197,8 +216,8 @@ fn a_cut_is_reported_until_a_run_has_lasted_long_enough_to_act_on_it() {
 }
 
 #[test]
-fn a_bad_sector_in_the_journals_data_costs_only_the_read_that_meets_it() {
-    let bad = |disk: &mut MemoryDisk| disk.unreadable = Some(disk.find(&block(10))[0]);
+fn a_bad_sector_in_the_logs_data_costs_only_the_read_that_meets_it() {
+    let bad = |disk: &mut Drive| disk.unreadable = Some(disk.find(&block(10))[0]);
     let mut rig = with_two_writes().restart(bad).unwrap();
     assert!(!rig.store.recovery().cut_short);
     assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
@@ -206,16 +225,16 @@ fn a_bad_sector_in_the_journals_data_costs_only_the_read_that_meets_it() {
 }
 
 #[test]
-fn a_bad_sector_beyond_the_journals_end_costs_nothing() {
-    let bad = |disk: &mut MemoryDisk| disk.unreadable = Some(disk.find(&block(23))[0] + 10);
+fn a_bad_sector_beyond_the_logs_end_costs_nothing() {
+    let bad = |disk: &mut Drive| disk.unreadable = Some(disk.find(&block(23))[0] + 10);
     let mut rig = with_two_writes().restart(bad).unwrap();
     assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
 }
 
 #[test]
-fn a_header_that_cannot_be_read_is_not_taken_for_the_journals_end() {
-    let bad = |disk: &mut MemoryDisk| disk.unreadable = Some(disk.find(&block(20))[0] - 1);
-    assert!(matches!(with_two_writes().restart(bad), Err(OpenError::Io(_))));
+fn a_header_that_cannot_be_read_is_not_taken_for_the_logs_end() {
+    let bad = |disk: &mut Drive| disk.unreadable = Some(disk.find(&block(20))[0] - 1);
+    assert!(with_two_writes().restart(bad).is_err_and(|error| error.is::<std::io::Error>()));
 }
 
 #[test]
@@ -234,18 +253,20 @@ fn a_damaged_unapplied_entry_keeps_its_place_in_the_log() {
 }
 
 #[test]
-fn another_stores_journal_written_as_data_never_passes_for_this_ones() {
-    let mut forger = Rig::seeded(MemoryDisk::new(1), Config::tiny(), 666).unwrap();
-    for notes in 0..20 {
+fn another_stores_log_written_as_data_never_passes_for_this_ones() {
+    let setup = Setup { seed: 666, ..Setup::default() };
+    let mut forger = Rig::open_with(vec![MemoryDisk::new(1)], MemoryQueue::default, setup).unwrap();
+    for notes in 0..60 {
         forger.store.save_notes(vec![notes]);
         forger.flush();
     }
-    let frames = forger.store.disk().platter.blocks.values().skip(2);
-    let payload = Payload::new(frames.flat_map(|frame| frame.to_vec()).collect());
-
+    // Each forged frame comes to lie at the very address that it names.
     let mut rig = with_two_writes();
-    let (index, blocks) = (rig.next_index(VOLUME), Blocks { first: 0, count: 20 });
-    let header = rig.store.disk().platter.blocks.last_key_value().unwrap().0 + 1;
+    let header = rig.drive().platter.blocks.last_key_value().unwrap().0 + 1;
+    let frames = (1..=15).flat_map(|at| forger.drive().platter.blocks[&(header + at)].to_vec());
+    let payload = Payload::new(frames.collect());
+
+    let (index, blocks) = (rig.next_index(VOLUME), Blocks { first: 0, count: 15 });
     rig.store.append(
         VOLUME,
         entry(index, Record::Write { writer: writer(index), blocks, payload, is_edge: false }),
@@ -257,22 +278,63 @@ fn another_stores_journal_written_as_data_never_passes_for_this_ones() {
 }
 
 #[test]
-fn either_copy_of_the_superblock_will_do_but_one_is_needed() {
-    let copies =
-        |disk: &MemoryDisk| disk.platter.blocks.keys().copied().take(2).collect::<Vec<_>>();
-    let mut rig = with_two_writes();
-    for copy in copies(rig.store.disk()) {
-        rig = rig.restart(|disk| disk.flip_bit(copy)).unwrap();
-        assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+fn either_copy_of_the_label_or_the_root_will_do_but_one_is_needed() {
+    const LABELS: [u64; 2] = [0, 513];
+    const ROOTS: [u64; 2] = [1, 514];
+    let without = |copies: &[u64]| {
+        with_two_writes().restart(|disk| {
+            copies.iter().for_each(|copy| disk.platter.blocks.get_mut(copy).unwrap()[20] ^= 1);
+        })
+    };
+    for copy in [LABELS, ROOTS].concat() {
+        assert_eq!(without(&[copy]).unwrap().read(VOLUME, SECOND), Ok(payload(20, 4)));
     }
-    let both = rig.restart(|disk| copies(disk).into_iter().for_each(|copy| disk.flip_bit(copy)));
-    assert!(matches!(both, Err(OpenError::Damaged("superblock"))));
+    assert!(without(&LABELS).is_err_and(|error| error.is::<PoolError>()));
+    let store = without(&ROOTS).unwrap().store;
+    assert!(store.flushed().0 == 0 && store.volumes().is_empty(), "it is not a new disk");
+}
+
+#[test]
+fn a_damaged_block_in_the_log_does_not_go_home_as_a_good_one_or_keep_its_segment() {
+    let mut rig = with_two_writes();
+    damage(&mut rig.drive(), 11);
+    rig.rest(9);
+    assert_eq!(rig.store.stats().written_back_segments, 1);
+    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [1]);
+    repair(&mut rig, &mut with_two_writes());
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+}
+
+#[test]
+fn homes_that_are_newer_than_a_log_that_was_cut_short_are_found_before_the_volume_is_sound() {
+    let mut rig = with_two_writes();
+    rig.rest(7);
+    rig.flush();
+    let old = rig.drive().platter.blocks.clone();
+    rig.commit(VOLUME, FIRST, 30);
+    rig.rest(7);
+    let all_but_homes = old.into_iter().filter(|(number, _)| !HOMES.contains(number));
+    rig.drive().platter.blocks.retain(|number, _| HOMES.contains(number));
+    rig.drive().platter.blocks.extend(all_but_homes);
+
+    let mut rig = rig.lose_power();
+    rig.store.distrust();
+    rig.flush();
+    let mut rig = rig.lose_power();
+    for _ in 0..20 {
+        assert!(!rig.store.is_sound(VOLUME));
+        rig.turn(Duration::ZERO);
+    }
+    assert!(!rig.store.is_verifying(VOLUME));
+    assert_eq!(rig.store.next_flaw(VOLUME, 0).unwrap().damaged, [0, 1, 2, 3]);
+    repair(&mut rig, &mut with_two_writes());
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
 }
 
 #[test]
 fn a_failing_write_is_retried_and_never_reported_flushed() {
     let mut rig = with_two_writes();
-    rig.store.disk_mut().failures = 1.0;
+    rig.drive().failures = 1.0;
     let flushed = rig.store.flushed();
     rig.write(VOLUME, FIRST, 30);
     (0..100).for_each(|_| rig.turn(Duration::from_millis(10)));
@@ -280,7 +342,7 @@ fn a_failing_write_is_retried_and_never_reported_flushed() {
     assert!(rig.store.health(rig.now).flush_us > 900_000);
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(30, 4)));
 
-    rig.store.disk_mut().failures = 0.0;
+    rig.drive().failures = 0.0;
     rig.flush();
     assert_eq!(rig.lose_power().read(VOLUME, FIRST), Ok(payload(30, 4)));
 }
@@ -303,7 +365,7 @@ proptest! {
             rig.flush();
         }
         // Damage to the last commit alone looks like a torn write, so only witnesses can tell.
-        let written: Vec<_> = rig.store.disk().platter.blocks.clone().into_iter().collect();
+        let written: Vec<_> = rig.drive().platter.blocks.clone().into_iter().collect();
         rig.store.save_notes(Vec::new());
         rig.flush();
         let reopened = rig.restart(|disk| {
@@ -314,7 +376,9 @@ proptest! {
             }
         });
         let mut rig = match reopened {
-            Err(OpenError::Damaged(_)) => return Ok(()),
+            Err(error) if matches!(error.downcast_ref(), Some(PoolError::Foreign(_))) => return Ok(()),
+            // It is then another disk altogether.
+            Ok(rig) if rig.store.flushed().0 == 0 && rig.store.volumes().is_empty() => return Ok(()),
             result => result.unwrap(),
         };
         let applied = rig.store.state(VOLUME).map_or(0, |state| state.applied.index + 1 - base);
@@ -323,8 +387,8 @@ proptest! {
         for (blocks, fill) in &writes[..applied as usize] {
             blocks.range().zip(*fill..).for_each(|(at, fill)| expected[at as usize] = fill);
         }
-        // The cleaner and the scrub meet the damage too.
-        (0..200).for_each(|_| rig.turn(Duration::from_millis(5)));
+        // Write-back and the scrub meet the damage too.
+        rig.rest(6);
         for (first, fill) in (0..).zip(expected).filter(|_| applied > 0) {
             let read = rig.read(VOLUME, Blocks { first, count: 1 });
             prop_assert!(read == Err(Flawed) || read == Ok(payload(fill, 1)));

@@ -9,19 +9,28 @@ use std::time::{Duration, Instant};
 use baton_core::store::Store;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
-use baton_store::disk::{Buffer, Delay, Disk, FileDisk, Operation};
+use baton_store::drive::{Buffer, FileDevice, FileQueue, Operation, Queue};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::rig::{Rig, payload};
+use crate::rig::{Rig, Setup, payload};
+use crate::space::EMPTY_BYTES;
 
 const VOLUME: VolumeId = VolumeId(1);
 
 fn runs() -> impl Iterator<Item = (Blocks, u64)> {
-    (0..160).map(|run| (Blocks { first: run * 64, count: 64 }, u64::from(run) * 64 + 1))
+    // Most of each goes straight home, and its end through the log.
+    (0..160).map(|run| (Blocks { first: run * 64, count: 60 }, u64::from(run) * 64 + 1))
 }
 
-fn filled(disk: FileDisk) -> Rig<FileDisk> {
-    let mut rig = Rig::open(disk, Config::tiny()).unwrap();
+type NewQueue = fn() -> std::io::Result<FileQueue>;
+
+fn open(folder: &Path, queue: NewQueue, config: Config) -> Rig<FileQueue> {
+    let disks = vec![FileDevice::open(folder).unwrap()];
+    Rig::open_with(disks, || queue().unwrap(), Setup { config, ..Setup::default() }).unwrap()
+}
+
+fn filled(folder: &Path, queue: NewQueue) -> Rig<FileQueue> {
+    let mut rig = open(folder, queue, Config::tiny());
     rig.create(VOLUME);
     for (blocks, fill) in runs() {
         rig.write(VOLUME, blocks, fill);
@@ -37,12 +46,11 @@ fn used_bytes(folder: &Path) -> u64 {
 
 #[test]
 fn what_the_ring_wrote_the_threads_read_and_the_other_way_round() {
-    let opens = [FileDisk::open, FileDisk::open_with_threads];
+    let opens = [FileQueue::new, FileQueue::with_threads];
     for (write, read) in [(opens[0], opens[1]), (opens[1], opens[0])] {
         let folder = tempfile::tempdir().unwrap();
-        drop(filled(write(folder.path(), Delay::default()).unwrap()));
-        let disk = read(folder.path(), Delay::default()).unwrap();
-        let mut rig = Rig::open(disk, Config::tiny()).unwrap();
+        drop(filled(folder.path(), write));
+        let mut rig = open(folder.path(), read, Config::tiny());
         for (blocks, fill) in runs() {
             assert_eq!(rig.read(VOLUME, blocks), Ok(payload(fill, blocks.count)));
         }
@@ -52,46 +60,56 @@ fn what_the_ring_wrote_the_threads_read_and_the_other_way_round() {
 #[test]
 fn a_removed_volume_gives_its_space_back_to_the_file_system() {
     let folder = tempfile::tempdir().unwrap();
-    let mut rig = filled(FileDisk::open(folder.path(), Delay::default()).unwrap());
+    let mut rig = filled(folder.path(), FileQueue::new);
     assert!(used_bytes(folder.path()) > 40 << 20);
     rig.store.remove(VOLUME, ReplicaId(1));
-    rig.wait_for("the space", |_| (used_bytes(folder.path()) < 4 << 20).then_some(()));
+    rig.wait_for("the space", |_| (used_bytes(folder.path()) < EMPTY_BYTES).then_some(()));
 }
 
 #[test]
-fn a_thousand_new_volumes_take_one_stand_in_and_next_to_nothing_else() {
+fn a_thousand_new_volumes_take_next_to_nothing_beyond_an_empty_store() {
     let folder = tempfile::tempdir().unwrap();
-    let disk = FileDisk::open(folder.path(), Delay::default()).unwrap();
-    let mut rig = Rig::open(disk, Config::default()).unwrap();
+    let mut rig = open(folder.path(), FileQueue::new, Config::default());
+    let (empty_bytes, slab_bytes) = (used_bytes(folder.path()), Config::default().slab_bytes);
+    assert!(empty_bytes < 9 * slab_bytes + (256 << 10));
     (0..1000).for_each(|volume| rig.create(VolumeId(volume)));
     rig.flush();
-    let stand_in_bytes = Config::default().segment_bytes;
-    let rest =
-        rig.wait_for("a stand-in", |_| used_bytes(folder.path()).checked_sub(stand_in_bytes));
-    assert!(rest < 256 << 10);
-    // Stand-ins are allocated one after another, by a thread that goes by the real clock.
+    // Slabs are allocated one after another, by a thread that goes by the real clock.
     for _ in 0..100 {
         std::thread::sleep(Duration::from_millis(2));
         rig.turn(Duration::from_millis(20));
-        assert!(used_bytes(folder.path()) < stand_in_bytes + (256 << 10));
+        assert!(used_bytes(folder.path()) < empty_bytes + (256 << 10));
     }
+}
+
+#[test]
+fn a_folder_with_files_of_someone_elses_is_refused_and_left_as_it_was() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("thesis.tex"), "precious").unwrap();
+    let refused = FileDevice::open(folder.path());
+    assert_eq!(refused.err().map(|error| error.kind()), Some(ErrorKind::DirectoryNotEmpty));
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1);
 }
 
 #[test]
 fn a_folder_in_use_is_refused() {
     let folder = tempfile::tempdir().unwrap();
-    let _first = FileDisk::open(folder.path(), Delay::default()).unwrap();
-    let second = FileDisk::open(folder.path(), Delay::default());
+    let _first = FileDevice::open(folder.path()).unwrap();
+    let second = FileDevice::open(folder.path());
     assert_eq!(second.err().map(|error| error.kind()), Some(ErrorKind::WouldBlock));
 }
 
 #[test]
 fn a_delayed_operation_finishes_late_and_wakes_the_loop() {
-    let (folder, delay) = (tempfile::tempdir().unwrap(), Delay::default());
-    let mut disk = FileDisk::open(folder.path(), delay.clone()).unwrap();
-    delay.set(Duration::from_millis(50));
+    let folder = tempfile::tempdir().unwrap();
+    let (device, mut disk) = (FileDevice::open(folder.path()).unwrap(), FileQueue::new().unwrap());
+    device.faults().set_delay(Duration::from_millis(50));
     let started = Instant::now();
-    disk.push(7, Operation::Write { offset: 0, buffer: Buffer::zeroed(4096), durable: true });
+    disk.push(
+        7,
+        &device,
+        Operation::Write { offset: 0, buffer: Buffer::zeroed(4096), durable: true },
+    );
     disk.submit();
     let done = loop {
         let patience = Timespec { tv_sec: 30, tv_nsec: 0 };
@@ -109,11 +127,11 @@ fn a_delayed_operation_finishes_late_and_wakes_the_loop() {
 #[test]
 fn a_file_that_has_been_deleted_is_not_made_anew() {
     let folder = tempfile::tempdir().unwrap();
-    drop(filled(FileDisk::open(folder.path(), Delay::default()).unwrap()));
-    for name in ["segments-00", "segments-02"] {
-        let (path, aside) = (folder.path().join(name), folder.path().join("aside"));
+    drop(filled(folder.path(), FileQueue::new));
+    for name in ["homes-0", "homes-2", "logs-0"] {
+        let (path, aside) = (folder.path().join(name), folder.path().join("lost+found"));
         std::fs::rename(&path, &aside).unwrap();
-        let refused = FileDisk::open(folder.path(), Delay::default());
+        let refused = FileDevice::open(folder.path());
         assert_eq!(refused.err().map(|error| error.kind()), Some(ErrorKind::NotFound));
         assert!(!path.exists());
         std::fs::rename(&aside, &path).unwrap();
@@ -127,11 +145,11 @@ fn opening_leaves_nothing_in_the_page_cache_that_could_pass_for_durable() {
     let on_a_device = |folder: &&str| rustix::fs::statfs(*folder).unwrap().f_type != TMPFS;
     let folder = [env!("CARGO_TARGET_TMPDIR"), "/var/tmp"].into_iter().find(on_a_device);
     let folder = tempfile::tempdir_in(folder.expect("there is a folder on a device")).unwrap();
-    drop(FileDisk::open(folder.path(), Delay::default()).unwrap());
-    let path = folder.path().join("segments-00");
+    drop(FileDevice::open(folder.path()).unwrap());
+    let path = folder.path().join("homes-0");
     std::fs::write(&path, [1; 4096]).unwrap();
 
-    drop(FileDisk::open(folder.path(), Delay::default()).unwrap());
+    drop(FileDevice::open(folder.path()).unwrap());
     let blocks_read = || {
         let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
         counts.lines().find(|line| line.starts_with("read_bytes")).unwrap().to_owned()

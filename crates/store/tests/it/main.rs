@@ -1,14 +1,16 @@
 //! The store against a model, on a disk in memory that misbehaves, and on real files.
 
 mod costs;
-// mod cuts;
-// mod damage;
-// mod files;
+mod cuts;
+mod damage;
+mod files;
 mod memory_disk;
 mod model;
+mod ordering;
+mod pools;
 mod random;
-// mod renaming;
+mod renaming;
 mod rig;
-// mod space;
-// mod unreadable;
-// mod unwritable;
+mod space;
+mod unreadable;
+mod unwritable;

@@ -7,13 +7,21 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use baton_proto::limits::BLOCK_BYTES;
-use baton_store::drive::{Completion, Device, Operation, Provisioning, Queue, Tag};
+use baton_store::drive::{
+    Completion, DEVICE_BYTES_MAX, Device, Operation, Provisioning, Queue, Tag,
+};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 const SECTOR_BYTES: usize = 512;
 
+/// On a thin drive, the logs lie from this block on.
+pub const LOGS: u64 = DEVICE_BYTES_MAX / 2 / BLOCK_BYTES as u64;
+/// And homes and pages in these.
+pub const HOMES: Range<u64> = 1024..LOGS;
+
 type Block = Box<[u8; BLOCK_BYTES]>;
+type Filter = dyn Fn(&Operation) -> bool;
 
 #[derive(Clone, Default)]
 pub struct Platter {
@@ -42,12 +50,16 @@ pub struct Drive {
     pub eagerness: f64,
     /// The chance that a write or a flush fails.
     pub failures: f64,
-    /// Reads and writes that start at this block never happen.
-    pub stuck_at: Option<u64>,
+    /// Operations that it picks out wait, for as long as it is set.
+    pub holds: Option<Box<Filter>>,
     /// Reads that cover this block fail.
     pub unreadable: Option<u64>,
     /// And writes that cover this one.
     pub unwritable: Option<u64>,
+    /// And all writes from this one on.
+    pub refuses_writes_from: Option<u64>,
+    /// Otherwise a write that fails may land all the same.
+    pub loses_failed_writes: bool,
     /// The next read of this block has a bit wrong.
     pub misread: Option<u64>,
     /// It is a block device of its size, and not a file system.
@@ -86,9 +98,11 @@ impl Drive {
             size_bytes: 1 << 40,
             eagerness: 1.0,
             failures: 0.0,
-            stuck_at: None,
+            holds: None,
             unreadable: None,
             unwritable: None,
+            refuses_writes_from: None,
+            loses_failed_writes: false,
             misread: None,
             is_thick: false,
             is_dead: false,
@@ -112,6 +126,33 @@ impl Drive {
 
     pub fn lose_power(&mut self) {
         let loss = [0.0, 0.01, 0.1, 1.0][self.random.random_range(0..4)];
+        self.tear(loss);
+    }
+
+    /// As when another shard's flush fails.
+    pub fn fail_flush(&mut self) {
+        self.failed_flushes += 1;
+        self.tear(1.0);
+    }
+
+    pub fn hold_writes(&mut self, blocks: Range<u64>) {
+        self.holds = Some(Box::new(move |it| {
+            matches!(it, Operation::Write { .. }) && blocks.contains(&covered(it).start)
+        }));
+    }
+
+    pub fn hold_reads(&mut self, block: u64) {
+        self.holds = Some(Box::new(move |it| {
+            matches!(it, Operation::Read { .. }) && covered(it).contains(&block)
+        }));
+    }
+
+    fn is_held(&self, operation: &Operation) -> bool {
+        self.holds.as_ref().is_some_and(|holds| holds(operation))
+    }
+
+    /// Each sector that is not yet durable is lost with this chance.
+    pub fn tear(&mut self, loss: f64) {
         for (number, before) in std::mem::take(&mut self.platter.before) {
             let block = self.platter.blocks.entry(number).or_insert_with(zeros);
             for (now, before) in block.chunks_mut(SECTOR_BYTES).zip(before.chunks(SECTOR_BYTES)) {
@@ -139,7 +180,9 @@ impl Drive {
             Operation::Write { .. } => self.unwritable,
             _ => None,
         };
-        self.is_dead || bad.is_some_and(|block| covered(operation).contains(&block))
+        let is_refused = matches!(operation, Operation::Write { .. })
+            && self.refuses_writes_from.is_some_and(|first| covered(operation).end > first);
+        self.is_dead || is_refused || bad.is_some_and(|block| covered(operation).contains(&block))
     }
 
     fn has_room_for(&self, operation: &Operation) -> bool {
@@ -191,16 +234,16 @@ impl Drive {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let may_fail = matches!(operation, Operation::Write { .. } | Operation::Flush);
-        if !self.meets_bad_sector(operation)
-            && !(may_fail && self.random.random_bool(self.failures))
-        {
+        let fails =
+            self.meets_bad_sector(operation) || may_fail && self.random.random_bool(self.failures);
+        if !fails {
             self.perform(operation, true);
             return Ok(());
         }
         if let Operation::Flush = operation {
             self.failed_flushes += 1;
             self.lose_power();
-        } else if !self.is_dead && self.random.random_bool(0.5) {
+        } else if !self.is_dead && !self.loses_failed_writes && self.random.random_bool(0.5) {
             self.perform(operation, false);
         }
         Err(io::Error::other("injected"))
@@ -239,18 +282,17 @@ impl Queue for MemoryQueue {
     type Device = MemoryDisk;
 
     fn push(&mut self, tag: Tag, disk: &MemoryDisk, operation: Operation) {
-        let is_transfer = matches!(operation, Operation::Read { .. } | Operation::Write { .. });
-        if !(is_transfer && disk.drive().stuck_at == Some(covered(&operation).start)) {
-            self.under_way.push((tag, disk.clone(), operation));
-        }
+        self.under_way.push((tag, disk.clone(), operation));
     }
 
     fn submit(&mut self) {}
 
     fn poll(&mut self) -> Option<Completion> {
+        let is_free = |at: &usize| !self.under_way[*at].1.drive().is_held(&self.under_way[*at].2);
+        let free: Vec<_> = (0..self.under_way.len()).filter(is_free).collect();
         let chosen = {
-            let Drive { random, eagerness, .. } = &mut *self.under_way.first()?.1.drive();
-            random.random_bool(*eagerness).then(|| random.random_range(0..self.under_way.len()))?
+            let Drive { random, eagerness, .. } = &mut *self.under_way[*free.first()?].1.drive();
+            random.random_bool(*eagerness).then(|| free[random.random_range(0..free.len())])?
         };
         let (tag, disk, mut operation) = self.under_way.swap_remove(chosen);
         let result = disk.drive().finish(&mut operation);
@@ -262,7 +304,8 @@ impl Drop for MemoryQueue {
     fn drop(&mut self) {
         for (_, disk, operation) in &mut self.under_way {
             let drive = &mut *disk.drive();
-            if drive.random.random_bool(0.7) && drive.has_room_for(operation) && !drive.is_dead {
+            let may_land = !drive.is_dead && !drive.is_held(operation);
+            if drive.random.random_bool(0.7) && drive.has_room_for(operation) && may_land {
                 drive.perform(operation, false);
             }
         }

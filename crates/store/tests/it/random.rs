@@ -15,15 +15,23 @@ use proptest::test_runner::TestRunner;
 
 use crate::memory_disk::MemoryDisk;
 use crate::model::{EXTENTS, Model, Step, VOLUMES, fills, versions};
-use crate::rig::{Rig, owned_state, payload, skip_writes, write_entry, zero_entry};
+use crate::rig::{Rig, owned_state, payload, skip_writes, spec, write_entry, zero_entry};
 
 #[derive(Clone, Debug)]
 enum Action {
     On(VolumeId, Call),
     Notes(usize),
     Turns(usize, Duration),
-    Crash { power: bool },
+    Crash {
+        power: bool,
+    },
     Drain(usize, bool),
+    /// Pulls out each drive that is drained, and adds a blank one if there is room for it.
+    Swap {
+        is_thick: bool,
+    },
+    /// Long enough for all to be sent home.
+    Idle,
 }
 
 /// Spans count back from a little past the applied index.
@@ -83,6 +91,8 @@ fn action() -> impl Strategy<Value = Action> {
         2 => prop_oneof![0..100usize, 0..20_000usize].prop_map(Action::Notes),
         50 => (1..12usize, 0..8000u64).prop_map(|(n, us)| Action::Turns(n, Duration::from_micros(us))),
         1 => (0..3usize, any::<bool>()).prop_map(|(drive, begins)| Action::Drain(drive, begins)),
+        1 => any::<bool>().prop_map(|is_thick| Action::Swap { is_thick }),
+        1 => Just(Action::Idle),
         3 => any::<bool>().prop_map(|power| Action::Crash { power }),
     ]
 }
@@ -138,6 +148,8 @@ impl Trial {
             Action::Drain(drive, begins) => {
                 _ = self.rig.pool.set_draining(&drive.to_string(), begins)
             }
+            Action::Swap { is_thick } => self.swap(is_thick),
+            Action::Idle => self.rig.turn(Duration::from_secs(6)),
             Action::Crash { power } => return self.crash(power),
         }
         self.check_reads();
@@ -147,6 +159,20 @@ impl Trial {
             self.flushed.take(&step);
         }
         self
+    }
+
+    fn swap(&mut self, is_thick: bool) {
+        let Rig { pool, disks, .. } = &mut self.rig;
+        let drained = (0..disks.len()).find(|number| pool.remove(&number.to_string()).is_ok());
+        let Some(number) = drained.or(Some(disks.len()).filter(|count| *count < 3)) else { return };
+        let disk = MemoryDisk::new(self.last_fill);
+        {
+            let (new, model) = (&mut *disk.drive(), disks[0].drive());
+            (new.eagerness, new.failures) = (model.eagerness, model.failures);
+            (new.is_thick, new.size_bytes) = (is_thick, 1 << 30);
+        }
+        pool.add(spec(number, disk.clone())).unwrap();
+        disks.splice(number..disks.len().min(number + 1), [disk]);
     }
 
     fn call(&mut self, id: VolumeId, call: Call) {
@@ -255,8 +281,11 @@ impl Trial {
     }
 
     fn check_reads(&mut self) {
+        let stats = self.rig.store.stats();
+        assert_eq!(stats.damaged_blocks + stats.damaged_pages + stats.unreadable_blocks, 0);
         for event in self.rig.events.drain(..) {
-            let StoreEvent::Read { ticket, result, .. } = event else { panic!("{event:?}") };
+            // When a drive leaves, each volume with a gap is reported again.
+            let StoreEvent::Read { ticket, result, .. } = event else { continue };
             if let Some((_, blocks, allowed)) = self.reads.remove(&ticket) {
                 let answer = result.ok().as_ref().map(fills);
                 assert!(allowed.contains(&answer), "{blocks:?} held {answer:?}, not {allowed:?}");

@@ -10,8 +10,8 @@ const VOLUME: VolumeId = VolumeId(1);
 const OTHER: VolumeId = VolumeId(1 << 63 | 1);
 
 #[test]
-fn a_renamed_volume_outlasts_the_cleaner_and_power_cuts_beside_a_new_one_with_its_old_id() {
-    let (mut rig, blocks) = (Rig::tiny(), Blocks { first: 0, count: 16 });
+fn a_renamed_volume_outlasts_write_back_and_power_cuts_beside_a_new_one_with_its_old_id() {
+    let (mut rig, blocks) = (Rig::tiny(), Blocks { first: 0, count: 15 });
     rig.create(VOLUME);
     rig.store.save_vote(VOLUME, Vote { me: ReplicaId(2), ..Vote::default() });
     rig.write(VOLUME, blocks, 1);
@@ -20,14 +20,14 @@ fn a_renamed_volume_outlasts_the_cleaner_and_power_cuts_beside_a_new_one_with_it
     rig.create(VOLUME);
     for _ in 0..3 {
         let mut fill = 100;
-        while rig.store.stats().cleaned_segments < 20 || rig.store.stats().checkpoints < 2 {
+        while rig.store.stats().written_back_segments < 20 || rig.store.stats().checkpoints < 2 {
             fill += 16;
             rig.write(VOLUME, blocks, fill);
             rig.flush();
         }
         rig = rig.lose_power();
-        assert_eq!(rig.read(OTHER, blocks), Ok(payload(1, 16)));
-        assert_eq!(rig.read(VOLUME, blocks), Ok(payload(fill, 16)));
+        assert_eq!(rig.read(OTHER, blocks), Ok(payload(1, 15)));
+        assert_eq!(rig.read(VOLUME, blocks), Ok(payload(fill, 15)));
         assert_eq!(rig.store.tombstone(VOLUME), ReplicaId(2));
     }
 
@@ -38,7 +38,7 @@ fn a_renamed_volume_outlasts_the_cleaner_and_power_cuts_beside_a_new_one_with_it
     rig.flush();
     rig = rig.lose_power();
     assert_eq!(rig.store.volumes(), [VOLUME]);
-    assert_eq!(rig.read(VOLUME, blocks), Ok(payload(1, 16)));
+    assert_eq!(rig.read(VOLUME, blocks), Ok(payload(1, 15)));
 }
 
 #[test]

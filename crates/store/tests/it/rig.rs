@@ -1,5 +1,7 @@
 //! A store with a clock, and calls that wait for their events.
 
+use std::cell::RefMut;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use baton_core::store::{Flawed, Store, StoreEvent, Ticket, Vote};
@@ -18,20 +20,37 @@ const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const SESSION: SessionId = SessionId(1);
 /// The entries that give a new volume its owner.
 const PRELUDE: Index = 3;
-const PATIENCE: Duration = Duration::from_secs(60);
+/// By the real clock, since some drives are real.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 pub type OpenError = Box<dyn std::error::Error>;
 
-/// A node of one shard.
+/// A node. Calls go to the [selected](Self::select) shard, and all of them take turns.
 pub struct Rig<Q: Queue = MemoryQueue> {
     pub store: ShardStore<Q>,
     pub pool: Pool<Q::Device>,
     pub disks: Vec<Q::Device>,
     pub now: Time,
     pub events: Vec<StoreEvent>,
-    config: Config,
-    seed: u64,
+    shard: usize,
+    others: BTreeMap<usize, ShardStore<Q>>,
+    setup: Setup,
     last_ticket: Ticket,
+}
+
+#[derive(Clone)]
+pub struct Setup {
+    pub config: Config,
+    pub shards: u16,
+    /// Of each drive.
+    pub capacity_bytes: Option<u64>,
+    pub seed: u64,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self { config: Config::tiny(), shards: 1, capacity_bytes: None, seed: 0x5eed }
+    }
 }
 
 /// A block that no other `fill` gives. 0 gives zeros.
@@ -90,18 +109,25 @@ impl Rig {
     }
 
     pub fn open(disks: Vec<MemoryDisk>, config: Config) -> Result<Self, OpenError> {
-        Self::open_with(disks, MemoryQueue::default(), config, 0x5eed)
+        Self::open_with(disks, MemoryQueue::default, Setup { config, ..Setup::default() })
+    }
+
+    /// The first.
+    pub fn drive(&self) -> RefMut<'_, Drive> {
+        self.disks[0].drive()
     }
 
     /// Kills the process, does something to each drive, and opens the store again.
     pub fn restart(self, mut meanwhile: impl FnMut(&mut Drive)) -> Result<Self, OpenError> {
-        drop(self.store);
+        drop((self.store, self.others));
         for disk in &self.disks {
             meanwhile(&mut disk.drive());
+            disk.drive().holds = None;
             // As opening a real drive does.
             disk.drive().flush();
         }
-        Self::open_with(self.disks, MemoryQueue::default(), self.config, self.seed + 1)
+        let setup = Setup { seed: self.setup.seed + 1, ..self.setup };
+        Self::open_with(self.disks, MemoryQueue::default, setup)
     }
 
     pub fn lose_power(self) -> Self {
@@ -112,21 +138,28 @@ impl Rig {
 impl<Q: Queue> Rig<Q> {
     pub fn open_with(
         disks: Vec<Q::Device>,
-        queue: Q,
-        config: Config,
-        seed: u64,
+        queue: impl FnMut() -> Q,
+        setup: Setup,
     ) -> Result<Self, OpenError> {
-        let specs = disks.iter().cloned().enumerate().map(|(number, disk)| spec(number, disk));
-        let pool = Pool::open(specs.collect(), 1, 1, config.clone(), seed)?;
-        let store = ShardStore::open_all(&pool, [queue])?.remove(0);
+        let Setup { config, shards, capacity_bytes, seed } = setup.clone();
+        let specs = disks
+            .iter()
+            .cloned()
+            .enumerate()
+            .map(|(number, disk)| DriveSpec { capacity_bytes, ..spec(number, disk) });
+        let pool = Pool::open(specs.collect(), 1, shards, config, seed)?;
+        let queues = std::iter::repeat_with(queue).take(shards.into());
+        let mut others: BTreeMap<_, _> = (0..).zip(ShardStore::open_all(&pool, queues)?).collect();
+        let store = others.remove(&0).unwrap();
         Ok(Self {
             store,
             pool,
             disks,
             now: Time(1),
             events: Vec::new(),
-            config,
-            seed,
+            shard: 0,
+            others,
+            setup,
             last_ticket: 0,
         })
     }
@@ -135,8 +168,33 @@ impl<Q: Queue> Rig<Q> {
         self.now = self.now + elapsed;
         self.events.extend(std::iter::from_fn(|| self.store.poll_event(self.now)));
         self.store.submit(self.now);
+        for store in self.others.values_mut() {
+            while store.poll_event(self.now).is_some() {}
+            store.submit(self.now);
+        }
     }
 
+    pub fn select(&mut self, shard: usize) -> &mut Self {
+        if let Some(store) = self.others.remove(&shard) {
+            let before = std::mem::replace(&mut self.shard, shard);
+            self.others.insert(before, std::mem::replace(&mut self.store, store));
+        }
+        self
+    }
+
+    /// After six seconds of this, all that can go home has.
+    pub fn rest(&mut self, seconds: u64) {
+        (0..200 * seconds).for_each(|_| self.turn(Duration::from_millis(5)));
+    }
+
+    /// Waits for room in the log, as a shard does, and then for the flush.
+    pub fn commit(&mut self, volume: VolumeId, blocks: Blocks, fill: u64) {
+        self.wait_until("room in the log", ShardStore::takes_writes);
+        self.write(volume, blocks, fill);
+        self.flush();
+    }
+
+    #[track_caller]
     pub fn wait_for<T>(&mut self, what: &str, mut found: impl FnMut(&mut Self) -> Option<T>) -> T {
         let started = Instant::now();
         while started.elapsed() < PATIENCE {
@@ -148,6 +206,7 @@ impl<Q: Queue> Rig<Q> {
         panic!("gave up waiting for {what}");
     }
 
+    #[track_caller]
     pub fn wait_until(&mut self, what: &str, holds: impl Fn(&ShardStore<Q>) -> bool) {
         self.wait_for(what, |rig| holds(&rig.store).then_some(()));
     }

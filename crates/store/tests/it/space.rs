@@ -4,21 +4,23 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_core::store::Store;
-use baton_proto::peer::Space;
+use baton_proto::peer::{Content, Patch, PatchBlock, Space, Want};
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
-use crate::memory_disk::MemoryDisk;
-use crate::rig::{Rig, block, payload, write_entry};
+use crate::memory_disk::{LOGS, MemoryDisk, MemoryQueue};
+use crate::rig::{Rig, Setup, block, payload, write_entry};
 
 const VOLUME: VolumeId = VolumeId(1);
 const MIB: u64 = 1 << 20;
-/// Eight tiny segments.
-const STAND_IN_BYTES: u64 = 4 * MIB;
+const SLAB_BYTES: u64 = MIB / 2;
+/// The most that an empty store keeps: its log's floor, one slab for homes, and two to spare.
+pub const EMPTY_BYTES: u64 = 11 * SLAB_BYTES + MIB / 4;
+/// The labels and roots, which no capacity counts.
+const HEADER_BYTES: u64 = 4 * 4096;
 const RUN_BLOCKS: u32 = 8;
-/// A flush that the cleaner makes way for, and one for which it has given that up.
 const SLOW_FLUSHES: [Duration; 2] = [Duration::from_millis(11), Duration::from_millis(50)];
 
 fn run(number: u32) -> Blocks {
@@ -34,11 +36,11 @@ struct Filled {
 
 impl Filled {
     fn new(disk: MemoryDisk, capacity_bytes: Option<u64>) -> Self {
-        Self::open(disk, Config { capacity_bytes, cached_pages: 16, ..Config::tiny() })
-    }
-
-    fn open(disk: MemoryDisk, config: Config) -> Self {
-        let mut rig = Rig::open(disk, config).unwrap();
+        // Its log may grow as long as that of a real store, if there is a limit to hold it back.
+        let log_bytes = capacity_bytes.map_or(0, |_| Config::default().log_bytes);
+        let config = Config { cached_pages: 16, log_bytes, ..Config::tiny() };
+        let setup = Setup { config, capacity_bytes, ..Setup::default() };
+        let mut rig = Rig::open_with(vec![disk], MemoryQueue::default, setup).unwrap();
         rig.create(VOLUME);
         Self { rig, fills: Vec::new(), last_fill: 0 }
     }
@@ -51,12 +53,8 @@ impl Filled {
         this
     }
 
-    /// Its cleaner may fall as many segments behind as that of a real store.
-    fn yielding(bytes: u64, capacity_bytes: Option<u64>) -> Self {
-        let Config { ready_segments, arrears_segments_max, .. } = Config::default();
-        let tiny = Config { capacity_bytes, cached_pages: 16, ..Config::tiny() };
-        let config = Config { ready_segments, arrears_segments_max, ..tiny };
-        let mut this = Self::open(MemoryDisk::new(1), config);
+    fn capped(bytes: u64, capacity_bytes: u64) -> Self {
+        let mut this = Self::new(MemoryDisk::new(1), Some(capacity_bytes));
         (0..bytes / 4096 / u64::from(RUN_BLOCKS)).for_each(|number| this.write(number as usize));
         this
     }
@@ -67,6 +65,7 @@ impl Filled {
     }
 
     fn write_unflushed(&mut self, number: usize) {
+        self.rig.wait_until("room in the log", Store::takes_writes);
         self.last_fill += 100;
         self.fills.resize(self.fills.len().max(number + 1), 0);
         self.fills[number] = self.last_fill;
@@ -93,7 +92,7 @@ impl Filled {
                 self.rig.turn(flush);
             }
             assert_eq!(self.space(), Space::Ample);
-            most_bytes = most_bytes.max(self.rig.store.disk().used_bytes());
+            most_bytes = most_bytes.max(self.rig.drive().used_bytes());
         }
         most_bytes
     }
@@ -114,91 +113,91 @@ impl Filled {
 #[test]
 fn overwriting_for_ever_takes_bounded_space_and_bounded_replay() {
     let mut filled = Filled::with(32 * MIB);
-    let most_bytes = 48 * MIB + STAND_IN_BYTES;
-    filled.overwrite(8, 1, |rig| assert!(rig.store.disk().used_bytes() < most_bytes));
+    let most_bytes = 48 * MIB;
+    filled.overwrite(8, 1, |rig| assert!(rig.drive().used_bytes() < most_bytes));
     filled.restart_and_verify();
 }
 
 #[test]
-fn under_hot_overwrites_the_journal_goes_round_a_few_segments_though_there_is_room_for_more() {
-    let config = Config { spread_percent: 1000, slack_segments: 1000, ..Config::tiny() };
-    let mut filled = Filled::open(MemoryDisk::new(1), config);
-    let mut homes = BTreeSet::new();
+fn under_hot_overwrites_the_log_goes_round_a_few_segments_though_there_is_room_for_more() {
+    let mut filled = Filled::new(MemoryDisk::new(1), None);
+    let mut slabs = BTreeSet::new();
     for number in 0..600 {
         // Half the writes live on, so no segment empties by itself.
         filled.write(1 + number);
         filled.write(0);
-        let copies = filled.rig.store.disk().find(&block(filled.last_fill));
-        homes.extend(copies.iter().map(|location| location * 4096 / Config::tiny().segment_bytes));
+        let copies = filled.rig.drive().find(&block(filled.last_fill));
+        slabs
+            .extend(copies.iter().filter_map(|at| Some(at.checked_sub(LOGS)? * 4096 / SLAB_BYTES)));
     }
-    assert!(homes.len() < 12, "80 segments' worth of commits went to {homes:?}");
+    assert!(slabs.len() < 12, "80 segments' worth of commits went to {slabs:?}");
     filled.restart_and_verify();
 }
 
 #[test]
-fn a_first_fill_is_not_copied() {
-    let config = Config { spread_percent: 200, ..Config::tiny() };
-    let mut filled = Filled::open(MemoryDisk::new(1), config);
-    (0..600).for_each(|number| filled.write(number));
-    assert!(filled.rig.store.stats().checkpoints > 2);
-    assert_eq!(filled.rig.store.stats().moved_blocks, 0);
+fn a_first_fill_by_whole_units_is_written_once() {
+    let mut rig = Rig::open(vec![MemoryDisk::new(1)], Config::default()).unwrap();
+    rig.create(VOLUME);
+    (0..200).for_each(|number| rig.commit(VOLUME, Blocks { first: 64 * number, count: 64 }, 1));
+    rig.rest(10);
+    let stats = rig.store.stats();
+    assert_eq!((stats.written_back_blocks, stats.relogged_blocks), (0, 0));
+    assert!(stats.device.written_bytes < 50 * MIB * 105 / 100);
 }
 
 #[test]
-fn a_store_near_its_capacity_can_be_overwritten_without_running_low() {
-    let mut filled = Filled::new(MemoryDisk::new(1), Some(64 * MIB));
-    while filled.rig.store.usage().used_bytes < filled.rig.store.usage().capacity_bytes / 10 * 9 {
+fn a_store_that_is_nine_tenths_full_can_be_overwritten_without_running_low() {
+    let mut filled = Filled::new(MemoryDisk::new(1), Some(192 * MIB));
+    while filled.rig.store.used_bytes(VOLUME) < 192 * MIB / 10 * 9 {
         filled.write(filled.fills.len());
     }
     filled.overwrite(4, 16, |rig| {
-        assert!(rig.store.disk().used_bytes() <= 64 * MIB);
+        assert!(rig.drive().used_bytes() <= 192 * MIB + HEADER_BYTES);
         assert_eq!(rig.store.health(rig.now).space, Space::Ample);
     });
     filled.restart_and_verify();
 }
 
 #[test]
-fn a_cleaner_that_makes_way_takes_bounded_space_and_gives_it_back_when_idle() {
-    let at_ease = 48 * MIB + STAND_IN_BYTES;
-    let arrears = Config::default().arrears_segments_max * Config::tiny().segment_bytes;
+fn a_long_log_on_a_slow_drive_takes_bounded_space_and_gives_it_back_when_idle() {
     for flush in SLOW_FLUSHES {
-        let mut filled = Filled::yielding(32 * MIB, None);
-        let more_bytes = filled.overwrite_slowly(flush).saturating_sub(at_ease);
-        assert!((arrears / 5..arrears).contains(&more_bytes), "{more_bytes} more at {flush:?}");
-        (0..6000).for_each(|_| filled.rig.turn(Duration::from_millis(5)));
-        assert!(filled.rig.store.disk().used_bytes() < 48 * MIB);
+        let mut filled = Filled::capped(32 * MIB, 1 << 40);
+        let most_bytes = filled.overwrite_slowly(flush);
+        // At most twice its target, which is the size of the data.
+        assert!((60 * MIB..112 * MIB).contains(&most_bytes), "{most_bytes} at {flush:?}");
+        filled.rig.rest(30);
+        assert!(filled.rig.drive().used_bytes() < 48 * MIB);
         filled.restart_and_verify();
     }
 }
 
 #[test]
-fn making_way_does_not_run_a_store_low_near_its_capacity() {
-    // Only the first has room for the cleaner to fall behind.
-    for live_mib in [30, 36, 42] {
+fn a_long_log_does_not_run_a_store_low_near_its_capacity() {
+    for live_mib in [30, 36, 42, 50] {
         for flush in SLOW_FLUSHES {
-            let mut filled = Filled::yielding(live_mib * MIB, Some(64 * MIB));
-            assert!(filled.overwrite_slowly(flush) <= 64 * MIB);
+            let mut filled = Filled::capped(live_mib * MIB, 64 * MIB);
+            assert!(filled.overwrite_slowly(flush) <= 64 * MIB + HEADER_BYTES);
             filled.restart_and_verify();
         }
     }
 }
 
 #[test]
-fn a_cleaner_that_is_behind_catches_up_when_another_program_takes_most_of_the_device() {
-    let mut filled = Filled::yielding(32 * MIB, None);
-    let behind_bytes = filled.overwrite_slowly(SLOW_FLUSHES[0]);
-    let disk = filled.rig.store.disk_mut();
-    disk.size_bytes = disk.used_bytes() + 4 * MIB;
+fn a_long_log_does_not_run_a_store_low_when_another_program_takes_most_of_the_device() {
+    let mut filled = Filled::capped(32 * MIB, 1 << 40);
     filled.overwrite_slowly(SLOW_FLUSHES[0]);
-    let used_bytes = filled.rig.store.disk().used_bytes();
-    assert!(used_bytes + 4 * MIB < behind_bytes, "{behind_bytes}, and then {used_bytes}");
+    let size_bytes = filled.rig.drive().used_bytes() + 4 * MIB;
+    filled.rig.drive().size_bytes = size_bytes;
+    filled.overwrite_slowly(SLOW_FLUSHES[0]);
+    let used_bytes = filled.rig.drive().used_bytes();
+    assert!(used_bytes + 4 * MIB < size_bytes, "it took {used_bytes} bytes of {size_bytes}");
     filled.restart_and_verify();
 }
 
 #[test]
 fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it() {
-    let mut small_disk = MemoryDisk::new(1);
-    small_disk.size_bytes = 32 * MIB;
+    let small_disk = MemoryDisk::new(1);
+    small_disk.drive().size_bytes = 32 * MIB;
     for (disk, capacity) in [(small_disk, None), (MemoryDisk::new(1), Some(32 * MIB))] {
         let mut filled = Filled::new(disk, capacity);
         while filled.space() == Space::Ample {
@@ -209,7 +208,11 @@ fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it() {
         while filled.space() == Space::Low {
             filled.write(filled.fills.len());
         }
-        assert!(filled.rig.store.disk().used_bytes() <= 32 * MIB);
+        assert_eq!(filled.space(), Space::Scarce);
+        while filled.space() == Space::Scarce {
+            filled.write(filled.fills.len());
+        }
+        assert!(filled.rig.drive().used_bytes() <= 32 * MIB + HEADER_BYTES);
 
         filled.rig.zero(VOLUME, Blocks { first: 0, count: 4096 });
         filled.rig.wait_for("room", |rig| {
@@ -240,33 +243,33 @@ fn a_trim_gives_its_space_back_even_if_the_store_restarts_at_once() {
     rig.flush();
     let mut rig = rig.lose_power();
     assert_eq!(rig.store.used_bytes(VOLUME), 0);
-    rig.wait_until("the space", |store| store.disk().used_bytes() < 3 * MIB);
+    rig.wait_for("the space", |rig| (rig.drive().used_bytes() < EMPTY_BYTES).then_some(()));
 }
 
 #[test]
-fn what_the_cleaner_has_just_moved_is_given_back_too_when_its_volume_goes() {
+fn what_has_just_been_written_back_is_given_back_too_when_its_volume_goes() {
     let mut rig = Filled::with(32 * MIB).rig;
     (0..512).for_each(|number| rig.zero(VOLUME, run(2 * number)));
     let rest = |rig: &mut Rig| (0..20_000).for_each(|_| rig.turn(Duration::from_millis(5)));
     rest(&mut rig);
-    assert!(rig.store.stats().moved_blocks > 2000);
+    assert!(rig.store.stats().written_back_blocks > 2000);
     rig.store.remove(VOLUME, ReplicaId(1));
     rest(&mut rig);
-    let used_bytes = rig.store.disk().used_bytes();
-    assert!(used_bytes < 3 * MIB, "an empty store takes {used_bytes} bytes");
+    let used_bytes = rig.drive().used_bytes();
+    assert!(used_bytes < EMPTY_BYTES, "an empty store takes {used_bytes} bytes");
 }
 
 #[test]
-fn a_bad_sector_under_a_dead_block_costs_its_neighbours_nothing_when_they_are_moved() {
-    let Filled { mut rig, fills, .. } = Filled::with(8 * MIB);
-    let dead = rig.store.disk().find(&block(fills[0]))[0];
-    let home = rig.store.disk().find(&block(fills[1]));
-    rig.store.disk_mut().unreadable = Some(dead);
-    (0..128).for_each(|number| rig.zero(VOLUME, run(2 * number)));
-    rig.wait_until("the move", |store| {
-        store.flawed_extents(VOLUME) > 0 || store.disk().find(&block(fills[1])) != home
-    });
-    assert_eq!(rig.read(VOLUME, run(1)), Ok(payload(fills[1], RUN_BLOCKS)));
+fn a_bad_sector_under_a_dead_block_costs_its_neighbours_nothing_when_they_are_written_back() {
+    let mut rig = Rig::tiny();
+    rig.create(VOLUME);
+    rig.commit(VOLUME, run(0), 10);
+    let dead = rig.drive().find(&block(13))[0];
+    rig.drive().unreadable = Some(dead);
+    rig.zero(VOLUME, Blocks { first: 3, count: 1 });
+    rig.rest(6);
+    assert_eq!((rig.store.stats().written_back_blocks, rig.store.flawed_extents(VOLUME)), (7, 0));
+    assert_eq!(rig.read(VOLUME, Blocks { first: 4, count: 4 }), Ok(payload(14, 4)));
 }
 
 #[test]
@@ -276,29 +279,33 @@ fn an_entry_that_is_never_applied_outlives_its_segment() {
     let entry = write_entry(filled.rig.next_index(idle), run(0), 1);
     filled.rig.store.append(idle, entry.clone());
     filled.rig.flush();
-    let first_home = filled.rig.store.disk().find(&block(1));
+    let first_home = filled.rig.drive().find(&block(1));
     filled.overwrite(30, 1, |_| {});
-    assert_ne!(filled.rig.store.disk().find(&block(1)), first_home);
+    assert_ne!(filled.rig.drive().find(&block(1)), first_home);
     assert_eq!(filled.rig.lose_power().store.unapplied(idle), [entry]);
 }
 
 #[test]
 fn a_segment_is_not_reused_while_a_read_of_it_is_under_way() {
     let mut filled = Filled::with(MIB);
-    let read = block(filled.fills[0]);
-    let home = filled.rig.store.disk().find(&read)[0];
-    filled.rig.store.disk_mut().stuck_at = Some(home);
-    filled.rig.store.read(1, VOLUME, run(0));
-    filled.rig.store.disk_mut().stuck_at = None;
-    filled.overwrite(30, 1, |rig| assert!(rig.store.disk().platter.blocks[&home][..] == read));
-    assert!(filled.rig.store.stats().cleaned_segments > 10);
+    let (last, read) = (filled.fills.len() - 1, block(filled.last_fill));
+    let logged = *filled.rig.drive().find(&read).last().unwrap();
+    filled.rig.drive().hold_reads(logged);
+    filled.rig.store.read(1, VOLUME, run(last as u32));
+    filled.write(last);
+    filled.overwrite(30, 1, |rig| assert!(rig.drive().platter.blocks[&logged][..] == read));
+    assert!(filled.rig.store.stats().written_back_segments > 10);
 }
 
 #[test]
-fn a_checkpoints_journal_is_kept_until_the_next_is_in_the_superblock() {
+fn a_checkpoints_log_is_kept_until_the_next_is_in_the_root() {
     let mut filled = Filled::with(MIB);
-    filled.rig.store.disk_mut().stuck_at = Some(0);
-    filled.overwrite(30, 1, |_| {});
+    filled.rig.drive().hold_writes(0..1024);
+    // The log is full long before the end of this, and takes them all the same.
+    for fill in 1..1000 {
+        filled.rig.write(VOLUME, run(1), fill);
+        filled.rig.flush();
+    }
     let mut rig = filled.rig.lose_power();
     assert!(!rig.store.recovery().cut_short);
     assert_eq!(rig.read(VOLUME, run(0)), Ok(payload(filled.fills[0], RUN_BLOCKS)));
@@ -315,7 +322,8 @@ fn a_volume_never_shows_what_was_removed_before_it() {
 
 #[test]
 fn ten_thousand_idle_volumes_cause_no_writes_and_one_wake_a_second() {
-    let mut rig = Rig::open(MemoryDisk::new(1), Config::default()).unwrap();
+    let mut rig = Rig::open(vec![MemoryDisk::new(1)], Config::default()).unwrap();
+    rig.rest(1);
     (0..10_000).for_each(|volume| rig.create(VolumeId(volume)));
     rig.flush();
     (0..10).for_each(|_| rig.turn(Duration::from_millis(10)));
@@ -326,4 +334,45 @@ fn ten_thousand_idle_volumes_cause_no_writes_and_one_wake_a_second() {
         rig.turn(rest);
     }
     assert_eq!(rig.store.stats().commits, commits);
+}
+
+#[test]
+fn scattered_writes_count_for_a_unit_each_from_the_start_so_all_that_were_taken_get_home() {
+    let mut rig = Filled::new(MemoryDisk::new(1), Some(32 * MIB)).rig;
+    let scattered = |number: u32| Blocks { first: 16 * number, count: 1 };
+    let mut written = 0;
+    while rig.store.health(rig.now).space != Space::Scarce {
+        rig.commit(VOLUME, scattered(written), 1 + u64::from(written));
+        written += 1;
+        assert!(rig.pool.status().used_bytes >= u64::from(written) << 16);
+    }
+    assert!(written > 340, "only {written} were taken");
+    rig.rest(10);
+    let stats = rig.store.stats();
+    assert_eq!((stats.written_back_blocks, stats.relogged_blocks), (u64::from(written), 0));
+    let mut rig = rig.lose_power();
+    for number in 0..written {
+        assert_eq!(rig.read(VOLUME, scattered(number)), Ok(payload(1 + u64::from(number), 1)));
+    }
+}
+
+#[test]
+fn an_idle_store_comes_to_rest_though_an_entry_is_unapplied_or_a_block_is_ahead() {
+    let unapplied = |rig: &mut Rig| {
+        rig.store.append(VOLUME, write_entry(rig.next_index(VOLUME), run(0), 1));
+    };
+    let ahead = |rig: &mut Rig| {
+        let block = PatchBlock { block: 0, version: 1000, content: Content::Data(payload(1, 1)) };
+        let want = Want { extent: 0, gaps: Vec::new(), damaged: Vec::new() };
+        rig.merge(VOLUME, Patch { want, applied: 0, gaps: Vec::new(), blocks: vec![block] });
+    };
+    for prepare in [unapplied, ahead] {
+        let mut rig = Rig::tiny();
+        rig.create(VOLUME);
+        prepare(&mut rig);
+        rig.rest(20);
+        let commits = rig.store.stats().commits;
+        rig.rest(20);
+        assert_eq!(rig.store.stats().commits, commits);
+    }
 }

@@ -9,14 +9,16 @@ use baton_proto::{Blocks, Payload};
 use baton_store::Config;
 
 use crate::damage::{FIRST, SECOND, VOLUME};
-use crate::damage::{find_page, pass_a_checkpoint, repair, with_two_writes};
-use crate::memory_disk::MemoryDisk;
+use crate::damage::{eager_to_fold, find_page, pass_a_checkpoint, repair, with_two_writes};
+use crate::memory_disk::{Drive, MemoryDisk};
 use crate::rig::{Rig, block, payload};
 
 fn with_unreadable_block() -> Rig {
     let mut rig = with_two_writes();
-    let disk = rig.store.disk_mut();
-    disk.unreadable = Some(disk.find(&block(11))[0]);
+    {
+        let disk = &mut *rig.drive();
+        disk.unreadable = Some(disk.find(&block(11))[0]);
+    }
     assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
     rig
 }
@@ -29,22 +31,21 @@ fn with_unreadable_page() -> Rig {
     rig
 }
 
-/// Enough for the cleaner to want every segment several times over.
+/// Enough for write-back to want every segment several times over.
 fn churn(rig: &mut Rig) {
-    let before = rig.store.stats().cleaned_segments;
+    let before = rig.store.stats().written_back_segments;
     for fill in 1..200 {
-        rig.write(VOLUME, Blocks { first: 256, count: 32 }, 1000 * fill);
-        rig.flush();
+        rig.commit(VOLUME, Blocks { first: 257, count: 30 }, 1000 * fill);
         (0..20).for_each(|_| rig.turn(Duration::from_millis(5)));
     }
-    assert!(rig.store.stats().cleaned_segments > before + 20);
+    assert!(rig.store.stats().written_back_segments > before + 20);
 }
 
 #[test]
-fn what_could_not_be_read_is_there_once_the_disk_recovers_whatever_the_cleaner_did() {
+fn what_could_not_be_read_is_there_once_the_disk_recovers_whatever_write_back_did() {
     for mut rig in [with_unreadable_block(), with_unreadable_page()] {
         churn(&mut rig);
-        rig.store.disk_mut().unreadable = None;
+        rig.drive().unreadable = None;
         assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
         assert_eq!(rig.store.flawed_extents(VOLUME), 0);
         assert_eq!(rig.lose_power().read(VOLUME, SECOND), Ok(payload(20, 4)));
@@ -74,7 +75,7 @@ fn an_unreadable_page_is_not_given_up_for_a_patch_that_lacks_some_of_it() {
     (behind.applied, behind.blocks) = (3, Vec::new());
     damaged.blocks[0].content = Content::Damaged;
     [behind, damaged].into_iter().for_each(|patch| rig.merge(VOLUME, patch));
-    rig.store.disk_mut().unreadable = None;
+    rig.drive().unreadable = None;
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
 }
 
@@ -84,7 +85,7 @@ fn an_unreadable_page_is_not_given_up_for_a_patch_that_was_damaged_on_its_way() 
     let mut patch = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
     patch.blocks[0].content = Content::Data(Payload { data: block(99).into(), ..payload(10, 1) });
     rig.merge(VOLUME, patch);
-    rig.store.disk_mut().unreadable = None;
+    rig.drive().unreadable = None;
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
 }
 
@@ -95,7 +96,7 @@ fn a_power_cut_while_an_unreadable_page_is_replaced_costs_no_copy() {
     let fill = |run: Blocks| 10 + u64::from(run.first);
     for turns in 0..12 {
         let [mut rig, mut peer] = [(); 2].map(|()| {
-            let mut rig = Rig::tiny();
+            let mut rig = eager_to_fold();
             rig.create(VOLUME);
             runs.into_iter().for_each(|run| rig.write(VOLUME, run, fill(run)));
             rig
@@ -107,7 +108,7 @@ fn a_power_cut_while_an_unreadable_page_is_replaced_costs_no_copy() {
         rig.merge(VOLUME, patch);
         (0..turns).for_each(|_| rig.turn(Duration::from_micros(500)));
 
-        rig.store.disk_mut().unreadable = None;
+        rig.drive().unreadable = None;
         let mut rig = rig.lose_power();
         for run in runs {
             assert_eq!(rig.read(VOLUME, run), Ok(payload(fill(run), 64)), "after {turns} turns");
@@ -116,10 +117,10 @@ fn a_power_cut_while_an_unreadable_page_is_replaced_costs_no_copy() {
 }
 
 #[test]
-fn wherever_the_journal_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_closes_early() {
+fn wherever_the_log_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_closes_early() {
     let runs = [0, 64, 128, 192].map(|first| Blocks { first, count: 64 });
     let [mut rig, mut peer] = [(); 2].map(|()| {
-        let mut rig = Rig::tiny();
+        let mut rig = eager_to_fold();
         rig.create(VOLUME);
         runs.into_iter().for_each(|run| rig.write(VOLUME, run, 10 + u64::from(run.first)));
         pass_a_checkpoint(&mut rig);
@@ -139,17 +140,18 @@ fn wherever_the_journal_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_c
 
     let mut rig = rig.restart(|disk| disk.unreadable = Some(find_page(disk, 10))).unwrap();
     assert_eq!(rig.read(VOLUME, FIRST), Err(Flawed));
-    let mut platter = rig.store.disk().platter.clone();
-    rig.store.disk_mut().history = Some(Vec::new());
+    let mut platter = rig.drive().platter.clone();
+    rig.drive().history = Some(Vec::new());
     repair(&mut rig, &mut peer);
     rig.flush();
 
     let mut was_whole = BTreeSet::new();
-    for (number, block) in rig.store.disk_mut().history.take().unwrap() {
+    let history = rig.drive().history.take().unwrap();
+    for (number, block) in history {
         platter.blocks.insert(number, block);
-        let mut disk = MemoryDisk::new(1);
-        disk.platter = platter.clone();
-        let mut rig = Rig::open(disk, Config::tiny()).unwrap();
+        let disk = MemoryDisk::new(1);
+        disk.drive().platter = platter.clone();
+        let mut rig = Rig::open(vec![disk], Config::tiny()).unwrap();
         let (found, is_whole) = (blocks(&mut rig), rig.store.flawed_extents(VOLUME) == 0);
         assert!((0..256).all(|at| found[at] == new[at] || (found[at] == old[at] && !is_whole)));
         was_whole.insert(is_whole);
@@ -173,24 +175,60 @@ fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unread
 fn a_block_is_waited_for_however_long_its_neighbour_has_been_unreadable() {
     let mut rig = with_unreadable_block();
     (0..31).for_each(|_| rig.turn(Duration::from_secs(1)));
-    let disk = rig.store.disk_mut();
-    disk.unreadable = Some(disk.find(&block(21))[0]);
+    {
+        let disk = &mut *rig.drive();
+        disk.unreadable = Some(disk.find(&block(21))[0]);
+    }
     let patch = rig.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![5] });
     assert_eq!((patch.applied, patch.blocks.len()), (0, 0));
 }
 
 #[test]
 fn one_read_that_comes_back_wrong_costs_no_copy() {
-    let data = |disk: &MemoryDisk| disk.find(&block(11))[0];
-    for place in [data, |disk: &MemoryDisk| find_page(disk, 10)] {
+    let data = |disk: &Drive| disk.find(&block(11))[0];
+    for place in [data, |disk: &Drive| find_page(disk, 10)] {
         for meet_it in [churn, |rig: &mut Rig| drop(rig.read(VOLUME, FIRST))] {
             let mut rig = with_two_writes();
             pass_a_checkpoint(&mut rig);
             let mut rig = rig.lose_power();
-            rig.store.disk_mut().misread = Some(place(rig.store.disk()));
+            let misread = Some(place(&rig.drive()));
+            rig.drive().misread = misread;
             meet_it(&mut rig);
-            assert_eq!(rig.store.disk().misread, None);
+            assert_eq!(rig.drive().misread, None);
             assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
         }
     }
+}
+
+#[test]
+fn one_read_of_the_log_that_comes_back_wrong_costs_write_back_no_copy() {
+    let mut rig = with_two_writes();
+    rig.rest(3);
+    let logged = rig.drive().find(&block(11))[0];
+    (0..19).for_each(|_| rig.turn(Duration::from_millis(100)));
+    rig.drive().misread = Some(logged);
+    rig.rest(8);
+    assert_eq!((rig.drive().misread, rig.store.stats().written_back_blocks), (None, 8));
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+}
+
+#[test]
+fn an_unreadable_block_in_the_checkpoints_own_segment_does_not_fill_the_log() {
+    let config = Config { checkpoint_bytes: 1 << 30, ..Config::tiny() };
+    let mut rig = Rig::open(vec![MemoryDisk::new(1)], config).unwrap();
+    rig.create(VOLUME);
+    rig.commit(VOLUME, FIRST, 10);
+    let logged = rig.drive().find(&block(11))[0];
+    rig.drive().unreadable = Some(logged);
+    churn(&mut rig);
+}
+
+#[test]
+fn an_unreadable_page_is_not_read_over_and_over_for_the_sake_of_a_fold() {
+    let mut rig = with_unreadable_page();
+    rig.commit(VOLUME, Blocks { first: 64, count: 64 }, 100);
+    let before = rig.store.stats().device.errors;
+    rig.rest(5);
+    let errors = rig.store.stats().device.errors - before;
+    assert!(errors < 50, "{errors} failed reads in 5 s");
 }

@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use baton_core::store::Store;
-use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, ReplicaId};
-use baton_store::Config;
-use baton_store::disk::ANNEX;
 
 use crate::damage::{FIRST, SECOND, VOLUME, with_two_writes};
-use crate::memory_disk::MemoryDisk;
 use crate::rig::{Rig, block, payload};
+use crate::space::EMPTY_BYTES;
 
 const RUNS: u32 = 128;
 
@@ -25,8 +22,10 @@ fn fill_of(number: u32) -> u64 {
 
 /// A neighbour takes every byte that is free, at every turn.
 fn turn_beside_a_glutton(rig: &mut Rig) {
-    let disk = rig.store.disk_mut();
-    disk.size_bytes = disk.used_bytes();
+    {
+        let disk = &mut *rig.drive();
+        disk.size_bytes = disk.used_bytes();
+    }
     rig.turn(Duration::from_millis(5));
 }
 
@@ -48,7 +47,7 @@ fn flush_within_a_second(rig: &mut Rig, turn: impl Fn(&mut Rig)) {
 }
 
 fn on_a_full_device() -> Rig {
-    let mut rig = Rig::open(MemoryDisk::new(1), Config::tiny()).unwrap();
+    let mut rig = Rig::tiny();
     rig.create(VOLUME);
     for number in 0..RUNS {
         rig.write(VOLUME, run(number), fill_of(number));
@@ -92,7 +91,7 @@ fn a_full_device_takes_the_writes_under_way_and_all_others_once_room_returns() {
         rig.write(VOLUME, run(number), fill_of(number));
         flush_within_a_second(&mut rig, turn_beside_a_glutton);
     }
-    rig.store.disk_mut().size_bytes = 1 << 40;
+    rig.drive().size_bytes = 1 << 40;
     rest(&mut rig, turn);
     assert_eq!(space(&rig), Space::Ample);
     let mut rig = rig.lose_power();
@@ -102,23 +101,24 @@ fn a_full_device_takes_the_writes_under_way_and_all_others_once_room_returns() {
 
     rig.store.remove(VOLUME, ReplicaId(1));
     rest(&mut rig, turn);
-    let used_bytes = rig.store.disk().used_bytes();
-    assert!(used_bytes < 3 << 20, "an empty store takes {used_bytes} bytes");
+    let used_bytes = rig.drive().used_bytes();
+    assert!(used_bytes < EMPTY_BYTES, "an empty store takes {used_bytes} bytes");
 }
 
 #[test]
-fn the_journal_goes_round_a_sector_that_takes_no_writes_whenever_the_power_fails() {
+fn the_log_goes_round_a_sector_that_takes_no_writes_whenever_the_power_fails() {
     for turns in 0..40 {
         let mut rig = with_two_writes();
-        rest(&mut rig, turn);
-        let disk = rig.store.disk_mut();
-        (disk.unwritable, disk.eagerness) = (Some(disk.find(&block(23))[0] + 3), 0.5);
+        {
+            let disk = &mut *rig.drive();
+            (disk.unwritable, disk.eagerness) = (Some(disk.find(&block(23))[0] + 3), 0.5);
+        }
         rig.write(VOLUME, FIRST, 30);
         (0..turns).for_each(|_| turn(&mut rig));
         let mut rig = rig.lose_power();
         assert!(!rig.store.has_lost_writes());
 
-        rest(&mut rig, turn);
+        rig.rest(turns % 2 * 15);
         rig.write(VOLUME, FIRST, 40);
         flush_within_a_second(&mut rig, turn);
         let mut rig = rig.lose_power();
@@ -127,30 +127,54 @@ fn the_journal_goes_round_a_sector_that_takes_no_writes_whenever_the_power_fails
     }
 }
 
-/// The power failed between the two copies of the first roster, and then the fault passed.
+/// The power failed between the two copies of a root that names a detour, and then the fault passed.
 #[test]
-fn a_roster_that_one_start_could_not_read_does_not_come_back_at_the_next() {
-    let [first_copy, second_copy] = [0, 8].map(|block| ANNEX / BLOCK_BYTES as u64 + block);
+fn a_root_that_one_start_could_not_read_does_not_come_back_at_the_next() {
+    let [first_copy, second_copy] = [1, 514];
     let mut rig = with_two_writes();
-    rest(&mut rig, turn);
-    let disk = rig.store.disk_mut();
-    disk.unwritable = Some(disk.find(&block(23))[0] + 3);
+    rig.rest(1);
+    let (before, bad) = {
+        let disk = rig.drive();
+        (disk.platter.blocks[&first_copy].clone(), disk.find(&block(23))[0] + 3)
+    };
+    rig.drive().unwritable = Some(bad);
+    rig.drive().hold_writes(second_copy..second_copy + 1);
     rig.write(VOLUME, FIRST, 30);
-    rig.wait_for("a roster", |rig| rig.store.disk().platter.blocks.get(&first_copy).map(drop));
-    let restarted = rig.restart(|disk| {
-        disk.platter.blocks.remove(&second_copy);
-        (disk.unwritable, disk.unreadable) = (None, Some(first_copy));
-    });
+    rig.wait_for("a root", |rig| (rig.drive().platter.blocks[&first_copy] != before).then_some(()));
+    let stale = rig.drive().platter.blocks[&first_copy].clone();
+    let restarted =
+        rig.restart(|disk| (disk.unwritable, disk.unreadable) = (None, Some(first_copy)));
 
     let mut rig = restarted.unwrap();
     rig.write(VOLUME, FIRST, 40);
     rig.flush();
-    let mut rig = rig.restart(|disk| disk.unreadable = None).unwrap();
+    let mut rig = rig
+        .restart(|disk| {
+            disk.platter.blocks.insert(first_copy, stale.clone());
+            disk.unreadable = None;
+        })
+        .unwrap();
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(40, 4)));
 }
 
 #[test]
-fn a_store_that_is_empty_for_a_moment_keeps_its_stand_ins() {
+fn a_home_that_takes_no_writes_costs_no_data_and_no_endless_work() {
+    let mut rig = with_two_writes();
+    rig.rest(7);
+    let home = rig.drive().find(&block(10))[0];
+    rig.drive().unwritable = Some(home);
+    rig.commit(VOLUME, FIRST, 30);
+    rig.rest(30);
+    let commits = rig.store.stats().commits;
+    rig.rest(30);
+    assert_eq!(rig.store.stats().commits, commits, "it never comes to rest");
+    let mut rig = rig.lose_power();
+    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(30, 4)));
+    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
+}
+
+#[test]
+fn a_store_that_is_empty_for_a_moment_keeps_its_stock() {
     let mut rig = with_two_writes();
     rest(&mut rig, turn);
     rig.zero(VOLUME, Blocks { first: 0, count: 256 });
