@@ -20,6 +20,9 @@ pub enum Bug {
     VoteBeforeDurable,
     WholeBeforeDurable,
     NoFlush,
+    HomeBeforeSettled,
+    HomesNotFlushed,
+    FreedBeforeSettled,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

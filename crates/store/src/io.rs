@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 
 use baton_proto::Time;
+use baton_proto::planted::Bug;
 use slab::Slab;
 
 use crate::DriveCounts;
@@ -200,7 +201,10 @@ impl WriteBatch {
 
     /// To be called after the last write, until it returns that the flushes have finished.
     pub fn flush<Q: Queue>(&mut self, io: &mut Io<Q>, purpose: Purpose) -> bool {
-        if self.in_flight == 0 && !std::mem::replace(&mut self.is_flushed, true) {
+        if self.in_flight == 0
+            && !std::mem::replace(&mut self.is_flushed, true)
+            && !Bug::HomesNotFlushed.is_planted()
+        {
             self.in_flight = self.drives.len();
             self.drives.keys().for_each(|&drive| io.start(purpose, drive, Operation::Flush));
         }

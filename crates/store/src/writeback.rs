@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::planted::Bug;
 use baton_proto::{Position, Time, checksum};
 use bytes::Bytes;
 
@@ -264,7 +265,9 @@ impl Batch {
                 self.start_read(engine, at..at + 1);
             }
             if self.reads > 0
-                || (engine.log().settled() < self.position && !self.survivors.is_empty())
+                || (engine.log().settled() < self.position
+                    && !self.survivors.is_empty()
+                    && !Bug::HomeBeforeSettled.is_planted())
             {
                 return false;
             }

@@ -40,22 +40,10 @@ fn a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too() 
     tell(|world| {
         world.set_load(Load::IDLE);
         fill(world)?;
-        // A checkpoint puts all of that in pages. The next is then a long way off, unless the
-        // cleaner follows it by filling the journal.
+        // An idle store writes all back, and folds what it can into pages.
+        world.run_for(ms(8000))?;
         let stats = |world: &World| world.shard(2).expect("it runs").store().inner.stats();
-        for tries in 0.. {
-            assert!(tries < 20, "the store never comes to rest");
-            let checkpoints = stats(world).checkpoints;
-            while stats(world).checkpoints == checkpoints {
-                world.request(Verb::Write, VolumeId(2), 0..64);
-                world.run_for(ms(100))?;
-            }
-            let log_blocks = stats(world).log_blocks;
-            world.run_for(ms(3000))?;
-            if stats(world).log_blocks < log_blocks + 32 {
-                break;
-            }
-        }
+        assert!(stats(world).pages_written >= 3);
         let pages_written = stats(world).pages_written;
         world.inflict(Fault::PowerOff(1), ms(4000));
         for extent in 0..2 {

@@ -120,7 +120,7 @@ fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
     let late_to_run_out = Cell::new(0);
     tell(|world| {
-        // An empty store gives back all its stand-ins but one, so it is left with less than its reserve.
+        // An empty store gives back its stock of homes but for one slab, which the write below takes.
         rest(world)?;
         for volume in world.volumes() {
             world.request(Verb::Trim, volume, 0..3 * EXTENT_SECTORS);
@@ -128,20 +128,13 @@ fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a
         world.run_for(ms(25_000))?;
         world.inflict(Fault::Disk(1, full), FOREVER);
         world.run_for(ms(3000))?;
-        world.request(Verb::Write, LEAD, 0..64);
+        world.request(Verb::Write, LEAD, 0..1024);
         drain(world, ms(500))?;
         world.inflict(Fault::Pause(2), FOREVER);
         world.run_for(ms(4000))?;
         let reported = world.shard(1).expect("it runs").report().health.space;
         late_to_run_out.set(late_to_run_out.get() + u64::from(reported != Space::Exhausted));
-        // It may have been left with one segment more, which other trims' edges then use up.
         let space = |w: &World| w.shard(1).expect("it runs").store().health(w.now()).space;
-        for _ in 0..100 {
-            if space(world) != Space::Exhausted {
-                world.request(Verb::Trim, LEAD, 35..53);
-                drain(world, STALL_MAX)?;
-            }
-        }
         assert_eq!(space(world), Space::Exhausted);
 
         for (verb, sectors) in [(Verb::Trim, 3..21), (Verb::Read, 0..64)] {
@@ -201,13 +194,16 @@ fn a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up() 
             for volume in world.volumes() {
                 world.request(verb, volume, 0..3 * EXTENT_SECTORS);
             }
-            world.run_for(ms(3000))
         };
         let space = |world: &World| world.shard(2).expect("it runs").report().health.space;
         world.inflict(Fault::Disk(2, small), FOREVER);
-        everywhere(world, Verb::Write)?;
-        assert_eq!(space(world), Space::Scarce);
-        everywhere(world, Verb::Trim)?;
+        everywhere(world, Verb::Write);
+        assert!(world.run_until(ms(3000), |world| space(world) == Space::Scarce)?);
+        // The homes that those writes have replaced are freed, which is not enough.
+        world.run_for(ms(3000))?;
+        assert!(space(world) != Space::Ample && !is_current(world));
+        everywhere(world, Verb::Trim);
+        world.run_for(ms(3000))?;
         wait(world, ms(10_000), "it has room", |world| space(world) == Space::Ample)?;
         wait(world, ms(10_000), "it catches up", is_whole)
     });

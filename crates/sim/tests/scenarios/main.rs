@@ -3,6 +3,7 @@
 
 mod damage;
 mod disks;
+mod drives;
 mod failover;
 mod founders;
 mod full_disks;

@@ -155,16 +155,17 @@ fn a_segment_that_is_free_only_in_memory_keeps_its_data_through_a_power_cut() {
     tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
         let everything = 0..8 * VOLUME_BLOCKS;
         world.request(Verb::Write, LEAD, everything.clone());
+        // Too short to go straight home, so these fill a segment of the log.
+        (0..9).for_each(|unit| world.request(Verb::Write, LEAD, 128 * unit..128 * unit + 120));
         rest(world)?;
-        world.run_for(ms(5000))?;
-        let cleaned =
+        let emptied =
             |w: &World| w.shard(2).expect("it runs").store().inner.stats().written_back_segments;
         let (before, failing) =
-            (cleaned(world), Ailments { failing_percent: 100, ..Ailments::default() });
+            (emptied(world), Ailments { failing_percent: 100, ..Ailments::default() });
         world.inflict(Fault::Disk(2, failing), ms(4000));
         world.request(Verb::Trim, LEAD, everything);
         world.run_for(ms(3900))?;
-        assert!(cleaned(world) > before);
+        assert!(emptied(world) > before);
         // It is back without the trim, and has the time to scrub.
         world.inflict(Fault::PowerOff(2), ms(200));
         world.partition(&[2], &world.everyone(), ms(4000));

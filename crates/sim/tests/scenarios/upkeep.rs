@@ -63,9 +63,9 @@ fn replicas_that_share_a_rack_are_spread_over_three() {
 }
 
 #[test]
-fn two_filled_volumes_on_one_shard_of_two_are_parted_on_each_node() {
+fn two_filled_volumes_on_one_node_of_two_are_parted_in_each_rack() {
     let vms = vec![vec![[0, 1, 2], [0, 1, 2]]];
-    tell_in(&Shape { nodes: 3, shards: 2, vms, ..three_racks() }, |world| {
+    tell_in(&Shape { nodes: 6, vms, ..three_racks() }, |world| {
         rest(world)?;
         for (volume, first) in world.volumes().into_iter().flat_map(|it| [(it, 0), (it, 512)]) {
             world.request(Verb::Write, volume, first..first + 512);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::Space;
+use baton_proto::planted::Bug;
 use baton_proto::{Entry, Index as EntryIndex, Outcome, Position, Record, Time, VolumeId};
 use bytes::Bytes;
 
@@ -552,9 +553,9 @@ impl<Q: Queue> Engine<Q> {
         let (mut units, slab_blocks) = (Vec::new(), self.lease.geometry().slab_blocks);
         let mut wake_at = Some(now);
         for _ in 0..GARBAGE_PER_TURN.min(self.garbage.len()) {
-            let Some((position, freed)) =
-                self.garbage.pop_front_if(|(at, _)| *at <= self.log.settled())
-            else {
+            let Some((position, freed)) = self.garbage.pop_front_if(|(at, _)| {
+                *at <= self.log.settled() || Bug::FreedBeforeSettled.is_planted()
+            }) else {
                 break;
             };
             self.garbage_since = None;

@@ -1,0 +1,175 @@
+//! One drive of a node's several: lost, old, dead, added or drained. And power cuts in write-back.
+
+use baton_core::store::Store;
+use baton_sim::{Bay, Fault, Verb};
+use baton_store::DriveState;
+
+use super::disks::fill;
+use super::*;
+
+/// Node 1 has the log of its first shard on drive 0, and of its second on drive 1.
+const NODE: Pid = 1;
+const SECOND_SHARD: Pid = 5;
+
+fn tell_of_drives(count: usize, story: impl Fn(&mut World) -> Verdict) {
+    for are_thick in [false, true] {
+        let vms = vec![vec![[TARGET, NODE, 2], [TARGET, 2, SECOND_SHARD]], vec![[NODE, TARGET, 2]]];
+        let shape = Shape { shards: 2, drives: Drives { count, are_thick }, vms, ..shape() };
+        tell_in(&shape, |world| {
+            fill(world)?;
+            world.take_longest_stall();
+            story(world)
+        });
+    }
+}
+
+/// Each of the node's shards' identities.
+fn disks(world: &World) -> [baton_proto::DiskId; 2] {
+    [NODE, SECOND_SHARD].map(|shard| world.shard(shard).expect("it runs").report().disk)
+}
+
+fn drain_and_remove(world: &mut World, bay: Bay) -> Verdict {
+    assert!(world.set_draining(NODE, bay, true));
+    wait(world, ms(5000), "the drive is drained", |world| world.is_drained(NODE, bay))?;
+    assert!(world.remove_drive(NODE, bay));
+    Ok(())
+}
+
+/// The node has all that it had: it stays who it was, and fetches nothing from the others.
+fn assert_nothing_lost(world: &mut World, before: [baton_proto::DiskId; 2]) -> Verdict {
+    rest(world)?;
+    world.inflict(Fault::PowerOff(NODE), ms(1));
+    world.run_for(ms(8000))?;
+    assert_eq!(disks(world), before);
+    for shard in [NODE, SECOND_SHARD].map(|shard| world.shard(shard).expect("it runs")) {
+        let store = shard.store();
+        assert!(store.volumes().into_iter().all(|volume| store.is_sound(volume)));
+        assert_eq!(store.inner.stats().repaired_blocks, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_emptied_drive_costs_only_the_shard_whose_log_it_held() {
+    tell_of_drives(2, |world| {
+        let before = disks(world);
+        world.wipe_drive(NODE, 1, ms(50));
+        world.run_for(ms(100))?;
+        wait(world, ms(5000), "it is rebuilt", is_current)?;
+        assert!(disks(world)[0] == before[0] && disks(world)[1] != before[1]);
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+/// Node 1 has the only other copy of recent writes, and forgets them while the target is silent.
+#[test]
+fn an_empty_or_old_drive_beside_a_laggard_elects_nobody_while_the_target_is_silent() {
+    for is_old in [false, true] {
+        tell_of_drives(2, |world| {
+            let backup = world.back_up(NODE).expect("it has reported");
+            world.inflict(Fault::Pause(2), ms(2500));
+            world.run_for(ms(2500) - ms(1))?;
+            world.inflict(Fault::Pause(TARGET), ms(5000));
+            match is_old {
+                true => world.restore_drive(&backup, 0, ms(50)),
+                false => world.wipe_drive(NODE, 0, ms(50)),
+            }
+            world.run_for(ms(4900))?;
+            assert_eq!(world.targets(LEAD), [TARGET], "the two that lack writes have served");
+            world.run_for(ms(100))?;
+            drain(world, STALL_MAX)?;
+            wait(world, ms(5000), "the node catches up", is_whole)
+        });
+    }
+}
+
+/// The log stays on drive 0 while its data is drained to drive 1, which then goes back in time.
+#[test]
+fn an_old_or_empty_drive_with_homes_and_no_log_is_refilled_by_repair() {
+    for is_old in [false, true] {
+        tell_of_drives(3, |world| {
+            let backup = world.back_up(NODE).expect("it has reported");
+            // All moves to drive 2, and the logs then go back. The homes stay.
+            assert!([0, 1].iter().all(|&bay| world.set_draining(NODE, bay, true)));
+            wait(world, ms(5000), "they drain", |it| {
+                it.is_drained(NODE, 0) && it.is_drained(NODE, 1)
+            })?;
+            assert!([0, 1].iter().all(|&bay| world.set_draining(NODE, bay, false)));
+            world.run_for(ms(10_000))?;
+            let before = disks(world);
+            match is_old {
+                true => world.restore_drive(&backup, 2, ms(50)),
+                false => world.wipe_drive(NODE, 2, ms(50)),
+            }
+            world.run_for(ms(100))?;
+            wait(world, ms(5000), "it is refilled", is_current)?;
+            let store = &world.store(NODE).expect("it runs").inner;
+            assert!(store.recovery().lost_drives == 1 && store.stats().repaired_blocks > 0);
+            assert_eq!(disks(world), before);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_drive_that_dies_is_given_up_and_replaced_while_its_node_serves() {
+    tell_of_drives(2, |world| {
+        let before = disks(world);
+        world.kill_drive(NODE, 0);
+        let has_failed = |world: &World| world.drive_state(NODE, 0) == Some(DriveState::Failed);
+        wait(world, ms(12_000), "it is given up", has_failed)?;
+        assert!(world.remove_drive(NODE, 0) && world.add_drive(NODE).is_some());
+        world.run_for(ms(100))?;
+        wait(world, ms(5000), "the replicas are whole", is_current)?;
+        assert_stall(world, STALL_MAX);
+        assert_nothing_lost(world, before)
+    });
+}
+
+#[test]
+fn a_nodes_only_drive_is_swapped_for_a_new_one_while_it_serves() {
+    tell_of_drives(1, |world| {
+        let before = disks(world);
+        assert!(!world.set_draining(NODE, 0, true) && !world.remove_drive(NODE, 0));
+        world.add_drive(NODE);
+        drain_and_remove(world, 0)?;
+        assert_eq!(changes(world), [0, 0, 0]);
+        assert_stall(world, ms(250));
+        assert_nothing_lost(world, before)
+    });
+}
+
+#[test]
+fn a_drain_goes_on_through_power_cuts() {
+    tell_of_drives(2, |world| {
+        let before = disks(world);
+        assert!(world.set_draining(NODE, 0, true));
+        for after in [1, 2, 3, 5, 8] {
+            world.run_for(ms(after))?;
+            world.inflict(Fault::PowerOff(NODE), us(100));
+        }
+        world.run_for(ms(1))?;
+        assert_ne!(world.drive_state(NODE, 0), Some(DriveState::Active));
+        drain_and_remove(world, 0)?;
+        assert_nothing_lost(world, before)
+    });
+}
+
+/// All three replicas lose power at once, so none could mend another's torn homes.
+#[test]
+fn power_cuts_in_mid_write_back_lose_nothing() {
+    tell_of_drives(2, |world| {
+        for round in 0..12 {
+            for piece in 0..40 {
+                world.request(Verb::Write, LEAD, 136 * piece + round..136 * piece + round + 112);
+            }
+            assert!(world.run_until(ms(2000), |world| world.is_writing_back(NODE))?);
+            world.run_for(us(100 * round))?;
+            (0..3).for_each(|node| world.inflict(Fault::PowerOff(node), ms(1)));
+            drain(world, ms(10_000))?;
+        }
+        assert!(world.work().torn_write_backs >= 6, "{:?}", world.work());
+        Ok(())
+    });
+}
