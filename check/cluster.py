@@ -123,15 +123,15 @@ class Process:
         self._filler().unlink()
 
     def some_file(self, rng):
-        return rng.choice(sorted(self.data.glob("shard-*/*")))
+        return rng.choice(sorted(self.data.glob("drive/*")))
 
     def delete_damaged(self):
-        for folder in self.data.glob("shard-*.damaged-*"):
+        for folder in self.data.glob("drive.damaged-*"):
             shutil.rmtree(folder)
 
     def flip_bits(self, rng, count):
         """Flips bits anywhere in what the shards have written, be it data or metadata."""
-        spans = [span for path in sorted(self.data.glob("shard-*/*")) for span in _written(path)]
+        spans = [span for path in sorted(self.data.glob("drive/*")) for span in _written(path)]
         for path, start, length in rng.choices(spans, [span[2] for span in spans], k=count):
             at = start + rng.randrange(length)
             with open(path, "r+b", buffering=0) as file:

@@ -60,7 +60,7 @@ class Nemesis(Means):
             self._recorder.add("counters", node=node.name, time=self._recorder.now(), **{
                 name: counters[f"baton_node_{name}_total"] if counters else 0
                 for name in ("halts", "replica_panics", "damaged_blocks", "quarantines",
-                             "primed_segments", "relapped_blocks")})
+                             "direct_blocks", "written_back_blocks")})
         return after
 
     # One node, or one rack.

@@ -1,7 +1,7 @@
 """An image that is copied in, and so takes new space all the time.
 
-A node that gets nothing but such writes puts zeros on the free space ahead of them. None of those
-may land on data, before a crash or after it.
+A node puts such writes straight in fresh units, past its log. None of them may land on data, before
+a crash or after it.
 """
 
 import asyncio

@@ -60,7 +60,7 @@ async def _fill(name, mib, host, api, recorder, cluster):
     watch = Watch(api, recorder, [disk.name for disk in fill.disks])
     async with fill.writing():
         if cluster:
-            with recorder.spell("aim", name=aims.PRIMING):
+            with recorder.spell("aim", name=aims.DIRECT):
                 await Nemesis(cluster, api, watch, recorder, None, rng).run(CRASHES, fill.seconds)
         else:
             await _await_faults("The fill", fill.seconds, watch)

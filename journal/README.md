@@ -21,6 +21,7 @@ code was written.
 
 - [The store's layout](store-layout.md): one journal, and data written once.
 - [Write once, or write back](write-once-or-write-back.md): the other side, built to check that choice.
+- [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
 - [The cleaner](store-cleaner.md): what taking space back costs.
 - [Stocking room](stocking-room.md): where the time goes in a drain, and what was done about it.

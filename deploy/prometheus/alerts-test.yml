@@ -149,8 +149,8 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: n1 }
             exp_annotations:
-              summary: "A shard of n1 is more than 85% full."
-              advice: "Add nodes, or delete or trim volumes."
+              summary: "n1 is more than 85% full."
+              advice: "Add drives or nodes, or delete or trim volumes."
 
   - interval: 1m
     input_series:
@@ -170,7 +170,7 @@ tests:
     input_series:
       - series: baton_node_damaged_blocks_total{job="baton-node", instance="n1", shard="0"}
         values: 0x4 2x5
-      - series: baton_node_disk_write_errors_total{job="baton-node", instance="n1", shard="0"}
+      - series: baton_drive_errors_total{job="baton-node", instance="n1", drive="/dev/sdb"}
         values: 0x10
     alert_rule_test:
       - { alertname: BatonDiskFailing, eval_time: 4m }
@@ -179,8 +179,24 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: n1 }
             exp_annotations:
-              summary: "The disk of n1 has damaged data or failed a write."
-              advice: "Data is repaired from the other replicas. Replace the disk if this comes again."
+              summary: "A drive of n1 has damaged data or failed an operation."
+              advice: "Data is repaired from the other replicas. Replace the drive if this comes again."
+
+  - interval: 1m
+    input_series:
+      - series: baton_drive_failed{job="baton-node", instance="n1", drive="/dev/sdb"}
+        values: 0x4 1x5
+      - series: baton_drive_failing{job="baton-node", instance="n1", drive="/dev/sdb"}
+        values: 0x10
+    alert_rule_test:
+      - { alertname: BatonDriveFailed, eval_time: 4m }
+      - alertname: BatonDriveFailed
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1, drive: /dev/sdb }
+            exp_annotations:
+              summary: "Drive /dev/sdb of n1 has failed."
+              advice: "What it held is rebuilt from other nodes. Replace it, and then `baton node drive add` it."
 
   - interval: 1m
     input_series:

@@ -95,8 +95,8 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "A shard of {{ $labels.instance }} is more than 85% full."
-          advice: "Add nodes, or delete or trim volumes."
+          summary: "{{ $labels.instance }} is more than 85% full."
+          advice: "Add drives or nodes, or delete or trim volumes."
 
       - alert: BatonDiskSlow
         expr: max by (instance) (baton_node_flush_seconds) > 0.04
@@ -107,11 +107,19 @@ groups:
           advice: "Check its disk, and replace it if this goes on."
 
       - alert: BatonDiskFailing
-        expr: sum by (instance) (increase(baton_node_damaged_blocks_total[1h]) + increase(baton_node_disk_write_errors_total[1h])) > 0
+        expr: sum by (instance) (increase(baton_node_damaged_blocks_total[1h])) > 0 or sum by (instance) (increase(baton_drive_errors_total[1h])) > 0
         labels: { severity: warning }
         annotations:
-          summary: "The disk of {{ $labels.instance }} has damaged data or failed a write."
-          advice: "Data is repaired from the other replicas. Replace the disk if this comes again."
+          summary: "A drive of {{ $labels.instance }} has damaged data or failed an operation."
+          advice: "Data is repaired from the other replicas. Replace the drive if this comes again."
+
+      - alert: BatonDriveFailed
+        expr: max by (instance, drive) (baton_drive_failed + baton_drive_failing) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Drive {{ $labels.drive }} of {{ $labels.instance }} has failed."
+          advice: "What it held is rebuilt from other nodes. Replace it, and then `baton node drive add` it."
 
       - alert: BatonWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(baton_host_request_seconds_bucket{op="write"}[5m]))) > 0.02

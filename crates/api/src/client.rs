@@ -251,6 +251,32 @@ impl Client {
         self.call(Method::POST, &path!("nodes/{}/remove", name)).await
     }
 
+    pub async fn drives(&self, node: &str) -> Result<Vec<Drive>, Error> {
+        Ok(self.call::<Page<_>>(Method::GET, &path!("nodes/{}/drives", node)).await?.items)
+    }
+
+    /// This, like each change to a drive, returns all of the node's drives.
+    pub async fn add_drive(&self, node: &str, path: &str) -> Result<Vec<Drive>, Error> {
+        self.change_drive(&path!("nodes/{}/drives", node), path).await
+    }
+
+    /// Starts a drain, which is done when [`drives`](Self::drives) shows [`DriveState::Drained`].
+    pub async fn drain_drive(&self, node: &str, path: &str) -> Result<Vec<Drive>, Error> {
+        self.change_drive(&path!("nodes/{}/drives/drain", node), path).await
+    }
+
+    pub async fn undrain_drive(&self, node: &str, path: &str) -> Result<Vec<Drive>, Error> {
+        self.change_drive(&path!("nodes/{}/drives/undrain", node), path).await
+    }
+
+    pub async fn remove_drive(&self, node: &str, path: &str) -> Result<Vec<Drive>, Error> {
+        self.change_drive(&path!("nodes/{}/drives/remove", node), path).await
+    }
+
+    async fn change_drive(&self, call: &str, path: &str) -> Result<Vec<Drive>, Error> {
+        Ok(self.post::<Page<_>>(call, &DrivePath { path: path.to_owned() }).await?.items)
+    }
+
     pub async fn host(&self, name: &str) -> Result<Host, Error> {
         self.call(Method::GET, &path!("hosts/{}", name)).await
     }

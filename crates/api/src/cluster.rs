@@ -12,6 +12,9 @@ pub struct Node {
     pub rack: String,
     pub address: String,
     pub shards: u16,
+    /// Those of them that are being emptied, since the node's `cores` was lowered.
+    #[serde(default)]
+    pub retiring_shards: u16,
     /// Every shard has reported lately.
     pub up: bool,
     pub mode: NodeMode,
@@ -28,6 +31,49 @@ pub struct Node {
     pub degraded: u64,
     /// Extents that its replicas have yet to fetch.
     pub rebuilding_extents: u64,
+    #[serde(default)]
+    pub drives: Vec<Drive>,
+}
+
+/// A folder or a block device in a node's pool.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Drive {
+    /// On its node.
+    pub path: String,
+    pub state: DriveState,
+    /// Why it could not be opened, or can't grow.
+    pub problem: Option<String>,
+    /// Volumes' data and their maps.
+    pub used_bytes: u64,
+    /// What the shards' logs take. They shrink as data needs the room.
+    pub log_bytes: u64,
+    /// For a folder, no more than what it holds and what its file system has free.
+    pub capacity_bytes: u64,
+    /// The mean, over the operations of the last seconds.
+    pub latency_us: u64,
+    /// Operations that have failed since it was opened.
+    pub errors: u64,
+}
+
+words! {
+    DriveState {
+        Active = "active",
+        /// What it holds is moving to the node's other drives.
+        Draining = "draining",
+        /// It holds nothing, and can be removed.
+        Drained = "drained",
+        /// Its latest operations have all failed. If that lasts it is given up, unless it is the last.
+        Failing = "failing",
+        /// It is no longer used, and what it held is rebuilt from other nodes.
+        Failed = "failed",
+    }
+}
+
+/// Names one of a node's drives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DrivePath {
+    pub path: String,
 }
 
 words! {

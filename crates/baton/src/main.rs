@@ -4,6 +4,7 @@ mod allocator;
 mod attachment;
 mod bench;
 mod cert;
+mod drive;
 mod error;
 mod host;
 mod hypervisor;

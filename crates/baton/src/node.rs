@@ -8,7 +8,7 @@ use baton_proto::Role;
 use crate::error::Error;
 use crate::output::{Output, Row};
 use crate::remote::Remote;
-use crate::{role, size};
+use crate::{drive, role, size};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -18,7 +18,10 @@ Examples:
   baton node list
   baton node drain n4      # then restart it, and
   baton node undrain n4
-  baton node remove n4     # then switch it off for good";
+  baton node remove n4     # then switch it off for good
+  baton node drive add n4 /dev/disk/by-id/nvme-NEW
+  baton node drive drain n4 /dev/disk/by-id/nvme-OLD      # and then
+  baton node drive remove n4 /dev/disk/by-id/nvme-OLD";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -69,6 +72,9 @@ enum ClusterVerb {
         #[arg(long, value_name = "SECONDS")]
         timeout: Option<u64>,
     },
+    /// List, add, drain and remove a node's drives while it serves
+    #[command(subcommand)]
+    Drive(drive::Verb),
 }
 
 impl Nodes {
@@ -84,6 +90,7 @@ impl ClusterVerb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         match self {
             Self::List => out.list(api.all::<Node>().await?),
+            Self::Drive(verb) => verb.run(api, out).await,
             Self::Show { name } => out.one(api.node(&name).await?),
             Self::Drain { name, timeout } => {
                 let node = api.drain_node(&name).await?;

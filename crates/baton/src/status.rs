@@ -4,7 +4,7 @@ use baton_api::{Client, NodeMode, Percentiles, Sample, Status};
 
 use crate::error::Error;
 use crate::output::{Output, fields, table};
-use crate::size;
+use crate::{drive, size};
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -47,7 +47,7 @@ fn describe(status: &Status) -> String {
     for problem in &status.problems {
         parts.push(format!("{}: {}\n  {}", problem.severity, problem.message, problem.advice));
     }
-    parts.push(table(nodes));
+    parts.extend([table(nodes), table(&drive::of_all(nodes))]);
     if !status.migrations.is_empty() {
         parts.push(table(&status.migrations));
     }

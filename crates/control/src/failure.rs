@@ -41,6 +41,8 @@ pub enum Failure {
     NoSuchCall,
     #[error("there is no {0} named {1}: check the name against GET /v1/{0}s")]
     Unknown(&'static str, String),
+    #[error("node {0} has no drive {1}: check the path against GET /v1/nodes/{0}/drives")]
+    NoDrive(String, String),
 
     #[error("the {0} {1} exists, with other arguments: repeat those, or use another name")]
     Exists(&'static str, String),
@@ -100,6 +102,8 @@ pub enum Failure {
          member's data folder"
     )]
     Stranger(Identity),
+    #[error("node {0} refuses: {1}")]
+    DriveRefused(String, String),
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
@@ -137,7 +141,7 @@ impl Failure {
             }
             Unauthorized => Code::Unauthorized,
             ReadOnly => Code::Forbidden,
-            NoSuchCall | Unknown(..) => Code::NotFound,
+            NoSuchCall | Unknown(..) | NoDrive(..) => Code::NotFound,
             Exists(..) => Code::Exists,
             Attached { .. } => Code::Attached,
             Migrating(_) => Code::Migrating,
@@ -145,9 +149,8 @@ impl Failure {
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
-            | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_) => {
-                Code::Conflict
-            }
+            | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
+            | DriveRefused(..) => Code::Conflict,
             Busy => Code::Busy,
             NoPlace(self::NoPlace::NoRoom) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)

@@ -8,7 +8,7 @@ use baton_proto::{NAME_RULE, is_valid_name};
 use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 
-const CORES_MAX: u16 = 256;
+pub const CORES_MAX: u16 = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,7 +22,7 @@ pub struct Config {
     /// The first shard's port. Each further shard takes the next.
     pub port: u16,
     pub metrics_port: u16,
-    /// How many shards it runs, each on a thread of its own. It can't change later.
+    /// How many shards it runs, each on a thread of its own. It can change at a restart.
     pub cores: u16,
     /// The CPU that each shard keeps to. Without it they go wherever the kernel puts them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -4,21 +4,21 @@ use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now, until};
-use baton_proto::admin::AdminMessage;
-use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
-use baton_store::ShardStore;
-use baton_store::drive::FileQueue;
+use baton_proto::admin::{AdminMessage, Command};
+use baton_proto::{Link, Message, NodeId, Output, Party, ShardId, Time};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{info, info_span};
 
+use crate::keeper::{Keeper, Order};
 use crate::monitor::{Gauge, Reading};
-use crate::{Config, Error};
+use crate::stores::Store;
+use crate::{Config, ConfigError, Error};
 
-pub type Store = ShardStore<FileQueue>;
 type Shard = baton_core::shard::Shard<Store>;
 
 const DISK: Token = Token(0);
@@ -32,6 +32,9 @@ pub struct Driver {
     poll: Poll,
     endpoint: Endpoint,
     gauge: Gauge,
+    keeper: Keeper,
+    /// The keeper's answers to the commands that came by this shard. Any turn will do for them.
+    answers: (Sender<(Party, AdminMessage)>, Receiver<(Party, AdminMessage)>),
     turns: u64,
     busy_us: u64,
 }
@@ -41,10 +44,13 @@ impl Driver {
     pub fn bind(
         config: &Config,
         index: u16,
+        shards: u16,
         credentials: &Credentials,
         directory: &Directory,
+        keeper: &Keeper,
     ) -> Result<Self, Error> {
-        let address = SocketAddr::new(config.address, config.port + index);
+        let port = config.port.checked_add(index).ok_or(ConfigError::Ports)?;
+        let address = SocketAddr::new(config.address, port);
         let place = Place { address: address.ip(), listen: Some(address.port()), shard: index };
         let poll = Poll::new()?;
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)
@@ -52,15 +58,18 @@ impl Driver {
         endpoint.join(directory.clone(), &config.controllers);
         Ok(Self {
             id: ShardId { node: NodeId::named(&config.name), index },
-            cpu: config.cpus.get(usize::from(index)).copied(),
+            cpu: config.cpus.get(usize::from(index % config.cores)).copied(),
             joins: AdminMessage::NodeJoins {
                 rack: config.rack.clone(),
-                shards: config.cores,
+                shards,
+                retiring: shards - config.cores,
                 address,
             },
             poll,
             endpoint,
             gauge: Gauge::default(),
+            keeper: keeper.clone(),
+            answers: mpsc::channel(),
             turns: 0,
             busy_us: 0,
         })
@@ -119,6 +128,12 @@ impl Driver {
         self.endpoint.receive(now);
         while let Some(event) = self.endpoint.poll_event() {
             match event {
+                Event::Message(
+                    from @ Party::Control(_),
+                    Message::Admin(AdminMessage::Command { tag, command: Command::Drive(command) }),
+                ) => {
+                    self.keeper.order(Order { from, tag, command, answers: self.answers.0.clone() })
+                }
                 Event::Message(from, message) => shard.handle_message(now, from, message),
                 Event::Link(party, link) => {
                     if let (Party::Control(_), Link::Up) = (party, link) {
@@ -129,8 +144,16 @@ impl Driver {
             }
         }
         shard.turn(now);
-        while let Some(output) = shard.poll_output() {
+        while let Some(mut output) = shard.poll_output() {
+            if let Output::Send(_, Message::Admin(AdminMessage::Report(report))) = &mut output
+                && self.id.index == 0
+            {
+                report.drives = self.keeper.reports();
+            }
             self.endpoint.handle_output(output);
+        }
+        for (controller, answer) in self.answers.1.try_iter() {
+            self.endpoint.send(controller, Message::Admin(answer));
         }
         self.endpoint.flush(now);
         self.endpoint.pause_hosts(!shard.accepts_host_input());

@@ -1,60 +1,241 @@
-//! The node's drives: which it has, and opening them as one pool.
+//! The node's drives: which it has, opening them as one pool, and changing that while it serves.
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use baton_daemon::write_atomically;
 use baton_net::entropy;
+use baton_proto::admin::{CommandError, DriveCommand};
 use baton_store::drive::FileDevice;
-use baton_store::{DriveSpec, Pool};
-use tracing::error;
+use baton_store::{DriveSpec, DriveState, DriveStatus, Pool, PoolError};
+use serde::{Deserialize, Serialize};
+use tracing::{error, info};
 
 use crate::{Config, Error};
 
+const CHANGES_FILE: &str = "drives.toml";
+
+/// Its methods may wait for a drive, so no shard calls them.
 pub struct Drives {
     pool: Pool<FileDevice>,
-    devices: Vec<Option<FileDevice>>,
+    list: List,
+}
+
+/// The drives in the configuration, and those added, less those removed.
+struct List {
+    data: PathBuf,
+    configured: Vec<PathBuf>,
+    /// Of each drive.
+    capacity_bytes: Option<u64>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone)]
+pub struct Entry {
+    pub path: PathBuf,
+    /// Or why it could not be opened.
+    pub device: Result<FileDevice, String>,
+}
+
+/// How the list differs from the configuration.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Changes {
+    added: Vec<PathBuf>,
+    removed: Vec<PathBuf>,
 }
 
 impl Drives {
-    /// A drive that can't be opened is left out, unless it is the only one.
+    /// A drive that can't be opened, or is someone else's, is left out if there is another.
     pub fn open(config: &Config, owner: u64, shards: u16) -> Result<Self, Error> {
-        let paths = config.drive_paths();
-        let capacity_bytes = config.capacity.map(|bytes| bytes / paths.len() as u64);
-        let (mut specs, mut devices) = (Vec::new(), Vec::new());
-        for path in &paths {
-            let opened = match open_device(path, &config.data) {
-                Err(error) if paths.len() == 1 && has_lost_a_file(path, &error) => {
-                    set_aside(path).and_then(|()| FileDevice::open(path))
+        let mut list = List::open(config)?;
+        loop {
+            let specs = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
+            let has_another = list.entries.iter().filter(|it| it.device.is_ok()).count() > 1;
+            match Pool::open(specs, owner, shards, Default::default(), entropy()) {
+                Ok(pool) => return Ok(Self { pool, list }),
+                Err(ref error @ PoolError::Foreign(ref name)) if has_another => {
+                    error!(%error, "going on without a drive");
+                    list.set(Path::new(name), Err(error.to_string()));
                 }
-                opened => opened,
-            };
-            let device = match opened {
-                Ok(device) => Some(device),
-                Err(error) if paths.len() == 1 => {
-                    return Err(Error::File { path: path.clone(), error });
-                }
-                Err(error) => {
-                    error!(?path, %error, "going on without a drive; its contents will be rebuilt");
-                    None
-                }
-            };
-            let name = path.display().to_string();
-            specs.extend(device.clone().map(|device| DriveSpec { name, device, capacity_bytes }));
-            devices.push(device);
+                Err(error) => return Err(error.into()),
+            }
         }
-        let pool = Pool::open(specs, owner, shards, Default::default(), entropy())?;
-        Ok(Self { pool, devices })
     }
 
     pub fn pool(&self) -> &Pool<FileDevice> {
         &self.pool
     }
 
-    /// In the order of the configuration, with `None` for one that could not be opened.
-    pub fn devices(&self) -> Vec<Option<FileDevice>> {
-        self.devices.clone()
+    /// Those of the configuration come first, in its order. One that is not in the pool has no status.
+    pub fn survey(&self) -> Vec<(Entry, Option<DriveStatus>)> {
+        let pooled = self.pool.status().drives;
+        let status = |entry: &Entry| pooled.iter().find(|it| it.name == entry.name()).cloned();
+        self.list.entries.iter().map(|entry| (entry.clone(), status(entry))).collect()
     }
+
+    /// Safe to repeat.
+    pub fn obey(&mut self, command: &DriveCommand) -> Result<(), CommandError> {
+        match command {
+            DriveCommand::List => return Ok(()),
+            DriveCommand::Add(path) => self.add(Path::new(path)),
+            DriveCommand::Drain(path) => self.set_draining(Path::new(path), true),
+            DriveCommand::Undrain(path) => self.set_draining(Path::new(path), false),
+            DriveCommand::Remove(path) => self.remove(Path::new(path)),
+        }?;
+        info!(?command, "changed the drives");
+        Ok(())
+    }
+
+    /// The drive's name in the pool and its state, if it is on the list.
+    fn find(&self, path: &Path) -> Option<(String, DriveState)> {
+        let (entry, status) = self.survey().into_iter().find(|(entry, _)| entry.path == path)?;
+        Some((entry.name(), status.map_or(DriveState::Failed, |status| status.state)))
+    }
+
+    fn add(&mut self, path: &Path) -> Result<(), CommandError> {
+        let is_replacement = match self.find(path) {
+            Some((name, DriveState::Failed)) => self.release(&name).map(|()| true)?,
+            Some(_) => return Ok(()),
+            None if path.is_absolute() => false,
+            None => return Err(refusal(format!("{} is not an absolute path", path.display()))),
+        };
+        // It is on the list before it holds anything, or a restart would lose that.
+        self.list.set(path, Err("it is being added".into()));
+        let added = self.list.save().map_err(failure).and_then(|()| self.admit(path));
+        match &added {
+            Ok(()) => {}
+            Err(error) if is_replacement => self.list.set(path, Err(error.to_string())),
+            Err(_) => self.list.strike(path).map_err(failure)?,
+        }
+        added
+    }
+
+    fn admit(&mut self, path: &Path) -> Result<(), CommandError> {
+        let device = open_device(path, &self.list.data)
+            .map_err(|error| refusal(format!("drive {} can't be used: {error}", path.display())))?;
+        self.list.set(path, Ok(device));
+        let entry = self.list.entries.iter().find(|entry| entry.path == path);
+        let spec = entry.and_then(|entry| self.list.spec(entry)).expect("it has just been set");
+        self.pool.add(spec).map_err(refusal)
+    }
+
+    fn set_draining(&mut self, path: &Path, is_draining: bool) -> Result<(), CommandError> {
+        match self.find(path).ok_or(CommandError::NoDrive)? {
+            (name, DriveState::Failed) => {
+                Err(refusal(format!("drive {name} has failed; remove it, or add another there")))
+            }
+            (name, _) => self.pool.set_draining(&name, is_draining).map_err(refusal),
+        }
+    }
+
+    fn remove(&mut self, path: &Path) -> Result<(), CommandError> {
+        if let Some((name, _)) = self.find(path) {
+            self.release(&name)?;
+        }
+        self.list.strike(path).map_err(failure)
+    }
+
+    fn release(&self, name: &str) -> Result<(), CommandError> {
+        match self.pool.remove(name) {
+            Ok(()) | Err(PoolError::Unknown(_)) => Ok(()),
+            Err(error) => Err(refusal(error)),
+        }
+    }
+}
+
+impl Entry {
+    pub fn name(&self) -> String {
+        self.path.display().to_string()
+    }
+}
+
+impl List {
+    fn open(config: &Config) -> Result<Self, Error> {
+        let (configured, file) = (config.drive_paths(), config.data.join(CHANGES_FILE));
+        let bad_file = |error| Error::File { path: file.clone(), error };
+        let changes = Changes::read(&file).map_err(bad_file)?;
+        let kept = configured.iter().filter(|path| !changes.removed.contains(path));
+        let added = changes.added.iter().filter(|path| !configured.contains(path));
+        let paths: Vec<_> = kept.chain(added).cloned().collect();
+        let capacity_bytes = config.capacity.map(|bytes| bytes / configured.len() as u64);
+        let mut list =
+            Self { data: config.data.clone(), configured, capacity_bytes, entries: Vec::new() };
+        for (path, number) in paths.iter().zip(1..) {
+            let opened = match open_device(path, &list.data) {
+                Err(error) if paths.len() == 1 && has_lost_a_file(path, &error) => {
+                    set_aside(path).and_then(|()| FileDevice::open(path))
+                }
+                opened => opened,
+            };
+            let has_another =
+                number < paths.len() || list.entries.iter().any(|it| it.device.is_ok());
+            match opened {
+                Ok(device) => list.set(path, Ok(device)),
+                Err(error) if has_another => {
+                    error!(?path, %error, "going on without a drive; its contents will be rebuilt");
+                    list.set(path, Err(format!("it can't be opened: {error}")));
+                }
+                Err(error) => return Err(Error::File { path: path.clone(), error }),
+            }
+        }
+        // What the configuration has caught up with is forgotten, so that it can be undone there.
+        if list.changes() != changes {
+            list.save().map_err(bad_file)?;
+        }
+        Ok(list)
+    }
+
+    fn spec(&self, entry: &Entry) -> Option<DriveSpec<FileDevice>> {
+        let device = entry.device.clone().ok()?;
+        Some(DriveSpec { name: entry.name(), device, capacity_bytes: self.capacity_bytes })
+    }
+
+    fn set(&mut self, path: &Path, device: Result<FileDevice, String>) {
+        match self.entries.iter_mut().find(|entry| entry.path == path) {
+            Some(entry) => entry.device = device,
+            None => self.entries.push(Entry { path: path.into(), device }),
+        }
+    }
+
+    fn strike(&mut self, path: &Path) -> io::Result<()> {
+        self.entries.retain(|entry| entry.path != path);
+        self.save()
+    }
+
+    fn changes(&self) -> Changes {
+        let listed: Vec<_> = self.entries.iter().map(|entry| entry.path.clone()).collect();
+        let beyond = |these: &[PathBuf], those: &[PathBuf]| {
+            these.iter().filter(|path| !those.contains(path)).cloned().collect()
+        };
+        Changes {
+            added: beyond(&listed, &self.configured),
+            removed: beyond(&self.configured, &listed),
+        }
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let text = toml::to_string(&self.changes()).map_err(io::Error::other)?;
+        write_atomically(self.data.join(CHANGES_FILE), text.as_bytes())
+    }
+}
+
+impl Changes {
+    fn read(file: &Path) -> io::Result<Self> {
+        match fs::read(file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
+            text => toml::from_slice(&text?).map_err(io::Error::other),
+        }
+    }
+}
+
+fn refusal(why: impl ToString) -> CommandError {
+    CommandError::Refused(why.to_string())
+}
+
+fn failure(error: io::Error) -> CommandError {
+    CommandError::Failed(format!("{CHANGES_FILE} can't be saved: {error}"))
 }
 
 /// A folder elsewhere that is missing is most likely on a file system that is not mounted.

@@ -6,23 +6,24 @@
 mod config;
 mod driver;
 mod drives;
+mod keeper;
 mod monitor;
+mod stores;
 
 use std::net::SocketAddr;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::{fs, io, thread};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::{io, thread};
 
-use baton_daemon::{DataFolder, FolderError, write_atomically};
+use baton_daemon::{DataFolder, FolderError};
 use baton_net::{Credentials, Directory, PkiError};
 use baton_proto::{Identity, NodeId, Role};
-use baton_store::drive::{FileDevice, FileQueue};
-use baton_store::{Pool, PoolError, Replayed};
+use baton_store::PoolError;
 
 pub use self::config::{Config, ConfigError};
-use self::driver::{Driver, Store};
-use self::drives::Drives;
+use self::driver::Driver;
+use self::keeper::Keeper;
 
 /// The version of the data folder's layout. Each drive has a version of its own.
 const FOLDER_FORMAT: u32 = 5;
@@ -35,12 +36,6 @@ pub enum Error {
     Credentials(#[from] PkiError),
     #[error(transparent)]
     Folder(#[from] FolderError),
-    #[error(
-        "{} says that this node has {found} cores, not {wanted}, and each holds replicas; set \
-         `cores` back, or remove the node from the cluster and then empty its data folder",
-        path.display()
-    )]
-    CoresChanged { path: PathBuf, found: String, wanted: u16 },
     #[error("can't listen on {address}: {error}")]
     Listen { address: SocketAddr, error: io::Error },
     #[error("can't use {}: {error}", path.display())]
@@ -51,8 +46,8 @@ pub enum Error {
     Store(io::Error),
     #[error("can't run on CPU {cpu}: {error}; check `cpus`")]
     Cpu { cpu: usize, error: io::Error },
-    #[error("shard {0} has panicked")]
-    Panic(u16),
+    #[error("the thread {0} has panicked")]
+    Panic(String),
     #[error("the system is short of something: {0}")]
     System(#[from] io::Error),
 }
@@ -70,55 +65,41 @@ pub fn run(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string(), FOLDER_FORMAT)?;
-    check_cores(folder.path(), config.cores)?;
+    let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
+    let (drives, stores) = stores::open(&config, owner)?;
+    let (keeper, keep) = Keeper::new(drives);
 
     // Every port is taken before any shard dials, which might otherwise borrow one of them.
-    let directory = Directory::open(folder.path().join("directory"));
-    let bind = |index| Driver::bind(&config, index, &credentials, &directory);
-    let drivers = (0..config.cores).map(bind).collect::<Result<Vec<_>, _>>()?;
-    let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
-    let drives = Arc::new(Drives::open(&config, owner, config.cores)?);
-    monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), drives.clone())?;
+    let (directory, shards) =
+        (Directory::open(folder.path().join("directory")), stores.len() as u16);
+    let bind = |index| Driver::bind(&config, index, shards, &credentials, &directory, &keeper);
+    let drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
+    monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), keeper)?;
     baton_daemon::announce_start();
-    let stores = open_stores(drives.pool(), config.cores).map_err(Error::Store)?;
 
     let (failures, first_failure) = mpsc::channel();
-    for (index, (driver, store)) in (0..).zip(drivers.into_iter().zip(stores)) {
-        let failures = failures.clone();
-        thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-            let outcome = catch_unwind(AssertUnwindSafe(|| driver.run(store)));
-            let Err(error) = outcome.unwrap_or(Err(Error::Panic(index)));
-            let _ = failures.send(error);
-        })?;
+    spawn("drives".into(), &failures, || {
+        keep();
+        Ok(())
+    })?;
+    for (index, (driver, store)) in drivers.into_iter().zip(stores).enumerate() {
+        spawn(format!("shard-{index}"), &failures, || driver.run(store).map(drop))?;
     }
     Err(first_failure.recv().expect("this thread holds a sender"))
 }
 
-/// The shards read their logs side by side.
-fn open_stores(pool: &Pool<FileDevice>, shards: u16) -> io::Result<Vec<Store>> {
-    let start = baton_net::now();
-    let replayed = thread::scope(|scope| {
-        let replay = |shard| Ok((Replayed::new(pool, shard)?, FileQueue::new()?));
-        let threads: Vec<_> = (0..shards).map(|it| scope.spawn(move || replay(it))).collect();
-        let join =
-            |it: thread::ScopedJoinHandle<_>| it.join().unwrap_or_else(|it| resume_unwind(it));
-        threads.into_iter().map(join).collect::<io::Result<_>>()
-    });
-    let stores = Replayed::open_all(replayed?)?;
-    tracing::info!(shards, took = ?baton_net::now() - start, "opened the pool");
-    Ok(stores)
-}
-
-/// Replicas are placed on shards, so fewer shards would lose some without a word.
-fn check_cores(folder: &Path, wanted: u16) -> Result<(), Error> {
-    let path = folder.join("cores");
-    match fs::read_to_string(&path) {
-        Ok(found) if found.trim().parse() == Ok(wanted) => Ok(()),
-        Ok(found) => Err(Error::CoresChanged { path, found: found.trim().into(), wanted }),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            let written = write_atomically(&path, format!("{wanted}\n").as_bytes());
-            written.map_err(|error| Error::File { path, error })
+/// Starts a thread that the node can't do without.
+fn spawn(
+    name: String,
+    failures: &mpsc::Sender<Error>,
+    work: impl FnOnce() -> Result<(), Error> + Send + 'static,
+) -> io::Result<()> {
+    let failures = failures.clone();
+    let thread = thread::Builder::new().name(name.clone()).spawn(move || {
+        if let Err(error) = catch_unwind(AssertUnwindSafe(work)).unwrap_or(Err(Error::Panic(name)))
+        {
+            let _ = failures.send(error);
         }
-        Err(error) => Err(Error::File { path, error }),
-    }
+    });
+    thread.map(drop)
 }

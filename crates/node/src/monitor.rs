@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use baton_daemon::{Monitor, Response};
 use baton_proto::Time;
+use baton_proto::admin::DriveState;
 use baton_proto::peer::{Health, Space};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::drives::Drives;
+use crate::keeper::{Keeper, Seen};
 use crate::{Config, Error};
 
 /// Even an idle shard takes many turns a second, so one that has taken none for this long is stuck.
@@ -63,7 +64,7 @@ impl Gauge {
     }
 }
 
-pub fn serve(config: &Config, gauges: Vec<Gauge>, drives: Arc<Drives>) -> Result<(), Error> {
+pub fn serve(config: &Config, gauges: Vec<Gauge>, keeper: Keeper) -> Result<(), Error> {
     let mut registry = Registry::with_prefix("baton");
     for (prefix, counters, levels) in
         [("node", COUNTERS, GAUGES), ("device", DEVICE, &[]), ("client", CLIENT, &[])]
@@ -71,33 +72,34 @@ pub fn serve(config: &Config, gauges: Vec<Gauge>, drives: Arc<Drives>) -> Result
         let shards = Shards { readings: gauges.clone(), counters, gauges: levels };
         registry.sub_registry_with_prefix(prefix).register_collector(Box::new(shards));
     }
+    registry.sub_registry_with_prefix("drive").register_collector(Box::new(Drives(keeper.clone())));
     let is_ready =
         |reading: Reading| reading.has_controller && baton_net::now() - reading.at < STUCK;
     let mut monitor = Monitor::new(registry, move || gauges.iter().map(Gauge::get).all(is_ready));
     if config.fault_injection {
-        let slowed = drives.clone();
+        let slowed = keeper.clone();
         monitor = monitor
             .route("POST", "/faults/disk-delay", move |query| slow_drives(&slowed, query))
-            .route("POST", "/fault/drive", move |query| fail_drive(&drives, query));
+            .route("POST", "/fault/drive", move |query| fail_drive(&keeper, query));
     }
     let address = SocketAddr::new(config.address, config.metrics_port);
     monitor.serve(address).map(drop).map_err(|error| Error::Listen { address, error })
 }
 
-fn slow_drives(drives: &Drives, query: &str) -> Response {
+fn slow_drives(keeper: &Keeper, query: &str) -> Response {
     let Some(Ok(ms)) = query.strip_prefix("ms=").map(str::parse::<u32>) else {
         return Response::text(400, "give the delay in whole milliseconds, as in ?ms=50\n");
     };
     tracing::warn!(ms, "injecting a delay into each disk operation");
-    for device in drives.devices().iter().flatten() {
+    for device in keeper.seen().iter().filter_map(|drive| drive.device.as_ref()) {
         device.faults().set_delay(Duration::from_millis(ms.into()));
     }
     Response::text(200, "ok\n")
 }
 
-fn fail_drive(drives: &Drives, query: &str) -> Response {
+fn fail_drive(keeper: &Keeper, query: &str) -> Response {
     let index = query.strip_prefix("index=").and_then(|it| it.parse::<usize>().ok());
-    let Some(device) = index.and_then(|index| drives.devices().into_iter().nth(index)?) else {
+    let Some(device) = index.and_then(|index| keeper.seen().get(index)?.device.clone()) else {
         return Response::text(400, "give a drive's place in `drives`, as in ?index=0\n");
     };
     tracing::warn!(index, "injecting an error into each operation of a drive");
@@ -105,8 +107,8 @@ fn fail_drive(drives: &Drives, query: &str) -> Response {
     Response::text(200, "ok\n")
 }
 
-/// A name, its help text, and its value for one shard.
-type Metric = (&'static str, &'static str, fn(&Reading) -> f64);
+/// A name, its help text, and its value for one shard or drive.
+type Metric<Of = Reading> = (&'static str, &'static str, fn(&Of) -> f64);
 
 #[rustfmt::skip]
 const COUNTERS: &[Metric] = &[
@@ -178,6 +180,29 @@ const CLIENT: &[Metric] = &[
     ("read_bytes", "Device bytes read as the data of VMs' reads", |r| r.store.client_read_bytes as f64),
 ];
 
+#[rustfmt::skip]
+const DRIVE_COUNTERS: &[Metric<Seen>] = &[
+    ("operations", "Operations that it has finished", |d| d.counts.operations as f64),
+    ("operation_seconds", "The time that they took, added up", |d| d.counts.latency_us as f64 / 1e6),
+    ("errors", "Those of them that failed", |d| d.counts.errors as f64),
+    ("flushes", "Flushes and durable writes", |d| d.counts.flushes as f64),
+    ("written_bytes", "Bytes written", |d| d.counts.written_bytes as f64),
+    ("read_bytes", "Bytes read", |d| d.counts.read_bytes as f64),
+];
+
+#[rustfmt::skip]
+const DRIVE_GAUGES: &[Metric<Seen>] = &[
+    ("failed", "1 once it has been given up, or if it can't be opened", |d| (d.report.state == DriveState::Failed).into()),
+    ("failing", "1 while its operations all fail, until it is given up", |d| (d.report.state == DriveState::Failing).into()),
+    ("draining", "1 while what it holds moves to the others", |d| (d.report.state == DriveState::Draining).into()),
+    ("drained", "1 once it can be removed", |d| (d.report.state == DriveState::Drained).into()),
+    ("used_bytes", "Volumes' data and their maps", |d| d.report.used_bytes as f64),
+    ("log_bytes", "What the shards' logs take", |d| d.report.log_bytes as f64),
+    ("allocated_bytes", "What a folder takes of its file system", |d| d.allocated_bytes as f64),
+    ("capacity_bytes", "Room for data and logs", |d| d.report.capacity_bytes as f64),
+    ("latency_seconds", "What an operation has lately taken", |d| d.report.latency_us as f64 / 1e6),
+];
+
 #[derive(Debug)]
 struct Shards {
     readings: Vec<Gauge>,
@@ -186,29 +211,57 @@ struct Shards {
 }
 
 impl Collector for Shards {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let readings: Vec<_> = self.readings.iter().map(Gauge::get).collect();
-        for (kind, metrics) in
-            [(MetricType::Counter, self.counters), (MetricType::Gauge, self.gauges)]
-        {
-            for (name, help, value) in metrics {
-                let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-                for (index, reading) in readings.iter().enumerate() {
-                    let labels = [("shard", index)];
-                    let sample = family.encode_family(&labels)?;
-                    let value = value(reading);
-                    // Counts are shown as integers, for the sake of simple readers.
-                    match (kind, value.fract() == 0.0) {
-                        (MetricType::Counter, true) => {
-                            ConstCounter::new(value as u64).encode(sample)
-                        }
-                        (MetricType::Counter, false) => ConstCounter::new(value).encode(sample),
-                        (_, true) => ConstGauge::new(value as i64).encode(sample),
-                        (_, false) => ConstGauge::new(value).encode(sample),
-                    }?;
-                }
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let label = |(index, gauge): (usize, &Gauge)| (index.to_string(), gauge.get());
+        let readings: Vec<_> = self.readings.iter().enumerate().map(label).collect();
+        encode_all(encoder, "shard", &readings, self.counters, self.gauges)
+    }
+}
+
+struct Drives(Keeper);
+
+impl fmt::Debug for Drives {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Drives")
+    }
+}
+
+impl Collector for Drives {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let escape =
+            |path: &str| path.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let label = |drive: &Seen| (escape(&drive.report.path), drive.clone());
+        let drives: Vec<_> = self.0.seen().iter().map(label).collect();
+        encode_all(encoder, "drive", &drives, DRIVE_COUNTERS, DRIVE_GAUGES)
+    }
+}
+
+/// Each subject comes with its value of `label`.
+fn encode_all<Of>(
+    mut encoder: DescriptorEncoder,
+    label: &str,
+    subjects: &[(String, Of)],
+    counters: &[Metric<Of>],
+    gauges: &[Metric<Of>],
+) -> fmt::Result {
+    for (kind, metrics) in [(MetricType::Counter, counters), (MetricType::Gauge, gauges)] {
+        for (name, help, value) in metrics {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            for (which, subject) in subjects {
+                let labels = [(label, which.as_str())];
+                encode_one(family.encode_family(&labels)?, kind, value(subject))?;
             }
         }
-        Ok(())
+    }
+    Ok(())
+}
+
+/// Counts are shown as integers, for the sake of simple readers.
+fn encode_one(sample: MetricEncoder, kind: MetricType, value: f64) -> fmt::Result {
+    match (kind, value.fract() == 0.0) {
+        (MetricType::Counter, true) => ConstCounter::new(value as u64).encode(sample),
+        (MetricType::Counter, false) => ConstCounter::new(value).encode(sample),
+        (_, true) => ConstGauge::new(value as i64).encode(sample),
+        (_, false) => ConstGauge::new(value).encode(sample),
     }
 }

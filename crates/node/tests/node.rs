@@ -96,7 +96,7 @@ fn each_shard_joins_before_it_reports_and_the_node_is_then_ready() {
         };
         fixture.control_until(|f| said(f).len() >= 2);
         let address = SocketAddr::new(fixture.config.address, 7410 + index);
-        let joins = AdminMessage::NodeJoins { rack: "r1".into(), shards: 2, address };
+        let joins = AdminMessage::NodeJoins { rack: "r1".into(), shards: 2, retiring: 0, address };
         assert_eq!(said(&fixture)[0], joins);
         assert!(matches!(said(&fixture)[1], AdminMessage::Report(_)));
     }
@@ -145,12 +145,11 @@ fn a_second_node_on_the_same_folder_is_refused() {
 }
 
 #[test]
-fn a_taken_port_another_core_count_and_another_cluster_each_stop_the_start() {
+fn a_taken_port_and_another_cluster_each_stop_the_start() {
     let (fixture, other) = (Fixture::new(), Fixture::new());
     let config = || fixture.config.clone();
     let _taken = TcpListener::bind((config().address, 7411)).unwrap();
     assert!(matches!(run(config()), Err(Error::Listen { address, .. }) if address.port() == 7411));
-    assert!(matches!(run(Config { cores: 1, ..config() }), Err(Error::CoresChanged { .. })));
     let Err(Error::Folder(error)) = run(Config { data: config().data, ..other.config }) else {
         panic!("another cluster's folder was taken");
     };
@@ -158,26 +157,26 @@ fn a_taken_port_another_core_count_and_another_cluster_each_stop_the_start() {
 }
 
 #[test]
-fn a_shard_that_cannot_open_its_folder_ends_the_node() {
+fn a_node_that_cannot_open_its_only_drive_ends() {
     let fixture = Fixture::new();
     fs::create_dir(&fixture.config.data).unwrap();
-    fs::write(fixture.config.data.join("shard-1"), "not a folder").unwrap();
+    fs::write(fixture.config.data.join("drive"), "not a folder").unwrap();
     assert!(
-        matches!(run(fixture.config), Err(Error::File { path, .. }) if path.ends_with("shard-1"))
+        matches!(run(fixture.config), Err(Error::File { path, .. }) if path.ends_with("drive"))
     );
 }
 
 #[test]
-fn a_store_that_cannot_be_read_is_kept_and_the_shard_starts_empty() {
+fn an_only_drive_that_has_lost_a_file_is_kept_and_the_node_starts_empty() {
     let mut fixture = Fixture::new();
     let (data, rubbish) = (fixture.config.data.clone(), vec![0xA5; 1 << 20]);
-    fs::create_dir_all(data.join("shard-1")).unwrap();
-    fs::write(data.join("shard-1/segments-00"), &rubbish).unwrap();
+    fs::create_dir_all(data.join("drive")).unwrap();
+    fs::write(data.join("drive/homes-0"), &rubbish).unwrap();
     fixture.start();
     fixture.control_until(|f| f.answers("GET /ready", 200));
     let folders = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
-    let mut kept = folders.filter(|path| path.to_string_lossy().contains("shard-1.damaged-"));
-    assert!(fs::read(kept.next().unwrap().join("segments-00")).unwrap() == rubbish);
+    let mut kept = folders.filter(|path| path.to_string_lossy().contains("drive.damaged-"));
+    assert!(fs::read(kept.next().unwrap().join("homes-0")).unwrap() == rubbish);
 }
 
 #[test]
@@ -191,6 +190,7 @@ fn a_bad_setting_is_named() {
         (Config { cores: 0, ..config() }, ConfigError::Cores),
         (Config { port: u16::MAX, ..config() }, ConfigError::Ports),
         (Config { metrics_port: 7411, ..config() }, ConfigError::MetricsPort),
+        (Config { drives: vec!["/a".into(); 2], ..config() }, ConfigError::Drives),
         (Config { controllers: Vec::new(), ..config() }, ConfigError::NoController),
     ] {
         assert_eq!(config.check(), Err(error));

@@ -63,7 +63,7 @@ pub enum Cause {
     Starved,
     /// Its shard is full, or nearly.
     Full,
-    /// Its node is being removed.
+    /// Its node is being removed, or its shard is retiring.
     Removed,
     /// It shares a rack with another, having been placed when there were too few.
     Crowded,
@@ -205,13 +205,10 @@ impl Cluster {
     }
 
     /// The space on each side of a move, once the moves under way are over. It is that of the two
-    /// nodes, since a node's shards may share it. Only within a node are shards compared.
+    /// nodes, since a node's shards share one pool.
     fn weigh(&self, from: ShardId, to: ShardId) -> (Load, Load) {
         let (giver, taker) = (self.space(from), self.space(to));
-        let (mut left, mut filled) = match from.node == to.node {
-            true => (self.load(from), self.load(to)),
-            false => (giver.total, taker.total),
-        };
+        let (mut left, mut filled) = (giver.total, taker.total);
         left.used_bytes = left.used_bytes.saturating_sub(giver.outgoing);
         filled.used_bytes = filled.used_bytes.saturating_add(taker.incoming);
         (left, filled)
@@ -253,7 +250,8 @@ impl Cluster {
     }
 
     pub(crate) fn is_removing(&self, shard: ShardId) -> bool {
-        self.nodes.get(&shard.node).is_some_and(|(node, _)| node.mode == Mode::Removing)
+        let is_leaving = |(node, _): &(NodeState, _)| node.mode == Mode::Removing;
+        self.nodes.get(&shard.node).is_some_and(is_leaving) || self.load(shard).retiring
     }
 
     pub(crate) fn is_up(&self, shard: ShardId) -> bool {
@@ -282,9 +280,10 @@ impl Cluster {
         self.shard(shard).map(|it| it.load).unwrap_or_default()
     }
 
-    /// The load of each shard that is up, on a node that is active.
+    /// The load of each shard that is up and staying, on a node that is active.
     pub(crate) fn loads(&self) -> BTreeMap<ShardId, Load> {
-        self.shards().filter(|(_, it)| it.load.up).map(|(shard, it)| (shard, it.load)).collect()
+        let loads = self.shards().map(|(shard, it)| (shard, it.load));
+        loads.filter(|(_, load)| load.up && !load.retiring).collect()
     }
 
     pub(crate) fn shards(&self) -> impl Iterator<Item = (ShardId, &ShardState)> {

@@ -319,6 +319,7 @@ impl Planner {
         moving.filter(|it| it.to.contains(&shard))?.from.iter().copied().find(|&old| {
             condition(description, old) == Some(Condition::Current)
                 && self.cluster.load(old).up
+                && !self.cluster.is_removing(old)
                 && self.cluster.is_apart(old, &kept)
         })
     }

@@ -37,6 +37,8 @@ pub struct Load {
     pub up: bool,
     /// It refuses writes, whatever its figures say.
     pub cramped: bool,
+    /// Its node has fewer cores than it had, and its replicas are to move away.
+    pub retiring: bool,
     pub replicas: u32,
     pub targets: u32,
     pub used_bytes: u64,
@@ -50,7 +52,7 @@ impl Load {
     }
 
     fn has_room(&self) -> bool {
-        !self.cramped && self.fullness() < FULL
+        !self.cramped && !self.retiring && self.fullness() < FULL
     }
 
     /// Volumes are thin, so their sizes say little. It is their number that counts, and each counts

@@ -21,6 +21,8 @@ pub enum AdminMessage {
     NodeJoins {
         rack: String,
         shards: u16,
+        /// How many of them, counted from the last, are to be emptied, since `cores` was lowered.
+        retiring: u16,
         address: SocketAddr,
     },
     /// From a host agent, first on each connection to a controller: all that it exports.
@@ -96,6 +98,43 @@ pub struct Report {
     pub flawed_extents: u64,
     /// The replicas here that have become targets since a controller was last told.
     pub takeovers: Vec<Takeover>,
+    /// The node's, which its first shard reports.
+    pub drives: Vec<DriveReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DriveReport {
+    pub path: String,
+    pub state: DriveState,
+    /// Why it could not be opened, or can't grow.
+    pub problem: Option<String>,
+    pub used_bytes: u64,
+    pub log_bytes: u64,
+    pub capacity_bytes: u64,
+    /// The mean, over its latest operations.
+    pub latency_us: u64,
+    /// Operations that have failed since it was opened.
+    pub errors: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriveState {
+    Active,
+    Draining,
+    Drained,
+    /// Its latest operations have all failed, but it has not been given up.
+    Failing,
+    Failed,
+}
+
+/// A drive is named by its path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DriveCommand {
+    List,
+    Add(String),
+    Drain(String),
+    Undrain(String),
+    Remove(String),
 }
 
 /// How long VMs have waited: times in microseconds, each with how many requests took about that.
@@ -171,6 +210,8 @@ pub enum Command {
     Unexport { generation: Generation },
     /// To a host: the generations that it exports.
     Exports,
+    /// To a node, through any shard's driver. It is answered with the drives as they then are.
+    Drive(DriveCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -183,6 +224,7 @@ pub enum Done {
     Exported {
         socket: String,
     },
+    Drives(Vec<DriveReport>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -199,6 +241,11 @@ pub enum CommandError {
     Failed(String),
     #[error("the command came too late, and was not carried out")]
     Late,
+    #[error("the node has no such drive")]
+    NoDrive,
+    /// Trying again will not help.
+    #[error("{0}")]
+    Refused(String),
 }
 
 /// One VM's volumes on one host, under one generation.

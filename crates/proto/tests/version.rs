@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use baton_proto::admin::{AdminMessage, Cause, Command, CommandError, Done};
+use baton_proto::admin::{
+    AdminMessage, Cause, Command, CommandError, Done, DriveCommand, DriveState,
+};
 use baton_proto::limits::PROTOCOL_VERSION;
 use baton_proto::peer::{Body, Content, PeerMessage, Round, Snapshot, Space};
 use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
@@ -22,7 +24,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (13, 0x9d92_5505_d610_bfe2),
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
-    (16, 0x0f8a_52fd_ff7a_94ef),
+    (16, 0x6803_8c3c_3616_6878),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.
@@ -38,6 +40,7 @@ fn layout() -> Result<Registry> {
         Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, RackId(1), DiskId(1)); 3]));
     tracer.trace_value(&mut samples, &Snapshot { state, since: 0, changed: [1].into() })?;
     trace!(Space, Round, Content, Body, PeerMessage);
+    trace!(DriveState, DriveCommand);
     trace!(SocketAddr, Cause, Command, Done, CommandError, std::result::Result<Done, CommandError>);
     trace!(AdminMessage, Message);
     tracer.registry()

@@ -6,6 +6,7 @@ mod bad_input;
 mod bench;
 mod command_line;
 mod deployment;
+mod drives;
 mod etcd;
 mod failure_domains;
 mod fencing;

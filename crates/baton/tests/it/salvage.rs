@@ -7,9 +7,9 @@ use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
+use crate::drives::configure;
 use crate::failure_domains::delay_disk;
-use crate::harness::{GIB, MIB, TestCluster, noise, wait_until};
-use crate::upkeep::reconfigure;
+use crate::harness::{GIB, MIB, TestCluster, fetch, noise, wait_until};
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 const FILLED: u64 = 256 * MIB;
@@ -135,18 +135,21 @@ fn salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node() {
     let shard_on_n1 = |volume: &str| {
         api.volume(volume).replicas.iter().find(|replica| replica.node == "n1").unwrap().shard
     };
-    // Two of any three volumes share one of the node's two shards.
     let names = ["a", "b", "c"];
     names.iter().for_each(|name| drop(connect(&cluster, name)));
-    let pairs = [["a", "b"], ["a", "c"], ["b", "c"]];
-    let pair = pairs.into_iter().find(|[x, y]| shard_on_n1(x) == shard_on_n1(y)).unwrap();
-    pair.iter().for_each(|name| fill(&cluster, name));
+    let on_second: Vec<_> = names.into_iter().filter(|name| shard_on_n1(name) == 1).collect();
+    on_second.iter().for_each(|name| fill(&cluster, name));
+    // With one core less, the second shard's replicas move to the first, once the controller is back.
+    kill(&cluster, &["c1", "n1"]);
+    configure(&cluster, "n1", |config| config.cores = 1);
+    cluster.process("n1").start().unwrap();
+    wait_until("n1 was up", || fetch(&cluster.process("n1").url("/metrics")).is_some());
     // On slow disks the copy takes long enough to be seen, and to outlast the call.
     NODES.iter().for_each(|node| delay_disk(&cluster, node, 150));
-    reconfigure(&cluster, "c1", |config| config + "[upkeep]\nhold_down_s = 2\n");
+    cluster.revive("c1");
     let mut moving = None;
     wait_until("a node had a part-built copy beside a whole one", || {
-        moving = pair.into_iter().find_map(|name| {
+        moving = on_second.iter().copied().find_map(|name| {
             let copies = api.get(&format!("volumes/{name}/copies")).ok::<Copies>().copies;
             let new = copies.iter().find(|it| it.unreadable_bytes > FILLED / 2)?;
             let whole = copies.iter().find(|it| it.node == new.node && !it.part_built)?;

@@ -45,7 +45,7 @@ impl Controller {
 
     pub fn node_as_reported(&self, node: &Node) -> api::Node {
         let sightings: Vec<_> =
-            node.shard_ids().filter_map(|shard| self.fleet.sighting(shard)).collect();
+            node.running_shards().filter_map(|shard| self.fleet.sighting(shard)).collect();
         let last = || sightings.iter().map(|sighting| &sighting.report);
         let live =
             || sightings.iter().filter(|sighting| sighting.up).map(|sighting| &sighting.report);
@@ -54,6 +54,7 @@ impl Controller {
             rack: node.rack.clone(),
             address: node.shards.values().next().map(|s| s.address.to_string()).unwrap_or_default(),
             shards: node.shard_count,
+            retiring_shards: node.retiring,
             up: live().count() >= node.shard_count.into(),
             mode: node.mode,
             used_bytes: last().map(|report| report.used_bytes).fold(0, u64::saturating_add),
@@ -66,6 +67,7 @@ impl Controller {
             rebuilding_extents: live()
                 .map(|report| report.flawed_extents)
                 .fold(0, u64::saturating_add),
+            drives: self.reported_drives(node),
         }
     }
 

@@ -103,8 +103,11 @@ impl Controller {
         if let Some(name) = node {
             check_name(name)?;
             let roster = self.fleet.roster();
-            let mut shards =
-                roster.nodes.get(&NodeId::named(name)).into_iter().flat_map(|it| it.shard_ids());
+            let mut shards = roster
+                .nodes
+                .get(&NodeId::named(name))
+                .into_iter()
+                .flat_map(|it| it.running_shards());
             if !shards.all(|shard| self.links.is_responsive(Party::Shard(shard))) {
                 return Err(Failure::Silent(format!("node {name}")));
             }
@@ -137,7 +140,7 @@ impl Controller {
         let roster = self.fleet.roster();
         let leaving = self.catalog.get::<Move>(&volume.id.to_string()).await?.map(|it| it.from);
         let expected = [&volume.placement.shards[..], &leaving.unwrap_or_default()].concat();
-        let shards: Vec<_> = roster.nodes.values().flat_map(|node| node.shard_ids()).collect();
+        let shards: Vec<_> = roster.nodes.values().flat_map(|node| node.running_shards()).collect();
         let asked: Vec<_> = shards.iter().map(|&shard| self.copies_on(shard, volume.id)).collect();
         let mut survey = Survey { copies: Vec::new(), silent: BTreeSet::new() };
         for (&shard, answer) in shards.iter().zip(join_all(asked).await) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_api::{self as api, NodeMode, Problem, Severity};
+use baton_api::{self as api, DriveState, NodeMode, Problem, Severity};
 use baton_proto::admin::{Report, Sample};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
@@ -194,13 +194,14 @@ impl Controller {
             }
         }
         for node in in_use.iter().filter(|node| node.up) {
-            let (name, more_room) = (&node.name, "Add nodes, or delete or trim volumes.");
+            let (name, more_room) = (&node.name, "Add drives or nodes, or delete or trim volumes.");
             if cramped.contains(name) {
                 problems
                     .push(critical(format!("node {name} is full, and refuses writes"), more_room));
             } else if node.used_bytes / NEARLY_FULL_PERCENT > node.capacity_bytes / 100 {
                 problems.push(warning(format!("node {name} is nearly full"), more_room));
             }
+            problems.extend(node.drives.iter().filter_map(|drive| drive_problem(name, drive)));
             if node.flush_us > SLOW_FLUSH_US {
                 let message = format!("node {name} takes {} ms to flush", node.flush_us / 1000);
                 problems
@@ -212,7 +213,7 @@ impl Controller {
 
     fn absence(&self, node: &Node) -> Problem {
         let away_s = node
-            .shard_ids()
+            .running_shards()
             .filter_map(|s| self.fleet.away_for(s))
             .max()
             .unwrap_or_default()
@@ -260,6 +261,35 @@ impl Controller {
         }
         problems
     }
+}
+
+fn drive_problem(node: &str, drive: &api::Drive) -> Option<Problem> {
+    let api::Drive { path, state, problem, .. } = drive;
+    let (what, advice) = match state {
+        DriveState::Failed => (
+            format!(
+                "has failed{}",
+                problem.as_ref().map(|it| format!(": {it}")).unwrap_or_default()
+            ),
+            format!(
+                "What it held is rebuilt from other nodes. Replace it, and then \
+                 `baton node drive add {node} {path}`; or `baton node drive remove {node} {path}`."
+            ),
+        ),
+        DriveState::Failing => (
+            "is failing every operation".into(),
+            "Check it. If this lasts it is given up, unless it is the node's last.".into(),
+        ),
+        DriveState::Drained => (
+            "is drained".into(),
+            format!("`baton node drive remove {node} {path}`, or `undrain` it."),
+        ),
+        DriveState::Active | DriveState::Draining => (
+            format!("can't grow: {}", problem.as_ref()?),
+            "Free some room there, or add drives.".into(),
+        ),
+    };
+    Some(warning(format!("drive {path} of node {node} {what}"), advice))
 }
 
 fn describe(work: Work) -> &'static str {

@@ -226,8 +226,12 @@ pub struct Node {
     pub rack: String,
     pub joined_ms: u64,
     pub mode: NodeMode,
+    /// How many shards it runs.
     pub shard_count: u16,
-    /// Those that have joined.
+    /// How many of those, counted from the last, are being emptied.
+    #[serde(default)]
+    pub retiring: u16,
+    /// Those that have ever joined.
     pub shards: BTreeMap<u16, Shard>,
 }
 
@@ -244,6 +248,16 @@ impl Node {
 
     pub fn is_staying(&self) -> bool {
         matches!(self.mode, NodeMode::Active | NodeMode::Draining)
+    }
+
+    /// The shards that may be given replicas come first, and are this many.
+    pub fn cores(&self) -> u16 {
+        self.shard_count.saturating_sub(self.retiring)
+    }
+
+    /// Those that have joined, less those that have retired and been dropped.
+    pub fn running_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shard_ids().filter(|shard| shard.index < self.shard_count)
     }
 
     pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + Clone {

@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Json, Router};
 use baton_api::*;
+use baton_proto::admin::DriveCommand;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -48,6 +49,10 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(drain_node))
             .routes(routes!(undrain_node))
             .routes(routes!(remove_node))
+            .routes(routes!(add_drive, drives))
+            .routes(routes!(drain_drive))
+            .routes(routes!(undrain_drive))
+            .routes(routes!(remove_drive))
             .routes(routes!(hosts))
             .routes(routes!(host))
             .routes(routes!(revoke, revocations))
@@ -315,6 +320,57 @@ async fn undrain_node(State(control): Control, Names([name]): Names<1>) -> Resul
     responses((status = OK, body = Node)))]
 async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
     repeat(|| control.set_node_mode(&name, NodeMode::Removing)).await.map(Json)
+}
+
+/// Lists all of a node's drives, and so the progress of a drive's drain.
+#[utoipa::path(get, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
+    responses((status = OK, body = Page<Drive>)))]
+async fn drives(State(control): Control, Names([name]): Names<1>) -> Result<Json<Page<Drive>>> {
+    repeat(|| control.drives(&name)).await.map(Json)
+}
+
+/// Adds an empty folder or a blank block device, or puts it in the place of a failed drive.
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
+    request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
+async fn add_drive(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(drive): Body<DrivePath>,
+) -> Result<Json<Page<Drive>>> {
+    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Add)).await.map(Json)
+}
+
+/// Starts to move what a drive holds to the node's other drives, if they have room.
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/drain", params(("name" = String, Path)),
+    request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
+async fn drain_drive(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(drive): Body<DrivePath>,
+) -> Result<Json<Page<Drive>>> {
+    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Drain)).await.map(Json)
+}
+
+/// Ends a drive's drain. What has moved stays where it is.
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/undrain", params(("name" = String, Path)),
+    request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
+async fn undrain_drive(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(drive): Body<DrivePath>,
+) -> Result<Json<Page<Drive>>> {
+    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Undrain)).await.map(Json)
+}
+
+/// Forgets a drive that is drained or has failed.
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/remove", params(("name" = String, Path)),
+    request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
+async fn remove_drive(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(drive): Body<DrivePath>,
+) -> Result<Json<Page<Drive>>> {
+    repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Remove)).await.map(Json)
 }
 
 /// Lists the hosts.

@@ -56,6 +56,7 @@ impl Sighting {
         Load {
             up: self.up,
             cramped: report.health.space != Space::Ample,
+            retiring: false,
             replicas: report.replicas,
             targets: report.targets,
             used_bytes: report.used_bytes,
@@ -230,13 +231,21 @@ impl Inner {
         let state = |index| {
             let shard = ShardId { node: id, index };
             let sighting = self.sightings.get(&shard);
+            let mut load = sighting.map(Sighting::load).unwrap_or_default();
+            if index >= node.shard_count {
+                // Its part of the node's space has gone to the others.
+                load = Load::default();
+            }
             ShardState {
-                load: sighting.map(Sighting::load).unwrap_or_default(),
+                load: Load { retiring: index >= node.cores(), ..load },
                 away: self.away_for(shard),
                 missing_extents: sighting.map_or(0, |it| it.report.flawed_extents),
             }
         };
-        NodeState { id, rack: node.rack.clone(), mode, shards: indexes.map(state).collect() }
+        // A shard is dropped once it is empty, but a replica may have been placed there and never built.
+        let ever = node.shards.keys().last().map_or(0, |last| last.saturating_add(1));
+        let shards = (0..ever.max(node.shard_count)).map(state).collect();
+        NodeState { id, rack: node.rack.clone(), mode, shards }
     }
 
     fn mark_down(&mut self, shard: ShardId) {
@@ -261,6 +270,6 @@ fn sites(roster: &Roster) -> Vec<Site> {
     nodes.retain(|node| (0..node.shard_count).all(|index| node.shards.contains_key(&index)));
     nodes.sort_by_key(|node| (node.joined_ms, &node.name));
     let site =
-        |node: &Node| Site { node: node.id(), rack: node.rack.clone(), shards: node.shard_count };
+        |node: &Node| Site { node: node.id(), rack: node.rack.clone(), shards: node.cores() };
     nodes.into_iter().map(site).collect()
 }

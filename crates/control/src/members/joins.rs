@@ -20,6 +20,7 @@ struct Joined {
     identity: Identity,
     rack: String,
     shard_count: u16,
+    retiring: u16,
     address: SocketAddr,
 }
 
@@ -33,11 +34,11 @@ impl Controller {
                 Notice::Said(
                     Party::Shard(shard),
                     identity,
-                    AdminMessage::NodeJoins { rack, shards, address },
+                    AdminMessage::NodeJoins { rack, shards, retiring, address },
                 ) => {
                     joined.insert(
                         shard,
-                        Arc::new(Joined { identity, rack, shard_count: shards, address }),
+                        Arc::new(Joined { identity, rack, shard_count: shards, retiring, address }),
                     );
                 }
                 Notice::Said(Party::Shard(shard), _, AdminMessage::Report(report)) => {
@@ -208,6 +209,7 @@ impl Joined {
             name: self.identity.name.clone(),
             rack: self.rack.clone(),
             shard_count: self.shard_count,
+            retiring: self.retiring,
             joined_ms: known.map_or_else(now_ms, |node| node.joined_ms),
             mode: known.map_or(NodeMode::Active, |node| node.mode),
             shards: known.map(|node| node.shards.clone()).unwrap_or_default(),

@@ -137,7 +137,7 @@ impl Controller {
                 continue;
             }
             // It may hold replicas that a catalog from a backup has yet to learn of.
-            join_all(node.shard_ids().map(|shard| self.audit_shard_in_time(shard))).await;
+            join_all(node.running_shards().map(|shard| self.audit_shard_in_time(shard))).await;
             if !self.is_vacated(node).await? {
                 continue;
             }
@@ -169,7 +169,7 @@ fn explain(cause: Cause) -> &'static str {
         Cause::Lost => "was away for too long",
         Cause::Starved => "was full",
         Cause::Full => "was running out of room",
-        Cause::Removed => "is being removed",
+        Cause::Removed => "is being removed, or has fewer cores",
         Cause::Crowded => "shared its rack with another replica",
         Cause::Uneven => "was fuller than others",
     }

@@ -22,6 +22,8 @@ const COPY_RATE: u64 = 20;
 pub struct Node {
     pub rack: u64,
     pub shards: u16,
+    /// The last so many of them.
+    pub retiring: u16,
     pub capacity: u64,
     pub mode: Mode,
     pub down_since: Option<Time>,
@@ -73,7 +75,15 @@ impl Model {
 
     pub fn add_node(&mut self, id: u64, rack: u64) {
         let mode = Mode::Active;
-        let node = Node { rack, shards: 1, capacity: 1000, mode, down_since: None, ballast: 0 };
+        let node = Node {
+            rack,
+            shards: 1,
+            retiring: 0,
+            capacity: 1000,
+            mode,
+            down_since: None,
+            ballast: 0,
+        };
         self.nodes.insert(id, node);
         self.unsettled = self.now;
     }
@@ -156,6 +166,7 @@ impl Model {
                 let (replicas, missing_extents) = counts.copied().unwrap_or_default();
                 let load = Load {
                     cramped: used >= node.capacity,
+                    retiring: index >= node.shards - node.retiring,
                     replicas,
                     used_bytes: used / shares,
                     capacity_bytes: node.capacity / shares,

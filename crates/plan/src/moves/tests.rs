@@ -181,6 +181,20 @@ fn a_volume_larger_than_a_shards_share_moves_and_none_moves_within_a_pool() {
 }
 
 #[test]
+fn retiring_shards_give_even_a_large_replica_to_the_shard_that_stays() {
+    let mut model = Model::new(3, 3);
+    model.node(0).shards = 8;
+    for (index, bytes) in [(3, 400), (7, 10)] {
+        model.add([ShardId { index, ..shard(0) }, shard(1), shard(2)], bytes);
+    }
+    model.node(0).retiring = 7;
+    model.run(100);
+    assert!(all_are_whole(&model));
+    assert!(model.volumes.iter().all(|volume| volume.placement.shards.contains(&shard(0))));
+    assert_eq!(causes(&model), [Cause::Removed; 2]);
+}
+
+#[test]
 fn replicas_that_share_a_rack_spread_out_once_there_is_a_third_and_then_no_page_is_read() {
     let mut model = Model::new(3, 2);
     for _ in 0..70 {

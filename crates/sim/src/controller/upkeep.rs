@@ -85,6 +85,7 @@ impl Overview {
         let load = Load {
             up: away.is_none(),
             cramped: report.health.space != Space::Ample,
+            retiring: false,
             replicas: report.replicas,
             targets: report.targets,
             used_bytes: report.used_bytes,

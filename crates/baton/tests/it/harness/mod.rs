@@ -13,9 +13,9 @@ use baton_local::{Cluster, Program, Role, Shape};
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-pub use api::Api;
+pub use api::{Answer, Api};
 pub use command::{Background, Ran, baton, run};
-pub use load::Load;
+pub use load::{Load, Written};
 pub use volatile::VolatileFolder;
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
@@ -45,6 +45,17 @@ impl TestCluster {
         let cluster = Cluster::start(dir.path(), &shape, &Program::at(BATON));
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}"));
         Self { api: Api::new(&cluster.api(), cluster.token()), cluster, disks: vec![], _dir: dir }
+    }
+
+    /// `adjust` may change the config files before anything starts.
+    pub fn adjusted(shape: &Shape, adjust: impl FnOnce(&Cluster)) -> Self {
+        let dir = temporary_folder();
+        let cluster = Cluster::lay_out(dir.path(), shape, &Program::at(BATON)).unwrap();
+        adjust(&cluster);
+        let api = Api::new(&cluster.api(), cluster.token());
+        let laid_out = Self { api, cluster, disks: vec![], _dir: dir };
+        laid_out.launch().unwrap_or_else(|error| panic!("{error}"));
+        laid_out
     }
 
     pub fn on_volatile_disks(shape: &Shape, program: &Program) -> Self {

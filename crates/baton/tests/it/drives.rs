@@ -1,0 +1,525 @@
+//! A node as operators build one: several drives in a pool, which come, go and fail while it serves.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use baton_api::{Drive, DriveState, Node, Page, Severity, Status, Volume};
+use baton_local::{Role, Shape};
+use baton_nbd_client::Client;
+use baton_node::Config;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+
+use crate::harness::{
+    Answer, GIB, Load, MIB, TestCluster, Written, fetch, noise, run, temporary_folder, wait_until,
+};
+
+const BLOCK: u64 = 4096;
+
+/// Volumes with known contents, and one more that a load keeps busy.
+struct Tenants<'a> {
+    cluster: &'a TestCluster,
+    names: Vec<String>,
+    bytes_each: u64,
+    load: Option<Load>,
+    written: Option<Written>,
+}
+
+impl<'a> Tenants<'a> {
+    fn fill(cluster: &'a TestCluster, volumes: usize, bytes_each: u64) -> Self {
+        let names = (0..volumes).map(|number| format!("v{number}")).collect();
+        let tenants = Self { cluster, names, bytes_each, load: None, written: None };
+        tenants.write(0);
+        tenants
+    }
+
+    /// Whole MiBs go straight to their homes, and the small writes after them through the log.
+    fn write(&self, salt: u64) {
+        for (name, number) in self.names.iter().zip(0..) {
+            let mut disk = Client::connect(&self.uri(name)).unwrap();
+            for at in (0..self.bytes_each).step_by(MIB as usize) {
+                let (mut data, first) = (contents(number + salt, at), BLOCK as usize);
+                let head = data.splice(..first, vec![1; first]).collect::<Vec<_>>();
+                disk.write(at, &data).and_then(|()| disk.write(at, &head)).unwrap();
+            }
+        }
+        self.wait_healthy();
+    }
+
+    fn busy(mut self) -> Self {
+        self.load = Some(Load::start(&self.uri("busy")));
+        self
+    }
+
+    fn uri(&self, name: &str) -> String {
+        self.cluster.api.vm(name, "h1", &[name], GIB).exports[name].clone()
+    }
+
+    fn all_names(&self) -> impl Iterator<Item = &str> {
+        let is_busy = self.load.is_some() || self.written.is_some();
+        self.names.iter().map(String::as_str).chain(is_busy.then_some("busy"))
+    }
+
+    fn wait_healthy(&self) {
+        self.all_names().for_each(|name| self.cluster.api.wait_healthy(name));
+    }
+
+    fn assert_intact(&self) {
+        for (name, number) in self.names.iter().zip(0..) {
+            let mut disk = Client::connect(&self.uri(name)).unwrap();
+            for at in (0..self.bytes_each).step_by(MIB as usize) {
+                let found = disk.read(at, MIB as u32).unwrap();
+                assert!(found == contents(number, at), "{name} is wrong at {at}");
+            }
+        }
+        self.written.iter().for_each(|written| written.assert_on(&self.uri("busy")));
+    }
+
+    /// Kills n2 and n3 in turn, and then both, so that every byte comes from n1's own drives.
+    fn assert_all_on_n1(mut self) {
+        let (cluster, api) = (self.cluster, &self.cluster.api);
+        self.written = self.load.take().map(Load::stop);
+        for other in ["n2", "n3"] {
+            self.wait_healthy();
+            cluster.process(other).kill().unwrap();
+            self.assert_intact();
+            cluster.revive(other);
+        }
+        self.wait_healthy();
+        ["n2", "n3"].iter().for_each(|other| cluster.process(other).kill().unwrap());
+        for name in self.all_names() {
+            wait_until("n1 had lost its majority", || api.volume(name).target.is_none());
+            let salvage = json!({ "node": "n1", "accept_data_loss": true });
+            api.post(&format!("volumes/{name}/salvage"), salvage).ok::<Volume>();
+        }
+        for other in ["n2", "n3"] {
+            cluster.process(other).empty_data().unwrap();
+            cluster.revive(other);
+        }
+        for name in self.all_names() {
+            assert_eq!(api.delete(&format!("attachments/{name}")).status, 204);
+        }
+        self.assert_intact();
+    }
+}
+
+fn contents(volume: u64, at: u64) -> Vec<u8> {
+    noise(volume << 40 | at, MIB as usize)
+}
+
+/// A file that acts as a block device, until this is dropped.
+struct LoopDevice {
+    path: PathBuf,
+    image: PathBuf,
+    _folder: tempfile::TempDir,
+}
+
+impl LoopDevice {
+    fn new(bytes: u64) -> Self {
+        let folder = temporary_folder();
+        let image = folder.path().join("image");
+        fs::File::create(&image).unwrap().set_len(bytes).unwrap();
+        let path = run(&format!("losetup --find --show {}", image.display())).ok().trim().into();
+        Self { path, image, _folder: folder }
+    }
+}
+
+impl Drop for LoopDevice {
+    fn drop(&mut self) {
+        run(&format!("losetup --detach {}", self.path.display()));
+    }
+}
+
+/// A small file system in memory, until this is dropped.
+struct SmallFileSystem(tempfile::TempDir);
+
+impl SmallFileSystem {
+    fn new(bytes: u64) -> Self {
+        let folder = temporary_folder();
+        run(&format!("mount -t tmpfs -o size={bytes} baton {}", folder.path().display())).ok();
+        Self(folder)
+    }
+}
+
+impl Drop for SmallFileSystem {
+    fn drop(&mut self) {
+        run(&format!("umount --lazy {}", self.0.path().display()));
+    }
+}
+
+/// It takes effect at the node's next start.
+pub fn configure(cluster: &baton_local::Cluster, node: &str, edit: impl FnOnce(&mut Config)) {
+    let path = cluster.process(node).entry().argv.pop().unwrap();
+    let mut config = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+    edit(&mut config);
+    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+}
+
+/// Each node has this many folders for drives, of 512 MiB each.
+fn cluster_with(drives: usize, cores_per_node: usize) -> TestCluster {
+    let capacity_bytes = Some(drives as u64 * 512 * MIB);
+    TestCluster::adjusted(
+        &Shape { cores_per_node, capacity_bytes, ..Shape::default() },
+        |cluster| {
+            for node in cluster.with_role(Role::Node) {
+                configure(cluster, node.name(), |config| {
+                    config.drives =
+                        (0..drives).map(|it| config.data.join(format!("d{it}"))).collect();
+                });
+            }
+        },
+    )
+}
+
+fn folder(cluster: &TestCluster, number: usize) -> PathBuf {
+    cluster.process("n1").entry().data.join(format!("d{number}"))
+}
+
+fn restart(cluster: &TestCluster, meanwhile: impl FnOnce()) {
+    cluster.process("n1").kill().unwrap();
+    meanwhile();
+    cluster.revive("n1");
+}
+
+fn n1(cluster: &TestCluster) -> Node {
+    cluster.api.get("nodes/n1").ok()
+}
+
+fn drives(cluster: &TestCluster) -> Vec<Drive> {
+    cluster.api.get("nodes/n1/drives").ok::<Page<Drive>>().items
+}
+
+fn states(cluster: &TestCluster) -> Vec<DriveState> {
+    drives(cluster).iter().map(|drive| drive.state).collect()
+}
+
+/// `verb` is empty to add the drive.
+fn ask(cluster: &TestCluster, verb: &str, path: &Path) -> Answer {
+    cluster
+        .api
+        .post(format!("nodes/n1/drives/{verb}").trim_end_matches('/'), json!({ "path": path }))
+}
+
+fn command(cluster: &TestCluster, verb: &str, path: &Path) -> String {
+    cluster.baton(&format!("node drive {verb} n1 {}", path.display())).ok()
+}
+
+/// The sum of n1's samples whose name and labels begin so.
+fn metric(cluster: &TestCluster, start: &str) -> f64 {
+    let text = fetch(&cluster.process("n1").url("/metrics")).unwrap();
+    let samples = text.lines().filter(|line| line.starts_with(start));
+    let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+    values.reduce(|sum, value| sum + value).unwrap_or_else(|| panic!("{start} is not in {text}"))
+}
+
+fn repaired_bytes(cluster: &TestCluster) -> u64 {
+    metric(cluster, "baton_node_repaired_blocks_total") as u64 * BLOCK
+}
+
+#[track_caller]
+fn wait_for_problem(cluster: &TestCluster, severity: Severity, mentions: &str) {
+    wait_until(&format!("the status said: {mentions}"), || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| it.severity == severity && it.message.contains(mentions))
+    });
+}
+
+#[track_caller]
+fn wait_until_all_is_well(cluster: &TestCluster) {
+    wait_until("all was well", || cluster.api.get("status").ok::<Status>().health == Severity::Ok);
+}
+
+fn empty(folder: &Path) {
+    fs::remove_dir_all(folder).and_then(|()| fs::create_dir(folder)).unwrap();
+}
+
+fn digest(path: &Path) -> String {
+    run(&format!("find {} -type f -exec sha256sum {{}} +", path.display())).ok()
+}
+
+#[test]
+fn a_folder_gives_way_to_a_block_device_under_load_and_nothing_is_fetched() {
+    let device = LoopDevice::new(GIB);
+    let cluster = cluster_with(1, 2);
+    let (old, new) = (&folder(&cluster, 0), &device.path);
+    let tenants = Tenants::fill(&cluster, 2, 48 * MIB).busy();
+    ask(&cluster, "drain", old).refused(409, "no room");
+    ask(&cluster, "remove", old).refused(409, "drain it first");
+    ask(&cluster, "drain", new).refused(404, "has no drive");
+    ask(&cluster, "", Path::new("relative")).refused(409, "absolute");
+    ask(&cluster, "", Path::new("/no/such/folder")).refused(409, "can't be used");
+    let repaired = repaired_bytes(&cluster);
+
+    for _ in 0..2 {
+        assert!(command(&cluster, "add", new).contains(new.to_str().unwrap()));
+    }
+    assert_eq!(states(&cluster), [DriveState::Active; 2]);
+    ask(&cluster, "drain", new).ok::<Page<Drive>>();
+    command(&cluster, "undrain", new);
+    assert_eq!(states(&cluster), [DriveState::Active; 2]);
+    assert!(command(&cluster, "drain", old).contains("drained"));
+    wait_for_problem(&cluster, Severity::Warning, "is drained");
+    for _ in 0..2 {
+        command(&cluster, "remove", old);
+    }
+    fs::remove_dir_all(old).unwrap();
+    tenants.load.as_ref().unwrap().wait_for_writes(500);
+    assert_eq!(repaired_bytes(&cluster), repaired);
+
+    restart(&cluster, || ());
+    let [left] = &drives(&cluster)[..] else { panic!("{:?}", drives(&cluster)) };
+    assert!(
+        Path::new(&left.path) == new && left.used_bytes + left.log_bytes >= 96 * MIB,
+        "{left:?}"
+    );
+    assert!(!old.exists());
+    tenants.wait_healthy();
+    assert!(repaired_bytes(&cluster) <= 8 * MIB, "more was fetched than the load's blocks");
+    wait_until("the status had its latency", || {
+        n1(&cluster).drives.iter().any(|it| it.latency_us > 0)
+    });
+    assert!(cluster.baton("status").ok().contains(&left.path));
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn someone_elses_data_is_refused_and_left_untouched() {
+    let (device, papers) = (LoopDevice::new(64 * MIB), temporary_folder());
+    run(&format!("mkfs.ext4 -q {}", device.path.display())).ok();
+    fs::write(papers.path().join("thesis.tex"), "years of work").unwrap();
+    let cluster = cluster_with(1, 1);
+    let tenants = Tenants::fill(&cluster, 1, 4 * MIB);
+    let neighbours = cluster.process("n2").entry().data.join("d0");
+    ask(&cluster, "", &neighbours).refused(409, "can't be used");
+    cluster.process("n2").kill().unwrap();
+    let digests = || [&device.image, papers.path(), &neighbours].map(digest);
+    let before = digests();
+
+    ask(&cluster, "", &device.path).refused(409, "someone else's data");
+    ask(&cluster, "", &neighbours).refused(409, "someone else's data");
+    ask(&cluster, "", papers.path()).refused(409, "not Baton's");
+    restart(&cluster, || ());
+    assert_eq!(states(&cluster), [DriveState::Active]);
+
+    let foreign = [device.path.clone(), papers.path().into(), neighbours.clone()];
+    restart(&cluster, || configure(&cluster, "n1", |config| config.drives.extend(foreign)));
+    assert_eq!(states(&cluster)[1..], [DriveState::Failed; 3]);
+    wait_for_problem(&cluster, Severity::Warning, "someone else's data");
+    tenants.assert_intact();
+
+    cluster.process("n1").kill().unwrap();
+    configure(&cluster, "n1", |config| config.drives = vec![device.path.clone()]);
+    let config = cluster.process("n1").entry().argv.pop().unwrap();
+    cluster.baton(&format!("node run --config {config}")).failed(1, "someone else's data");
+    assert_eq!(digests(), before);
+}
+
+#[test]
+fn an_emptied_drive_without_the_log_costs_only_what_was_on_it() {
+    let cluster = cluster_with(2, 1);
+    let tenants = Tenants::fill(&cluster, 2, 96 * MIB);
+    let lost = drives(&cluster).into_iter().find(|drive| drive.log_bytes == 0).unwrap();
+    assert!((32 * MIB..128 * MIB).contains(&lost.used_bytes), "{lost:?}");
+    restart(&cluster, || empty(Path::new(&lost.path)));
+    wait_until("it was refilled", || repaired_bytes(&cluster) >= lost.used_bytes * 9 / 10);
+    tenants.wait_healthy();
+    assert!(repaired_bytes(&cluster) <= lost.used_bytes * 11 / 10, "{}", repaired_bytes(&cluster));
+    assert_eq!(states(&cluster), [DriveState::Active; 2]);
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn an_emptied_drive_with_a_log_costs_that_shards_replicas_and_no_others() {
+    let cluster = cluster_with(3, 3);
+    let tenants = Tenants::fill(&cluster, 6, 16 * MIB).busy();
+    assert!(drives(&cluster).iter().all(|drive| drive.log_bytes > 0), "{:?}", drives(&cluster));
+    restart(&cluster, || empty(&folder(&cluster, 1)));
+    wait_until("it was refilled", || repaired_bytes(&cluster) >= 16 * MIB);
+    tenants.wait_healthy();
+    assert!(repaired_bytes(&cluster) <= 56 * MIB, "{}", repaired_bytes(&cluster));
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn an_old_copy_of_any_one_drive_is_never_believed() {
+    let cluster = cluster_with(2, 1);
+    let tenants = Tenants::fill(&cluster, 2, 64 * MIB).busy();
+    for drive in [0, 1].map(|number| folder(&cluster, number)) {
+        let copy = drive.with_extension("old");
+        tenants.write(100);
+        restart(&cluster, || {
+            run(&format!("cp -a --sparse=always {} {}", drive.display(), copy.display())).ok();
+        });
+        tenants.write(0);
+        restart(&cluster, || {
+            fs::remove_dir_all(&drive).and_then(|()| fs::rename(&copy, &drive)).unwrap();
+        });
+        tenants.assert_intact();
+        wait_until("it was refilled", || repaired_bytes(&cluster) >= 16 * MIB);
+        tenants.wait_healthy();
+    }
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn a_drive_that_fails_under_load_is_given_up_shown_and_replaced() {
+    let cluster = cluster_with(2, 2);
+    let tenants = Tenants::fill(&cluster, 4, 24 * MIB).busy();
+    let (failing, pid) = (folder(&cluster, 0), cluster.process("n1").entry().pid);
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    agent.post(cluster.process("n1").url("/fault/drive?index=0")).send_empty().unwrap();
+    tenants.assert_intact();
+    wait_for_problem(
+        &cluster,
+        Severity::Warning,
+        &format!("{} of node n1 has failed", failing.display()),
+    );
+    assert_eq!(states(&cluster), [DriveState::Failed, DriveState::Active]);
+    assert!(drives(&cluster)[0].errors > 0);
+    let labels = format!("{{drive=\"{}\"}}", failing.display());
+    assert_eq!(metric(&cluster, &format!("baton_drive_failed{labels}")), 1.0);
+    assert!(metric(&cluster, &format!("baton_drive_errors_total{labels}")) > 0.0);
+    wait_until("the node held it all again", || n1(&cluster).used_bytes >= 96 * MIB);
+    tenants.wait_healthy();
+
+    empty(&failing);
+    command(&cluster, "add", &failing);
+    assert_eq!(states(&cluster), [DriveState::Active; 2]);
+    wait_until_all_is_well(&cluster);
+    tenants.write(0);
+    assert!(drives(&cluster)[0].used_bytes > 0);
+    assert_eq!(cluster.process("n1").entry().pid, pid);
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn drives_that_cannot_be_opened_are_shown_and_stop_no_node_that_has_another() {
+    let cluster = cluster_with(2, 2);
+    let tenants = Tenants::fill(&cluster, 4, 16 * MIB).busy();
+    let (maimed, missing) = (folder(&cluster, 0), PathBuf::from("/dev/no-such-drive"));
+    restart(&cluster, || {
+        fs::remove_file(maimed.join("logs-3")).unwrap();
+        configure(&cluster, "n1", |config| config.drives.push(missing.clone()));
+    });
+    assert_eq!(states(&cluster), [DriveState::Failed, DriveState::Active, DriveState::Failed]);
+    wait_for_problem(&cluster, Severity::Warning, "no-such-drive of node n1 has failed");
+    assert!(!missing.exists());
+    ask(&cluster, "drain", &missing).refused(409, "has failed");
+    for path in [&maimed, &missing] {
+        command(&cluster, "remove", path);
+    }
+    wait_until_all_is_well(&cluster);
+    restart(&cluster, || ());
+    assert_eq!(states(&cluster), [DriveState::Active]);
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn a_file_system_that_another_program_has_filled_shows_in_the_status() {
+    let disk = SmallFileSystem::new(GIB);
+    let (drive, filler) = (disk.0.path().join("drive"), disk.0.path().join("filler"));
+    fs::create_dir(&drive).unwrap();
+    let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
+        configure(cluster, "n1", |config| config.drives = vec![drive]);
+    });
+    let tenants = Tenants::fill(&cluster, 1, 16 * MIB).busy();
+    wait_until_all_is_well(&cluster);
+    run(&format!("dd if=/dev/zero of={} bs=1M", filler.display())).failed(1, "No space");
+    wait_for_problem(&cluster, Severity::Warning, "its file system is full");
+    tenants.write(0);
+    fs::remove_file(filler).unwrap();
+    wait_until_all_is_well(&cluster);
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn one_volume_fills_nine_tenths_of_nodes_with_eight_cores_and_is_overwritten_there() {
+    const WRITERS: u64 = 8;
+    let shape = Shape { cores_per_node: 8, capacity_bytes: Some(2 * GIB), ..Shape::default() };
+    let cluster = TestCluster::with(shape);
+    let uri = &cluster.api.vm("vm", "h1", &["big"], 2 * GIB).exports["big"];
+    let mibs = (2 * GIB / MIB * 9).div_ceil(10);
+    let write = |writer: u64| {
+        let mut disk = Client::connect(uri).unwrap();
+        let mut random = rand_pcg::Pcg64::seed_from_u64(writer);
+        let own: Vec<_> = (writer..mibs).step_by(WRITERS as usize).map(|mib| mib * MIB).collect();
+        let mut versions = vec![0; own.len()];
+        // It fills, overwriting blocks behind it, and then overwrites blocks and whole MiBs alike.
+        for step in 0..own.len() * 3 / 2 {
+            let whole = if step < own.len() { step } else { random.random_range(0..own.len()) };
+            versions[whole] += 1;
+            disk.write(own[whole], &contents(versions[whole], own[whole])).unwrap();
+            let part = random.random_range(0..own.len().min(step + 1));
+            let data = contents(versions[part], own[part]);
+            for _ in 0..8 {
+                let within = random.random_range(0..MIB / BLOCK) * BLOCK;
+                disk.write(own[part] + within, &data[within as usize..][..BLOCK as usize]).unwrap();
+            }
+        }
+        for (at, version) in own.into_iter().zip(versions) {
+            assert!(disk.read(at, MIB as u32).unwrap() == contents(version, at), "wrong at {at}");
+        }
+    };
+    thread::scope(|scope| (0..WRITERS).for_each(|writer| drop(scope.spawn(move || write(writer)))));
+    cluster.api.wait_healthy("big");
+    wait_until("every node showed that it held it all", || {
+        let nodes = cluster.api.get("status").ok::<Status>().nodes;
+        nodes.iter().all(|node| node.used_bytes >= mibs * MIB && node.capacity_bytes <= 2 * GIB)
+    });
+}
+
+#[test]
+fn cores_go_up_and_down_across_restarts_and_no_replica_is_lost() {
+    let cluster = cluster_with(1, 2);
+    let set_cores = |cores| restart(&cluster, || configure(&cluster, "n1", |it| it.cores = cores));
+    let wait_for_shards = |expected| {
+        wait_until("n1 had its shards", || {
+            let node = n1(&cluster);
+            node.up && (node.shards, node.retiring_shards) == expected
+        });
+    };
+    let create = |name: &str| {
+        cluster.api.post("volumes", json!({ "name": name, "size_bytes": GIB })).ok::<Volume>()
+    };
+    let shard_of =
+        |volume: &Volume| volume.replicas.iter().find(|it| it.node == "n1").unwrap().shard;
+    let mut tenants = Tenants::fill(&cluster, 2, 16 * MIB);
+
+    set_cores(4);
+    wait_for_shards((4, 0));
+    tenants.assert_intact();
+    assert_eq!(repaired_bytes(&cluster), 0);
+    tenants = Tenants::fill(&cluster, 8, 16 * MIB).busy();
+    let volumes = || cluster.api.get("volumes").ok::<Page<Volume>>().items;
+    assert!(volumes().iter().any(|volume| shard_of(volume) >= 2), "{:?}", volumes());
+
+    // With no controller nothing can move, so what n1 holds then is what it has kept.
+    cluster.process("c1").kill().unwrap();
+    cluster.process("n1").kill().unwrap();
+    configure(&cluster, "n1", |config| config.cores = 1);
+    cluster.process("n1").start().unwrap();
+    wait_until("n1 had all its replicas", || {
+        fetch(&cluster.process("n1").url("/metrics")).is_some()
+            && metric(&cluster, "baton_node_replicas{") == 9.0
+    });
+    cluster.revive("c1");
+    wait_for_shards((4, 3));
+    assert!((0..4).all(|number| shard_of(&create(&format!("new{number}"))) == 0));
+    wait_until("the first shard had them all", || {
+        let held = |start| metric(&cluster, start);
+        held("baton_node_replicas{shard=\"0\"}") == 13.0 && held("baton_node_replicas{") == 13.0
+    });
+    wait_until_all_is_well(&cluster);
+
+    set_cores(1);
+    wait_for_shards((1, 0));
+    wait_until_all_is_well(&cluster);
+    assert!(n1(&cluster).capacity_bytes <= 512 * MIB);
+    tenants.write(0);
+    set_cores(3);
+    wait_for_shards((3, 0));
+    assert_ne!(shard_of(&create("last")), 0);
+    cluster.api.wait_healthy("last");
+    tenants.assert_all_on_n1();
+}

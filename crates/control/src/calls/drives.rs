@@ -1,0 +1,75 @@
+//! A node's drives. The node alone keeps their list, so each call is a command to it.
+
+use baton_api::{self as api, Page};
+use baton_proto::admin::{Command, CommandError, Done, DriveCommand, DriveReport, DriveState};
+use baton_proto::{Party, ShardId};
+
+use super::status::or_else;
+use crate::catalog::rows::Node;
+use crate::controller::Controller;
+use crate::failure::{Failure, Result};
+
+impl Controller {
+    /// As they are now, or as last reported if the node does not answer.
+    pub async fn drives(&self, name: &str) -> Result<Page<api::Drive>> {
+        let node = self.row("node", name).await?;
+        let asked = async { self.command_drives(&node, DriveCommand::List, "").await.ok() };
+        let items = or_else(asked, || None).await.unwrap_or_else(|| self.reported_drives(&node));
+        Ok(Page { items, next: None })
+    }
+
+    pub async fn change_drive(
+        &self,
+        name: &str,
+        path: &str,
+        change: fn(String) -> DriveCommand,
+    ) -> Result<Page<api::Drive>> {
+        let node = self.row("node", name).await?;
+        let items = self.command_drives(&node, change(path.into()), path).await?;
+        Ok(Page { items, next: None })
+    }
+
+    pub(super) fn reported_drives(&self, node: &Node) -> Vec<api::Drive> {
+        let sighting = self.fleet.sighting(first_shard(node));
+        sighting.iter().flat_map(|it| &it.report.drives).cloned().map(shown).collect()
+    }
+
+    async fn command_drives(
+        &self,
+        node: &Node,
+        command: DriveCommand,
+        path: &str,
+    ) -> Result<Vec<api::Drive>> {
+        let (party, name) = (Party::Shard(first_shard(node)), node.name.clone());
+        match self.links.command_if_alive(party, Command::Drive(command)).await {
+            Some(Ok(Done::Drives(drives))) => Ok(drives.into_iter().map(shown).collect()),
+            Some(Err(CommandError::NoDrive)) => Err(Failure::NoDrive(name, path.into())),
+            Some(Err(CommandError::Refused(why))) => Err(Failure::DriveRefused(name, why)),
+            Some(Err(error)) => Err(Failure::Command(format!("node {name}"), error)),
+            Some(Ok(_)) | None => Err(Failure::Silent(format!("node {name}"))),
+        }
+    }
+}
+
+fn first_shard(node: &Node) -> ShardId {
+    ShardId { node: node.id(), index: 0 }
+}
+
+fn shown(drive: DriveReport) -> api::Drive {
+    api::Drive {
+        path: drive.path,
+        state: match drive.state {
+            DriveState::Active => api::DriveState::Active,
+            DriveState::Draining => api::DriveState::Draining,
+            DriveState::Drained => api::DriveState::Drained,
+            DriveState::Failing => api::DriveState::Failing,
+            DriveState::Failed => api::DriveState::Failed,
+        },
+        problem: drive.problem,
+        used_bytes: drive.used_bytes,
+        log_bytes: drive.log_bytes,
+        capacity_bytes: drive.capacity_bytes,
+        latency_us: drive.latency_us,
+        errors: drive.errors,
+    }
+}
