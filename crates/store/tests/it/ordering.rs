@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use baton_core::store::{Store, StoreEvent};
+use baton_proto::peer::{Content, Patch, PatchBlock, Want};
 use baton_proto::{Blocks, Outcome, Record, VolumeId};
 use baton_store::drive::Operation;
 
@@ -226,4 +227,49 @@ fn a_restart_never_sends_an_old_block_home_over_a_newer_one() {
         assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(100, 4)));
         assert!(rig.read(VOLUME, SECOND).unwrap().data.iter().all(|byte| *byte == 0));
     }
+}
+
+#[test]
+fn a_block_that_is_ahead_of_the_applied_entry_outlasts_the_replacement_of_its_unit() {
+    let (mut rig, _) = at_home();
+    let ahead = PatchBlock { block: 0, version: 1000, content: Content::Data(payload(30, 1)) };
+    let want = Want { extent: 0, gaps: Vec::new(), damaged: Vec::new() };
+    rig.merge(VOLUME, Patch { want, applied: 0, gaps: Vec::new(), blocks: vec![ahead] });
+    rig.rest(8);
+    rig.commit(VOLUME, unit(0), 100);
+    assert_eq!(tear(rig).read(VOLUME, Blocks { first: 0, count: 1 }), Ok(payload(30, 1)));
+}
+
+#[test]
+fn a_direct_write_can_be_rescued_however_long_it_takes_to_fail() {
+    let (mut rig, _) = at_home();
+    rig.drive().holds = Some(Box::new(
+        |it| matches!(it, Operation::Write { durable: true, buffer, .. } if buffer[..4096] == block(100)),
+    ));
+    rig.write(VOLUME, unit(0), 100);
+    rig.rest(2);
+    rig.drive().holds = None;
+    rig.drive().loses_failed_writes = true;
+    rig.drive().failures = 1.0;
+    rig.turn(TURN);
+    rig.drive().failures = 0.0;
+    rig.flush();
+    assert_eq!(rig.store.stats().rescues, 1);
+    assert_eq!(tear(rig).read(VOLUME, unit(0)), Ok(payload(100, 16)));
+}
+
+#[test]
+fn a_commit_that_takes_a_detour_waits_for_the_root_that_names_it() {
+    let mut rig = with_two_writes();
+    let next = rig.drive().find(&block(23))[0] + 1;
+    rig.drive().unwritable = Some(next);
+    rig.drive().loses_failed_writes = true;
+    rig.drive().hold_writes(0..HOMES.start);
+    rig.write(VOLUME, FIRST, 30);
+    let position = rig.store.sync();
+    rig.rest(1);
+    assert!(rig.store.stats().detours == 1 && rig.store.flushed() < position);
+    rig.drive().holds = None;
+    rig.flush();
+    assert_eq!(tear(rig).read(VOLUME, FIRST), Ok(payload(30, 4)));
 }

@@ -157,11 +157,13 @@ fn a_log_whose_drive_returns_old_is_given_away_by_the_other_drives() {
     let mut rig = filled(1, 2, false);
     rig.rest(8);
     let old = rig.drive().platter.clone();
-    fill(&mut rig, RUNS..RUNS + 16);
+    let checkpoints = rig.store.stats().checkpoints;
+    rig.commit(VOLUME, run(RUNS - 1), 1);
     rig.rest(1);
+    assert!(!rig.disks[1].drive().find(&block(1)).is_empty());
+    assert_eq!(rig.store.stats().checkpoints, checkpoints, "the root would give it away");
     rig.drive().platter = old;
-    let store = rig.lose_power().store;
-    assert!(store.has_lost_writes() || store.recovery().is_replaced);
+    assert!(rig.lose_power().store.has_lost_writes());
 }
 
 #[test]
