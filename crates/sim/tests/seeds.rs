@@ -6,7 +6,7 @@ use std::rc::Rc;
 use baton_proto::planted::Bug;
 use baton_sim::check::Promise;
 use baton_sim::swarm::Clusters;
-use baton_sim::{Trace, swarm};
+use baton_sim::{Trace, Work, swarm};
 use rayon::prelude::*;
 
 fn assert_all_hold(clusters: Clusters, seeds: impl ParallelIterator<Item = u64>) {
@@ -35,6 +35,15 @@ fn every_seed_that_has_ever_failed_keeps_every_promise() {
 }
 
 #[test]
+fn a_few_hundred_seeds_take_the_store_down_every_path() {
+    let work = |seed| swarm::run(seed, Trace::default()).expect("it holds").work;
+    let work = (0..500).into_par_iter().map(work).reduce(Work::default, |a, b| a + b);
+    assert!(work.counts().iter().all(|(_, count)| *count >= 10), "{work:?}");
+    // Logging blocks again is the exception. It was once a loop that ran at full speed.
+    assert!(work.relogged_blocks < work.written_back_blocks / 4, "{work:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = |seed| {
         let lines = Rc::new(RefCell::new(Vec::new()));
@@ -58,6 +67,16 @@ fn assert_caught(bug: Bug, promise: Promise) {
     let seed = (0..2000).find(breaks).expect("no seed caught it");
     Bug::plant_in_thread(None);
     assert!(swarm::run(seed, Trace::default()).is_ok(), "seed {seed} fails without the bug too");
+}
+
+#[test]
+fn a_home_that_is_never_flushed_is_caught() {
+    assert_caught(Bug::HomesNotFlushed, Promise::Agreement);
+}
+
+#[test]
+fn space_that_is_reused_before_the_log_has_settled_is_caught() {
+    assert_caught(Bug::FreedBeforeSettled, Promise::Agreement);
 }
 
 #[test]

@@ -234,7 +234,8 @@ impl Batch {
             find_survivors(key, &addresses, engine, &mut survivors);
         }
         survivors.sort_unstable_by_key(|survivor| survivor.address);
-        let position = engine.log().last();
+        let position =
+            if Bug::HomeBeforeSettled.is_planted() { Position(0) } else { engine.log().last() };
         if !survivors.is_empty() {
             engine.log_mut().settle(position);
         }
@@ -265,9 +266,7 @@ impl Batch {
                 self.start_read(engine, at..at + 1);
             }
             if self.reads > 0
-                || (engine.log().settled() < self.position
-                    && !self.survivors.is_empty()
-                    && !Bug::HomeBeforeSettled.is_planted())
+                || (engine.log().settled() < self.position && !self.survivors.is_empty())
             {
                 return false;
             }

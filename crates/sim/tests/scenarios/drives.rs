@@ -1,6 +1,8 @@
 //! One drive of a node's several: lost, old, dead, added or drained. And power cuts in write-back.
 
 use baton_core::store::Store;
+use baton_proto::DiskId;
+use baton_proto::planted::Bug;
 use baton_sim::{Bay, Fault, Verb};
 use baton_store::DriveState;
 
@@ -24,7 +26,7 @@ fn tell_of_drives(count: usize, story: impl Fn(&mut World) -> Verdict) {
 }
 
 /// Each of the node's shards' identities.
-fn disks(world: &World) -> [baton_proto::DiskId; 2] {
+fn disks(world: &World) -> [DiskId; 2] {
     [NODE, SECOND_SHARD].map(|shard| world.shard(shard).expect("it runs").report().disk)
 }
 
@@ -36,7 +38,7 @@ fn drain_and_remove(world: &mut World, bay: Bay) -> Verdict {
 }
 
 /// The node has all that it had: it stays who it was, and fetches nothing from the others.
-fn assert_nothing_lost(world: &mut World, before: [baton_proto::DiskId; 2]) -> Verdict {
+fn assert_nothing_lost(world: &mut World, before: [DiskId; 2]) -> Verdict {
     rest(world)?;
     world.inflict(Fault::PowerOff(NODE), ms(1));
     world.run_for(ms(8000))?;
@@ -84,19 +86,20 @@ fn an_empty_or_old_drive_beside_a_laggard_elects_nobody_while_the_target_is_sile
     }
 }
 
-/// The log stays on drive 0 while its data is drained to drive 1, which then goes back in time.
+fn part_homes_from_logs(world: &mut World) -> Verdict {
+    // All moves to drive 2, and the logs then go back. The homes stay.
+    assert!([0, 1].iter().all(|&bay| world.set_draining(NODE, bay, true)));
+    wait(world, ms(5000), "they drain", |it| it.is_drained(NODE, 0) && it.is_drained(NODE, 1))?;
+    assert!([0, 1].iter().all(|&bay| world.set_draining(NODE, bay, false)));
+    world.run_for(ms(10_000))
+}
+
 #[test]
 fn an_old_or_empty_drive_with_homes_and_no_log_is_refilled_by_repair() {
     for is_old in [false, true] {
         tell_of_drives(3, |world| {
             let backup = world.back_up(NODE).expect("it has reported");
-            // All moves to drive 2, and the logs then go back. The homes stay.
-            assert!([0, 1].iter().all(|&bay| world.set_draining(NODE, bay, true)));
-            wait(world, ms(5000), "they drain", |it| {
-                it.is_drained(NODE, 0) && it.is_drained(NODE, 1)
-            })?;
-            assert!([0, 1].iter().all(|&bay| world.set_draining(NODE, bay, false)));
-            world.run_for(ms(10_000))?;
+            part_homes_from_logs(world)?;
             let before = disks(world);
             match is_old {
                 true => world.restore_drive(&backup, 2, ms(50)),
@@ -110,6 +113,28 @@ fn an_old_or_empty_drive_with_homes_and_no_log_is_refilled_by_repair() {
             Ok(())
         });
     }
+}
+
+/// Nothing later in the log attests that write, so only the drive's identity tells it from a torn one.
+#[test]
+fn a_shard_knows_that_its_last_direct_write_went_with_an_emptied_drive() {
+    tell_of_drives(3, |world| {
+        part_homes_from_logs(world)?;
+        fill(world)?;
+        rest(world)?;
+        let flushed = |world: &World| world.store(NODE).expect("it runs").flushed();
+        let direct =
+            |world: &World| world.store(NODE).expect("it runs").inner.stats().direct_blocks;
+        let (before, direct_before) = (disks(world), direct(world));
+        world.request(Verb::Write, LEAD, 0..128);
+        assert!(world.run_until(ms(100), |world| direct(world) > direct_before)?);
+        let earlier = flushed(world);
+        assert!(world.run_until(ms(100), |world| flushed(world) > earlier)?);
+        world.wipe_drive(NODE, 2, ms(1));
+        world.run_for(ms(100))?;
+        assert_ne!(disks(world)[0], before[0]);
+        Ok(())
+    });
 }
 
 #[test]
@@ -172,4 +197,32 @@ fn power_cuts_in_mid_write_back_lose_nothing() {
         assert!(world.work().torn_write_backs >= 6, "{:?}", world.work());
         Ok(())
     });
+}
+
+/// The node returns alone, and has the time to scrub before it could apply anything again.
+fn cut_power_just_after_write_back(world: &mut World) -> Verdict {
+    for round in 0..4 {
+        rest(world)?;
+        for piece in 0..40 {
+            world.request(Verb::Write, LEAD, 128 * piece..128 * piece + 120);
+        }
+        assert!(world.run_until(ms(2000), |world| world.is_writing_back(NODE))?);
+        world.run_for(us(300 << round))?;
+        world.inflict(Fault::PowerOff(NODE), ms(1));
+        world.partition(&[NODE], &world.everyone(), ms(4000));
+        world.run_for(ms(5000))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_home_is_newer_than_the_log_after_a_power_cut() {
+    tell_of_drives(2, cut_power_just_after_write_back);
+}
+
+#[test]
+#[should_panic(expected = "has found damage on a sound disk")]
+fn a_home_that_is_written_before_the_log_has_settled_is_caught() {
+    Bug::plant_in_thread(Some(Bug::HomeBeforeSettled));
+    tell_of_drives(2, cut_power_just_after_write_back);
 }

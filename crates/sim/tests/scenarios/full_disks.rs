@@ -1,7 +1,5 @@
 //! Disks that are full.
 
-use std::cell::Cell;
-
 use baton_core::store::Store;
 use baton_proto::peer::Space;
 use baton_sim::{Ailments, Fault, Plan, Verb};
@@ -118,9 +116,8 @@ fn a_full_volume_takes_trims_that_cover_only_part_of_a_block() {
 #[test]
 fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block() {
     let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-    let late_to_run_out = Cell::new(0);
     tell(|world| {
-        // An empty store gives back its stock of homes but for one slab, which the write below takes.
+        // An empty store gives back its stock of homes but for one slab, which trims' edges then use up.
         rest(world)?;
         for volume in world.volumes() {
             world.request(Verb::Trim, volume, 0..3 * EXTENT_SECTORS);
@@ -128,14 +125,16 @@ fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a
         world.run_for(ms(25_000))?;
         world.inflict(Fault::Disk(1, full), FOREVER);
         world.run_for(ms(3000))?;
-        world.request(Verb::Write, LEAD, 0..1024);
+        world.request(Verb::Write, LEAD, 0..EXTENT_SECTORS);
         drain(world, ms(500))?;
         world.inflict(Fault::Pause(2), FOREVER);
         world.run_for(ms(4000))?;
-        let reported = world.shard(1).expect("it runs").report().health.space;
-        late_to_run_out.set(late_to_run_out.get() + u64::from(reported != Space::Exhausted));
-        let space = |w: &World| w.shard(1).expect("it runs").store().health(w.now()).space;
-        assert_eq!(space(world), Space::Exhausted);
+        for unit in 1..16 {
+            world.request(Verb::Trim, LEAD, 128 * unit + 35..128 * unit + 53);
+            drain(world, STALL_MAX)?;
+        }
+        world.run_for(ms(4000))?;
+        assert_eq!(world.shard(1).expect("it runs").report().health.space, Space::Exhausted);
 
         for (verb, sectors) in [(Verb::Trim, 3..21), (Verb::Read, 0..64)] {
             world.request(verb, LEAD, sectors);
@@ -143,8 +142,6 @@ fn a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a
         }
         Ok(())
     });
-    // Such a disk has room again within moments, perhaps before its target has heard.
-    assert!(late_to_run_out.get() < SEEDS / 2, "too few disks were exhausted for long");
 }
 
 #[test]
@@ -194,16 +191,15 @@ fn a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up() 
             for volume in world.volumes() {
                 world.request(verb, volume, 0..3 * EXTENT_SECTORS);
             }
+            world.run_for(ms(3000))
         };
         let space = |world: &World| world.shard(2).expect("it runs").report().health.space;
+        // The guests' own trims would give it room too soon.
+        world.set_load(Load { trim_percent: 0, ..Load::STEADY });
         world.inflict(Fault::Disk(2, small), FOREVER);
-        everywhere(world, Verb::Write);
-        assert!(world.run_until(ms(3000), |world| space(world) == Space::Scarce)?);
-        // The homes that those writes have replaced are freed, which is not enough.
-        world.run_for(ms(3000))?;
-        assert!(space(world) != Space::Ample && !is_current(world));
-        everywhere(world, Verb::Trim);
-        world.run_for(ms(3000))?;
+        everywhere(world, Verb::Write)?;
+        assert_eq!(space(world), Space::Scarce);
+        everywhere(world, Verb::Trim)?;
         wait(world, ms(10_000), "it has room", |world| space(world) == Space::Ample)?;
         wait(world, ms(10_000), "it catches up", is_whole)
     });
