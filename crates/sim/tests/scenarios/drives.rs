@@ -199,15 +199,22 @@ fn power_cuts_in_mid_write_back_lose_nothing() {
     });
 }
 
-/// The node returns alone, and has the time to scrub before it could apply anything again.
+/// The node applies several segments' worth of entries at once, and has no other reason to commit.
+/// It returns alone, and has the time to scrub before it could apply them again.
 fn cut_power_just_after_write_back(world: &mut World) -> Verdict {
-    for round in 0..4 {
+    let written_back =
+        |world: &World| world.store(NODE).expect("it runs").inner.stats().written_back_blocks;
+    for round in 0..3 {
+        fill(world)?;
         rest(world)?;
-        for piece in 0..40 {
+        world.inflict(Fault::Pause(2), ms(500));
+        world.cut(&[NODE], &[TARGET], ms(100));
+        for piece in 0..17 + round {
             world.request(Verb::Write, LEAD, 128 * piece..128 * piece + 120);
         }
-        assert!(world.run_until(ms(2000), |world| world.is_writing_back(NODE))?);
-        world.run_for(us(300 << round))?;
+        world.run_for(ms(99))?;
+        let before = written_back(world);
+        assert!(world.run_until(ms(8000), |world| written_back(world) > before)?);
         world.inflict(Fault::PowerOff(NODE), ms(1));
         world.partition(&[NODE], &world.everyone(), ms(4000));
         world.run_for(ms(5000))?;
@@ -217,12 +224,12 @@ fn cut_power_just_after_write_back(world: &mut World) -> Verdict {
 
 #[test]
 fn no_home_is_newer_than_the_log_after_a_power_cut() {
-    tell_of_drives(2, cut_power_just_after_write_back);
+    tell_of_drives(1, cut_power_just_after_write_back);
 }
 
 #[test]
 #[should_panic(expected = "has found damage on a sound disk")]
 fn a_home_that_is_written_before_the_log_has_settled_is_caught() {
     Bug::plant_in_thread(Some(Bug::HomeBeforeSettled));
-    tell_of_drives(2, cut_power_just_after_write_back);
+    tell_of_drives(1, cut_power_just_after_write_back);
 }
