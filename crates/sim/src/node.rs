@@ -11,7 +11,9 @@ use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::{
     Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, Time, VolumeId,
 };
-use baton_store::{Config, DriveSpec, DriveState, Pool, PoolError, Replayed, ShardStore};
+use baton_store::{
+    Config, DriveSpec, DriveState, Pool, PoolError, PoolStatus, Replayed, ShardStore,
+};
 
 use crate::check::{Verdict, require};
 use crate::clock::{Clock, NEVER};
@@ -325,8 +327,12 @@ impl Node {
 
     // What an operator does with the drives of a running node. The pool may refuse.
 
+    pub fn status(&self) -> Option<PoolStatus> {
+        self.pool.as_ref().map(Pool::status)
+    }
+
     pub fn drive_state(&self, bay: Bay) -> Option<DriveState> {
-        let drives = self.pool.as_ref()?.status().drives;
+        let drives = self.status()?.drives;
         drives.iter().find(|drive| drive.name == bay.to_string()).map(|drive| drive.state)
     }
 

@@ -241,6 +241,9 @@ impl World {
 
     /// Puts in the trace what each node has, for whoever must find out why it is stuck.
     fn describe(&self) {
+        for (pid, node) in self.nodes.iter().enumerate() {
+            self.trace.note(self.now, format_args!("STUCK {pid}: {:?}", node.status()));
+        }
         for (node, shard) in self.shard_pids().filter_map(|node| Some((node, self.shard(node)?))) {
             let (store, report) = (shard.store(), shard.report());
             self.trace.note(self.now, format_args!("STUCK {node}: {report:?}"));

@@ -204,13 +204,17 @@ fn power_cuts_in_mid_write_back_lose_nothing() {
 fn cut_power_just_after_write_back(world: &mut World) -> Verdict {
     let written_back =
         |world: &World| world.store(NODE).expect("it runs").inner.stats().written_back_blocks;
-    for round in 0..3 {
-        fill(world)?;
+    for _ in 0..3 {
+        for volume in world.volumes() {
+            world.request(Verb::Write, volume, 0..EXTENT_SECTORS);
+        }
         rest(world)?;
         world.inflict(Fault::Pause(2), ms(500));
         world.cut(&[NODE], &[TARGET], ms(100));
-        for piece in 0..17 + round {
-            world.request(Verb::Write, LEAD, 128 * piece..128 * piece + 120);
+        for (volume, piece) in
+            world.volumes().into_iter().flat_map(|it| (0..8).map(move |n| (it, n)))
+        {
+            world.request(Verb::Write, volume, 128 * piece..128 * piece + 120);
         }
         world.run_for(ms(99))?;
         let before = written_back(world);
@@ -224,12 +228,12 @@ fn cut_power_just_after_write_back(world: &mut World) -> Verdict {
 
 #[test]
 fn no_home_is_newer_than_the_log_after_a_power_cut() {
-    tell_of_drives(1, cut_power_just_after_write_back);
+    tell(cut_power_just_after_write_back);
 }
 
 #[test]
 #[should_panic(expected = "has found damage on a sound disk")]
 fn a_home_that_is_written_before_the_log_has_settled_is_caught() {
     Bug::plant_in_thread(Some(Bug::HomeBeforeSettled));
-    tell_of_drives(1, cut_power_just_after_write_back);
+    tell(cut_power_just_after_write_back);
 }
