@@ -133,5 +133,5 @@ fn leave_inactive_drives<Q: Queue>(engine: &mut Engine<Q>) {
 }
 
 fn is_inactive<Q: Queue>(engine: &Engine<Q>, address: Address) -> bool {
-    engine.log().segments().slab(address).is_some_and(|slab| !engine.lease().is_active_slab(slab))
+    engine.is_leaving(engine.lease().geometry().segment(address))
 }

@@ -121,17 +121,13 @@ impl WriteBack {
         let (geometry, log) = (engine.lease().geometry(), engine.log());
         let is_due = |segment: &u64| self.stuck.get(segment).is_none_or(|at| *at <= now);
         let oldest = engine.referred_segments().find(is_due)?;
-        let is_leaving = |segment| {
-            let slab = log.segments().slab(geometry.addresses(segment).start);
-            slab.is_some_and(|slab| !engine.lease().is_active_slab(slab))
-        };
         let Range { start, end } = geometry.addresses(oldest);
         let is_idle = now - self.activity.1 >= IDLE_AFTER && start < self.active_end;
         let is_wanted = engine.live_segments() > engine.log_limits().0
             || !engine.has_log_room()
             || is_idle
             || self.stuck.contains_key(&oldest)
-            || is_leaving(oldest);
+            || engine.is_leaving(oldest);
         if is_wanted && end <= log.written_end() {
             return Some(oldest);
         }

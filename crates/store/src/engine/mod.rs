@@ -422,6 +422,11 @@ impl<Q: Queue> Engine<Q> {
         keys.clone()
     }
 
+    /// Whether any part of it is on a drive that is being drained, or has failed.
+    pub fn is_leaving(&self, segment: u64) -> bool {
+        self.log.segments().slabs_of(segment).any(|slab| !self.lease.is_active_slab(slab))
+    }
+
     pub fn is_referred_to(&self, segment: u64) -> bool {
         self.referrers.contains_key(&segment)
     }

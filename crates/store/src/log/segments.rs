@@ -33,6 +33,10 @@ impl Segments {
         slabs.iter().rfind(|(from, _)| *from <= address).map(|(_, slab)| *slab)
     }
 
+    pub fn slabs_of(&self, segment: u64) -> impl Iterator<Item = Slab> {
+        self.slabs.get(&segment).into_iter().flatten().map(|(_, slab)| *slab)
+    }
+
     pub fn locate(&self, address: Address) -> Option<Location> {
         Some(self.geometry.start(self.slab(address)?).plus(address % self.geometry.slab_blocks))
     }
