@@ -312,3 +312,27 @@ These asserted what the old store alone did. They have yet to be read by an outs
 | `a_taken_port_another_core_count_and_another_cluster_each_stop_the_start` | `cores` may change | That clause is gone. `cores_go_up_and_down_across_restarts_and_no_replica_is_lost` checks what the refusal protected |
 | `a_shard_that_cannot_open_its_folder_ends_the_node`, `a_store_that_cannot_be_read_is_kept_and_the_shard_starts_empty` | Shards have no folders | The same, of a node's only drive |
 | The independent check's aim that the image makes a node prime a segment | Nothing is primed | The image must make a node write straight to fresh units, which is now how it takes new space |
+
+## The simulator on the store with homes and a pool
+
+No limit on a stall changed. Each of these asserted a mechanism of the old store, and has yet to be read by an outsider:
+
+- **`a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too`** forced a checkpoint to put its data in pages. Checkpoints
+  no longer write pages, so it waits for the idle store to fold, and asserts that it has. The fault and what follows are the same.
+- **`a_segment_that_is_free_only_in_memory_keeps_its_data_through_a_power_cut`** waited for the cleaner. It now fills a segment with small
+  writes, beside the homes that it had, and asserts that write-back has found that segment empty while the disk took no writes.
+- **`a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block`** exhausted a store by taking its stand-ins away. Trims'
+  edges in fifteen units now use up the last homes. **Stricter:** the disk must be reported `Exhausted` under every seed, where over half would do.
+- **`a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up`** has no trims in its background load now. A trim frees homes
+  at once, so a chance one of a whole volume gave the disk room before the story did. The assertions are the same.
+- **`two_filled_volumes_on_one_shard_of_two_are_parted_on_each_node`** is now `two_filled_volumes_on_one_node_of_two_are_parted_in_each_rack`.
+  A node's shards share one pool, so none is fuller than another. It has two nodes to a rack in place of two shards to a node, and the same assertions.
+
+And in the simulator itself:
+
+- **The stories of moves within a node** give it two drives, so that one shard's log can still be slow and the other's not.
+- **Flipped bits** spared a disk's last four durable writes. They now spare each shard's last three commits there, and no longer any root.
+- **A drive that is too damaged to open** is emptied, as before, but it may now hold more than one shard's log.
+- **The final check with a full disk** fills all of that node's drives, since one full drive of several is not a full node.
+- **Stricter:** at each start, a shard must have all that it had flushed, unless its node was harmed. If it hasn't, none of its replicas may vouch again. Every drain must end.
+- **The `journal` fuzz target** edits every page that was written, and can also forge the checksum of a label or a root.
