@@ -309,6 +309,8 @@ These asserted what the old store alone did. They have yet to be read by an outs
 | Test | Why it is wrong now | Now |
 | --- | --- | --- |
 | `salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node` | It waited for the balancer to even out two shards of a node. They share one pool, and are always even | Lowering `cores` starts the move. The delay and the assertions are the same |
+| `one_node_acknowledges_no_write_while_the_balancer_moves_a_replica_between_its_shards` | Likewise | Likewise, as `…_while_a_replica_moves_between_its_shards`. The second busy volume, which was there to make the shards uneven, is gone |
+| `bash_completes_verbs` | `baton node dr` also begins `drive` | It expects both |
 | `a_taken_port_another_core_count_and_another_cluster_each_stop_the_start` | `cores` may change | That clause is gone. `cores_go_up_and_down_across_restarts_and_no_replica_is_lost` checks what the refusal protected |
 | `a_shard_that_cannot_open_its_folder_ends_the_node`, `a_store_that_cannot_be_read_is_kept_and_the_shard_starts_empty` | Shards have no folders | The same, of a node's only drive |
 | The independent check's aim that the image makes a node prime a segment | Nothing is primed | The image must make a node write straight to fresh units, which is now how it takes new space |

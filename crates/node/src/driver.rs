@@ -14,7 +14,7 @@ use mio::{Events, Interest, Poll, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{info, info_span};
 
-use crate::keeper::{Keeper, Order};
+use crate::keeper::{Answer, Keeper, Order};
 use crate::monitor::{Gauge, Reading};
 use crate::stores::Store;
 use crate::{Config, ConfigError, Error};
@@ -34,7 +34,7 @@ pub struct Driver {
     gauge: Gauge,
     keeper: Keeper,
     /// The keeper's answers to the commands that came by this shard. Any turn will do for them.
-    answers: (Sender<(Party, AdminMessage)>, Receiver<(Party, AdminMessage)>),
+    answers: (Sender<Answer>, Receiver<Answer>),
     turns: u64,
     busy_us: u64,
 }

@@ -25,8 +25,10 @@ pub struct Order {
     pub from: Party,
     pub tag: u64,
     pub command: DriveCommand,
-    pub answers: Sender<(Party, AdminMessage)>,
+    pub answers: Sender<Answer>,
 }
+
+pub type Answer = (Party, AdminMessage);
 
 /// A drive at the latest look.
 #[derive(Clone)]

@@ -125,7 +125,7 @@ fn bash_completes_verbs() {
     let mut bash = Command::new("bash");
     assert_eq!(
         Ran::from(bash.args(["-c", press_tab]).stdin(file.reopen().unwrap())).ok(),
-        "drain\n"
+        "drain drive\n"
     );
 }
 

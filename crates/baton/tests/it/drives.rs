@@ -149,7 +149,7 @@ impl Drop for SmallFileSystem {
 }
 
 /// It takes effect at the node's next start.
-pub fn configure(cluster: &baton_local::Cluster, node: &str, edit: impl FnOnce(&mut Config)) {
+fn configure(cluster: &baton_local::Cluster, node: &str, edit: impl FnOnce(&mut Config)) {
     let path = cluster.process(node).entry().argv.pop().unwrap();
     let mut config = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
     edit(&mut config);
@@ -180,6 +180,19 @@ fn restart(cluster: &TestCluster, meanwhile: impl FnOnce()) {
     cluster.process("n1").kill().unwrap();
     meanwhile();
     cluster.revive("n1");
+}
+
+/// Restarts n1 with one core. The other shards' replicas move to the first, but only after `before`.
+pub fn retire_shards(cluster: &TestCluster, before: impl FnOnce()) {
+    ["c1", "n1"].iter().for_each(|name| cluster.process(name).kill().unwrap());
+    configure(cluster, "n1", |config| config.cores = 1);
+    cluster.process("n1").start().unwrap();
+    wait_until("n1 had loaded its replicas", || {
+        fetch(&cluster.process("n1").url("/metrics")).is_some()
+            && metric(cluster, "baton_node_replicas{") > 0.0
+    });
+    before();
+    cluster.revive("c1");
 }
 
 fn n1(cluster: &TestCluster) -> Node {
@@ -494,16 +507,9 @@ fn cores_go_up_and_down_across_restarts_and_no_replica_is_lost() {
     let volumes = || cluster.api.get("volumes").ok::<Page<Volume>>().items;
     assert!(volumes().iter().any(|volume| shard_of(volume) >= 2), "{:?}", volumes());
 
-    // With no controller nothing can move, so what n1 holds then is what it has kept.
-    cluster.process("c1").kill().unwrap();
-    cluster.process("n1").kill().unwrap();
-    configure(&cluster, "n1", |config| config.cores = 1);
-    cluster.process("n1").start().unwrap();
-    wait_until("n1 had all its replicas", || {
-        fetch(&cluster.process("n1").url("/metrics")).is_some()
-            && metric(&cluster, "baton_node_replicas{") == 9.0
+    retire_shards(&cluster, || {
+        wait_until("n1 had kept them all", || metric(&cluster, "baton_node_replicas{") == 9.0);
     });
-    cluster.revive("c1");
     wait_for_shards((4, 3));
     assert!((0..4).all(|number| shard_of(&create(&format!("new{number}"))) == 0));
     wait_until("the first shard had them all", || {

@@ -13,8 +13,8 @@ use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::json;
 
+use crate::drives::retire_shards;
 use crate::harness::{GIB, Load, MIB, PATIENCE, TestCluster, fetch, noise, wait_until};
-use crate::upkeep::reconfigure;
 
 /// What a volume is filled with lies here, past the blocks that a [`Load`] writes.
 const FILLED: std::ops::Range<u64> = 64 * MIB..128 * MIB;
@@ -156,40 +156,32 @@ fn one_rack_acknowledges_no_write_when_a_disk_is_lost_after_a_copy_within_it() {
 }
 
 #[test]
-fn one_node_acknowledges_no_write_while_the_balancer_moves_a_replica_between_its_shards() {
+fn one_node_acknowledges_no_write_while_a_replica_moves_between_its_shards() {
     let shape = Shape { cores_per_node: 2, capacity_bytes: Some(2 * GIB), ..Shape::default() };
     let cluster = TestCluster::with(shape);
-    // Of three volumes, two share one of n1's shards. Only those are filled.
+    // Only one volume is filled, so that a shard's half of what n1 holds shows when it has two copies.
     let new = |name| json!({ "name": name, "size_bytes": GIB });
     let volumes = ["a", "b", "c"].map(|name| cluster.api.post("volumes", new(name)).ok::<Volume>());
     let shard = |volume: &Volume| volume.replicas.iter().find(|it| it.node == "n1").unwrap().shard;
-    let is_shared = |one: &&Volume| volumes.iter().filter(|it| shard(it) == shard(one)).count() > 1;
-    let shared = volumes.iter().filter(is_shared).take(2);
-    let mut stories: Vec<_> = shared.map(|it| Story::begin(&cluster, &it.name)).collect();
+    let story = Story::begin(&cluster, &volumes.iter().find(|it| shard(it) == 1).unwrap().name);
 
     // The move must still be under way when it is seen, however late that is.
-    nodes(&cluster).for_each(|node| delay_disk(&cluster, node, 150));
-    reconfigure(&cluster, "c1", |config| config + "[upkeep]\nhold_down_s = 2\n");
-    let mut moving = None;
-    wait_until("a node had two replicas of a volume", || {
-        moving = stories.iter().enumerate().find_map(|(index, story)| {
-            let replicas = story.replicas();
-            let is_twin =
-                |one: &&Replica| replicas.iter().filter(|it| it.node == one.node).count() > 1;
-            // A new member is listed last.
-            Some((index, replicas.iter().rfind(is_twin)?.clone()))
-        });
-        moving.is_some()
+    retire_shards(&cluster, || {
+        story.trickle.wait_for_writes(200);
+        nodes(&cluster).for_each(|node| delay_disk(&cluster, node, 150));
     });
-    let (index, arrival) = moving.unwrap();
+    let mut arrival = None;
+    wait_until("n1 had a new replica beside a current one", || {
+        let replicas = story.replicas();
+        let on = |shard| replicas.iter().find(|it| it.node == "n1" && it.shard == shard);
+        arrival = on(1).filter(|old| old.state == ReplicaState::Current).and(on(0)).cloned();
+        arrival.is_some()
+    });
+    let arrival = arrival.unwrap();
     let others: Vec<_> = nodes(&cluster).filter(|node| *node != arrival.node).collect();
     let [wiped, third] = others[..] else { panic!("there are three nodes") };
     cluster.process(wiped).kill().unwrap();
     [&arrival.node, third].iter().for_each(|node| delay_disk(&cluster, node, 0));
-    let story = stories.swap_remove(index);
-    stories.pop().unwrap().trickle.stop();
-    // No later move may take the replica back.
-    reconfigure(&cluster, "c1", |config| config.replace("hold_down_s = 2", "hold_down_s = 600"));
 
     story.wait_for_copy(&arrival.node, arrival.shard);
     story.wipe_and_kill_in_mid_rebuild(wiped);

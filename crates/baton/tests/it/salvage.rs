@@ -7,9 +7,9 @@ use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
-use crate::drives::configure;
+use crate::drives::retire_shards;
 use crate::failure_domains::delay_disk;
-use crate::harness::{GIB, MIB, TestCluster, fetch, noise, wait_until};
+use crate::harness::{GIB, MIB, TestCluster, noise, wait_until};
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 const FILLED: u64 = 256 * MIB;
@@ -139,14 +139,8 @@ fn salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node() {
     names.iter().for_each(|name| drop(connect(&cluster, name)));
     let on_second: Vec<_> = names.into_iter().filter(|name| shard_on_n1(name) == 1).collect();
     on_second.iter().for_each(|name| fill(&cluster, name));
-    // With one core less, the second shard's replicas move to the first, once the controller is back.
-    kill(&cluster, &["c1", "n1"]);
-    configure(&cluster, "n1", |config| config.cores = 1);
-    cluster.process("n1").start().unwrap();
-    wait_until("n1 was up", || fetch(&cluster.process("n1").url("/metrics")).is_some());
     // On slow disks the copy takes long enough to be seen, and to outlast the call.
-    NODES.iter().for_each(|node| delay_disk(&cluster, node, 150));
-    cluster.revive("c1");
+    retire_shards(&cluster, || NODES.iter().for_each(|node| delay_disk(&cluster, node, 150)));
     let mut moving = None;
     wait_until("a node had a part-built copy beside a whole one", || {
         moving = on_second.iter().copied().find_map(|name| {
