@@ -8,7 +8,7 @@ use strum::VariantArray;
 use crate::check::Verdict;
 use crate::dice::{Dice, ms, us};
 use crate::guest::{BLOCK_SECTORS, VOLUME_BLOCKS};
-use crate::{Backup, Drives, Fault, Pid, Verb, World};
+use crate::{Ailments, Backup, Drives, Fault, Pid, Verb, World};
 
 const DRIVES_MAX: usize = 4;
 
@@ -23,6 +23,8 @@ enum Act {
     Churn,
     /// The same, and power fails while it is under way.
     Tear,
+    /// A drive fails some writes of whole units, and power may fail during their rescue.
+    Falter,
 }
 
 pub struct DriveActs {
@@ -81,6 +83,19 @@ impl DriveActs {
                 }
                 if matches!(act, Act::Tear) {
                     tear(world, dice, node, span)?;
+                }
+            }
+            (Act::Falter, _) => {
+                let failing =
+                    Ailments { failing_percent: dice.pick(&[20, 60]), ..Ailments::default() };
+                world.inflict(Fault::Drive(node, bay, failing), dice.span(ms(2), ms(200)));
+                for _ in 0..dice.within(2..=8) {
+                    let first = dice.below(VOLUME_BLOCKS - 48) * BLOCK_SECTORS;
+                    world.request(Verb::Write, volume, first..first + 48 * BLOCK_SECTORS);
+                }
+                world.run_for(dice.span(ms(1), ms(100)))?;
+                if dice.percent(50) && world.may_crash(node) {
+                    world.inflict(Fault::PowerOff(node), span);
                 }
             }
             (Act::Empty | Act::Kill | Act::Add, _) => {}
