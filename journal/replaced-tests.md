@@ -338,3 +338,30 @@ And in the simulator itself:
 - **The final check with a full disk** fills all of that node's drives, since one full drive of several is not a full node.
 - **Stricter:** at each start, a shard must have all that it had flushed, unless its node was harmed. If it hasn't, none of its replicas may vouch again. Every drain must end.
 - **The `journal` fuzz target** edits every page that was written, and can also forge the checksum of a label or a root.
+
+## The store's own tests, on the log with homes
+
+These have yet to be read by an outsider. A test that is not listed has its old assertions. Some have a new name, with "log" for "journal"
+and "write-back" for "the cleaner"; and some a new set-up that reaches the same state, since a page now comes from a fold and whole units bypass the log.
+
+| Test | Why it is wrong now | Now |
+| --- | --- | --- |
+| `ring.rs`: `the_first_lap_after_a_bulk_write_takes_no_new_space`, `small_writes_never_wait_behind_zeros`, `a_device_that_is_short_of_room_is_not_primed`, `priming_on_a_disk_that_fails_writes_loses_nothing`, `zeros_that_are_slow_to_be_written_land_on_no_data` | Nothing is primed | Dropped. That the log reuses a few slabs is still tested. A slow write that might land on another's data is `a_home_that_is_trimmed_while_write_back_is_writing_it_is_not_reused_till_that_ends` |
+| `primed_space_is_given_back_even_after_a_restart` | Likewise | `a_trim_gives_its_space_back_even_if_the_store_restarts_at_once` covers space that an earlier run left |
+| `survivors_of_hot_extents_die_in_the_ring`, `a_block_that_outlives_its_hot_neighbours_stops_going_round` | There is no second lap | Dropped. `an_idle_store_comes_to_rest_though_an_entry_is_unapplied_or_a_block_is_ahead` checks that nothing goes round for ever |
+| The model test `while_hot_blocks_go_round_again` | Likewise | `while_hot_blocks_are_written_back`, in over half of its cases |
+| `the_cleaner_makes_way_while_flushes_are_long_and_catches_up_afterwards` | Flush time paces nothing | Dropped |
+| `a_cleaner_that_makes_way_takes_bounded_space_and_gives_it_back_when_idle` | There are no arrears | `a_long_log_on_a_slow_drive…`: the same load, a bound that follows from the log's limit, and the same bound once idle |
+| `making_way_does_not_run_a_store_low_near_its_capacity` | Likewise | `a_long_log_does_not_run_a_store_low_near_its_capacity`: the same sizes and a fuller one. The four header blocks are allowed beyond the capacity |
+| `a_cleaner_that_is_behind_catches_up_when_another_program_takes_most_of_the_device` | The log may keep spare space | It must stay `Ample` as before, and must not grow into the 4 MiB that are left. It need not shrink by a further 4 MiB |
+| `a_store_near_its_capacity_can_be_overwritten_without_running_low` | It measured against a capacity that was net of the cleaner's room | Nine tenths of the whole drive, at 192 MiB. At 64 MiB the fixed margin of 24 slabs is more than a tenth |
+| `a_first_fill_is_not_copied` | Small writes are now written twice | A fill by whole units is never copied, and costs under 1.05 times its bytes |
+| Four tests that an emptied store takes under 3 or 4 MiB | It keeps its log's floor of 8 slabs, where it kept one stand-in | **Looser:** under 5.75 MiB, with slabs of 512 KiB. `once_every_volume_is_gone…` adds that no unit at all is held |
+| `a_thousand_new_volumes_take_one_stand_in_and_next_to_nothing_else` | Likewise | **Looser:** 9 slabs. The volumes may still add only 256 KiB |
+| `a_store_that_is_empty_for_a_moment_keeps_its_stand_ins`, `a_roster_that_one_start_could_not_read…` | There are no stand-ins or rosters | The same steps, of the stock and of a root that names a detour |
+| `either_copy_of_the_superblock_will_do_but_one_is_needed`, and the exits of `whatever_bits_flip…` | There are a label and a root. One shard's lost root must not stop the node | Either copy of each will do. With no label the drive is refused. With no root the store is a new disk, with no volume and nothing flushed |
+| `a_damaged_header_in_the_middle…` | Only new notes end the report of a cut, where any change did | It saves notes |
+| `a_bad_sector_under_a_dead_block…` | Nothing moves data that is at home | The dead block lies in the log, amid seven that must go home |
+| `the_log_goes_round_a_sector_that_takes_no_writes…` | A rest closes the segment, so the sector would not be met | It has no rest before the fault, and one after it in every other case |
+| `ten_thousand_idle_volumes…` | A new store's first checkpoint would image them all, during the count | The store runs for a second first |
+| The model test's ban on `Damaged` events | When a drive leaves, each volume with a gap is reported again | No block or page may be counted as damaged or unreadable. `used_bytes` now counts a damaged block too |

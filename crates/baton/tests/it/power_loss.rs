@@ -11,14 +11,16 @@ use baton_nbd_client::Client;
 use rand::{RngExt, SeedableRng};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
-use crate::harness::{BATON, MIB, PATIENCE, TestCluster, VolatileFolder, noise};
+use crate::harness::{BATON, MIB, PATIENCE, TestCluster, VolatileFolder, fetch, noise, wait_until};
 
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 /// Small enough that the writes make a store reuse its space.
 const CAPACITY_BYTES: u64 = 128 * MIB;
 const VOLUME_BYTES: u64 = 32 * MIB;
 /// For each power loss, how many writes come before it, and their size.
-const ROUNDS: [(u32, u64); 4] = [(1, 4096), (96, MIB), (1000, 32 * 1024), (500, 4096)];
+const ROUNDS: [(u32, u64); 5] = [(1, 4096), (96, MIB), (1000, 32 * 1024), (500, 4096), (200, 4096)];
+/// In this one the power fails only once the writes have left the log for their homes.
+const WRITTEN_BACK_ROUND: usize = 4;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Backend {
@@ -49,6 +51,11 @@ fn lose_power(backend: Backend, program: &Program, patience: Duration) -> Result
             disk.write(offset, &data).unwrap();
             expected[offset as usize..][..data.len()].copy_from_slice(&data);
         }
+        if round == WRITTEN_BACK_ROUND {
+            NODES.iter().for_each(|node| wait_for_write_back(&cluster, node, writes));
+            // Its commit carries write-back's records.
+            disk.write(0, &expected[..4096]).unwrap();
+        }
         cluster.disks.iter().for_each(VolatileFolder::cut_power);
         NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
         cluster.disks.iter_mut().for_each(VolatileFolder::restore_power);
@@ -66,6 +73,15 @@ fn lose_power(backend: Backend, program: &Program, patience: Duration) -> Result
         NODES.iter().for_each(|node| cluster.process(node).wait_ready(PATIENCE).unwrap());
     }
     Ok(())
+}
+
+fn wait_for_write_back(cluster: &TestCluster, node: &str, blocks: u32) {
+    wait_until("blocks were written back", || {
+        let text = fetch(&cluster.process(node).url("/metrics")).unwrap_or_default();
+        let samples = text.lines().filter(|it| it.starts_with("baton_node_written_back_blocks"));
+        let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+        values.sum::<f64>() >= blocks.into()
+    });
 }
 
 /// As a container does: for this thread, and for whatever it starts.
@@ -98,19 +114,24 @@ mod planted {
     use super::*;
 
     /// Nodes that have lost everything serve nothing, so P4's limit is as long as it need wait.
-    fn is_caught(backend: Backend) {
-        let env = vec![("BATON_PLANTED_BUG".into(), "no-flush".into())];
+    fn is_caught(bug: &str, backend: Backend) {
+        let env = vec![("BATON_PLANTED_BUG".into(), bug.into())];
         let program = Program { env, ..Program::at(BATON) };
         println!("{}", lose_power(backend, &program, Duration::from_secs(10)).unwrap_err());
     }
 
     #[test]
     fn a_ring_that_never_flushes_is_caught() {
-        is_caught(Backend::IoUring);
+        is_caught("no-flush", Backend::IoUring);
+    }
+
+    #[test]
+    fn homes_that_are_never_flushed_are_caught() {
+        is_caught("homes-not-flushed", Backend::IoUring);
     }
 
     #[test]
     fn threads_that_never_flush_are_caught() {
-        is_caught(Backend::Threads);
+        is_caught("no-flush", Backend::Threads);
     }
 }
