@@ -168,6 +168,9 @@ pub struct Ailments {
     pub free_bytes: Option<u64>,
 }
 
+/// The pages of durable writes that began together, and when that was.
+type Commit = (Time, Vec<Range<u64>>);
+
 pub struct Device {
     model: Model,
     dice: Dice,
@@ -183,8 +186,8 @@ pub struct Device {
     operations: u64,
     /// When it will have written all that it has been given, if its pace is limited.
     free_at: Time,
-    /// For each queue, the pages of its latest commits: durable writes that began together.
-    latest: BTreeMap<u16, [(Time, Vec<Range<u64>>); 3]>,
+    /// By queue.
+    latest: BTreeMap<u16, [Commit; 3]>,
     ailments: Ailments,
     /// Pages that can't be read until they are written again.
     unreadable: BTreeSet<u64>,
