@@ -192,6 +192,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     // With no least sizes, all is in proportion to the data, as it is at 100 TB.
     let config = Config {
         log_bytes: 0,
+        cached_log_bytes: 0,
         checkpoint_bytes: 0,
         deltas: 0,
         cached_pages: 0,

@@ -11,6 +11,11 @@ impl Bits {
     pub const NONE: Self = Self([0; 4]);
     pub const ALL: Self = Self([u64::MAX; 4]);
 
+    pub fn below(end: u64) -> Self {
+        let count = |word: usize| end.saturating_sub(64 * word as u64).min(64) as u32;
+        Self(std::array::from_fn(|word| u64::MAX.unbounded_shr(64 - count(word))))
+    }
+
     pub fn contains(&self, number: u8) -> bool {
         self.0[usize::from(number / 64)] & 1 << (number % 64) != 0
     }

@@ -15,6 +15,8 @@ pub struct Config {
     pub commit_bytes_max: u64,
     /// How long a shard's log grows, room allowing, before its oldest blocks are written back.
     pub log_bytes: u64,
+    /// A log whose target is no longer than this is kept in memory too, for write-back.
+    pub cached_log_bytes: u64,
     /// How much log a restart may have to replay.
     pub checkpoint_bytes: u64,
     /// How many deltas a shard holds before it folds them into pages.
@@ -34,7 +36,8 @@ impl Default for Config {
         Self {
             slab_bytes: 8 * MIB,
             commit_bytes_max: 4 * MIB,
-            log_bytes: 1024 * MIB,
+            log_bytes: 256 * MIB,
+            cached_log_bytes: 384 * MIB,
             checkpoint_bytes: 256 * MIB,
             deltas: 128 * 1024,
             cached_pages: 16 * 1024,
@@ -52,6 +55,7 @@ impl Config {
             slab_bytes: Geometry::SLAB_BYTES_MIN,
             commit_bytes_max: MIB / 4,
             log_bytes: 0,
+            cached_log_bytes: 0,
             checkpoint_bytes: MIB / 2,
             deltas: 32,
             cached_pages: 2,

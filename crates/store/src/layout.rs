@@ -102,7 +102,7 @@ impl Geometry {
     /// The number of the unit's slab, and its place in it.
     pub fn split(self, unit: u32) -> (u32, u8) {
         let units = self.slab_units() as u32;
-        (unit / units, (unit % units) as u8)
+        (unit >> units.ilog2(), (unit & (units - 1)) as u8)
     }
 
     /// The number of the log's segment that holds `address`.

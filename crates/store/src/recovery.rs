@@ -92,6 +92,7 @@ impl<D: Device> Replayed<D> {
             replayed.check_marks();
             replayed.load_entries()?;
             replayed.survey();
+            replayed.footprint.close();
         }
         replayed.root.revision += 1;
         replayed.root.run += 1;

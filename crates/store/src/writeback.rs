@@ -279,6 +279,10 @@ impl Batch {
     /// Reads as many of these as lie together, and returns how many that is.
     fn start_read<Q: Queue>(&mut self, engine: &mut Engine<Q>, which: Range<usize>) -> usize {
         let rest = &self.survivors[which.clone()];
+        if let Some(data) = engine.log().cache().block(rest[0].address) {
+            self.survivors[which.start].take(data);
+            return 1;
+        }
         let locations = rest.iter().map_while(|survivor| engine.locate(survivor.address));
         let count = run_length(locations, READ_HOLES, engine.lease().geometry().slab_blocks);
         if let Some(start) = engine.locate(rest[0].address) {
@@ -329,13 +333,16 @@ impl Batch {
         let first = survivors[0].address;
         for survivor in survivors {
             let start = bytes(survivor.address - first) as usize;
-            survivor.data = Some(data.slice(start..start + BLOCK_BYTES))
-                .filter(|it| checksum(it) == survivor.slot.sum);
+            survivor.take(data.slice(start..start + BLOCK_BYTES));
         }
     }
 }
 
 impl Survivor {
+    fn take(&mut self, data: Bytes) {
+        self.data = Some(data).filter(|data| checksum(data) == self.slot.sum);
+    }
+
     fn destination(&self) -> Option<Location> {
         Some(self.home?.start().plus(u64::from(self.block) % UNIT_BLOCKS))
     }

@@ -49,6 +49,8 @@ pub struct Engine<Q: Queue> {
     garbage_since: Option<Time>,
     /// Segments that are kept only for blocks that can't be read or moved.
     stuck_segments: u64,
+    /// No empty segment is left before this one, unless another has been emptied since.
+    released_before: Option<u64>,
     /// The position of the latest change, other than to a drive's mark.
     changed: Position,
     stats: Stats,
@@ -112,6 +114,7 @@ impl<Q: Queue> Engine<Q> {
             garbage,
             garbage_since,
             stuck_segments,
+            released_before: None,
             changed,
             stats,
             record,
@@ -433,6 +436,7 @@ impl<Q: Queue> Engine<Q> {
 
     pub fn note_segment_empty(&mut self, segment: u64) {
         self.referrers.remove(&segment);
+        self.released_before = None;
     }
 
     pub fn set_stuck_segments(&mut self, count: u64) {
@@ -441,6 +445,9 @@ impl<Q: Queue> Engine<Q> {
 
     /// Lets go of the empty segments before this one, which replay no longer needs.
     pub fn release_segments(&mut self, before: u64) {
+        if self.released_before.replace(before) == Some(before) {
+            return;
+        }
         let old = self.log.segments().numbers().take_while(|segment| *segment < before);
         for segment in old.filter(|it| !self.referrers.contains_key(it)).collect::<Vec<_>>() {
             let position = self.log.last();
@@ -464,6 +471,7 @@ impl<Q: Queue> Engine<Q> {
     /// Ends a turn. Returns when it wants another.
     pub fn submit(&mut self, now: Time) -> Option<Time> {
         let collect_at = self.collect_garbage(now);
+        self.trim_cache();
         self.log.step(now, &mut self.io, &mut self.lease);
         self.lease.exchange(now, self.demand(), &mut self.io);
         self.io.submit();
@@ -551,6 +559,15 @@ impl<Q: Queue> Engine<Q> {
             let kept = garbage.into_parts().filter(|part| !part.is_hit_by(&loss));
             self.garbage.extend(kept.map(|part| (position, Freed::Index(part))));
         }
+    }
+
+    /// Write-back takes the oldest blocks, so the newest part of a longer log would be of no use.
+    fn trim_cache(&mut self) {
+        let (geometry, bytes_max) = (self.lease.geometry(), self.config.cached_log_bytes);
+        let fits = self.log_limits().0 * geometry.slab_bytes() <= bytes_max;
+        let oldest = self.referred_segments().next().filter(|_| fits);
+        let needed = oldest.map_or(Address::MAX, |segment| geometry.addresses(segment).start);
+        self.log.cache_mut().trim(needed, bytes_max);
     }
 
     /// Space is reused only once no restart could point to it, and nothing is reading or writing it.

@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range, SubAssign};
 use std::sync::Arc;
 
-use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::{Extent, Index};
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +72,7 @@ struct PackedRow {
 #[repr(C, packed(4))]
 pub struct Delta {
     version: Index,
-    /// The block's number in its chunk, and above that its place.
+    /// The block's number in its extent, and above that its place.
     block_and_place: u64,
     sum: u32,
 }
@@ -85,6 +84,8 @@ pub struct Chunk {
     rows: Vec<Row>,
     /// In the order of their blocks.
     deltas: Vec<Delta>,
+    /// How many of them each extent has.
+    counts: [u16; CHUNK_EXTENTS as usize],
 }
 
 /// The size of some part of the index.
@@ -115,8 +116,9 @@ pub struct ExtentRef<'a> {
 pub struct ExtentMut<'a> {
     pub row: &'a mut Row,
     deltas: &'a mut Vec<Delta>,
-    /// The number of its first block in the chunk.
-    first: u64,
+    /// Where its own begin among those, and how many there are.
+    start: usize,
+    count: &'a mut u16,
 }
 
 static NO_ROW: Row = Row { version: 0, page: None, data: Bits::NONE, homes: [None; EXTENT_UNITS] };
@@ -149,9 +151,10 @@ impl Map {
             Some(before) => self.tally -= before.tally(),
             None => chunk.add_row(within),
         }
-        let at = chunk.row_index(within);
-        let first = u64::from(within) * EXTENT_BLOCKS;
-        let mut extent = ExtentMut { row: &mut chunk.rows[at], deltas: &mut chunk.deltas, first };
+        let (at, start) = (chunk.row_index(within), chunk.span(within).start);
+        let Chunk { rows, deltas, counts, .. } = chunk;
+        let mut extent =
+            ExtentMut { row: &mut rows[at], deltas, start, count: &mut counts[within as usize] };
         let result = change(&mut extent);
         self.tally += extent.as_ref().tally();
         result
@@ -185,10 +188,14 @@ impl Chunk {
     fn extent(&self, within: Extent) -> Option<ExtentRef<'_>> {
         let row =
             self.rows.get(self.row_index(within)).filter(|_| self.present >> within & 1 == 1)?;
-        Some(ExtentRef {
-            row,
-            deltas: &self.deltas[span(&self.deltas, u64::from(within) * EXTENT_BLOCKS)],
-        })
+        Some(ExtentRef { row, deltas: self.deltas.get(self.span(within))? })
+    }
+
+    /// Which of the deltas are this extent's.
+    fn span(&self, within: Extent) -> Range<usize> {
+        let start: usize =
+            self.counts[..within as usize].iter().map(|count| usize::from(*count)).sum();
+        start..start + usize::from(self.counts[within as usize])
     }
 
     fn row_index(&self, within: Extent) -> usize {
@@ -202,20 +209,14 @@ impl Chunk {
     }
 }
 
-/// Which of a chunk's deltas belong to the extent that begins at this block.
-fn span(deltas: &[Delta], first: u64) -> Range<usize> {
-    let start = deltas.partition_point(|delta| delta.block() < first);
-    start..start + deltas[start..].partition_point(|delta| delta.block() < first + EXTENT_BLOCKS)
-}
-
 impl<'a> ExtentRef<'a> {
     pub fn delta(self, block: u8) -> Option<Slot> {
-        let at = self.deltas.binary_search_by_key(&block, |delta| delta.block() as u8).ok()?;
+        let at = self.deltas.binary_search_by_key(&block, Delta::block).ok()?;
         Some(self.deltas[at].slot())
     }
 
     pub fn deltas(self) -> impl Iterator<Item = (u8, Slot)> + 'a {
-        self.deltas.iter().map(|delta| (delta.block() as u8, delta.slot()))
+        self.deltas.iter().map(|delta| (delta.block(), delta.slot()))
     }
 
     /// The highest version of any block.
@@ -245,14 +246,19 @@ impl<'a> ExtentRef<'a> {
 
 impl ExtentMut<'_> {
     pub fn as_ref(&self) -> ExtentRef<'_> {
-        ExtentRef { row: self.row, deltas: &self.deltas[span(self.deltas, self.first)] }
+        ExtentRef { row: self.row, deltas: &self.deltas[self.span()] }
+    }
+
+    fn span(&self) -> Range<usize> {
+        self.start..self.start + usize::from(*self.count)
     }
 
     /// Does nothing, and says so, if the block has a higher version. The page is not looked at: it
     /// holds only versions that have been applied, and a caller with an older one has compared them.
     pub fn put(&mut self, block: u8, slot: Slot) -> bool {
-        let delta = Delta::new(self.first + u64::from(block), slot);
-        match self.deltas.binary_search_by_key(&delta.block(), Delta::block) {
+        let delta = Delta::new(block, slot);
+        let found = self.deltas[self.span()].binary_search_by_key(&block, Delta::block);
+        match found.map(|at| self.start + at).map_err(|at| self.start + at) {
             Ok(at) if self.deltas[at].version > slot.version => return false,
             Ok(at) => self.deltas[at] = delta,
             Err(_) if self.row.page.is_none() && self.row.version > slot.version => return false,
@@ -262,6 +268,7 @@ impl ExtentMut<'_> {
                     self.deltas.reserve_exact(self.deltas.len() / 8 + 4);
                 }
                 self.deltas.insert(at, delta);
+                *self.count += 1;
             }
         }
         self.row.data.set(block, slot.place != Place::Zeros);
@@ -269,8 +276,8 @@ impl ExtentMut<'_> {
     }
 
     pub fn drop_deltas(&mut self, blocks: Bits) {
-        let span = span(self.deltas, self.first);
-        self.deltas.extract_if(span, |delta| blocks.contains(delta.block() as u8)).for_each(drop);
+        let dropped = self.deltas.extract_if(self.span(), |delta| blocks.contains(delta.block()));
+        *self.count -= dropped.count() as u16;
         if self.deltas.len() < self.deltas.capacity() * 3 / 4 {
             self.deltas.shrink_to_fit();
         }
@@ -278,23 +285,23 @@ impl ExtentMut<'_> {
 }
 
 impl Delta {
-    const BLOCK_BITS: u32 = (CHUNK_EXTENTS as u64 * EXTENT_BLOCKS).ilog2();
+    const BLOCK_BITS: u32 = u8::BITS;
     /// No payload has so low an address.
     const ZEROS: u64 = 0;
     const HOME: u64 = 1;
 
     /// Damage is kept apart from the map, so a damaged block counts as one at home.
-    fn new(block: u64, Slot { version, place, sum }: Slot) -> Self {
+    fn new(block: u8, Slot { version, place, sum }: Slot) -> Self {
         let place = match place {
             Place::Zeros => Self::ZEROS,
             Place::Home | Place::Damaged => Self::HOME,
             Place::Log(address) => address,
         };
-        Self { version, block_and_place: place << Self::BLOCK_BITS | block, sum }
+        Self { version, block_and_place: place << Self::BLOCK_BITS | u64::from(block), sum }
     }
 
-    fn block(&self) -> u64 {
-        self.block_and_place % (1 << Self::BLOCK_BITS)
+    fn block(&self) -> u8 {
+        self.block_and_place as u8
     }
 
     fn is_logged(&self) -> bool {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::RETRY_PAUSE;
+use super::cache::Cache;
 use super::frame::{DirectWrite, Frame, Prefix, Stamp};
 use super::root::{Checkpoint, Root, RootWriter};
 use super::segments::Segments;
@@ -65,7 +66,7 @@ pub struct Log {
     wake_at: Option<Time>,
     /// A moving average, and when it last moved.
     flush_time: (Duration, Time),
-    spare: Option<Buffer>,
+    cache: Cache,
     commits: u64,
     logged_blocks: u64,
     detours: u64,
@@ -123,7 +124,7 @@ impl Log {
             due_since: None,
             wake_at: None,
             flush_time: Default::default(),
-            spare: None,
+            cache: Cache::default(),
             commits: 0,
             logged_blocks: 0,
             detours: 0,
@@ -279,6 +280,14 @@ impl Log {
         self.frames[after.checked_sub(1)?].block(address)
     }
 
+    pub fn cache(&self) -> &Cache {
+        &self.cache
+    }
+
+    pub fn cache_mut(&mut self) -> &mut Cache {
+        &mut self.cache
+    }
+
     pub fn unwritten_unit(&self, unit: Unit) -> Option<&Bytes> {
         self.direct.get(&unit)
     }
@@ -342,7 +351,7 @@ impl Log {
         let commit = self.commit.as_mut().expect("a write belongs to a commit");
         let buffer = done.operation.into_buffer().expect("a write has a buffer");
         match (commit.writes[number].take().expect("it ends once"), done.result) {
-            (Write::Frames { .. }, Ok(())) => self.spare = Some(buffer),
+            (Write::Frames { address, .. }, Ok(())) => self.cache.add(address, buffer.into()),
             (Write::Direct(_), Ok(())) => {}
             // After a failed flush nothing is known of what the drive holds, so all is written again.
             (Write::Frames { address, tries, .. }, Err(_)) => {
@@ -456,9 +465,12 @@ impl Log {
         for frame in self.frames.range(..count) {
             let segment = geometry.addresses(geometry.segment(frame.address));
             if runs.last().is_none_or(|(start, _)| *start < segment.start) {
-                let mut buffer = self.spare.take().unwrap_or_else(|| Buffer::with_capacity(0));
-                buffer.resize(0);
-                runs.push((frame.address, buffer));
+                let here = self.frames.range(..count).filter(|it| segment.contains(&it.address));
+                let end = here.map(Frame::end).max().unwrap_or(frame.end());
+                runs.push((
+                    frame.address,
+                    Buffer::with_capacity(bytes(end - frame.address) as usize),
+                ));
             }
             let (start, buffer) = runs.last_mut().expect("there is one");
             frame.write_to(buffer, stamp, self.segments.slab(segment.end).expect("it is placed"));

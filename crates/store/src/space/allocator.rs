@@ -4,6 +4,7 @@
 //! that is all of them. On a thin one the pool keeps a stock, ahead of need.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use roaring::RoaringBitmap;
@@ -177,12 +178,16 @@ impl Allocator {
 
     /// Returns those that another has claimed.
     pub fn claim_units(&mut self, slab: u32, units: Bits) -> Bits {
-        let free = match self.claim_unused(slab) {
-            true => self.all_units(),
-            false => self.partial.remove(&slab).unwrap_or_default(),
+        let free = match self.partial.entry(slab) {
+            Entry::Occupied(entry) if (*entry.get() & !units).is_empty() => entry.remove(),
+            Entry::Occupied(mut entry) => entry.insert(*entry.get() & !units),
+            Entry::Vacant(_) => {
+                let free = if self.claim_unused(slab) { self.all_units() } else { Bits::NONE };
+                self.set_free_units(slab, free & !units);
+                free
+            }
         };
         self.used_units += (units & free).len();
-        self.set_free_units(slab, free & !units);
         units & !free
     }
 
@@ -265,6 +270,6 @@ impl Allocator {
     }
 
     fn all_units(&self) -> Bits {
-        (0..self.geometry.slab_units()).map(|unit| unit as u8).collect()
+        Bits::below(self.geometry.slab_units())
     }
 }

@@ -27,12 +27,34 @@ pub struct DriveView<D> {
 
 /// The units that a shard's index points to, by slab.
 #[derive(Default)]
-pub struct Footprint(FxHashMap<(DriveNumber, u32), Bits>);
+pub struct Footprint {
+    slabs: FxHashMap<(DriveNumber, u32), Bits>,
+    /// The latest slab, which the next unit is likely to be in too.
+    open: Option<((DriveNumber, u32), Bits)>,
+    /// All of them in order, once it is closed. The pool takes them fastest so.
+    sorted: Vec<((DriveNumber, u32), Bits)>,
+}
 
 impl Footprint {
     pub fn add(&mut self, geometry: Geometry, unit: Unit) {
         let (slab, within) = geometry.split(unit.number);
-        self.0.entry((unit.drive, slab)).or_default().set(within, true);
+        if self.open.is_some_and(|(open, _)| open != (unit.drive, slab)) {
+            self.close_slab();
+        }
+        self.open.get_or_insert(((unit.drive, slab), Bits::NONE)).1.set(within, true);
+    }
+
+    pub fn close(&mut self) {
+        self.close_slab();
+        self.sorted = std::mem::take(&mut self.slabs).into_iter().collect();
+        self.sorted.sort_unstable_by_key(|(slab, _)| *slab);
+    }
+
+    fn close_slab(&mut self) {
+        if let Some((slab, units)) = self.open.take() {
+            let known = self.slabs.entry(slab).or_default();
+            *known = *known | units;
+        }
     }
 }
 
@@ -198,7 +220,8 @@ impl<D: Device> Lease<D> {
     /// one of the two logs has gone back in time.
     pub fn claim_units(&mut self, footprint: Footprint) -> Vec<Unit> {
         let (ledger, mut contested) = (&mut *self.ledger.lock(), Vec::new());
-        for ((drive, number), units) in footprint.0 {
+        assert!(footprint.open.is_none() && footprint.slabs.is_empty(), "it must be closed");
+        for ((drive, number), units) in footprint.sorted {
             let slab = self.drive(drive).map(|view| Slab { drive, drive_id: view.id, number });
             let Some(allocator) = slab.and_then(|slab| ledger.allocator_of(slab)) else { continue };
             let first = number * self.geometry.slab_units() as u32;

@@ -205,9 +205,10 @@ fn large_writes_are_written_once() {
 }
 
 /// One shard's half of a node of 8 GiB. The log begins empty, and is emptied again at the end.
+/// It is not cached, so that its reads count.
 #[test]
 fn uniform_small_writes_cost_little_more_than_two_on_a_drive_three_quarters_full() {
-    let mut trial = Trial::new(4 * GIB, 75, Config::default());
+    let mut trial = Trial::new(4 * GIB, 75, Config { cached_log_bytes: 0, ..Config::default() });
     trial.fill();
     let new = trial.operations_to_read();
     let cost = trial.cost_of(|trial| {
@@ -227,6 +228,7 @@ fn they_cost_little_more_far_beyond_the_caches() {
     let config = Config {
         slab_bytes: 0,
         log_bytes: 0,
+        cached_log_bytes: 0,
         checkpoint_bytes: 0,
         deltas: 0,
         cached_pages: 0,

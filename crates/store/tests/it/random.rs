@@ -373,7 +373,7 @@ proptest! {
 #[test]
 fn the_store_agrees_with_the_model_while_hot_blocks_are_written_back() {
     const CASES: u32 = 128;
-    let config = Config { cached_pages: 6, ..Config::tiny() };
+    let config = Config { cached_pages: 6, cached_log_bytes: 2 << 20, ..Config::tiny() };
     let options = ProptestConfig { cases: CASES, failure_persistence: None, ..Default::default() };
     let writing_back = Cell::new(0);
     let cases = (any::<u64>(), vec(hot_action(), 400..1200));

@@ -1,0 +1,36 @@
+//! The log's latest writes, kept in memory so that write-back need not read them.
+
+use std::collections::BTreeMap;
+
+use baton_proto::limits::BLOCK_BYTES;
+use bytes::Bytes;
+
+use crate::layout::{Address, bytes};
+
+#[derive(Default)]
+pub struct Cache {
+    writes: BTreeMap<Address, Bytes>,
+    bytes: u64,
+}
+
+impl Cache {
+    pub fn add(&mut self, address: Address, data: Bytes) {
+        self.bytes += data.len() as u64;
+        self.writes.insert(address, data);
+    }
+
+    pub fn block(&self, address: Address) -> Option<Bytes> {
+        let (first, data) = self.writes.range(..=address).next_back()?;
+        let start = bytes(address - first) as usize;
+        (start < data.len()).then(|| data.slice(start..start + BLOCK_BYTES))
+    }
+
+    /// Drops the writes that begin before `address`, and then the oldest of any that don't fit.
+    pub fn trim(&mut self, address: Address, bytes_max: u64) {
+        while let Some(oldest) = self.writes.first_entry()
+            && (*oldest.key() < address || self.bytes > bytes_max)
+        {
+            self.bytes -= oldest.remove().len() as u64;
+        }
+    }
+}
