@@ -123,6 +123,7 @@ pub enum Kind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
+    /// The fill, and the ageing that follows it.
     Fill,
     /// The workload's own requests, which alone are timed.
     Load,

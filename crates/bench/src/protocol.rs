@@ -70,8 +70,11 @@ pub enum Order {
         hosts: Vec<usize>,
         state: ProcessState,
     },
-    /// These three are answered at once, and done when nothing is pending.
+    /// These four are answered at once, and done when nothing is pending.
     Fill,
+    Age {
+        share: f64,
+    },
     Load {
         span: Range<Micros>,
         timed: Range<Micros>,

@@ -157,6 +157,14 @@ impl Pattern {
         self.access(Kind::Write, run * MIB, MIB)
     }
 
+    /// The 4 KiB writes that overwrite a share of the working set. Each is drawn on its own, so
+    /// some blocks are written twice and others not at all, as on a disk that has been in use.
+    pub fn age(&self, share: f64, class: &Class, rng: &mut Rng) -> Vec<Access> {
+        let blocks = class.working_set_mib * MIB / BLOCK;
+        let write = |_| self.access(Kind::Write, rng.random_range(0..blocks) * BLOCK, BLOCK);
+        (0..(blocks as f64 * share).round() as u64).map(write).collect()
+    }
+
     fn in_working_set(&mut self, kind: Kind, length: u64, mix: &Mix, rng: &mut Rng) -> Access {
         let position = if rng.random_bool(mix.class.sequential_share) {
             onward(self.last_end, length) % self.working_bytes
@@ -226,6 +234,20 @@ mod tests {
         assert!(runs.iter().all(|run| !runs.contains(&(run + 1))) && runs.len() == 8);
         for Access { offset, length, .. } in accesses {
             assert!(runs.contains(&(offset / MIB)) && offset % MIB + length <= MIB);
+        }
+    }
+
+    #[test]
+    fn ageing_spreads_small_writes_evenly_over_the_working_set_whatever_the_skew() {
+        let text = "class='a'\ncount=1\nvolumes_gib=[20]\nworking_set_mib=8\nblock_skew=1";
+        let (mix, rng) = (Mix::new(toml::from_str(text).unwrap()), &mut stream(1, "test", 0));
+        let pattern = Pattern::new(20 << 30, &mix, rng);
+        let writes = pattern.age(2.5, &mix.class, rng);
+        assert_eq!(writes.len(), 5120);
+        assert!(writes.iter().all(|it| (it.kind, it.length) == (Kind::Write, BLOCK)));
+        for run in (0..8).map(|run| pattern.fill(run).offset / MIB) {
+            let count = writes.iter().filter(|it| it.offset / MIB == run).count();
+            assert!((560..720).contains(&count), "{count} writes to one run");
         }
     }
 

@@ -194,6 +194,7 @@ impl Driver {
             busy_us: self.busy_us,
             shard: *shard.stats(),
             store: *shard.store().stats(),
+            device: shard.store().device_stats(),
             net: *self.endpoint.stats(),
             health: report.health,
             used_bytes: report.used_bytes,

@@ -34,6 +34,7 @@ pub struct Reading {
     pub busy_us: u64,
     pub shard: baton_core::shard::Stats,
     pub store: baton_store::Stats,
+    pub device: baton_store::DeviceStats,
     pub net: baton_net::Stats,
     pub health: Health,
     pub used_bytes: u64,
@@ -65,8 +66,13 @@ impl Gauge {
 }
 
 pub fn serve(config: &Config, gauges: Vec<Gauge>, delay: Delay) -> Result<(), Error> {
-    let mut registry = Registry::with_prefix("baton_node");
-    registry.register_collector(Box::new(Shards(gauges.clone())));
+    let mut registry = Registry::with_prefix("baton");
+    for (prefix, counters, levels) in
+        [("node", COUNTERS, GAUGES), ("device", DEVICE, &[]), ("client", CLIENT, &[])]
+    {
+        let shards = Shards { readings: gauges.clone(), counters, gauges: levels };
+        registry.sub_registry_with_prefix(prefix).register_collector(Box::new(shards));
+    }
     let is_ready =
         |reading: Reading| reading.has_controller && baton_net::now() - reading.at < STUCK;
     let mut monitor = Monitor::new(registry, move || gauges.iter().map(Gauge::get).all(is_ready));
@@ -148,13 +154,32 @@ const GAUGES: &[Metric] = &[
     ("controller_connected", "1 while a controller is in touch", |r| r.has_controller.into()),
 ];
 
+#[rustfmt::skip]
+const DEVICE: &[Metric] = &[
+    ("written_bytes", "Bytes written to the device", |r| r.device.written_bytes as f64),
+    ("read_bytes", "Bytes read from the device", |r| r.device.read_bytes as f64),
+    ("operations", "Operations that the device has finished", |r| r.device.operations as f64),
+    ("flushes", "Flushes and durable writes", |r| r.device.flushes as f64),
+];
+
+#[rustfmt::skip]
+const CLIENT: &[Metric] = &[
+    ("read_bytes", "Device bytes read as the data of VMs' reads", |r| r.device.client_read_bytes as f64),
+];
+
 #[derive(Debug)]
-struct Shards(Vec<Gauge>);
+struct Shards {
+    readings: Vec<Gauge>,
+    counters: &'static [Metric],
+    gauges: &'static [Metric],
+}
 
 impl Collector for Shards {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let readings: Vec<_> = self.0.iter().map(Gauge::get).collect();
-        for (kind, metrics) in [(MetricType::Counter, COUNTERS), (MetricType::Gauge, GAUGES)] {
+        let readings: Vec<_> = self.readings.iter().map(Gauge::get).collect();
+        for (kind, metrics) in
+            [(MetricType::Counter, self.counters), (MetricType::Gauge, self.gauges)]
+        {
             for (name, help, value) in metrics {
                 let mut family = encoder.encode_descriptor(name, help, None, kind)?;
                 for (index, reading) in readings.iter().enumerate() {

@@ -28,8 +28,36 @@ pub enum Purpose {
     Discard(Segment),
 }
 
+/// What the device has done since the store was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DeviceStats {
+    pub written_bytes: u64,
+    pub read_bytes: u64,
+    /// The part of `read_bytes` that was the data of VMs' own reads.
+    pub client_read_bytes: u64,
+    pub operations: u64,
+    /// A durable write counts as one.
+    pub flushes: u64,
+}
+
+impl DeviceStats {
+    fn count(&mut self, operation: &Operation) {
+        self.operations += 1;
+        match operation {
+            Operation::Read { buffer, .. } => self.read_bytes += buffer.len() as u64,
+            Operation::Write { buffer, durable, .. } => {
+                self.written_bytes += buffer.len() as u64;
+                self.flushes += u64::from(*durable);
+            }
+            Operation::Flush => self.flushes += 1,
+            Operation::Allocate { .. } | Operation::Discard { .. } => {}
+        }
+    }
+}
+
 pub struct Io<D> {
     pub disk: D,
+    pub stats: DeviceStats,
     next_tag: Tag,
     under_way: FxHashMap<Tag, UnderWay>,
     /// Background reads that wait here, so that commits don't wait behind them in the device.
@@ -57,6 +85,7 @@ impl<D: Disk> Io<D> {
         let (under_way, held_back) = Default::default();
         Self {
             disk,
+            stats: DeviceStats::default(),
             next_tag: 0,
             under_way,
             held_back,
@@ -92,6 +121,7 @@ impl<D: Disk> Io<D> {
     pub fn poll(&mut self) -> Option<(Purpose, Completion)> {
         loop {
             let done = self.disk.poll()?;
+            self.stats.count(&done.operation);
             let UnderWay { purpose, read, urgency } =
                 self.under_way.remove(&done.tag).expect("the disk finishes what it was given");
             match read {

@@ -282,6 +282,9 @@ impl<D: Disk> LogStore<D> {
 
     pub(crate) fn take_blocks(&mut self, id: FetchId, run: Range<usize>, data: Option<Bytes>) {
         let mut fetch = self.jobs.fetches.remove(&id).expect("blocks are read for a fetch");
+        if matches!(fetch.task, Task::Read(..)) {
+            self.io.stats.client_read_bytes += data.as_ref().map_or(0, |data| data.len() as u64);
+        }
         let mut chunks =
             data.iter().flat_map(|data| data.chunks(BLOCK_BYTES).map(|c| data.slice_ref(c)));
         for at in run {

@@ -45,5 +45,6 @@ mod upkeep;
 mod volume;
 
 pub use config::Config;
+pub use io::DeviceStats;
 pub use recovery::{OpenError, Recovery};
 pub use store::{LogStore, Stats};

@@ -98,6 +98,10 @@ impl<D: Disk> LogStore<D> {
         &self.stats
     }
 
+    pub fn device_stats(&self) -> crate::DeviceStats {
+        self.io.stats
+    }
+
     /// The space that the store takes on the device, to the nearest segment above.
     pub fn allocated_bytes(&self) -> u64 {
         bytes(self.tables.segments.allocated() * self.superblock.geometry.segment_blocks)

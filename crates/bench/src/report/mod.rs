@@ -1,5 +1,6 @@
 //! What a run found. `docs/BENCHMARK.md` explains each field.
 
+mod device;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,8 @@ use crate::tally::{Latencies, Spread, Tally};
 use crate::workload::MIB;
 use crate::{Violation, Workload};
 
+use device::Device;
+pub use device::DeviceWork;
 pub use summary::milliseconds;
 
 const PAGE: &str = include_str!("page.html");
@@ -37,6 +40,8 @@ pub struct Findings {
     pub targets: BTreeMap<String, Targets>,
     /// At the start of the timed part, and at its end.
     pub usage: Option<(Usages, Usages)>,
+    pub fill_work: Option<DeviceWork>,
+    pub timed_work: Option<DeviceWork>,
     pub peak_disk_bytes: Option<u64>,
 }
 
@@ -72,6 +77,7 @@ pub struct Report {
     errors_by_kind: BTreeMap<String, u64>,
     #[serde(flatten)]
     cost: Cost,
+    device: Option<Device>,
     peak_disk_mib: Option<f64>,
     setup_s: f64,
     driver: Driver,
@@ -194,6 +200,9 @@ impl Report {
             errors: tally.errors.values().sum(),
             errors_by_kind: tally.errors.clone(),
             cost: usage.map(|(before, after)| Cost::of(before, after, done)).unwrap_or_default(),
+            device: findings
+                .fill_work
+                .map(|fill| Device::of(fill, findings.timed_work.unwrap_or_default())),
             peak_disk_mib: findings.peak_disk_bytes.map(mib),
             setup_s: round(seconds(findings.setup)),
             driver: Driver {

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Cost, Moves, Quantiles, Report};
+use super::{Cost, Device, Moves, Quantiles, Report};
 use crate::clock::Micros;
 
 /// The report has the rest.
@@ -88,6 +88,16 @@ impl Report {
             writeln!(f, "; {iops} IOPS per busy core")?;
             let peak = self.peak_disk_mib.unwrap_or(0.0);
             writeln!(f, "disks    {written:.0} MiB written, {peak:.0} MiB in use at most")?;
+        }
+        if let Some(Device { written, read, operations, flushes, fill_written }) = self.device {
+            let [written, read, operations, flushes, fill] =
+                [written, read, operations, flushes, fill_written]
+                    .map(|figure| figure.map_or("-".into(), |it| format!("{it:.2}")));
+            writeln!(
+                f,
+                "device   {written} bytes written and {read} read per byte stored; {fill} in the fill"
+            )?;
+            writeln!(f, "{operations:>14} operations and {flushes} flushes per write request")?;
         }
         Ok(())
     }

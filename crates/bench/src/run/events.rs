@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use baton_local::Role;
 use futures_util::future::join_all;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -13,11 +12,11 @@ use rand::{RngExt, SeedableRng};
 use super::Run;
 use super::fleet::Vm;
 use super::moves::Manner;
+use crate::Error;
 use crate::clock::{Micros, NEVER, SECOND, micros, seconds};
 use crate::report::Happening;
 use crate::traffic::{self, Rng};
 use crate::workload::{Action, Event, Pick};
-use crate::{Error, http};
 
 /// A pileup's requests leave within this time, so that the last still arrives within the second.
 const PILEUP_SPREAD: Micros = 9 * SECOND / 10;
@@ -145,12 +144,7 @@ impl Run {
     /// Each node's count so far, or 0 if it can't be asked.
     pub async fn requests_served(&self) -> Vec<u64> {
         let ask = async |node| {
-            let url = self.stage.local().process(Role::Node, node).url("/metrics");
-            let metrics =
-                if self.holds.is_node_up(node) { http::get(url).await.ok() } else { None };
-            let lines = metrics.iter().flat_map(|metrics| metrics.lines());
-            let counts = lines.filter(|line| line.starts_with("baton_node_requests_total"));
-            counts.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
+            self.metrics(node).await.map_or(0, |it| it.sum("baton_node_requests_total"))
         };
         join_all((0..self.stage.nodes.len()).map(ask)).await
     }

@@ -1,12 +1,13 @@
 //! The coordinator: it sets the stage, plays the events, and gathers the verdict.
 //!
 //! ```text
-//! start ─▶ create and attach ─▶ fill ─▶ warm-up ─▶ timed part ─▶ read back ─▶ judge
+//! start ─▶ create and attach ─▶ fill ─▶ age ─▶ warm-up ─▶ timed part ─▶ read back ─▶ judge
 //! ```
 //!
 //! All of it is one task, whose many futures share a [`Run`] without locks.
 
 mod cpus;
+mod devices;
 mod events;
 mod faults;
 mod fleet;
@@ -43,6 +44,7 @@ use crate::report::{Findings, Report};
 use crate::tally::Tally;
 use crate::{Error, Workload};
 
+use devices::Meter;
 use faults::Faults;
 use fleet::Fleet;
 use holds::Holds;
@@ -95,6 +97,7 @@ struct Run {
     faults: Faults,
     holds: Holds,
     watch: Watch,
+    meter: Meter,
     /// Each call to the API holds a descriptor.
     calls: Semaphore,
     /// What the agents have told of each volume's targets.
@@ -149,6 +152,7 @@ impl Run {
             faults: Faults::default(),
             holds: Holds::default(),
             watch,
+            meter: Meter::default(),
             calls,
             services: RefCell::default(),
             findings: RefCell::default(),
@@ -172,11 +176,8 @@ impl Run {
         self.create_fleet().await?;
         self.findings.borrow_mut().setup = self.clock.now() - began;
 
-        self.watch.phase("filling the working sets");
-        self.workers.order_all(Order::Fill).await?;
-        let is_filled = self.settle().await?;
+        let is_filled = self.fill().await? && self.age().await?;
         if is_filled {
-            tokio::time::sleep(Duration::from_secs_f64(self.workload.rest_s)).await;
             self.describe_fleet().await?;
         }
         let before = self.targets();
@@ -197,6 +198,31 @@ impl Run {
         self.gather_services(0..self.stage.hosts.len()).await;
         self.judge_targets(&before).await;
         self.judge_histories(ended).await
+    }
+
+    /// Returns whether every request was answered.
+    async fn fill(&self) -> Result<bool, Error> {
+        self.watch.phase("filling the working sets");
+        let (is_filled, work) = self.metered(self.prepare(Order::Fill)).await;
+        self.findings.borrow_mut().fill_work = work;
+        is_filled
+    }
+
+    async fn age(&self) -> Result<bool, Error> {
+        if self.workload.age == 0.0 {
+            return Ok(true);
+        }
+        self.watch.phase("ageing the working sets");
+        self.prepare(Order::Age { share: self.workload.age }).await
+    }
+
+    async fn prepare(&self, order: Order) -> Result<bool, Error> {
+        self.workers.order_all(order).await?;
+        let is_answered = self.settle().await?;
+        if is_answered {
+            tokio::time::sleep(Duration::from_secs_f64(self.workload.rest_s)).await;
+        }
+        Ok(is_answered)
     }
 
     /// The warm-up and the timed part. Returns whether every request was answered.
@@ -224,10 +250,15 @@ impl Run {
         let timing = async {
             self.clock.sleep_until(timed.start).await;
             self.watch.phase("timed part");
-            let before = self.usage().await;
-            self.clock.sleep_until(timed.end).await;
-            let after = self.usage().await;
-            self.findings.borrow_mut().usage = before.zip(after);
+            let usage = async {
+                let before = self.usage().await;
+                self.clock.sleep_until(timed.end).await;
+                before.zip(self.usage().await)
+            };
+            let (usage, ((), work)) =
+                tokio::join!(usage, self.metered(self.clock.sleep_until(timed.end)));
+            self.findings.borrow_mut().usage = usage;
+            self.findings.borrow_mut().timed_work = work;
             self.watch.phase("waiting for the last events and answers");
         };
         self.watching(async { tokio::join!(timing, self.play_events(&old_disks)) }).await?;

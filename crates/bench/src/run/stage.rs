@@ -50,8 +50,10 @@ impl Stage {
         LocalSite { dir, keep, cpus }: LocalSite,
         workers: usize,
     ) -> Result<(Self, Workers), Error> {
-        let crate::workload::Shape { nodes, racks, cores_per_node, hosts } = workload.cluster;
-        let shape = Shape { nodes, racks, hosts, cores_per_node, cpus, ..Shape::default() };
+        let crate::workload::Shape { nodes, racks, cores_per_node, hosts, .. } = workload.cluster;
+        let capacity_bytes = workload.cluster.capacity_bytes();
+        let shape =
+            Shape { nodes, racks, hosts, cores_per_node, cpus, capacity_bytes, ..Shape::default() };
         let local = blocking(move || {
             let scratch = Scratch::new(dir, keep)?;
             let cluster = Cluster::start(scratch.path(), &shape, &Program::current()?)?;

@@ -11,6 +11,7 @@ use std::{io, mem, panic, process, thread};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
+use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
@@ -32,6 +33,8 @@ const TIMER: Token = Token(usize::MAX - 1);
 const ARRIVALS_PER_TURN: usize = 64;
 /// The requests in flight of a fill or a read-back, each of up to 1 MiB.
 const SWEEP_DEPTH: usize = 8;
+/// The 4 KiB writes in flight of the ageing.
+const AGE_DEPTH: usize = 512;
 const RECEIVE_BYTES: usize = 256 * 1024;
 
 pub enum Input {
@@ -58,8 +61,9 @@ struct Engine {
     due: BinaryHeap<Reverse<(Micros, usize)>>,
     load: Range<Micros>,
     timed: Range<Micros>,
-    /// What a fill or a read-back has yet to ask of each (VM, disk).
+    /// What a fill, an ageing or a read-back has yet to ask of each (VM, disk).
     sweep: VecDeque<(usize, usize, Access)>,
+    sweep_depth: usize,
     tally: Tally,
 }
 
@@ -92,6 +96,7 @@ pub fn start(plan: Plan, answers: Answers) -> io::Result<Handle> {
         load: 0..0,
         timed: 0..0,
         sweep: VecDeque::new(),
+        sweep_depth: 0,
         tally: Tally::default(),
     };
     thread::Builder::new().name("engine".into()).spawn(move || {
@@ -155,7 +160,7 @@ impl Engine {
     }
 
     fn continue_sweep(&mut self) {
-        while self.wires.sweeping < SWEEP_DEPTH
+        while self.wires.sweeping < self.sweep_depth
             && let Some((vm, disk, access)) = self.sweep.pop_front()
         {
             let purpose =
@@ -200,10 +205,19 @@ impl Engine {
                 return None;
             }
             Order::Host { hosts, state } => self.change_hosts(&hosts, state),
-            Order::Fill => self.plan_sweep(|vm, disk| {
+            Order::Fill => self.plan_sweep(SWEEP_DEPTH, |vm, disk| {
                 let runs = 0..vm.mix.class.working_set_mib;
                 runs.map(|run| vm.disks[disk].pattern.fill(run)).collect()
             }),
+            Order::Age { share } => {
+                let seed = self.plan.seed;
+                self.plan_sweep(AGE_DEPTH, |vm, disk| {
+                    let rng = &mut traffic::stream(seed, "age", (vm.id << 16) + disk);
+                    vm.disks[disk].pattern.age(share, &vm.mix.class, rng)
+                });
+                // In turns, the small working sets would be done long before the large ones.
+                self.sweep.make_contiguous().shuffle(&mut traffic::stream(seed, "age order", 0));
+            }
             Order::Load { span, timed } => {
                 (self.load, self.timed) = (span, timed);
                 for vm in self.vms.values_mut() {
@@ -211,7 +225,7 @@ impl Engine {
                     self.due.extend(first.map(|due| Reverse((due, vm.id))));
                 }
             }
-            Order::ReadBack => self.plan_sweep(|vm, disk| {
+            Order::ReadBack => self.plan_sweep(SWEEP_DEPTH, |vm, disk| {
                 vm.history.disks[disk].written().into_iter().flat_map(reads_of).collect()
             }),
             Order::Progress => {
@@ -242,7 +256,7 @@ impl Engine {
     }
 
     /// The disks take turns, so that a sweep keeps many shards busy.
-    fn plan_sweep(&mut self, accesses: impl Fn(&Vm, usize) -> Vec<Access>) {
+    fn plan_sweep(&mut self, depth: usize, accesses: impl Fn(&Vm, usize) -> Vec<Access>) {
         let mut all = Vec::new();
         for vm in self.vms.values() {
             for disk in 0..vm.disks.len() {
@@ -250,6 +264,7 @@ impl Engine {
                 all.extend(turns.map(|(turn, access)| (turn, (vm.id, disk, access))));
             }
         }
+        self.sweep_depth = depth;
         all.sort_by_key(|(turn, _)| *turn);
         self.sweep = all.into_iter().map(|(_, request)| request).collect();
     }

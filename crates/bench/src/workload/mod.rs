@@ -25,7 +25,10 @@ pub struct Workload {
     pub seed: u64,
     #[serde(default)]
     pub warmup_s: f64,
-    /// Idle time between the fill and the warm-up, for a disk that is slow to digest a burst.
+    /// After the fill, this share of each working set is overwritten by uniform 4 KiB writes.
+    #[serde(default)]
+    pub age: f64,
+    /// Idle time after the fill and after the ageing, for a disk that is slow to digest a burst.
     #[serde(default)]
     pub rest_s: f64,
     pub duration_s: f64,
@@ -44,6 +47,17 @@ pub struct Shape {
     #[serde(default = "number::<1>")]
     pub cores_per_node: usize,
     pub hosts: usize,
+    /// Of each node.
+    capacity_gib: Option<f64>,
+    #[serde(default = "number::<1>")]
+    pub drives_per_node: usize,
+}
+
+impl Shape {
+    /// A whole number of MiB.
+    pub fn capacity_bytes(&self) -> Option<u64> {
+        self.capacity_gib.map(|gib| (gib * 1024.0) as u64 * MIB)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +124,10 @@ impl Workload {
 
     pub fn parse(text: &str) -> Result<Self, String> {
         let workload: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        amount("age", workload.age)?;
+        amount("capacity_gib", workload.cluster.capacity_gib.unwrap_or(0.0))?;
+        require(workload.cluster.capacity_bytes() != Some(0), "capacity_gib must be more than 0")?;
+        require(workload.cluster.drives_per_node > 0, "a node needs at least 1 drive")?;
         amount("rest_s", workload.rest_s)?;
         amount("warmup_s", workload.warmup_s)?;
         amount("duration_s", workload.duration_s)?;

@@ -40,6 +40,18 @@ fn the_smoke_run_reports_every_figure_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn ageing_is_checked_and_the_device_figures_outlast_a_restart_of_every_node() {
+    let run = Outcome::clean("store/small");
+    // The fill and the read-back take 64 requests each, and the ageing half of 16,384 blocks.
+    let timed = run.get("write_us/count") + run.get("read_us/count");
+    assert!(timed < 4000.0 && run.get("driver/checked_requests") >= timed + 8192.0 + 128.0);
+    for figure in ["written", "fill_written", "operations", "flushes"] {
+        assert!(run.get(&format!("device/{figure}")) > 0.0, "{figure}");
+    }
+    assert!(run.get("device/written") >= 1.0 && run.get("device/fill_written") >= 1.0);
+}
+
+#[test]
 fn a_run_that_is_interrupted_or_killed_leaves_no_process_and_no_data() {
     for signal in [Signal::INT, Signal::KILL] {
         let dir = temporary_folder();
