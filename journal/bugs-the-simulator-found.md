@@ -106,6 +106,10 @@ node failed again, and the volume needed a salvage, though its two other replica
 simulator, and narrowed its envelope. The second seed came by damage that lay hidden, so the envelope was put back and the rule changed: a working voter is
 swapped out only while there are three. The scenario is `one_of_only_two_voters_is_not_swapped_for_a_new_replica`.
 
+That rule still let a voter go that was not current, as any is for a moment after a restart (805, 2731, 3689, 3716). The check that would have
+said so had been [loosened](replaced-tests.md#the-four-sections-above-read-by-someone-who-wrote-none-of-it). Now no voter is swapped out while there are only two.
+The scenario is `a_restart_of_one_of_only_two_voters_does_not_get_it_swapped`.
+
 **Not yet fixed: a host can lose track of a volume in mid-move.** Of seeds 5000000 to 5099999 at 35b1e4d, 5067660 alone fails. All three replicas
 were moved at once, and a rack was then switched off before the move was seen to end. The volume kept its target and its majority. But its host
 knew only the old shards, which were down or had erased their replicas. A controller tells hosts of a placement only when the move ends,

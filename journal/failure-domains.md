@@ -37,7 +37,7 @@ target applies it to whatever placement it is given. The catalog supplies only t
 - **A target may demote itself,** and serves on without a vote until it transfers its role. That case can arise anyway,
   after an election in mid-change. Making it the common path gets it tested.
 - **A working voter is swapped out only if the two that stay are current.** With one of them down, a joint quorum
-  would depend on all three of the others. So one of only two is kept until the vacancy is filled.
+  would depend on all three of the others. One of only two is kept until the vacancy is filled, whether or not it is current.
 - **One of two voters is never removed.** That needs the lost one's own vote, so it could happen only if two processes
   ran as one node. The other would then commit alone.
 

@@ -290,7 +290,7 @@ node lists a part-built copy beside a whole one. **Stricter:** the new copy is k
 
 ## The simulator with racks and shards
 
-No assertion or limit of an earlier test changed. These did, and have yet to be read by an outsider:
+No assertion or limit of an earlier test changed. These did:
 
 - **`two_thousand_seeds_keep_every_promise`** and the planted bugs draw [wider clusters and more acts](simulated-racks.md). The kept seeds run on flat clusters.
 - **A move's leftovers are erased** when the planner says so, in every scenario. They used to stay until the final sweep.
@@ -300,4 +300,21 @@ No assertion or limit of an earlier test changed. These did, and have yet to be 
 - **Some new checks and faults were wrong at first,** and were corrected after seeds failed. They are the last five
   [mistakes in the simulator](bugs-the-simulator-found.md#mistakes-in-the-simulator). The salvage drill now spares a shard its power cut if nothing of the volume has ever reached its drive.
   The check of each step also no longer
-  objects when a volume that has two voters swaps one for another.
+  objected when a volume that has two voters swapped one for another. It does again.
+
+## The four sections above, read by someone who wrote none of it
+
+Every assertion that was removed or changed since 571e0bb was read too.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The check of each step let one of two voters be swapped | **Looser, and it hid a bug.** The rule that followed seed 1000162 spared only a voter that was current, and any restart makes one not so. | The check is as it first was. It failed 4 seeds of 4,000, and [the rule is mended](bugs-the-simulator-found.md#with-racks-and-shards). |
+| A whole replica after a part-built salvage | **Looser.** It excused a gap in any extent, so a new replica could be called whole without the data that the survivor did have. | It excuses only the extents that the salvaged copy lacked. |
+| A target that commits its own removal | As strict: the same faults and limit, at the step where a leaver can now be elected. But nothing showed that the second story set up its race. | Both assert that the leaver alone has the entry. |
+| Salvage during a move within a node | As strict. It takes the system's word for which copy is whole, but then reads every block. | |
+| The stories in `moves.rs` | As strict. They end with the same demand, and each fails with its planted bug. | |
+| The drill spares an unflushed copy its power cut | Sound. That salvage has not been answered, and its copy held nothing durable. | |
+| The check of a flush skips a replica that was erased and made anew | Sound, at a price: on such a shard it would miss a false flush until the new replica is first durable. | |
+| The other mistakes in the simulator, the wider envelope and the earlier erasing of leftovers | As strict, or stricter. A rack is switched off where a node was. | |
+| The kept seeds | No assertion changed, but they [no longer replay their bugs](simulated-racks.md#what-went-wrong). | |
+| The store's model closes a gap that has been written over (not listed before) | It follows an intended change, and is still exact. | |

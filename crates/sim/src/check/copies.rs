@@ -86,8 +86,8 @@ impl Copies {
             .is_some_and(|step| step.is_spread && step.placement_version == placement_version)
     }
 
-    /// Judges every step that a volume took. It may have dropped below three voters
-    /// only after the loss of a disk, which `has_forgotten` tells of, or a salvage.
+    /// Judges every step that a volume took. It may drop a voter and be left with fewer than three
+    /// only after the loss of that one's disk, which `has_forgotten` tells of, or a salvage.
     ///
     /// This waits for the end of a run, or it would hide every write that such a step puts at risk.
     pub fn conclude(&self, volumes: &[VolumeId], has_forgotten: impl Fn(Pid) -> bool) -> Verdict {
@@ -104,7 +104,7 @@ impl Copies {
                 let is_excused = step.is_alone || dropped.all(|&voter| has_forgotten(voter));
                 require!(
                     SpareDomain,
-                    voters.len() >= before.len().min(REPLICAS) || is_excused,
+                    voters.len() >= REPLICAS || is_excused,
                     "{failure}: {step:?}"
                 );
                 before = voters;

@@ -4,7 +4,7 @@
 //! waiting for one. What is durable is learnt by opening a copy of the disk, as a power loss would
 //! leave it. All of this goes through the [`Store`] trait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_core::store::Store;
 use baton_proto::peer::{Appended, Body, Canvass, Envelope, PeerMessage, Round, Snapshot};
@@ -23,6 +23,8 @@ pub struct Claims {
     /// What each replica has last said about being whole, since it was last sent a snapshot. Only a
     /// change is checked, as it would be too slow to do for every answer.
     whole: BTreeMap<(VolumeId, ReplicaId), bool>,
+    /// The extents that each salvaged copy lacked when it first sent a snapshot, by `salvaged_at`.
+    unsalvaged: BTreeMap<(VolumeId, Index), BTreeSet<Extent>>,
     flushed_entries: u64,
     next_flush_check: u64,
 }
@@ -41,6 +43,7 @@ impl World {
             Body::Snapshot(Snapshot { state, since, changed })
             | Body::Introduce(Snapshot { state, since, changed }) => {
                 self.claims.whole.remove(&(volume, envelope.to));
+                self.note_unsalvaged(from, volume, state.salvaged_at);
                 self.check_changes(from, volume, state, *since, |it| changed.contains(it))
             }
             &Body::Appended(Appended { whole, applied, .. }) => {
@@ -97,6 +100,17 @@ impl World {
         Ok(())
     }
 
+    /// A history's first snapshot comes from the copy that it began with.
+    fn note_unsalvaged(&mut self, shard: Pid, volume: VolumeId, salvaged_at: Index) {
+        if salvaged_at == 0 || self.claims.unsalvaged.contains_key(&(volume, salvaged_at)) {
+            return;
+        }
+        let store = self.store(shard).filter(|store| store.state(volume).is_some());
+        let next = |from| store?.next_flaw(volume, from).map(|flaw| flaw.extent);
+        let extents = std::iter::successors(next(0), |extent| next(extent + 1)).collect();
+        self.claims.unsalvaged.insert((volume, salvaged_at), extents);
+    }
+
     /// A replica that is whole lets another be erased.
     fn check_whole(&self, node: Pid, envelope: &Envelope, applied: Index) -> Verdict {
         let &Envelope { volume, from, .. } = envelope;
@@ -107,12 +121,12 @@ impl World {
         let is_installed = durable.state(volume).is_some() && durable.vote(volume).me >= from;
         require!(DurableCopies, is_installed, "{volume}: {from} is whole, and not on its disk");
         // It may still lack what no other replica has, after damage or a part-built salvage.
-        let ancestor = durable.state(volume).and_then(|state| state.salvaged_from.as_ref());
-        let may_be_lost = self.nodes.iter().any(|node| node.is_damaged())
-            || ancestor.is_some_and(|ancestor| ancestor.epoch_ends.is_empty());
+        let salvaged_at = durable.state(volume).map_or(0, |state| state.salvaged_at);
+        let unsalvaged = self.claims.unsalvaged.get(&(volume, salvaged_at));
+        let is_damaged = self.nodes.iter().any(|node| node.is_damaged());
         let running = self.store(node).expect("it has just spoken");
         let is_hopeless = |extent: Extent| {
-            may_be_lost
+            (is_damaged || unsalvaged.is_some_and(|extents| extents.contains(&extent)))
                 && running.state(volume).is_some()
                 && running.next_flaw(volume, extent).is_some_and(|flaw| flaw.extent == extent)
         };

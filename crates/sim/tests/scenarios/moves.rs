@@ -161,6 +161,27 @@ fn no_step_towards_two_racks_follows_a_placement_in_three() {
 }
 
 #[test]
+fn a_restart_of_one_of_only_two_voters_does_not_get_it_swapped() {
+    tell_in(&within_a_rack(), |world| {
+        world.wipe(SECOND, ms(10));
+        assert!(world.run_until(ms(5000), |it| role(it, SECOND) == Some(MemberRole::Learner))?);
+        world.inflict(Fault::Kill(SECOND), FOREVER);
+        world.place(LEAD, [NEIGHBOUR, SECOND, THIRD]);
+        wait(world, ms(10_000), "the copy has ended", has_copied)?;
+        // Each time, a new target may hear from the learner first.
+        for _ in 0..4 {
+            world.inflict(Fault::Kill(TARGET), ms(100));
+            world.run_for(ms(2000))?;
+        }
+        world.take_longest_stall();
+        world.wipe(NEIGHBOUR, FOREVER);
+        world.run_for(ms(3000))?;
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+#[test]
 fn one_of_only_two_voters_is_not_swapped_for_a_new_replica() {
     tell_in(&within_a_rack(), |world| {
         world.wipe(SECOND, ms(10));

@@ -122,6 +122,7 @@ fn leave_the_leaver_alone_with(world: &mut World, role: Option<MemberRole>) -> V
     assert!(world.run_until(ms(5000), |world| has_logged_role(world, TARGET, 2, role))?);
     world.cut(&[TARGET], &[1, SPARE], FOREVER);
     world.run_for(ms(10))?;
+    assert_eq!([2, 1, SPARE].map(|it| has_logged_role(world, it, 2, role)), [true, false, false]);
     world.inflict(Fault::PowerOff(TARGET), FOREVER);
     Ok(())
 }

@@ -92,9 +92,13 @@ impl<'a> Configuration<'a> {
         if has_vacancy || Bug::VotersShareADomain.is_planted() {
             return Some(Change::Promote(learner.id));
         }
+        // One of only two is kept even if it is not current: any restart makes it so for a moment.
+        if self.voters().count() < REPLICAS {
+            return None;
+        }
         let may_go = |outgoing: &&Member| {
             let staying = || self.voters().filter(|voter| voter.id != outgoing.id);
-            // With one voter in trouble or gone, a joint quorum would depend on all of the rest, and
+            // With one voter in trouble, a joint quorum would depend on all of the rest, and
             // the volume on a replica that it has not needed so far.
             let sound = staying().filter(|voter| self.is_current(voter)).count();
             let is_no_risk = !self.is_current(outgoing) || sound == REPLICAS - 1;
