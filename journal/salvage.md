@@ -68,3 +68,11 @@ Now 15% of seeds end with a drill, unless a drive is damaged. The survivor is wh
 cuts strike around each step. The operator salvages from it, the others return, and if anything was lost the operator goes back to a
 copy that was set aside. So every acknowledged write must be there in the end, and the usual checks apply. Three planted bugs
 show that it can fail: erasing the others, taking a part-built copy unasked, and calling an unreadable volume healthy.
+
+A review then found two more, both in the controller, where the simulator does not look:
+
+- **`node remove` ended while the node had the only copy of a write.** It went by the placements and moves in the catalog. A copy that is set aside is in
+  neither, nor is a volume's only replica after a salvage from such a copy. A removal now ends only when the audit has left nothing on the node.
+  What it waits for is in the node's row, so that a restart of the node or the controller does not end the wait.
+- **A controller lost a volume that was salvaged where it is not placed.** It asked only the placed shards, which were the dead ones, unless it had ordered the salvage
+  itself. The volume was "unavailable", and could be neither attached nor healed. Its row now lists the shards that it is leaving, and those are asked too.

@@ -28,6 +28,9 @@ pub struct Node {
     pub degraded: u64,
     /// Extents that its replicas have yet to fetch.
     pub rebuilding_extents: u64,
+    /// What its removal waits for, or has given up.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
 }
 
 words! {

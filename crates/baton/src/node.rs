@@ -135,8 +135,13 @@ impl Wait {
         let Self { doing, unit, timeout_s } = self;
         let (name, mode, began) = (node.name.clone(), node.mode, Instant::now());
         let bar = out.progress(format!("{doing} {name}"), 0, &format!("{{pos}} of {{len}} {unit}"));
-        let mut most = 0;
-        while let Some(left) = left(&node).await? {
+        let (mut most, mut told) = (0, Vec::new());
+        loop {
+            for problem in node.problems.iter().filter(|it| !out.json && !told.contains(*it)) {
+                bar.suspend(|| eprintln!("warning: {}. {}", problem.message, problem.advice));
+            }
+            told.clone_from(&node.problems);
+            let Some(left) = left(&node).await? else { break };
             most = left.max(most);
             bar.set_length(most);
             bar.set_position(most - left);

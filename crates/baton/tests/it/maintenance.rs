@@ -120,6 +120,22 @@ fn a_removed_node_is_needed_no_more() {
 }
 
 #[test]
+fn the_removal_of_a_third_racks_last_node_says_that_two_racks_are_left() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let api = &cluster.api;
+    api.post("volumes", json!({ "name": "v", "size_bytes": GIB })).ok::<Volume>();
+    cluster.process("n3").kill().unwrap();
+    wait_until("n3 was down", || api.get("nodes/n3").body["up"] == false);
+
+    let said = cluster.baton("node remove n3 --timeout 60");
+    assert!(said.code == Some(0) && said.stderr.contains("only 2 racks"), "{said:?}");
+    assert!(cluster.baton("status").stdout.contains("only 2 racks"));
+    cluster.revive("n3");
+    cluster.baton("node undrain n3").ok();
+    assert!(!cluster.baton("status").stdout.contains("only 2 racks"));
+}
+
+#[test]
 fn a_rolling_restart_of_every_process_loses_nothing() {
     let cluster = TestCluster::with(Shape { cores_per_node: 2, ..Shape::default() });
     let fleet = Fleet::on(&cluster);

@@ -220,3 +220,67 @@ fn copies_that_have_nothing_more_than_the_salvaged_one_go_by_themselves_once_it_
     wait_until("they were gone", || set_aside_on(&cluster, "disk").is_empty());
     assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [1; 4096]);
 }
+
+/// Four nodes, of which n1 and n4 share a rack. Returns the one of those that has the volume, and
+/// then the other.
+fn in_one_rack(cluster: &TestCluster, volume: &str) -> [&'static str; 2] {
+    let is_on_n1 = cluster.api.volume(volume).replicas.iter().any(|it| it.node == "n1");
+    if is_on_n1 { ["n1", "n4"] } else { ["n4", "n1"] }
+}
+
+#[test]
+fn a_node_is_not_removed_while_it_has_the_only_copy_of_a_write() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let api = &cluster.api;
+    let mut disk = connect(&cluster, "disk");
+    api.wait_healthy("disk");
+    let [old, _] = in_one_rack(&cluster, "disk");
+    kill(&cluster, &["n3"]);
+    disk.write(0, &[2; 4096]).unwrap();
+    kill(&cluster, &[old, "n2"]);
+    cluster.process("n2").empty_data().unwrap();
+    cluster.revive("n3");
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+    [old, "n2"].iter().for_each(|node| cluster.revive(node));
+    api.wait_healthy("disk");
+    assert_eq!(set_aside_on(&cluster, "disk"), [old]);
+
+    let mode = || api.get(&format!("nodes/{old}")).body["mode"].clone();
+    let is_held_up = || status(&cluster)["problems"].to_string().contains("can't be removed yet");
+    api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Value>();
+    wait_until("the removal had got as far as it could", || mode() == "removed" || is_held_up());
+    assert_eq!(mode(), "removing");
+
+    // Nor does it end while the node is away for a moment.
+    kill(&cluster, &[old, "c1"]);
+    ["c1", old].iter().for_each(|name| cluster.revive(name));
+    wait_until("it was back", || api.get(&format!("nodes/{old}")).body["up"] == true);
+    let said = cluster.baton(&format!("node remove {old} --timeout 1"));
+    assert!(said.code != Some(0) && said.stderr.contains("baton volume discard"), "{said:?}");
+
+    // That copy is then the volume's only replica, on a node where none is placed.
+    cluster.baton(&format!("volume salvage disk --node {old} --accept-data-loss")).ok();
+    cluster.baton(&format!("node remove {old} --timeout 60")).ok();
+    kill(&cluster, &[old, "n2"]);
+    assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [2; 4096]);
+}
+
+#[test]
+fn a_new_controller_finds_a_volume_that_was_salvaged_on_a_node_where_it_is_not_placed() {
+    let cluster = TestCluster::with(Shape { nodes: 4, ..Shape::default() });
+    let api = &cluster.api;
+    connect(&cluster, "disk").write(0, &[7; 4096]).unwrap();
+    api.wait_healthy("disk");
+    let [old, new] = in_one_rack(&cluster, "disk");
+    // The old replica stays for as long as one of the others is away.
+    kill(&cluster, &["n2"]);
+    api.post(&format!("nodes/{old}/remove"), Value::Null).ok::<Value>();
+    wait_until("the move had begun", || api.volume("disk").replicas.len() == 4);
+    kill(&cluster, &["n3", new]);
+    cluster.baton("volume salvage disk --accept-data-loss").ok();
+
+    kill(&cluster, &["c1"]);
+    cluster.revive("c1");
+    wait_until("it was found", || api.volume("disk").target.as_deref() == Some(old));
+    assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [7; 4096]);
+}

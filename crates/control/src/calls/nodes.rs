@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use baton_api::{self as api, NodeMode, Page, Paging};
+use baton_api::{self as api, NodeMode, Page, Paging, Problem};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::{Condition, Identity, Member, Party, Role, ShardId, is_quorum};
 use futures_util::future::try_join_all;
 
 use super::known;
+use super::status::{list, warning};
 use crate::catalog::rows::{Host, Node, Placed, RosterVersion, Volume};
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
@@ -66,7 +67,44 @@ impl Controller {
             rebuilding_extents: live()
                 .map(|report| report.flawed_extents)
                 .fold(0, u64::saturating_add),
+            problems: self.removal_problems(node),
         }
+    }
+
+    fn removal_problems(&self, node: &Node) -> Vec<Problem> {
+        let (Node { name, rack, .. }, mut problems) = (node, Vec::new());
+        if node.is_staying() {
+            return problems;
+        }
+        if !node.needed_by.is_empty() {
+            let volumes = list(&Vec::from_iter(node.needed_by.iter().cloned()));
+            problems.push(warning(
+                format!(
+                    "node {name} can't be removed yet: it may have the last copy of writes to \
+                     {volumes}"
+                ),
+                format!(
+                    "If `baton volume copies` shows that copy as set aside, salvage from it or \
+                     `baton volume discard` it. Any other goes once its volume is healthy. \
+                     To give them up: `baton cert revoke node {name}`."
+                ),
+            ));
+        }
+        let roster = self.fleet.roster();
+        let staying = roster.nodes.values().filter(|other| other.is_staying());
+        let racks: BTreeSet<_> = staying.map(|other| &other.rack).collect();
+        let former: BTreeSet<_> = roster.nodes.values().map(|other| &other.rack).collect();
+        if racks.len() < REPLICAS && former.len() >= REPLICAS && !racks.contains(rack) {
+            let left = racks.len();
+            problems.push(warning(
+                format!(
+                    "without node {name} there are only {left} racks, so the loss of one can stop \
+                     volumes and lose acknowledged writes"
+                ),
+                "Add a node in a third rack. The volumes then spread out by themselves.",
+            ));
+        }
+        problems
     }
 
     pub async fn set_node_mode(&self, name: &str, mode: NodeMode) -> Result<api::Node> {
@@ -84,6 +122,7 @@ impl Controller {
             _ => {}
         }
         node.mode = mode;
+        node.needed_by.clear();
         transaction.put(&node);
         self.commit_roster(transaction).await?;
         if mode != NodeMode::Removing {

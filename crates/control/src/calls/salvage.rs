@@ -210,6 +210,7 @@ impl Controller {
         let report_sent =
             sighting.ok_or(Failure::Silent(format!("node {}", from.node)))?.report.sent;
         volume.salvages = salvage.count;
+        volume.leaving.extend(Some(shard).filter(|it| !volume.placement.shards.contains(it)));
         transaction.put(&volume);
         transaction.commit().await?;
         self.order(shard, Command::Salvage { volume: volume.id, report_sent, salvage }).await?;

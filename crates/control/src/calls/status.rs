@@ -174,7 +174,7 @@ impl Controller {
 
     fn node_problems(&self, nodes: &[api::Node]) -> Vec<Problem> {
         let roster = self.fleet.roster();
-        let mut problems = Vec::new();
+        let mut problems: Vec<_> = nodes.iter().flat_map(|node| node.problems.clone()).collect();
         let in_use: Vec<_> = nodes.iter().filter(|node| node.mode != NodeMode::Removed).collect();
         if in_use.len() < REPLICAS {
             let message =
@@ -280,7 +280,7 @@ pub(super) fn list(names: &[String]) -> String {
     names[..names.len().min(NAMED_MAX)].join(", ") + more
 }
 
-fn warning(message: String, advice: impl Into<String>) -> Problem {
+pub(super) fn warning(message: String, advice: impl Into<String>) -> Problem {
     Problem { severity: Severity::Warning, message, advice: advice.into() }
 }
 

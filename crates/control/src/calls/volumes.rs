@@ -71,6 +71,7 @@ impl Controller {
             highest: Generation::default(),
             owner_changes: 0,
             salvages: 0,
+            leaving: Default::default(),
         };
         transaction.put(&volume);
         transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false });

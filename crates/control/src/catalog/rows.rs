@@ -1,6 +1,6 @@
 //! What the catalog holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use baton_api::{Change, Event, NodeMode};
@@ -61,6 +61,10 @@ pub struct Volume {
     pub id: VolumeId,
     pub size_blocks: u64,
     pub placement: Placement,
+    /// Other shards that its target may be on, until a move ends: those of earlier placements, and
+    /// those that it was salvaged on.
+    #[serde(default)]
+    pub leaving: BTreeSet<ShardId>,
     /// Kept until the volume has a target, since every copy of `Create` must say the same.
     pub founders: Option<[(ShardId, RackId, DiskId); REPLICAS]>,
     pub limits: Limits,
@@ -229,6 +233,10 @@ pub struct Node {
     pub shard_count: u16,
     /// Those that have joined.
     pub shards: BTreeMap<u16, Shard>,
+    /// The first few volumes that its removal waits for, though they are placed elsewhere. They are
+    /// kept here so that the removal does not end just because the node is away.
+    #[serde(default)]
+    pub needed_by: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -47,6 +47,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             highest: Generation(0),
             owner_changes: 0,
             salvages: 0,
+            leaving: Default::default(),
         };
         transaction.get::<Volume>(&volume.name).await?;
         transaction.put(&volume);

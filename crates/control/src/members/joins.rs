@@ -211,6 +211,7 @@ impl Joined {
             joined_ms: known.map_or_else(now_ms, |node| node.joined_ms),
             mode: known.map_or(NodeMode::Active, |node| node.mode),
             shards: known.map(|node| node.shards.clone()).unwrap_or_default(),
+            needed_by: known.map(|node| node.needed_by.clone()).unwrap_or_default(),
         };
         node.shards.insert(shard.index, Shard { address: self.address, disk: report.disk });
         node

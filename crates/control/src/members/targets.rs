@@ -85,6 +85,14 @@ impl Targets {
         shards
     }
 
+    /// The same, and then the shards that it is leaving. Those that are placed may all be down, or
+    /// have yet to hear of the volume.
+    fn shards_to_ask(&self, volume: &Volume) -> Vec<ShardId> {
+        let shards = self.shards(volume);
+        let leaving = volume.leaving.iter().filter(|shard| !shards.contains(shard));
+        shards.iter().chain(leaving).copied().collect()
+    }
+
     pub fn note(&self, volume: VolumeId, target: ShardId) {
         self.known.lock().insert(volume, target);
     }
@@ -96,7 +104,7 @@ impl Targets {
     async fn search(&self, volume: &Volume, seen: Epoch) -> Result<(ShardId, Epoch)> {
         loop {
             let mut latest: Option<(ShardId, Epoch)> = None;
-            for shard in self.shards(volume).into_iter().filter(|&s| self.is_responsive(s)) {
+            for shard in self.shards_to_ask(volume).into_iter().filter(|&s| self.is_responsive(s)) {
                 let reply = self.links.request(shard, volume.id, Op::Locate, false).await;
                 let route = reply.and_then(|reply| Some((reply.target?, reply.epoch)));
                 latest = latest.into_iter().chain(route).max_by_key(|&(_, epoch)| epoch);
@@ -120,7 +128,7 @@ impl Targets {
     }
 
     async fn follow_routes(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
-        let mut shards = self.shards(volume);
+        let mut shards = self.shards_to_ask(volume);
         let mut target = shards.first().copied();
         let mut pause = Duration::ZERO;
         loop {

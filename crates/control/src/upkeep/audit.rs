@@ -161,7 +161,7 @@ impl Controller {
         Ok((is_readable && description.has_come_to(&volume.placement)).then_some(as_of))
     }
 
-    async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {
+    pub(super) async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {
         let mut held = Vec::new();
         loop {
             let list = Command::List { after: held.last().copied().unwrap_or_default() };

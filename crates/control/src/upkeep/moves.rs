@@ -1,26 +1,28 @@
 //! Moving replicas: carries facts to the planner, and its decisions to the catalog and the targets.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{Change, NodeMode};
 use baton_plan::cluster::Cause;
 use baton_plan::moves::{self as plan, Decision, Page, Planner};
-use baton_proto::{Placement, Record, Time, VolumeId};
+use baton_proto::{Identity, Placement, Record, Role, Time, VolumeId};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::catalog::Transaction;
-use crate::catalog::rows::{DELETED, Happening, Move, Node, Placed, Volume, Work, event};
+use crate::catalog::rows::{DELETED, Happening, Move, Node, Placed, Volume, VolumeName};
+use crate::catalog::rows::{Work, event};
 use crate::controller::Controller;
 use crate::failure::Result;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 const PAGES_AT_ONCE: usize = 16;
+const NEEDED_BY_MAX: usize = 16;
 
 impl Controller {
     pub(super) async fn keep_moving(self: &Arc<Self>) {
@@ -99,6 +101,8 @@ impl Controller {
                 // A host that was down through enough moves would know none of the members.
                 volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
                 moving.iter().for_each(|moving| transaction.delete(moving));
+                volume.leaving.clear();
+                transaction.put(&volume);
                 transaction.commit().await?;
                 let salvages = description.state.salvages();
                 self.remove_replicas(id, salvages, volume.placement.version, &leftovers).await;
@@ -126,29 +130,58 @@ impl Controller {
     pub(super) async fn keep_completing_removals(&self) {
         loop {
             sleep(BUSY_INTERVAL).await;
-            drop(self.complete_removals().await);
+            let roster = self.fleet.roster();
+            let removing = || roster.nodes.values().filter(|node| node.mode == NodeMode::Removing);
+            // What fails is looked at afresh in the next round.
+            join_all(removing().map(|node| self.complete_removal(node)).collect::<Vec<_>>()).await;
+            if removing().any(|node| !node.needed_by.is_empty()) {
+                sleep(IDLE_INTERVAL).await;
+            }
         }
     }
 
-    async fn complete_removals(&self) -> Result<()> {
-        let roster = self.fleet.roster();
-        for node in roster.nodes.values().filter(|node| node.mode == NodeMode::Removing) {
-            if !self.is_vacated(node).await? {
-                continue;
-            }
-            // It may hold replicas that a catalog from a backup has yet to learn of.
-            join_all(node.shard_ids().map(|shard| self.audit_shard_in_time(shard))).await;
-            if !self.is_vacated(node).await? {
-                continue;
-            }
-            let mut transaction = self.catalog.transaction();
-            if transaction.get::<Node>(&node.name).await?.as_ref() == Some(node) {
-                transaction.put(&Node { mode: NodeMode::Removed, ..node.clone() });
-                self.commit_roster(transaction).await?;
-                tracing::info!(node = node.name, "removed");
-            }
+    async fn complete_removal(&self, node: &Node) -> Result<()> {
+        if !self.is_vacated(node).await? {
+            return Ok(());
+        }
+        // It may hold replicas that a catalog from a backup has yet to learn of.
+        join_all(node.shard_ids().map(|shard| self.audit_shard_in_time(shard))).await;
+        if !self.is_vacated(node).await? {
+            return Ok(());
+        }
+        let needed_by = self.volumes_that_need(node).await?;
+        let mode = if needed_by.is_empty() { NodeMode::Removed } else { NodeMode::Removing };
+        let next = Node { mode, needed_by, ..node.clone() };
+        let mut transaction = self.catalog.transaction();
+        if next != *node && transaction.get::<Node>(&node.name).await?.as_ref() == Some(node) {
+            transaction.put(&next);
+            self.commit_roster(transaction).await?;
+            tracing::info!(node = node.name, %mode, needed_by = ?next.needed_by, "vacated");
         }
         Ok(())
+    }
+
+    /// Whatever an audit has left on a node may be the only copy of some write: a copy that is set
+    /// aside, one that a volume was salvaged from, or a leftover of a volume that is not whole.
+    async fn volumes_that_need(&self, node: &Node) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        if self.fleet.roster().revoked.contains(&Identity::new(Role::Node, &node.name)) {
+            return Ok(names);
+        }
+        for shard in node.shard_ids() {
+            if !self.fleet.is_up(shard) {
+                names.extend(node.needed_by.iter().cloned());
+                continue;
+            }
+            for id in self.list(shard).await? {
+                if names.len() >= NEEDED_BY_MAX {
+                    break;
+                }
+                let row = self.catalog.get::<VolumeName>(&id.to_string()).await?;
+                names.extend(row.filter(|row| !row.deleted).map(|row| row.name));
+            }
+        }
+        Ok(names)
     }
 
     async fn is_vacated(&self, node: &Node) -> Result<bool> {
@@ -177,6 +210,8 @@ fn explain(cause: Cause) -> &'static str {
 
 pub fn record_placement(transaction: &mut Transaction, volume: &mut Volume, placement: Placement) {
     volume.placed().iter().for_each(|placed| transaction.delete(placed));
+    volume.leaving.extend(volume.placement.shards);
+    volume.leaving.retain(|shard| !placement.shards.contains(shard));
     volume.placement = placement;
     volume.placed().iter().for_each(|placed| transaction.put(placed));
     transaction.put(volume);
