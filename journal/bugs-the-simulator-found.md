@@ -110,10 +110,13 @@ That rule still let a voter go that was not current, as any is for a moment afte
 said so had been [loosened](replaced-tests.md#the-four-sections-above-read-by-someone-who-wrote-none-of-it). Now no voter is swapped out while there are only two.
 The scenario is `a_restart_of_one_of_only_two_voters_does_not_get_it_swapped`.
 
-**Not yet fixed: a host can lose track of a volume in mid-move.** Of seeds 5000000 to 5099999 at 35b1e4d, 5067660 alone fails. All three replicas
-were moved at once, and a rack was then switched off before the move was seen to end. The volume kept its target and its majority. But its host
-knew only the old shards, which were down or had erased their replicas. A controller tells hosts of a placement only when the move ends,
-and that waits for the third replica. No data is at risk, but requests wait past P4's 10 s. Hosts should also be told when a move begins.
+**A host lost track of a volume in mid-move** (5067660). All three replicas were moved while the host was cut off, and a rack was then
+switched off before the move was seen to end. The volume kept its target and its majority. But its host knew only the old shards, which
+were down or had erased their replicas, so requests waited past P4's 10 s. A controller told hosts of a placement only when the move ended,
+and that waits for the third replica. It now tells them as it tells the target, and records that debt with the placement. The agent also
+forgot any shard that a target's list left out, though the list might be older than the move. It now keeps a placed shard until a target has listed it.
+The scenario is `a_host_that_hears_from_no_old_replica_finds_a_volume_whose_move_never_ends`.
+A host that is out of the controllers' reach as well is told by the sweep, whose tries can be 12 s apart or a little more. The simulator's controller tells it at once.
 
 ## A known hole in the envelope
 

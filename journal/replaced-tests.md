@@ -318,3 +318,10 @@ Every assertion that was removed or changed since 571e0bb was read too.
 | The other mistakes in the simulator, the wider envelope and the earlier erasing of leftovers | As strict, or stricter. A rack is switched off where a node was. | |
 | The kept seeds | No assertion changed, but they [no longer replay their bugs](simulated-racks.md#what-went-wrong). | |
 | The store's model closes a gap that has been written over (not listed before) | It follows an intended change, and is still exact. | |
+
+## When hosts came to be told of a move as it begins
+
+This has yet to be read by an outsider:
+
+- **`new_members_are_dialled_and_remembered_and_old_ones_forgotten`** now hears both of a move's announcements, the one that adds a member and
+  the one that removes another. It used to hear only the last, and an agent now keeps a placed shard until a target has listed it. Its assertions are the same.

@@ -8,7 +8,7 @@ use baton_api::{Change, NodeMode};
 use baton_plan::cluster::Cause;
 use baton_plan::moves::{self as plan, Decision, Page, Planner};
 use baton_proto::{Identity, Placement, Record, Role, Time, VolumeId};
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -98,7 +98,7 @@ impl Controller {
         match decision {
             Decision::Wait => return Ok(()),
             Decision::Finish { leftovers } => {
-                // A host that was down through enough moves would know none of the members.
+                // A host that was attaching as the move began has yet to be told of it.
                 volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
                 moving.iter().for_each(|moving| transaction.delete(moving));
                 volume.leaving.clear();
@@ -124,7 +124,10 @@ impl Controller {
                 tracing::info!(volume = name, ?cause, from = ?next.from, to = ?next.to, "moving");
             }
         }
-        self.targets.commit(&volume, Record::Place(volume.placement.clone())).await.map(drop)
+        // A move can be over before the sweep would come to the hosts. It tells those that miss this.
+        let tell = volume.attachment.as_deref().map(|name| self.update_exports(name));
+        let place = self.targets.commit(&volume, Record::Place(volume.placement.clone()));
+        join(place, OptionFuture::from(tell)).await.0.map(drop)
     }
 
     pub(super) async fn keep_completing_removals(&self) {
@@ -208,11 +211,13 @@ fn explain(cause: Cause) -> &'static str {
     }
 }
 
+/// Its hosts are to be told too: one that hears from no old replica has no other way to the new.
 pub fn record_placement(transaction: &mut Transaction, volume: &mut Volume, placement: Placement) {
     volume.placed().iter().for_each(|placed| transaction.delete(placed));
     volume.leaving.extend(volume.placement.shards);
     volume.leaving.retain(|shard| !placement.shards.contains(shard));
     volume.placement = placement;
     volume.placed().iter().for_each(|placed| transaction.put(placed));
+    volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
     transaction.put(volume);
 }

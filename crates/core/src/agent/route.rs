@@ -44,6 +44,9 @@ pub struct Leg {
 pub struct Route {
     pub volume: VolumeId,
     shards: Vec<ShardId>,
+    /// Where a controller last placed the volume, less the shards that a target has listed since.
+    /// A target's list may date from before the move to them, so it does not rule them out.
+    expected: Vec<ShardId>,
     /// The latest epoch known to have had a target. A candidate's epoch may never get one.
     epoch: Epoch,
     target: ShardId,
@@ -58,6 +61,7 @@ impl Route {
         Self {
             volume,
             shards: shards.to_vec(),
+            expected: shards.to_vec(),
             epoch: Epoch(0),
             target: shards[0],
             way: Way::Direct,
@@ -104,8 +108,15 @@ impl Route {
             return self.add_shards(shards);
         }
         let known = self.shards.len();
-        self.shards.retain(|shard| shards.contains(shard));
+        self.expected.retain(|shard| !shards.contains(shard));
+        self.shards.retain(|shard| shards.contains(shard) || self.expected.contains(shard));
         (self.shards.len() != known) | self.add_shards(shards)
+    }
+
+    /// Takes in a controller's placement. Says whether that added a shard.
+    pub fn expect_shards(&mut self, shards: &[ShardId]) -> bool {
+        self.expected = shards.to_vec();
+        self.add_shards(shards)
     }
 
     /// Takes in a list that may be out of date. Says whether that changed anything.
@@ -114,7 +125,9 @@ impl Route {
         for &shard in shards {
             if !self.shards.contains(&shard) {
                 if self.shards.len() >= SHARDS_MAX {
-                    self.shards.remove(usize::from(self.shards[0] == self.target));
+                    let worth = |it: ShardId| (it == self.target, self.expected.contains(&it));
+                    let oldest = (0..self.shards.len()).min_by_key(|&at| worth(self.shards[at]));
+                    self.shards.remove(oldest.expect("the list is full"));
                 }
                 self.shards.push(shard);
                 changed = true;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_plan::salvage::{Found, is_redundant};
 use baton_proto::admin::{Command, DELETED};
 use baton_proto::planted::Bug;
-use baton_proto::{Answer, Grant, Op, Outcome, Party, Record, ShardId, State, VolumeId};
+use baton_proto::{Answer, Grant, Op, Outcome, Party, Placement, Record, ShardId, State, VolumeId};
 use futures_util::future::{Either, select};
 
 use super::Desk;
@@ -121,6 +121,21 @@ impl Script {
             self.export(vm, to, false).await;
         }
         Ok(())
+    }
+
+    /// Tells the volume's target of its placement, and its hosts too, without waiting for those.
+    pub async fn send_placement(&self, id: VolumeId, placement: Placement) {
+        {
+            let Desk { catalog, calls, .. } = &mut *self.0.borrow_mut();
+            let vm = catalog.vm_of(id);
+            let home = catalog.vms[vm].home.map(|home| (home, true));
+            let moving = catalog.vms[vm].moving.filter(|moving| moving.is_exported);
+            for (grant, claimed) in home.into_iter().chain(moving.map(|it| (it.to, false))) {
+                let export = Box::new(catalog.export(vm, grant, claimed));
+                calls.make(Call::Tell(Party::Host(grant.host), Command::Export(export)));
+            }
+        }
+        self.commit(&[id], Record::Place(placement)).await;
     }
 
     pub async fn unexport_ended(self) -> Verdict {

@@ -12,7 +12,7 @@ use baton_plan::placement::Load;
 use baton_proto::admin::{Command, Report};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::peer::Space;
-use baton_proto::{Answer, NodeId, Op, Party, Record, ShardId, Time, VolumeId};
+use baton_proto::{Answer, NodeId, Op, Party, ShardId, Time, VolumeId};
 
 use super::Desk;
 use super::calls::{Call, Response};
@@ -169,7 +169,7 @@ impl Script {
     pub async fn place(self, id: VolumeId) -> Verdict {
         let placed = || self.catalog().volumes.get(&id).map(|volume| volume.placement.clone());
         let Some(placement) = placed() else { return Ok(()) };
-        self.commit(&[id], Record::Place(placement.clone())).await;
+        self.send_placement(id, placement.clone()).await;
         loop {
             self.look_at(id).await?;
             let is_moving = self.catalog().moves().any(|(moving, _)| moving == id);
@@ -198,7 +198,7 @@ impl Script {
         let was_spread = placement.is_in_three_racks();
         match decision {
             Decision::Wait => {}
-            Decision::Resend => drop(self.commit(&[id], Record::Place(placement)).await),
+            Decision::Resend => self.send_placement(id, placement).await,
             Decision::Start { placement, next, cause, .. } => {
                 let must_spread = was_spread && self.overview().racks >= REPLICAS;
                 let is_safe =
@@ -208,7 +208,7 @@ impl Script {
                 self.catalog().volumes.entry(id).and_modify(|volume| {
                     (volume.placement, volume.moving) = (placement.clone(), Some(next));
                 });
-                self.commit(&[id], Record::Place(placement)).await;
+                self.send_placement(id, placement).await;
             }
             Decision::Finish { leftovers } => {
                 self.catalog().volumes.entry(id).and_modify(|volume| volume.moving = None);

@@ -196,3 +196,23 @@ fn one_of_only_two_voters_is_not_swapped_for_a_new_replica() {
         Ok(())
     });
 }
+
+#[test]
+fn a_host_that_hears_from_no_old_replica_finds_a_volume_whose_move_never_ends() {
+    let (old, new) = ([TARGET, SECOND, THIRD], [3, 4, 5]);
+    tell_in(&Shape { nodes: 6, ..within_a_rack() }, |world| {
+        rest(world)?;
+        let host = world.host_pids().start;
+        world.partition(&[host], &old, FOREVER);
+        world.place(LEAD, new);
+        let has_moved = |it: &World| new.iter().all(|&to| role(it, to) == Some(MemberRole::Voter));
+        assert!(world.run_until(ms(5000), has_moved)?);
+        for node in world.layout().rack(THIRD) {
+            world.inflict(Fault::PowerOff(node), FOREVER);
+        }
+        world.set_load(Load::STEADY);
+        world.run_for(ms(3000))?;
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}

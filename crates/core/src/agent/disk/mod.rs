@@ -91,7 +91,7 @@ impl Disk {
     pub fn update(&mut self, cx: &mut Context, volume: &ExportedVolume) {
         self.size_blocks = self.size_blocks.max(volume.size_blocks);
         self.throttle.set_limits(volume.limits);
-        cx.shards_changed |= self.courier.route.add_shards(&volume.shards);
+        cx.shards_changed |= self.courier.route.expect_shards(&volume.shards);
     }
 
     /// Drops its jobs unanswered.

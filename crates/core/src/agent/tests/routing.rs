@@ -161,8 +161,10 @@ fn many_requests_turned_away_together_are_resent_once() {
 fn new_members_are_dialled_and_remembered_and_old_ones_forgotten() {
     let mut story = Story::owner(1);
     let (volume, members) = (VolumeId(1), vec![shard(1), shard(2), shard(4)]);
-    let serving = Message::Serving { volume, epoch: story.epoch, shards: members.clone() };
-    story.agent.handle_message(story.now, Party::Shard(shard(1)), serving);
+    for shards in [[1, 2, 3, 4].map(shard).to_vec(), members.clone()] {
+        let serving = Message::Serving { volume, epoch: story.epoch, shards };
+        story.agent.handle_message(story.now, Party::Shard(shard(1)), serving);
+    }
     story.agent.turn(story.now);
 
     let outputs: Vec<_> = std::iter::from_fn(|| story.agent.poll_output()).collect();
@@ -187,4 +189,18 @@ fn each_target_is_recorded_with_when_its_requests_were_first_issued() {
         |row: &TargetRow| (row.epoch, row.target, ms(row.first_answered), ms(row.last_issued));
     let rows: Vec<_> = story.agent.targets().map(row).collect();
     assert_eq!(rows, [(Epoch(1), shard(1), 0, 0), (Epoch(2), shard(2), 10, 5)]);
+}
+
+#[test]
+fn a_shard_that_a_volume_is_moving_to_is_remembered_before_any_target_lists_it() {
+    let mut story = Story::owner(1);
+    let mut export = story.agent.exported(GRANT.generation).unwrap();
+    export.volumes[0].shards = vec![shard(4), shard(5), shard(6)];
+    story.agent.export(story.now, export).unwrap();
+
+    let shards = vec![shard(1), shard(2), shard(3), shard(4)];
+    let serving = Message::Serving { volume: VolumeId(1), epoch: story.epoch, shards };
+    story.agent.handle_message(story.now, Party::Shard(shard(1)), serving);
+    let known = &story.agent.exported(GRANT.generation).unwrap().volumes[0].shards;
+    assert_eq!(*known, [1, 2, 3, 4, 5, 6].map(shard));
 }
