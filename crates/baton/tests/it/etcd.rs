@@ -250,3 +250,23 @@ fn a_controller_that_has_yet_to_hear_of_a_nodes_removal_places_no_volume_on_it()
         }
     });
 }
+
+#[test]
+fn a_replica_leaves_a_removed_node_under_load_and_the_volume_then_depends_on_its_successor() {
+    let etcd = Etcd::start();
+    let (cluster, _) = cluster_of(Shape { nodes: 4, ..Shape::default() }, &etcd);
+    let disk = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    cluster.api.wait_healthy("disk");
+    let load = Load::start(disk);
+    load.wait_for_writes(100);
+    let holds = |node: &str| cluster.api.volume("disk").replicas.iter().any(|it| it.node == node);
+    // Only rack r1 has a second node.
+    let node = if holds("n1") { "n1" } else { "n4" };
+    cluster.baton(&format!("node remove {node} --timeout 120")).ok();
+    assert!(!holds(node));
+
+    cluster.process(node).kill().unwrap();
+    cluster.process("n2").kill().unwrap();
+    load.wait_for_writes(100);
+    load.stop().assert_on(disk);
+}
