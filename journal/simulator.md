@@ -83,6 +83,15 @@ The last five were blind spots, and each now fails a test. Each was planted agai
 The first scenarios for three of them passed with the mutant in place, and so did the one for the
 false ENOSPC. A scenario for a race proves nothing until its mutant has failed it.
 
+## Long runs
+
+| Seeds | Commit | Failed |
+| --- | --- | --- |
+| 5000000 to 5099999 | 35b1e4d | 5067660, [since fixed](bugs-the-simulator-found.md#with-racks-and-shards) |
+| 7000000 to 7037999 | 58b0e35 with that fix, so without af9404f's stricter check | None |
+
+A full 100,000 have yet to be run since the fix.
+
 ## Scale
 
 `examples/scale.rs` places 400 volumes a node with the real `Placer`, in racks of ten, one shard a
