@@ -290,7 +290,7 @@ node lists a part-built copy beside a whole one. **Stricter:** the new copy is k
 
 ## The simulator with racks and shards
 
-No assertion or limit of an earlier test changed. These did, and have yet to be read by an outsider:
+No assertion or limit of an earlier test changed. These did:
 
 - **`two_thousand_seeds_keep_every_promise`** and the planted bugs draw [wider clusters and more acts](simulated-racks.md). The kept seeds run on flat clusters.
 - **A move's leftovers are erased** when the planner says so, in every scenario. They used to stay until the final sweep.
@@ -365,3 +365,29 @@ and "write-back" for "the cleaner"; and some a new set-up that reaches the same 
 | `the_log_goes_round_a_sector_that_takes_no_writes…` | A rest closes the segment, so the sector would not be met | It has no rest before the fault, and one after it in every other case |
 | `ten_thousand_idle_volumes…` | A new store's first checkpoint would image them all, during the count | The store runs for a second first |
 | The model test's ban on `Damaged` events | When a drive leaves, each volume with a gap is reported again | No block or page may be counted as damaged or unreadable. `used_bytes` now counts a damaged block too |
+
+  objected when a volume that has two voters swapped one for another. It does again.
+
+## The four sections above, read by someone who wrote none of it
+
+Every assertion that was removed or changed since 571e0bb was read too.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The check of each step let one of two voters be swapped | **Looser, and it hid a bug.** The rule that followed seed 1000162 spared only a voter that was current, and any restart makes one not so. | The check is as it first was. It failed 4 seeds of 4,000, and [the rule is mended](bugs-the-simulator-found.md#with-racks-and-shards). |
+| A whole replica after a part-built salvage | **Looser.** It excused a gap in any extent, so a new replica could be called whole without the data that the survivor did have. | It excuses only the extents that the salvaged copy lacked. |
+| A target that commits its own removal | As strict: the same faults and limit, at the step where a leaver can now be elected. But nothing showed that the second story set up its race. | Both assert that the leaver alone has the entry. |
+| Salvage during a move within a node | As strict. It takes the system's word for which copy is whole, but then reads every block. | |
+| The stories in `moves.rs` | As strict. They end with the same demand, and each fails with its planted bug. | |
+| The drill spares an unflushed copy its power cut | Sound. That salvage has not been answered, and its copy held nothing durable. | |
+| The check of a flush skips a replica that was erased and made anew | Sound, at a price: on such a shard it would miss a false flush until the new replica is first durable. | |
+| The other mistakes in the simulator, the wider envelope and the earlier erasing of leftovers | As strict, or stricter. A rack is switched off where a node was. | |
+| The kept seeds | No assertion changed, but they [no longer replay their bugs](simulated-racks.md#what-went-wrong). | |
+| The store's model closes a gap that has been written over (not listed before) | It follows an intended change, and is still exact. | |
+
+## When hosts came to be told of a move as it begins
+
+This has yet to be read by an outsider:
+
+- **`new_members_are_dialled_and_remembered_and_old_ones_forgotten`** now hears both of a move's announcements, the one that adds a member and
+  the one that removes another. It used to hear only the last, and an agent now keeps a placed shard until a target has listed it. Its assertions are the same.

@@ -31,6 +31,9 @@ pub struct Node {
     pub degraded: u64,
     /// Extents that its replicas have yet to fetch.
     pub rebuilding_extents: u64,
+    /// What its removal waits for, or has given up.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
     #[serde(default)]
     pub drives: Vec<Drive>,
 }

@@ -222,7 +222,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         replayed_bytes >> 20
     );
     if let Step::Fill = step {
-        let extents = (terabytes * 1e12) as u64 / (u64::from(shards) * VOLUMES_PER_SHARD) >> 20;
+        let extents = ((terabytes * 1e12) as u64 >> 20) / (u64::from(shards) * VOLUMES_PER_SHARD);
         let zeros = Payload::new(vec![0; IO_BLOCKS_MAX as usize * BLOCK_BYTES].into());
         thread::scope(|scope| {
             for (store, seed) in stores.into_iter().zip(0..) {
