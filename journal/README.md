@@ -19,17 +19,11 @@ code was written.
 
 ## The data path
 
-- [The store's layout](store-layout.md): one journal, and data written once.
-- [Write once, or write back](write-once-or-write-back.md): the other side, built to check that choice.
+- [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
+- [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
-- [The cleaner](store-cleaner.md): what taking space back costs.
-- [Stocking room](stocking-room.md): where the time goes in a drain, and what was done about it.
-- [Young segments](young-segments.md): what the disk does under a long load, and a journal that goes round a ring.
-- [The write cache](the-write-cache.md): what brings a slow spell on, and why we thought that no cleaner avoids them.
-- [Priming](priming.md): how the drain stays out of those spells after all.
-- [Making way](making-way.md): a cleaner that falls behind while flushes are long, in place of a ring that shrinks.
-- [Filling the lulls](filling-the-lulls.md): a cleaner that stopped altogether, and was taken out again; and I/O priorities, which did nothing.
+- [The write cache](the-write-cache.md): what brings on a shared virtual disk's slow spells.
 - [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.
@@ -40,6 +34,11 @@ code was written.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, and gives nothing back.
+
+Replaced by [a log with homes](log-with-homes.md): the pure log's [layout](store-layout.md), [an early trial of
+write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stocking room](stocking-room.md),
+[young segments](young-segments.md), [priming](priming.md), [making way](making-way.md) and
+[filling the lulls](filling-the-lulls.md).
 
 ## The control plane
 

@@ -1,5 +1,7 @@
 # Bad disks
 
+**Status:** current for reads that fail and for full disks. Stand-ins are replaced by [detours](pool-of-drives.md).
+
 [The review](review.md) left a list of what the store did badly on a failing disk. Each fix below has a
 test that was seen to fail without it, unless it says otherwise.
 

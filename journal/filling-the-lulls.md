@@ -1,5 +1,7 @@
 # A cleaner that fills the lulls
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 **It was built (33aa6fe), and taken out again (f7dcf90).** It won within a run, and lost in whole runs.
 
 **Problem.** The drain's write p99 was 5 to 15 ms, depending on how quick the shared disk happened to be. Its speed drifts by

@@ -1,5 +1,7 @@
 # The cleaner makes way
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 **Problem.** On a quiet machine the drain's write p99 was 721, 35 and 1,136 ms. We had put that down to the disk's
 [write cache](the-write-cache.md). **That was wrong, at least on this machine.** With the cleaner switched off it took
 35 GB of new space in a row, with no spell and a p99 of 8.3 ms.

@@ -1,5 +1,7 @@
 # Priming, and a second lap: staying out of the disk's slow spells
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 **Problem.** The drain's write p99 was seconds in most runs, and `node-crash.toml` broke P4, all in the
 [slow spells](the-write-cache.md) of the shared disk. We had concluded that no cleaner avoids them. That
 entry saw the two causes, and missed that each has a cure of its own.

@@ -1,5 +1,7 @@
 # Where the drain's time goes, and stocking room ahead
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 All figures are single runs on the 32-core development machine, unless they say otherwise. Other
 tenants took 0 to 27% of its CPU time, changing by the minute, so each is given with the bare disk's
 p99 from just before. Nothing here is a controlled comparison; [the baseline](baseline.md) has those.

@@ -1,5 +1,7 @@
 # The cleaner, and what it costs
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 The figures are from `cargo run --release -p baton-store --example drain`, which gives a store one
 shard's part of `workloads/drain.toml`: 43 MB/s of writes over 1.3 GB of live data. Counts of blocks
 were measured with one shard on tmpfs, for 180 s. *Moved* is the blocks that the cleaner copies for

@@ -1,5 +1,7 @@
 # The store: one journal, and data written once
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 ## The problem
 
 The starting design journals each write and later copies it into place. In the drain, twelve shards

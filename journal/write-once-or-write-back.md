@@ -1,5 +1,7 @@
 # Write once, or write back in place
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 We chose to write data once before measuring anything ([store-layout.md](store-layout.md)). This is
 the other side, built to check that choice. **The log-structured store stays.**
 

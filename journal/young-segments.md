@@ -1,5 +1,7 @@
 # Young segments: a journal that goes round a small ring
 
+**Status:** replaced by [a log with homes](log-with-homes.md).
+
 **Problem.** On the benchmark machine the drain's write p99 was seconds, for every commit
 ([the baseline](baseline.md)). We had blamed the disk without testing it alone. All figures here are
 single runs on that kind of machine (32 cores, one virtual disk), each in a fresh one.
