@@ -1,5 +1,6 @@
 //! The store against a model, on a disk in memory that misbehaves, and on real files.
 
+mod costs;
 mod cuts;
 mod damage;
 mod files;
@@ -8,7 +9,6 @@ mod model;
 mod random;
 mod renaming;
 mod rig;
-mod ring;
 mod space;
 mod unreadable;
 mod unwritable;
