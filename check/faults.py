@@ -59,7 +59,8 @@ class Nemesis(Means):
             counters = await to_thread(node.counters)
             self._recorder.add("counters", node=node.name, time=self._recorder.now(), **{
                 name: counters[f"baton_node_{name}_total"] if counters else 0
-                for name in ("halts", "replica_panics", "damaged_blocks", "quarantines")})
+                for name in ("halts", "replica_panics", "damaged_blocks", "quarantines",
+                             "primed_segments", "relapped_blocks")})
         return after
 
     # One node, or one rack.

@@ -6,6 +6,7 @@ import random
 from .apart import VmApart
 from .faults import CRASHES, Nemesis
 from .fill import Fill
+from .judge import aims
 from .loads import HEAVY, LIGHT
 from .tenant import Tenant
 from .vm import Vm, detach_and_delete
@@ -59,7 +60,8 @@ async def _fill(name, mib, host, api, recorder, cluster):
     watch = Watch(api, recorder, [disk.name for disk in fill.disks])
     async with fill.writing():
         if cluster:
-            await Nemesis(cluster, api, watch, recorder, None, rng).run(CRASHES, fill.seconds)
+            with recorder.spell("aim", name=aims.PRIMING):
+                await Nemesis(cluster, api, watch, recorder, None, rng).run(CRASHES, fill.seconds)
         else:
             await _await_faults("The fill", fill.seconds, watch)
     await watch.note_histories()

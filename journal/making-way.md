@@ -29,7 +29,7 @@ cache is full wants less new space. We looked for a way to tell them apart, and 
 
 But **to pause the cleaner helps with both, for as long as the journal has ready segments.** So the ring is now 20
 segments, with 6 more kept ready. The cleaner may be one segment behind for each 0.4 ms that a flush takes, up to 30. Past 12 ms it
-takes the pause to be futile, and falls no further behind than the ready segments cover (`pace.rs`).
+takes the pause to be futile, and falls no further behind than the ready segments cover ([`pace.rs`](../crates/store/src/upkeep/pace.rs)).
 
 No machine with a full cache was to be had, so we emulated one, in memory: a single queue of 4.5 or 3.3 GB/s, on which new
 space costs 2.7 ms a MiB more for 6 or 12 s in every 30. That is our model of such a device, and no more.

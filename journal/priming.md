@@ -23,7 +23,7 @@ once would need all of it, so no cleaning policy can help. The lap has to be pai
 | Survivors go back to their old places, which are still in the cache | Once the cache has been written back, it would dirty the whole working set at once |
 | Bulk data goes through the ring, and is copied out at once | Three passes over every bulk byte, for ever |
 | Write zeros once, when the store is made | A write-back during the fill undoes it |
-| **Keep one lap of segments written ahead, paid for by bulk writes while the store grows** | Built: `primer.rs` |
+| **Keep one lap of segments written ahead, paid for by bulk writes while the store grows** | Built: [`primer.rs`](../crates/store/src/upkeep/primer.rs) |
 
 The last has a property that the others lack. Bulk data goes into the oldest primed segments, so the new
 space that was touched last is always the primed lap. Whenever the cache is full, that lap is in it.
@@ -59,7 +59,7 @@ dead. Sent round the ring again, it dies there. We had simulated a separate *war
 | The same, with half the threshold | 10.5 | 671 |
 
 It needs no new format, since repair already puts blocks in the journal
-(`heat.rs`). Without a limit, one hot block would keep its 255 cold
+([`heat.rs`](../crates/store/src/upkeep/heat.rs)). Without a limit, one hot block would keep its 255 cold
 neighbours going round for ever, so the limit stays.
 
 | In turns, on a machine with a cache of 13 GB | Write p99, ms | Longest stall, ms | Nodes' cores | Written, GiB |

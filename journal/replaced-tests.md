@@ -325,17 +325,3 @@ This has yet to be read by an outsider:
 
 - **`new_members_are_dialled_and_remembered_and_old_ones_forgotten`** now hears both of a move's announcements, the one that adds a member and
   the one that removes another. It used to hear only the last, and an agent now keeps a placed shard until a target has listed it. Its assertions are the same.
-
-## The tuned pure log
-
-Priming, the young ring, the second lap and making way are withdrawn. These changes have yet to be read by an outsider.
-
-- **Removed with their mechanisms:** all nine tests of the store's `ring.rs`, the unit test in `pace.rs`, and
-  `under_hot_overwrites_the_journal_goes_round_a_few_segments_though_there_is_room_for_more`. So is the outside check's aim that a node primes a
-  segment, with `test_the_image_must_make_a_node_prime`. Its crashes during a fill remain.
-- **`the_store_agrees_with_the_model_while_hot_blocks_go_round_again`** is now `…_while_hot_blocks_are_moved_and_deltas_stay_unfolded`.
-  It has the same actions and cases, and demands that most cases move blocks.
-- **`a_cleaner_that_makes_way_takes_bounded_space_and_gives_it_back_when_idle`** is now `slow_flushes_take_no_more_space`. **Stricter:** it allows no arrears.
-- **`making_way_does_not_run_a_store_low_near_its_capacity`** is only renamed, to `slow_flushes_do_not_run_a_store_low_near_its_capacity`.
-- **`a_cleaner_that_is_behind_catches_up_when_another_program_takes_most_of_the_device`** is now `the_cleaner_keeps_up_when_…`. The cleaner
-  is never behind, so the test demands that it stays within 52 MiB, with ample space, once the device shrinks to 4 MiB more than that.

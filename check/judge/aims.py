@@ -4,13 +4,14 @@ from collections import defaultdict
 
 from .promises import AIMED
 
+PRIMING = "a node primed a segment"
 NO_ROOM = "a write got ENOSPC"
 CAUGHT_TRIM = "a trim or a zeroing was behind a refused write when its disk changed owner"
 MOMENT_S = 0.05
 
 
 def violations(record, turns):
-    tests = {NO_ROOM: _refusals, CAUGHT_TRIM: caught_trims}
+    tests = {PRIMING: _primed, NO_ROOM: _refusals, CAUGHT_TRIM: caught_trims}
     for aim in record["aim"]:
         if not tests[aim.name](record, turns, aim):
             yield AIMED, f"from {aim.start:.1f} to {aim.end:.1f} s it never was so that {aim.name}"
@@ -25,6 +26,11 @@ def caught_trims(record, turns, span):
             if io.op in ("trim", "zero") and not turns.of(io).is_aborted
             and not turns.of(io).is_fenced_at(io.start)
             and any(0 <= io.end - end <= MOMENT_S for end in refused[io.volume, io.turn])]
+
+
+def _primed(record, _, span):
+    return any(entry.primed_segments and span.start <= entry.time <= span.end
+               for entry in record["counters"])
 
 
 def _refusals(record, _, span):

@@ -344,6 +344,12 @@ class Aims(Story):
         self.io("trim", 4.4, 4.51, "EPERM")
         self.expect()
 
+    def test_the_image_must_make_a_node_prime(self):
+        self.add("aim", name=aims.PRIMING, start=3, end=9)
+        for time, primed, broken in ((4, 0, True), (10, 5, True), (5, 5, False)):
+            self.add("counters", time=time, primed_segments=primed, halts=0, replica_panics=0)
+            self.expect(*[promises.AIMED] * broken)
+
 
 class Parts(Story):
     def passes_beside_a_sound_record(self):

@@ -115,6 +115,8 @@ const COUNTERS: &[Metric] = &[
     ("journal_blocks", "Blocks written to the journal, for any reason", |r| r.store.journal_blocks as f64),
     ("appended_blocks", "Blocks of volumes' writes", |r| r.store.appended_blocks as f64),
     ("moved_blocks", "Blocks rewritten by the cleaner", |r| r.store.moved_blocks as f64),
+    ("relapped_blocks", "Those that it put back in the journal", |r| r.store.relapped_blocks as f64),
+    ("primed_segments", "Segments written ahead with zeros", |r| r.store.primed_segments as f64),
     ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),
     ("damaged_blocks", "Blocks that failed their checksum", |r| r.store.damaged_blocks as f64),
     ("unreadable_blocks", "Blocks that the disk failed to read", |r| r.store.unreadable_blocks as f64),

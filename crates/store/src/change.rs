@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::{ExtentKey, Location, Segment};
 use crate::map::{MapImage, Slot};
-use crate::segments::{ColdHead, SegmentRow};
-use crate::summary::{Contents, Owners, Summary};
-use crate::volume::{Replica, within};
+use crate::segments::{ColdHead, SegmentRow, Summary};
+use crate::volume::Replica;
 
 /// Some changes have a payload: blocks that follow their frame's header. No change's effect
 /// depends on which map pages are in memory, so replay reads none.
@@ -50,7 +49,8 @@ pub enum Change {
         index: Index,
         blocks: u32,
     },
-    /// Blocks from a patch. Their locations count from the start of the payload.
+    /// Blocks from a patch, or survivors that go round again. Their locations count from the start
+    /// of the payload.
     Blocks {
         key: ExtentKey,
         slots: Vec<(u8, Slot)>,
@@ -79,11 +79,11 @@ pub enum Change {
     PageLost {
         key: ExtentKey,
     },
-    /// The cold head is durable up to `end`, with these blocks.
+    /// The cold head is durable up to `end`, with blocks of these extents.
     ColdWritten {
         end: Location,
         position: Position,
-        owners: Owners,
+        keys: Vec<ExtentKey>,
     },
     ColdClosed(Summary),
     /// Nothing points into the segment any more.
@@ -129,36 +129,6 @@ impl Change {
             }
             Self::Page { key, .. } => Some((*key, 1)),
             _ => None,
-        }
-    }
-
-    /// Adds its payload, which starts at `start`, to a segment's summary.
-    pub fn list_payload(&self, start: Location, owners: &mut Owners) {
-        let Some((key, _)) = self.payload() else { return };
-        match self {
-            Self::Append {
-                entry: Entry { stamp, record: Record::Write { blocks, payload, .. } },
-                ..
-            } => {
-                for ((number, location), sum) in
-                    within(*blocks, key.1).zip(start..).zip(&payload.sums)
-                {
-                    owners.push(
-                        key,
-                        Contents::Block(number, Slot::data(stamp.index, location, *sum)),
-                    );
-                }
-            }
-            Self::Blocks { slots, .. } => {
-                for (number, slot) in slots {
-                    if let Some(at) = slot.pointer() {
-                        let slot = Slot::data(slot.version, start + at.location, at.sum);
-                        owners.push(key, Contents::Block(*number, slot));
-                    }
-                }
-            }
-            Self::Page { .. } => owners.push(key, Contents::Page),
-            _ => owners.push(key, Contents::Unknown),
         }
     }
 

@@ -9,10 +9,6 @@ const MIB: u64 = 1024 * KIB;
 
 /// A new store with a small capacity takes smaller segments, so as to have this many.
 const SEGMENTS_MIN: u64 = 128;
-/// The reserve is a number of segments, and garbage can't use it. So a store takes this many,
-const SEGMENTS_WANTED: u64 = 512;
-/// unless they would be smaller than this.
-const SEGMENT_BYTES_WANTED: u64 = 4 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,8 +20,12 @@ pub struct Config {
     pub commit_bytes_max: u64,
     /// The least journal between two checkpoints.
     pub checkpoint_segments: u64,
-    /// The free segments that a busy store keeps for its journal.
+    /// What the journal's ring has beyond that.
+    pub ring_spare_segments: u64,
+    /// The free segments that a busy store keeps for its journal, so that the cleaner can pause.
     pub ready_segments: u64,
+    /// How far the cleaner may fall behind, to make way for flushes that take long.
+    pub arrears_segments_max: u64,
     /// While there is room, the cleaner lets the segments in use grow to this share of the live
     /// data,
     pub spread_percent: u64,
@@ -33,10 +33,6 @@ pub struct Config {
     pub slack_segments: u64,
     /// Map pages kept in memory, at 4 KiB for each 1 MiB extent.
     pub cached_pages: usize,
-    /// Deltas kept unfolded: this many,
-    pub deltas_min: u64,
-    /// or this share of the blocks of data, if that is more.
-    pub deltas_percent: u64,
     /// The scrub's least pace. It goes faster if a round would otherwise take over a week.
     pub scrub_bytes_per_s: u64,
     /// The pause between two rounds of the scrub.
@@ -50,12 +46,12 @@ impl Default for Config {
             segment_bytes: Geometry::SEGMENT_BYTES_MAX,
             commit_bytes_max: 4 * MIB,
             checkpoint_segments: 12,
+            ring_spare_segments: 8,
             ready_segments: 6,
+            arrears_segments_max: 30,
             spread_percent: 200,
             slack_segments: 16,
             cached_pages: 16 * 1024,
-            deltas_min: 128 * 1024,
-            deltas_percent: 1,
             scrub_bytes_per_s: MIB,
             scrub_rest: Duration::from_secs(60),
         }
@@ -70,21 +66,19 @@ impl Config {
             segment_bytes: Geometry::SEGMENT_BYTES_MIN,
             commit_bytes_max: 256 * KIB,
             checkpoint_segments: 1,
+            ring_spare_segments: 2,
             ready_segments: 4,
+            arrears_segments_max: 4,
             spread_percent: 125,
             slack_segments: 2,
             cached_pages: 2,
-            deltas_min: 0,
-            deltas_percent: 0,
             scrub_bytes_per_s: MIB,
             scrub_rest: Duration::from_secs(2),
         }
     }
 
     pub(crate) fn geometry(&self) -> Geometry {
-        let fitting = self.capacity_bytes.map_or(u64::MAX, |bytes| {
-            (bytes / SEGMENTS_WANTED).max(SEGMENT_BYTES_WANTED).min(bytes / SEGMENTS_MIN)
-        });
+        let fitting = self.capacity_bytes.map_or(u64::MAX, |bytes| bytes / SEGMENTS_MIN);
         Geometry::at_most(self.segment_bytes.min(fitting))
     }
 }

@@ -11,8 +11,6 @@ use crate::layout::{Location, Pointer, Segment, bytes};
 
 /// A read that fails even these puts its blocks in doubt.
 const READ_RETRIES: u8 = 2;
-/// The reads that all background work together may have in the device.
-const BACKGROUND_READS_MAX: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -26,6 +24,7 @@ pub enum Purpose {
     /// This piece of the cleaner's victim.
     Piece(usize),
     Tail,
+    Prime(Segment),
     Discard(Segment),
 }
 
@@ -64,6 +63,7 @@ pub struct Io<D> {
     /// Background reads that wait here, so that commits don't wait behind them in the device.
     held_back: VecDeque<(Tag, u64)>,
     background_reads: usize,
+    pub background_reads_max: usize,
 }
 
 /// Whether anyone is waiting for a read.
@@ -90,6 +90,7 @@ impl<D: Disk> Io<D> {
             under_way,
             held_back,
             background_reads: 0,
+            background_reads_max: 1,
         }
     }
 
@@ -108,7 +109,7 @@ impl<D: Disk> Io<D> {
     }
 
     pub fn submit(&mut self) {
-        while self.background_reads < BACKGROUND_READS_MAX
+        while self.background_reads < self.background_reads_max
             && let Some((tag, blocks)) = self.held_back.pop_front()
         {
             self.background_reads += 1;

@@ -325,10 +325,9 @@ impl<D: Disk> LogStore<D> {
                     self.upkeep.cleaner.keep_victim();
                 }
                 blocks.retain(|block| block.data.is_some());
+                self.send_round_again(key, &mut blocks);
                 self.upkeep.cold.add(key, blocks);
-                if !(intact && all_read) {
-                    self.swap_then(key, damaged, Task::Finish(permit));
-                }
+                self.swap_then(key, damaged, Task::Finish(permit));
             }
             task => self.swap_then(key, damaged, task),
         }

@@ -92,7 +92,7 @@ pub struct Format {
 }
 
 impl Format {
-    pub const CURRENT: Self = Self { magic: *b"BatonLog", version: 4 };
+    pub const CURRENT: Self = Self { magic: *b"BatonLog", version: 3 };
 }
 
 /// A stretch of the journal that holds an image of everything. Replay starts here.

@@ -20,7 +20,7 @@
 //! | commit | One durable write to the journal, of all the frames that have gathered since the last. |
 //! | key | The volume and extent that a block belongs to. |
 //! | slot, page | Where one of a volume's blocks is, and its version; and all the slots of one extent. |
-//! | delta | A slot that has changed since its page was written. A checkpoint folds these into pages once there are too many. |
+//! | delta | A slot that has changed since its page was written. A checkpoint folds these into pages. |
 //! | victim | The segment that the cleaner is emptying, so that it can be used again. |
 //! | cold head | The segment outside the journal to which the cleaner moves the victim's live blocks. |
 
@@ -33,7 +33,6 @@ mod io;
 mod jobs;
 mod journal;
 mod layout;
-mod live;
 mod map;
 mod names;
 mod recovery;
@@ -41,7 +40,6 @@ mod repair;
 mod segments;
 mod stand_ins;
 mod store;
-mod summary;
 mod tables;
 mod upkeep;
 mod volume;

@@ -12,8 +12,7 @@ use crate::journal::reader::{Found, Reader, read};
 use crate::journal::{Head, Kind};
 use crate::layout::{Checkpoint, Format, Geometry, Location, Pointer, Segment, Superblock};
 use crate::layout::{bytes, seal, unseal};
-use crate::segments::Status;
-use crate::summary::{Owners, Summary};
+use crate::segments::{Status, Summary};
 use crate::tables::Tables;
 
 #[derive(Debug, thiserror::Error)]
@@ -146,7 +145,7 @@ impl Replay {
         Self {
             checkpoint,
             tables: Tables::new(superblock.geometry, config.cached_pages),
-            head: Head { segment, first, end, owners: Owners::default() },
+            head: Head { segment, first, end, keys: Vec::new() },
             last: Position(first.0.saturating_sub(1)),
             last_change: Position(0),
             closed: Vec::new(),
@@ -192,7 +191,7 @@ impl Replay {
                 self.closed.push((self.head.segment, status));
                 let (segment, first) = (header.next, Position(self.last.0 + 1));
                 let end = self.tables.segments.geometry.start(segment);
-                self.head = Head { segment, first, end, owners: Owners::default() };
+                self.head = Head { segment, first, end, keys: Vec::new() };
             }
         }
         Ok(())
@@ -203,10 +202,10 @@ impl Replay {
         while !changes.is_empty() {
             let (change, rest) = postcard::take_from_bytes::<Change>(changes)
                 .map_err(|_| OpenError::Damaged("journal"))?;
-            let blocks = change.payload().map_or(0, |(_, blocks)| blocks);
-            change.list_payload(payload, &mut self.head.owners);
+            let (key, blocks) = change.payload().unzip();
+            self.head.keys.extend(key);
             self.tables.make(change, payload);
-            (changes, payload) = (rest, payload + blocks);
+            (changes, payload) = (rest, payload + blocks.unwrap_or(0));
         }
         Ok(())
     }
@@ -215,7 +214,7 @@ impl Replay {
         let segments = &mut self.tables.segments;
         self.closed.drain(..).for_each(|(segment, status)| segments.set(segment, status));
         segments.set(self.head.segment, Status::Used { first: self.head.first, summary: None });
-        segments.finish_replay();
+        segments.fill_pools();
 
         let volumes = self.tables.volumes.values_mut();
         for logged in volumes.flat_map(|volume| &mut volume.replica.unapplied) {

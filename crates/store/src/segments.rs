@@ -1,29 +1,31 @@
 //! What each segment is being used for, and roughly how much of it is live.
 //!
-//! The counts of live blocks only steer the cleaner. So they may drift, when a whole extent or
-//! volume goes or after a restart, and the scrub counts them afresh. The live bits know when they
-//! have drifted, and the cleaner then checks the maps instead.
+//! The counts of live blocks only steer the cleaner, which checks the maps before it frees
+//! anything. So they may drift, when a whole extent or volume goes or after a restart, and the
+//! scrub counts them afresh.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use baton_proto::{Extent, Position, VolumeId};
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Extent, Position, VolumeId, checksum};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{ExtentKey, Geometry, Location, Segment};
-use crate::live::LiveBits;
-use crate::summary::{Owners, Summary};
+use crate::layout::{ExtentKey, Geometry, Location, Pointer, Segment};
+
+/// The most that a key takes in a summary.
+const KEY_BYTES_MAX: usize = 15;
 
 pub struct Segments {
     pub geometry: Geometry,
     rows: Vec<SegmentRow>,
-    /// Free, and backed by space that was written before: the fast kind to write to.
+    /// Free, and backed by space that was written before: the fast kind to write to. Those that the
+    /// journal had lately are at the back.
     ready: VecDeque<Segment>,
     /// Free, and taking no space.
     hollow: BTreeSet<Segment>,
-    pub bits: LiveBits,
-    /// Those of the extents that the recount has passed.
-    recounted_bits: LiveBits,
+    /// The journal's closed segments that the cleaner has yet to pass, oldest first.
+    pub young: VecDeque<Segment>,
     pub cold: Option<ColdHead>,
     /// The ends of closed segments that have never been written, and so take no space yet.
     pub tails: Vec<Range<Location>>,
@@ -39,6 +41,9 @@ pub struct SegmentRow {
     pub live: u32,
     #[serde(skip)]
     recount: u32,
+    /// Blocks known to be of no more use. Those of unapplied entries are neither live nor dead.
+    #[serde(skip)]
+    pub dead: u32,
     /// It has been filled before, and not discarded since.
     #[serde(skip)]
     is_reused: bool,
@@ -54,13 +59,20 @@ pub enum Status {
     Used { first: Position, summary: Option<Summary> },
 }
 
+/// A list of every [`ExtentKey`] that has had a block in the segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub pointer: Pointer,
+    pub blocks: u32,
+}
+
 /// The segment that the cleaner is filling.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ColdHead {
     first: Position,
     /// Its first unused block.
     pub end: Location,
-    pub owners: Owners,
+    pub keys: Vec<ExtentKey>,
 }
 
 /// The counts, as one volume changes them.
@@ -76,16 +88,41 @@ pub struct Account<'a> {
 }
 
 impl SegmentRow {
-    const HOLLOW: Self =
-        Self { status: Status::Free { written: false }, live: 0, recount: 0, is_reused: false };
+    const HOLLOW: Self = Self {
+        status: Status::Free { written: false },
+        live: 0,
+        recount: 0,
+        dead: 0,
+        is_reused: false,
+    };
+}
+
+impl Summary {
+    pub fn blocks_max(keys: usize) -> u64 {
+        ((keys + 1) * KEY_BYTES_MAX).div_ceil(BLOCK_BYTES) as u64
+    }
+
+    /// With the blocks to write at `location`.
+    pub fn of(mut keys: Vec<ExtentKey>, location: Location) -> (Self, Vec<u8>) {
+        keys.sort_unstable();
+        keys.dedup();
+        let mut list = postcard::to_stdvec(&keys).expect("every key can be encoded");
+        let blocks = list.len().div_ceil(BLOCK_BYTES);
+        list.resize(blocks * BLOCK_BYTES, 0);
+        (Self { pointer: Pointer { location, sum: checksum(&list) }, blocks: blocks as u32 }, list)
+    }
+
+    /// `None` if what was read is damaged.
+    pub fn keys(self, list: &[u8]) -> Option<Vec<ExtentKey>> {
+        postcard::from_bytes(Some(list).filter(|list| checksum(list) == self.pointer.sum)?).ok()
+    }
 }
 
 impl Segments {
     pub fn new(geometry: Geometry) -> Self {
-        let (ready, hollow, cold, tails, drift, recounted) = Default::default();
+        let (ready, hollow, young, cold, tails, drift, recounted) = Default::default();
         let rows = vec![SegmentRow::HOLLOW];
-        let [bits, recounted_bits] = Default::default();
-        Self { geometry, rows, bits, recounted_bits, ready, hollow, cold, tails, drift, recounted }
+        Self { geometry, rows, ready, hollow, young, cold, tails, drift, recounted }
     }
 
     pub fn rows(&self) -> &[SegmentRow] {
@@ -140,14 +177,17 @@ impl Segments {
         }
     }
 
+    /// Puts a free segment where the journal will take it next.
+    pub fn recycle(&mut self, segment: Segment) {
+        self.row_mut(segment).is_reused = true;
+        self.ready.push_back(segment);
+    }
+
     pub fn set(&mut self, segment: Segment, status: Status) {
         let row = self.row_mut(segment);
         row.status = status;
         if let Status::Free { .. } = status {
-            (row.live, row.recount) = (0, 0);
-            for bits in [&mut self.bits, &mut self.recounted_bits] {
-                bits.clear(self.geometry.start(segment)..self.geometry.end(segment));
-            }
+            (row.live, row.recount, row.dead) = (0, 0, 0);
         }
     }
 
@@ -160,11 +200,17 @@ impl Segments {
         }
     }
 
-    pub fn extend_cold(&mut self, end: Location, position: Position, owners: Owners) {
-        let head =
-            self.cold.get_or_insert(ColdHead { first: position, end, owners: Owners::default() });
+    /// The journal has filled a segment, with this many frames.
+    pub fn close_head(&mut self, segment: Segment, status: Status, frames: u64) {
+        self.set(segment, status);
+        self.row_mut(segment).dead += frames as u32;
+        self.young.push_back(segment);
+    }
+
+    pub fn extend_cold(&mut self, end: Location, position: Position, keys: Vec<ExtentKey>) {
+        let head = self.cold.get_or_insert(ColdHead { first: position, end, keys: Vec::new() });
         head.end = end;
-        head.owners.append(owners);
+        head.keys.extend(keys);
         let status = Status::Used { first: head.first, summary: None };
         self.set(self.geometry.segment(end), status);
     }
@@ -182,9 +228,7 @@ impl Segments {
     }
 
     /// Ends a replay, during which the pools are empty.
-    pub fn finish_replay(&mut self) {
-        self.bits.mark_partial();
-        self.recounted_bits = LiveBits::default();
+    pub fn fill_pools(&mut self) {
         for segment in 1..self.rows.len() {
             if let Status::Free { written } = self.rows[segment].status {
                 self.give_back(segment as Segment, written);
@@ -199,24 +243,16 @@ impl Segments {
     pub fn start_recount(&mut self) {
         (self.drift, self.recounted) = (0, ExtentKey::default());
         self.rows.iter_mut().for_each(|row| row.recount = 0);
-        self.recounted_bits = LiveBits::default();
     }
 
     pub fn recount(&mut self, (volume, extent): ExtentKey, live: impl Iterator<Item = Location>) {
         for location in live {
             self.row_at(location).recount += 1;
-            self.recounted_bits.set(location, true);
         }
         self.recounted = (volume, extent + 1);
     }
 
-    /// The recount passes an extent whose page can't be read.
-    pub fn recount_misses_blocks(&mut self) {
-        self.recounted_bits.mark_partial();
-    }
-
     pub fn finish_recount(&mut self) {
-        self.bits = std::mem::take(&mut self.recounted_bits);
         self.recounted = ExtentKey::default();
         self.rows.iter_mut().for_each(|row| row.live = row.recount);
     }
@@ -243,8 +279,6 @@ impl Ledger<'_> {
     /// Blocks have died whose locations are not at hand.
     pub fn write_off(&mut self, blocks: u64) {
         self.segments.drift += blocks;
-        self.segments.bits.mark_stale(self.volume);
-        self.segments.recounted_bits.mark_stale(self.volume);
     }
 }
 
@@ -253,20 +287,12 @@ impl Account<'_> {
         let row = self.segments.row_at(location);
         row.live += 1;
         row.recount += u32::from(self.recounted);
-        self.mark(location, true);
     }
 
     pub fn lose(&mut self, location: Location) {
         let row = self.segments.row_at(location);
         row.live = row.live.saturating_sub(1);
+        row.dead += 1;
         row.recount = row.recount.saturating_sub(self.recounted.into());
-        self.mark(location, false);
-    }
-
-    fn mark(&mut self, location: Location, is_live: bool) {
-        self.segments.bits.set(location, is_live);
-        if self.recounted {
-            self.segments.recounted_bits.set(location, is_live);
-        }
     }
 }

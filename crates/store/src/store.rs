@@ -9,7 +9,7 @@ use baton_proto::{ReplicaId, State, Time, VolumeId};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 
-use crate::change::Change;
+use crate::change::{Change, written};
 use crate::disk::{Completion, Disk, Operation};
 use crate::doubts::Doubts;
 use crate::io::{Io, Purpose};
@@ -53,6 +53,8 @@ pub struct Stats {
     pub pages_written: u64,
     /// By the cleaner.
     pub moved_blocks: u64,
+    /// Those of them that went back into the journal.
+    pub relapped_blocks: u64,
     pub scrubbed_blocks: u64,
     pub damaged_blocks: u64,
     pub damaged_pages: u64,
@@ -60,6 +62,7 @@ pub struct Stats {
     pub unreadable_blocks: u64,
     pub checkpoints: u64,
     pub cleaned_segments: u64,
+    pub primed_segments: u64,
 }
 
 impl<D: Disk> LogStore<D> {
@@ -152,6 +155,7 @@ impl<D: Disk> LogStore<D> {
             Purpose::Piece(number) => self.upkeep.cleaner.take_piece(number, data(operation)),
             Purpose::Superblock => self.finish_superblock(ok, now),
             Purpose::Tail => {}
+            Purpose::Prime(segment) => self.finish_priming(segment, ok),
             Purpose::Discard(segment) => self.finish_discard(segment),
         }
     }
@@ -245,7 +249,10 @@ impl<D: Disk> Store for LogStore<D> {
         let offset = self.tables.volume(volume).replica.offset(entry.stamp.index);
         assert!(offset.is_some(), "{:?} does not follow the log of {volume}", entry.stamp);
         let payload = match &mut entry.record {
-            Record::Write { payload, .. } => Some(std::mem::take(&mut payload.data)),
+            Record::Write { payload, blocks, .. } => {
+                self.upkeep.primer.note_write(blocks.count.into());
+                Some(std::mem::take(&mut payload.data))
+            }
             Record::Zero { blocks, .. } => {
                 self.upkeep.note_zeroing(*blocks);
                 None
@@ -260,7 +267,17 @@ impl<D: Disk> Store for LogStore<D> {
 
     fn apply(&mut self, volume: VolumeId) -> Outcome {
         let volume = self.names.key(volume);
-        self.record(Change::Apply { volume }, None).expect("there is an entry to apply")
+        let next = self.tables.volume(volume).replica.unapplied.front();
+        let Logged { entry, .. } = next.expect("there is an entry to apply");
+        let (version, written, before) = (entry.stamp.index, written(entry), self.tables.size.data);
+        let outcome = self.record(Change::Apply { volume }, None).expect("it has an outcome");
+        if let (Outcome::Applied, Some((extent, blocks))) = (outcome, written) {
+            let added = (self.tables.size.data - before) as u32;
+            if added < blocks {
+                self.upkeep.heats.note_overwrite((volume, extent), version, blocks - added);
+            }
+        }
+        outcome
     }
 
     fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks) {

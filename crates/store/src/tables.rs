@@ -8,7 +8,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::change::{Change, Image};
 use crate::layout::{ExtentKey, Geometry, Location, Pointer};
-use crate::map::{Base, Cache, Map, Page, Size, Slot, View};
+use crate::map::{Base, Cache, Map, Page, Size, View};
 use crate::segments::{Ledger, Segments, Status};
 use crate::volume::{Logged, Volume};
 
@@ -46,8 +46,8 @@ impl Tables {
             Change::Discarded(segment) => {
                 self.segments.set(segment, Status::Free { written: false });
             }
-            Change::ColdWritten { end, position, owners } => {
-                self.segments.extend_cold(end, position, owners);
+            Change::ColdWritten { end, position, keys } => {
+                self.segments.extend_cold(end, position, keys);
             }
             Change::ColdClosed(summary) => self.segments.close_cold(summary),
             Change::Image(Image::Cold(head)) => self.segments.cold = head,
@@ -59,7 +59,7 @@ impl Tables {
                 self.raise_tombstone(name, up_to);
                 let size = self.volumes.remove(&volume)?.map.size();
                 self.size -= size;
-                self.segments.ledger(volume).write_off(size.total());
+                self.segments.drift += size.total();
             }
             Change::Install { volume, name, vote, state, changed }
                 if !self.volumes.contains_key(&volume) =>
@@ -91,22 +91,6 @@ impl Tables {
             volume.map.settle(extent, &page, &mut ledger.account(extent));
         });
         self.cache.put(pointer, page);
-    }
-
-    /// Whether a map points to a block that a summary lists, if that is known without the page.
-    ///
-    /// A block that turns out to lie under a blind delta is written off now. So once its segment is
-    /// reused, the page's old slot can't clear the bit of another block.
-    pub fn is_live(&mut self, (id, extent): ExtentKey, number: u8, slot: Slot) -> Option<bool> {
-        if !self.segments.bits.is_exact_for(id) {
-            return None;
-        }
-        if !self.segments.bits.get(slot.pointer()?.location) {
-            return Some(false);
-        }
-        self.edit(id, |volume, _, ledger| {
-            volume.map.settle_block(extent, number, slot, &mut ledger.account(extent))
-        })?
     }
 
     pub fn volume(&self, id: VolumeId) -> &Volume {

@@ -17,9 +17,8 @@ pub use commit::Committer;
 pub use frame::Kind;
 
 use crate::change::Change;
-use crate::layout::{Location, Segment};
-use crate::segments::{Segments, Status};
-use crate::summary::{Owners, Summary};
+use crate::layout::{ExtentKey, Location, Segment};
+use crate::segments::{Segments, Status, Summary};
 use frame::{CHANGE_BYTES_MAX, Frame};
 
 /// A frame takes no further payload past this, so that a backlog can be cut into commits.
@@ -33,7 +32,7 @@ pub struct Head {
     /// Its first unused block.
     pub end: Location,
     /// Of each payload so far.
-    pub owners: Owners,
+    pub keys: Vec<ExtentKey>,
 }
 
 pub struct Journal {
@@ -94,7 +93,8 @@ impl Journal {
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
         let encoded = postcard::to_extend(change, encoded).expect("every change can be encoded");
-        let blocks = change.payload().map_or(0, |(_, blocks)| blocks);
+        let (key, blocks) = change.payload().unzip();
+        let blocks = blocks.unwrap_or(0);
         if encoded.len() > CHANGE_BYTES_MAX {
             assert_eq!(blocks, 0, "a change with a payload fits in one frame");
             self.push_parts(&encoded, segments);
@@ -104,7 +104,7 @@ impl Journal {
             frame.changes.extend_from_slice(&encoded);
             payload.into_iter().for_each(|payload| frame.attach(payload));
             assert_eq!(frame.locations().end, self.head.end + blocks, "the payload is as stated");
-            change.list_payload(self.head.end, &mut self.head.owners);
+            self.head.keys.extend(key);
             self.advance(blocks);
         }
         self.encoded = encoded;
@@ -140,25 +140,25 @@ impl Journal {
 
     /// Whether the head has room for these, and then still for its closing frame.
     fn fits(&self, blocks: u64, segments: &Segments) -> bool {
-        let closing = 1 + self.head.owners.blocks_with(blocks);
+        let closing = 1 + Summary::blocks_max(self.head.keys.len() + 1);
         self.head.end + blocks + closing <= segments.geometry.end(self.head.segment)
     }
 
     /// Closes the head, and goes on in the next segment.
     fn roll(&mut self, segments: &mut Segments) {
-        let owners = std::mem::take(&mut self.head.owners);
-        let (summary, list) = Summary::of(owners, self.head.end + 1);
+        let keys = std::mem::take(&mut self.head.keys);
+        let (summary, list) = Summary::of(keys, self.head.end + 1);
         self.start_frame(Kind::Closing).attach(list.into());
         self.advance(summary.blocks.into());
         let status = Status::Used { first: self.head.first, summary: Some(summary) };
         segments.note_tail(summary);
-        segments.set(self.head.segment, status);
+        segments.close_head(self.head.segment, status, self.last.0 + 1 - self.head.first.0);
 
         let segment = std::mem::replace(&mut self.next, segments.take());
         let first = Position(self.last.0 + 1);
         segments.set(segment, Status::Used { first, summary: None });
         let end = segments.geometry.start(segment);
-        self.head = Head { segment, first, end, owners: Owners::default() };
+        self.head = Head { segment, first, end, keys: Vec::new() };
     }
 
     fn start_frame(&mut self, kind: Kind) -> &mut Frame {

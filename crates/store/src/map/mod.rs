@@ -40,8 +40,6 @@ pub struct Size {
     pub data: u64,
     /// One for each extent with data, whether it is written yet or not.
     pub pages: u64,
-    /// These take memory instead.
-    pub deltas: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -91,21 +89,13 @@ impl Size {
 
 impl AddAssign for Size {
     fn add_assign(&mut self, other: Self) {
-        *self = Self {
-            data: self.data + other.data,
-            pages: self.pages + other.pages,
-            deltas: self.deltas + other.deltas,
-        };
+        *self = Self { data: self.data + other.data, pages: self.pages + other.pages };
     }
 }
 
 impl SubAssign for Size {
     fn sub_assign(&mut self, other: Self) {
-        *self = Self {
-            data: self.data - other.data,
-            pages: self.pages - other.pages,
-            deltas: self.deltas - other.deltas,
-        };
+        *self = Self { data: self.data - other.data, pages: self.pages - other.pages };
     }
 }
 
@@ -113,11 +103,7 @@ impl Row {
     const NEW: Self = Self { base: Base::Blank(0), version: 0, mapped: 0 };
 
     fn size(&self) -> Size {
-        Size {
-            data: EXTENT_BLOCKS.min(self.mapped.into()),
-            pages: (self.mapped > 0).into(),
-            deltas: 0,
-        }
+        Size { data: EXTENT_BLOCKS.min(self.mapped.into()), pages: (self.mapped > 0).into() }
     }
 
     fn gain(&mut self, slot: Slot, account: &mut Account) {
@@ -206,10 +192,7 @@ impl Map {
             row.gain(slot, account);
             match found {
                 Ok(at) => deltas[at].slot = slot,
-                Err(at) => {
-                    deltas.insert(at, Delta { block, slot, blind: old.is_none() });
-                    self.size.deltas += 1;
-                }
+                Err(at) => deltas.insert(at, Delta { block, slot, blind: old.is_none() }),
             }
         }
         self.size += row.size();
@@ -229,44 +212,14 @@ impl Map {
             let hidden = page.slot(delta.block);
             let wins = delta.slot.version >= hidden.version;
             row.lose(if wins { hidden } else { delta.slot }, account);
-            self.size.deltas -= u64::from(!wins);
             wins
         });
         self.size += row.size();
     }
 
-    /// Given a slot that is either the block's delta or on its page: whether it is current. `None`
-    /// if only the page can tell.
-    pub fn settle_block(
-        &mut self,
-        extent: Extent,
-        block: u8,
-        slot: Slot,
-        account: &mut Account,
-    ) -> Option<bool> {
-        let deltas = self.deltas.get_mut(&extent).map_or(&mut [][..], Vec::as_mut_slice);
-        let found = deltas.binary_search_by_key(&block, |delta| delta.block).ok();
-        let Some(delta) = found.map(|at| &mut deltas[at]).filter(|delta| delta.slot != slot) else {
-            return Some(true);
-        };
-        if !delta.blind || delta.slot.version < slot.version {
-            return None;
-        }
-        let row = self.rows.get_mut(&extent)?;
-        delta.blind = false;
-        self.size -= row.size();
-        row.lose(slot, account);
-        self.size += row.size();
-        Some(false)
-    }
-
-    pub fn delta_count(&self, extent: Extent) -> u64 {
-        self.deltas(extent).len() as u64
-    }
-
     /// Replaces the extent's page and deltas alike. Returns the row as it was.
     pub fn rebase(&mut self, extent: Extent, new: Row) -> Row {
-        self.size.deltas -= self.deltas.remove(&extent).map_or(0, |deltas| deltas.len() as u64);
+        self.deltas.remove(&extent);
         let old = self.rows.insert(extent, new).unwrap_or(Row::NEW);
         self.size += new.size();
         self.size -= old.size();
@@ -296,16 +249,13 @@ impl Map {
     pub fn restore(&mut self, image: MapImage) {
         let end = image.until.map_or(Bound::Unbounded, Bound::Excluded);
         let range = (Bound::Included(image.from), end);
-        for (_, deltas) in self.deltas.extract_if(range, |_, _| true) {
-            self.size.deltas -= deltas.len() as u64;
-        }
+        self.deltas.extract_if(range, |_, _| true).for_each(drop);
         for (_, row) in self.rows.extract_if(range, |_, _| true) {
             self.size -= row.size();
         }
         for (extent, row, deltas) in image.rows {
             self.rebase(extent, row);
             if !deltas.is_empty() {
-                self.size.deltas += deltas.len() as u64;
                 self.deltas.insert(extent, deltas);
             }
         }

@@ -6,9 +6,6 @@
 //!             pages          journal, in pieces   superblock, then the other
 //! ```
 //!
-//! Folding is lazy. It goes round the extents only until the deltas are within their budget, and
-//! passes those that have few. The image carries the rest.
-//!
 //! Nothing is frozen or copied. Each piece is exact at its own place in the journal, and the
 //! changes that follow it there bring it up to date.
 
@@ -29,7 +26,7 @@ use crate::recovery::write_superblock;
 use crate::store::LogStore;
 
 /// The journal between two checkpoints is at least this many times the size of an image.
-const SPACING: u64 = 32;
+const SPACING: u64 = 12;
 /// A checkpoint is paced to take this share of that journal.
 const SPAN: f64 = 0.4;
 /// The least pace once it has taken all of it. The foreground dirties at most one page a block.
@@ -47,8 +44,6 @@ pub struct Checkpointer {
     /// Blocks that count toward the next one besides those written since.
     owed: u64,
     image_blocks: f64,
-    /// Where folding goes on.
-    cursor: ExtentKey,
     /// The blocks to write for each one of the foreground's.
     pace: f64,
     credit: Credit,
@@ -60,11 +55,7 @@ pub struct Checkpointer {
 #[derive(Clone, Copy)]
 enum Phase {
     Resting,
-    /// How many more extents it may look at, and the deltas that make one worth a page.
-    Folding {
-        left: u64,
-        least: u64,
-    },
+    Folding(ExtentKey),
     Imaging(Checkpoint, Piece),
     /// Which copy is next.
     Publishing(usize, Pause),
@@ -89,7 +80,6 @@ impl Checkpointer {
             overdue_at: 0,
             owed: replayed_blocks,
             image_blocks: 0.0,
-            cursor: ExtentKey::default(),
             pace: 0.0,
             credit: Credit::default(),
             permit: Permit::default(),
@@ -124,7 +114,7 @@ impl<D: Disk> LogStore<D> {
             let this = &self.upkeep.checkpointer;
             let may_go_on = this.credit.is_left() && this.permit.lent() < turn.width;
             match this.phase {
-                Phase::Folding { left, least } if may_go_on => self.fold_next(left, least),
+                Phase::Folding(from) if may_go_on => self.fold_next(from),
                 Phase::Imaging(checkpoint, piece) if may_go_on => self.image(checkpoint, piece),
                 Phase::Publishing(copy, pause) if pause.is_over(turn.now) => {
                     self.publish(copy);
@@ -137,14 +127,13 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// The journal between two checkpoints, in blocks.
-    fn checkpoint_interval(&self) -> u64 {
+    pub(super) fn checkpoint_interval(&self) -> u64 {
         let image_blocks = self.upkeep.checkpointer.image_blocks as u64;
         (self.config.checkpoint_segments * self.segment_blocks()).max(SPACING * image_blocks)
     }
 
     fn begin_if_due(&mut self) -> bool {
         let (segment_blocks, interval) = (self.segment_blocks(), self.checkpoint_interval());
-        let budget = self.delta_budget();
         let this = &mut self.upkeep.checkpointer;
         let image_blocks = this.image_blocks as u64;
         let early = segment_blocks + 2 * image_blocks;
@@ -153,33 +142,20 @@ impl<D: Disk> LogStore<D> {
             return false;
         }
         let dirty: usize = self.tables.volumes.values().map(|v| v.map.dirty_extents()).sum();
-        let (left, least) = (dirty as u64, budget / (dirty as u64).max(1));
-        let pages = left.min(self.tables.size.deltas.saturating_sub(budget) / least.max(1));
-        this.pace = (pages as f64 + this.image_blocks) / (SPAN * interval as f64);
+        this.pace = (dirty as f64 + this.image_blocks) / (SPAN * interval as f64);
         (this.began_at, this.owed) = (self.journal.blocks(), 0);
         this.overdue_at = this.began_at + interval;
-        (this.phase, this.credit) = (Phase::Folding { left, least }, Credit::default());
+        (this.phase, this.credit) = (Phase::Folding(ExtentKey::default()), Credit::default());
         true
     }
 
-    fn delta_budget(&self) -> u64 {
-        self.config.deltas_min.max(self.tables.size.data * self.config.deltas_percent / 100)
-    }
-
-    fn fold_next(&mut self, left: u64, least: u64) {
-        let is_over_budget = left > 0 && self.tables.size.deltas > self.delta_budget();
+    fn fold_next(&mut self, from: ExtentKey) {
         let this = &mut self.upkeep.checkpointer;
-        let dirty = |from| self.tables.next_extent(from, |map, from| map.dirty(from).next());
-        if is_over_budget
-            && let Some(key) = dirty(this.cursor).or_else(|| dirty(ExtentKey::default()))
-        {
-            (this.phase, this.cursor) =
-                (Phase::Folding { left: left - 1, least }, (key.0, key.1 + 1));
-            if self.tables.volume(key.0).map.delta_count(key.1) >= least {
-                this.credit.spend(1.0);
-                let task = Task::Fold(this.permit.clone());
-                self.start(key, task);
-            }
+        if let Some(key) = self.tables.next_extent(from, |map, from| map.dirty(from).next()) {
+            this.phase = Phase::Folding((key.0, key.1 + 1));
+            this.credit.spend(1.0);
+            let task = Task::Fold(this.permit.clone());
+            self.start(key, task);
         } else {
             let head = self.journal.head();
             let start = Checkpoint { segment: head.segment, first: head.first, last: head.first };

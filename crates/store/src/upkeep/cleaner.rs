@@ -1,9 +1,8 @@
 //! The cleaner, which frees a segment by moving what is still live in it to the cold head.
 //!
-//! It reads the victim's live blocks, and then visits each extent that its summary names, to move
-//! them. A visit needs the extent's page only if that is in the victim too, or if the live bits have
-//! drifted. Nothing can come to point into a closed segment later, except an unapplied entry, and
-//! the visit moves those too.
+//! It reads the victim, and then visits each extent that its summary names, to move the blocks that
+//! the map still points to. Nothing can come to point into a closed segment later, except an
+//! unapplied entry, and the visit moves those too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use baton_core::store::Store;
 use baton_proto::Time;
 use bytes::Bytes;
 
-use super::victim::{Victim, Visit};
+use super::victim::{PIECE_COST, Victim};
 use super::{Credit, STEP, Turn};
 use crate::change::{Change, written};
 use crate::disk::Disk;
@@ -20,10 +19,10 @@ use crate::io::{Purpose, Urgency};
 use crate::jobs::{Block, Permit, Task};
 use crate::layout::{ExtentKey, Location, Pointer, Segment};
 use crate::map::Slot;
+use crate::segments::Summary;
 use crate::store::LogStore;
-use crate::summary::{Contents, Summary};
 
-/// The blocks that one search moves.
+/// The blocks that one visit moves.
 const PIECE_BLOCKS: usize = 16;
 /// What a visit costs even if it moves nothing, in blocks.
 const VISIT_COST: f64 = 0.125;
@@ -80,9 +79,9 @@ impl Cleaner {
 }
 
 impl<D: Disk> LogStore<D> {
-    pub(super) fn clean(&mut self, turn: Turn) {
+    pub(super) fn clean(&mut self, turn: Turn, pace: f64) {
         if self.upkeep.cleaner.is_working() {
-            self.work_on_victim(turn);
+            self.work_on_victim(turn, pace);
         }
         let this = &self.upkeep.cleaner;
         if !this.is_working() && turn.now >= this.look_at && !self.upkeep.pool.awaits_commit() {
@@ -96,49 +95,40 @@ impl<D: Disk> LogStore<D> {
     fn choose_victim(&mut self, now: Time) {
         self.upkeep.cleaner.kept.retain(|_, until| now < *until);
         let needed = self.excess() > 0;
-        let victim = self.best_victim();
+        let victim = if self.excess() > self.young_excess() {
+            self.old_victim().or_else(|| self.young_victim())
+        } else {
+            self.young_victim().or_else(|| self.old_victim())
+        };
         let this = &mut self.upkeep.cleaner;
         this.starved = needed && victim.is_none();
         let Some(victim) = victim else {
             this.look_at = now + if needed { STEP } else { LOOK_INTERVAL };
             return;
         };
+        self.tables.segments.young.retain(|young| *young != victim.segment);
         let Summary { pointer, blocks } = this.victim.insert(victim).summary;
         self.io.read(Purpose::Summary, Urgency::Background, pointer.location, blocks.into());
     }
 
     pub(crate) fn take_summary(&mut self, data: Option<Bytes>) {
         let victim = self.upkeep.cleaner.victim.as_mut().expect("a summary is read for a victim");
-        let listed = data.and_then(|data| victim.summary.contents(&data));
-        let contents = listed.unwrap_or_else(|| {
+        let listed = data.and_then(|data| victim.summary.keys(&data));
+        let keys = listed.unwrap_or_else(|| {
             tracing::warn!(victim.segment, "a summary is damaged, so every extent is searched");
             let everyone = self.tables.volumes.iter().flat_map(|(id, volume)| {
                 let logged = volume.replica.unapplied.iter().filter_map(|l| written(&l.entry));
                 let mapped = volume.map.rows(..).map(|(extent, _)| extent);
-                logged
-                    .map(|(extent, _)| extent)
-                    .chain(mapped)
-                    .map(|extent| ((*id, extent), Contents::Unknown))
+                logged.map(|(extent, _)| extent).chain(mapped).map(|extent| (*id, extent))
             });
             everyone.collect()
         });
-        let mut visits = BTreeMap::new();
-        for (key, contents) in contents {
-            match (visits.entry(key).or_insert(Visit::Listed(Vec::new())), contents) {
-                (visit, Contents::Unknown) => *visit = Visit::Search(0),
-                (Visit::Listed(blocks), Contents::Block(number, slot)) => {
-                    blocks.push((number, slot))
-                }
-                _ => {}
-            }
-        }
-        victim.cost += VISIT_COST * visits.len() as f64;
-        victim.visits = Some(visits.into_iter().rev().collect());
+        victim.cost += VISIT_COST * keys.len() as f64;
+        victim.visits = Some(keys.into_iter().rev().map(|key| (key, 0)).collect());
     }
 
-    fn work_on_victim(&mut self, turn: Turn) {
-        // At a pace of 1 it frees space just as fast as the foreground takes it.
-        let (pressed, pace) = (self.is_pressed(), self.excess().max(1) as f64);
+    fn work_on_victim(&mut self, turn: Turn, pace: f64) {
+        let pressed = self.is_pressed();
         let this = &mut self.upkeep.cleaner;
         let victim = this.victim.as_mut().expect("the cleaner is working");
         let earned = turn.written * victim.price() + turn.elapsed_ms * IDLE_BLOCKS_PER_MS;
@@ -146,8 +136,8 @@ impl<D: Disk> LogStore<D> {
         while this.credit.is_left()
             && let Some((number, piece)) = victim.copy.next_read()
         {
+            this.credit.spend(PIECE_COST);
             let blocks = piece.end - piece.start;
-            this.credit.spend(blocks as f64);
             self.io.read(Purpose::Piece(number), Urgency::Background, piece.start, blocks);
         }
         if !victim.copy.is_complete() {
@@ -158,14 +148,10 @@ impl<D: Disk> LogStore<D> {
             let under_way = this.permit.lent() + self.upkeep.cold.waiting_blocks() / PIECE_BLOCKS;
             let may_go_on = this.credit.is_left() && under_way < turn.width;
             let visits = this.victim.as_mut().and_then(|victim| victim.visits.as_mut());
-            let Some((key, visit)) = visits.and_then(|v| v.pop_if(|_| may_go_on)) else { break };
+            let Some((key, from)) = visits.and_then(|v| v.pop_if(|_| may_go_on)) else { break };
             this.credit.spend(VISIT_COST);
-            let permit = this.permit();
-            match visit {
-                Visit::Listed(blocks) if self.evacuate_listed(key, &blocks).is_some() => {}
-                Visit::Listed(_) => self.start(key, Task::Evacuate(permit, 0)),
-                Visit::Search(from) => self.start(key, Task::Evacuate(permit, from)),
-            }
+            let task = Task::Evacuate(this.permit(), from);
+            self.start(key, task);
         }
         let this = &self.upkeep.cleaner;
         let all_read = |victim: &&Victim| {
@@ -175,31 +161,6 @@ impl<D: Disk> LogStore<D> {
             Some(_) if self.upkeep.cold.waiting_blocks() == 0 => self.free_victim(),
             all_read => self.write_cold(all_read.is_some(), turn.now),
         }
-    }
-
-    /// Visits an extent without its page. `None` if that won't do.
-    fn evacuate_listed(&mut self, key: ExtentKey, listed: &[(u8, Slot)]) -> Option<()> {
-        let victim = self.upkeep.cleaner.victim.as_ref()?.segment;
-        let page = self.tables.page_of(key).map(|at| self.superblock.geometry.segment(at.location));
-        if page == Some(victim) || !self.tables.volumes.contains_key(&key.0) {
-            return None;
-        }
-        let mut blocks = Vec::new();
-        for &(number, slot) in listed {
-            if self.tables.is_live(key, number, slot)? {
-                blocks.push(Block::new((number, slot)));
-            }
-        }
-        blocks.sort_unstable_by_key(|block| block.number);
-        let before = self.journal.blocks();
-        self.move_entries(key, victim);
-        let this = &mut self.upkeep.cleaner;
-        this.credit.spend((self.journal.blocks() - before) as f64 + blocks.len() as f64);
-        if !blocks.is_empty() {
-            let task = Task::Evacuate(this.permit(), 0);
-            self.fetch(key, task, blocks);
-        }
-        Some(())
     }
 
     /// Visits an extent whose page is loaded.
@@ -222,7 +183,7 @@ impl<D: Disk> LogStore<D> {
         if let Some(Victim { visits: Some(visits), .. }) = &mut this.victim
             && blocks.len() > PIECE_BLOCKS
         {
-            visits.extend(blocks.pop().map(|next| (key, Visit::Search(next.number))));
+            visits.extend(blocks.pop().map(|next| (key, next.number)));
         }
         this.credit.spend((self.journal.blocks() - before) as f64 + blocks.len() as f64);
         if !blocks.is_empty() {
@@ -247,14 +208,14 @@ impl<D: Disk> LogStore<D> {
     }
 
     fn free_victim(&mut self) {
-        let Victim { segment, .. } = self.upkeep.cleaner.victim.take().expect("there is one");
+        let Victim { segment, age, .. } = self.upkeep.cleaner.victim.take().expect("there is one");
         if std::mem::take(&mut self.upkeep.cleaner.must_keep) {
             self.upkeep.cleaner.kept.insert(segment, self.upkeep.last_turn + KEPT_FOR);
             return;
         }
         self.record(Change::Free(segment), None);
         let position = self.sync();
-        self.upkeep.pool.retire(segment, position);
+        self.upkeep.pool.retire(segment, age, position);
         self.stats.cleaned_segments += 1;
     }
 }

@@ -15,9 +15,9 @@ use crate::disk::{Buffer, Disk, Operation};
 use crate::io::Purpose;
 use crate::jobs::{Block, Swap, Task};
 use crate::layout::{ExtentKey, Location, Pointer, Segment, blocks, bytes};
-use crate::map::{Place, Slot};
+use crate::map::Place;
+use crate::segments::Summary;
 use crate::store::LogStore;
-use crate::summary::{Contents, Owners, Summary};
 
 /// Each write costs a flush, so it waits for this many blocks.
 const WRITE_BLOCKS_MIN: usize = 64;
@@ -62,7 +62,7 @@ impl<D: Disk> LogStore<D> {
         let mut buffer = Buffer::with_capacity(bytes(count as u64) as usize);
         this.writing = Some(match &self.tables.segments.cold {
             Some(head) if count == 0 => {
-                let (summary, list) = Summary::of(head.owners.clone(), start);
+                let (summary, list) = Summary::of(head.keys.clone(), start);
                 buffer.extend(&list);
                 Write::Summary(summary)
             }
@@ -80,17 +80,15 @@ impl<D: Disk> LogStore<D> {
     /// Where the next write goes, and how many blocks it may have.
     fn cold_room(&mut self) -> (Location, u64) {
         let geometry = self.superblock.geometry;
-        let start = match &self.tables.segments.cold {
-            Some(head) => head.end,
+        let (start, keys) = match &self.tables.segments.cold {
+            Some(head) => (head.end, head.keys.len()),
             None => {
                 let taken = self.upkeep.cold.taken.unwrap_or_else(|| self.take_cold_segment());
-                geometry.start(*self.upkeep.cold.taken.insert(taken))
+                (geometry.start(*self.upkeep.cold.taken.insert(taken)), 0)
             }
         };
         let left = geometry.end(geometry.segment(start)) - start;
-        let none = Owners::default();
-        let owners = self.tables.segments.cold.as_ref().map_or(&none, |head| &head.owners);
-        let room = left.saturating_sub(owners.blocks_with(left));
+        let room = left.saturating_sub(Summary::blocks_max(keys + left as usize));
         (start, room.min(blocks(self.config.commit_bytes_max)))
     }
 
@@ -110,42 +108,23 @@ impl<D: Disk> LogStore<D> {
     /// Points the maps at the survivors' new copies.
     fn adopt(&mut self, start: Location, count: usize) {
         self.upkeep.cold.taken = None;
-        let (mut owners, mut swaps) = (Owners::default(), Vec::<(ExtentKey, Vec<Swap>)>::new());
-        for (location, (key, block)) in (start..).zip(self.upkeep.cold.survivors.drain(..count)) {
-            let Block { number, slot: old, .. } = block;
-            let new = Place::Data(Pointer { location, ..old.pointer().expect("it has data") });
-            owners.push(key, Contents::Block(number, Slot { place: new, ..old }));
-            match swaps.last_mut() {
-                Some((last, its)) if *last == key => its.push(Swap { number, old, new }),
-                _ => swaps.push((key, vec![Swap { number, old, new }])),
-            }
-        }
+        let written: Vec<_> = (start..).zip(self.upkeep.cold.survivors.drain(..count)).collect();
+        let extents = written.chunk_by(|(_, (a, _)), (_, (b, _))| a == b);
+        let keys = extents.clone().map(|blocks| blocks[0].1.0).collect();
         // Replay needs no cold segment, so it is dated such that it never waits for a checkpoint.
         let (end, position) = (start + count as u64, Position(self.kept_from().0 - 1));
-        self.record(Change::ColdWritten { end, position, owners }, None);
+        self.record(Change::ColdWritten { end, position, keys }, None);
         self.stats.moved_blocks += count as u64;
-        for (key, swaps) in swaps {
-            if self.swap_without_page(key, &swaps).is_none() {
-                self.swap_then(key, swaps, Task::Finish(self.upkeep.cleaner.permit()));
-            }
+        for blocks in extents {
+            let swaps = blocks.iter().filter_map(|(location, (_, block))| {
+                let new = Place::Data(Pointer { location: *location, ..block.slot.pointer()? });
+                Some(Swap { number: block.number, old: block.slot, new })
+            });
+            self.swap_then(
+                blocks[0].1.0,
+                swaps.collect(),
+                Task::Finish(self.upkeep.cleaner.permit()),
+            );
         }
-    }
-
-    /// `None` if the live bits can't tell which of the blocks have changed since they were read.
-    fn swap_without_page(&mut self, key: ExtentKey, swaps: &[Swap]) -> Option<()> {
-        let mut slots = Vec::new();
-        for swap in swaps {
-            if self.tables.is_live(key, swap.number, swap.old)? {
-                slots.push((swap.number, Slot { place: swap.new, ..swap.old }));
-            }
-        }
-        if !slots.is_empty() {
-            self.record(Change::Swap { key, slots }, None);
-        }
-        for swap in swaps {
-            let is_live = self.tables.is_live(key, swap.number, swap.old);
-            assert_eq!(is_live, Some(false), "a block that has moved is written off");
-        }
-        Some(())
     }
 }

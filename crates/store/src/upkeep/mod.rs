@@ -6,7 +6,10 @@
 mod checkpoint;
 mod cleaner;
 mod cold;
+mod heat;
+mod pace;
 mod pool;
+mod primer;
 mod scrub;
 mod space;
 mod victim;
@@ -32,11 +35,19 @@ const WIDTH: usize = 32;
 /// The same, when the foreground's turns are long too, or when space is about to run out.
 const WIDTH_MAX: usize = 1024;
 
+/// The reads that all background work together may have in the device.
+const READS_MIN: usize = 4;
+const READS_MAX: usize = 32;
+/// The faster the cleaner must go, the more of the device's queue it may take.
+const READS_PER_PACE: f64 = 3.0;
+
 pub struct Upkeep {
     checkpointer: checkpoint::Checkpointer,
     pub cleaner: cleaner::Cleaner,
     pub cold: cold::Cold,
+    pub heats: heat::Heats,
     pool: pool::Pool,
+    pub primer: primer::Primer,
     scrub: scrub::Scrub,
     room: space::Room,
     last_turn: Time,
@@ -102,7 +113,9 @@ impl Upkeep {
             checkpointer: checkpoint::Checkpointer::new(blocks(recovery.replayed_bytes)),
             cleaner: Default::default(),
             cold: Default::default(),
+            heats: Default::default(),
             pool: Default::default(),
+            primer: Default::default(),
             scrub: Default::default(),
             room: space::Room::new(segments, free_bytes),
             last_turn: Time::default(),
@@ -148,11 +161,16 @@ impl<D: Disk> LogStore<D> {
         self.upkeep.timeout = now + REST;
 
         self.measure_room(turn);
+        self.cool(turn);
+        let pace = self.cleaner_pace(self.committer.flush_time(now));
+        let reads = if self.is_pressed() { READS_MAX } else { (READS_PER_PACE * pace) as usize };
+        self.io.background_reads_max = reads.clamp(READS_MIN, READS_MAX);
         self.tend_pool(turn);
+        self.prime(turn);
         // A disk that is stuck or failing must not have memory fill up behind it.
         if self.journal.backlog_blocks() < 16 * blocks(self.config.commit_bytes_max) {
             self.checkpoint(turn);
-            self.clean(turn);
+            self.clean(turn, pace);
             self.scrub(turn);
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_core::store::Store;
 use baton_proto::Position;
 
+use super::victim::Age;
 use super::{Pause, Turn};
 use crate::change::Change;
 use crate::disk::{Disk, Operation};
@@ -23,7 +24,7 @@ const DISCARD_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Pool {
     /// Freed segments. Each waits for that to be durable, and for any read of it to end.
-    retiring: Vec<(Segment, Position)>,
+    retiring: Vec<(Segment, Age, Position)>,
     paused: Pause,
 }
 
@@ -38,8 +39,8 @@ impl Pool {
         self.retiring() >= RETIRING_MAX
     }
 
-    pub fn retire(&mut self, segment: Segment, freed: Position) {
-        self.retiring.push((segment, freed));
+    pub fn retire(&mut self, segment: Segment, age: Age, freed: Position) {
+        self.retiring.push((segment, age, freed));
     }
 }
 
@@ -47,12 +48,15 @@ impl<D: Disk> LogStore<D> {
     pub(super) fn tend_pool(&mut self, turn: Turn) {
         let (flushed, pool) = (self.flushed(), &mut self.upkeep.pool);
         let geometry = self.superblock.geometry;
-        let unneeded = |(segment, freed): &mut (Segment, Position)| {
+        let unneeded = |(segment, _, freed): &mut (Segment, Age, Position)| {
             *freed <= flushed
                 && !self.io.is_reading(geometry.start(*segment)..geometry.end(*segment))
         };
-        for (segment, _) in pool.retiring.extract_if(.., unneeded) {
-            self.tables.segments.give_back(segment, true);
+        for (segment, age, _) in pool.retiring.extract_if(.., unneeded) {
+            match age {
+                Age::Young => self.tables.segments.recycle(segment),
+                Age::Old => self.tables.segments.give_back(segment, true),
+            }
         }
         self.allocate_tails();
         match self.upkeep.pool.paused {

@@ -92,9 +92,6 @@ impl<D: Disk> LogStore<D> {
             let view = self.tables.view(key);
             let data = view.iter().flat_map(View::slots).filter_map(|(_, slot)| slot.pointer());
             let live: Vec<_> = data.chain(self.tables.page_of(key)).collect();
-            if self.tables.view(key).is_err() {
-                self.tables.segments.recount_misses_blocks();
-            }
             self.tables.segments.recount(key, live.iter().map(|pointer| pointer.location));
             self.upkeep.scrub.credit.spend(1.0);
         }

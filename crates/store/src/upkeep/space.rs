@@ -148,7 +148,7 @@ impl<D: Disk> LogStore<D> {
     }
 
     /// The segments that the store can have, and still leave its device well short of full.
-    fn affordable(&self) -> u64 {
+    pub(super) fn affordable(&self) -> u64 {
         self.upkeep.room.device_segments.saturating_sub(LEFT_FREE_SEGMENTS)
     }
 

@@ -1,6 +1,5 @@
 //! The store against a model, on a disk in memory that misbehaves, and on real files.
 
-mod costs;
 mod cuts;
 mod damage;
 mod files;
@@ -9,6 +8,7 @@ mod model;
 mod random;
 mod renaming;
 mod rig;
+mod ring;
 mod space;
 mod unreadable;
 mod unwritable;

@@ -37,6 +37,8 @@ pub struct MemoryDisk {
     pub unwritable: Option<u64>,
     /// The next read of this block has a bit wrong.
     pub misread: Option<u64>,
+    /// Writes of nothing but zeros wait, for as long as this is set.
+    pub holds_zeros: bool,
     /// If set, it gets each block that is written, with its number.
     pub history: Option<Vec<(u64, Block)>>,
     under_way: Vec<(Tag, Operation)>,
@@ -71,6 +73,7 @@ impl MemoryDisk {
             unreadable: None,
             unwritable: None,
             misread: None,
+            holds_zeros: false,
             history: None,
             under_way: Vec::new(),
             random: Pcg64::seed_from_u64(seed),
@@ -182,6 +185,12 @@ impl Disk for MemoryDisk {
             return None;
         }
         let chosen = self.random.random_range(0..self.under_way.len());
+        if self.holds_zeros
+            && let Operation::Write { buffer, .. } = &self.under_way[chosen].1
+            && buffer.iter().all(|byte| *byte == 0)
+        {
+            return None;
+        }
         let (tag, mut operation) = self.under_way.swap_remove(chosen);
         if !self.has_room_for(&operation) {
             let result = Err(io::ErrorKind::StorageFull.into());

@@ -99,8 +99,8 @@ struct Trial {
     /// What each read under way may answer.
     reads: BTreeMap<Ticket, (VolumeId, Blocks, Vec<Answer>)>,
     last_fill: u64,
-    /// The blocks that the cleaner moved, up to the last crash.
-    moved_blocks: u64,
+    /// The blocks that were sent round the ring again, up to the last crash.
+    relapped_blocks: u64,
 }
 
 impl Trial {
@@ -109,7 +109,7 @@ impl Trial {
         (disk.eagerness, disk.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], failures);
         let rig = Rig::open(disk, config).unwrap();
         let (model, flushed, unflushed, reads) = Default::default();
-        Self { rig, model, flushed, unflushed, reads, last_fill: 0, moved_blocks: 0 }
+        Self { rig, model, flushed, unflushed, reads, last_fill: 0, relapped_blocks: 0 }
     }
 
     fn act(mut self, action: Action) -> Self {
@@ -249,7 +249,7 @@ impl Trial {
 
     fn crash(mut self, power: bool) -> Self {
         let flushed = self.rig.store.flushed();
-        self.moved_blocks += self.rig.store.stats().moved_blocks;
+        self.relapped_blocks += self.rig.store.stats().relapped_blocks;
         self.rig = if power { self.rig.lose_power() } else { self.rig.restart(|_| {}).unwrap() };
         assert!(self.rig.store.flushed() >= flushed);
         assert!(!self.rig.store.recovery().cut_short);
@@ -296,7 +296,7 @@ impl Trial {
     }
 }
 
-/// Returns how many blocks the cleaner moved.
+/// Returns how many blocks were sent round the ring again.
 fn try_out(trial: Trial, actions: Vec<Action>) -> u64 {
     let mut trial = actions.into_iter().fold(trial, Trial::act);
     trial.check_everything();
@@ -304,7 +304,7 @@ fn try_out(trial: Trial, actions: Vec<Action>) -> u64 {
     let expected = trial.model.clone();
     let trial = trial.crash(true);
     assert!(trial.model == expected);
-    trial.moved_blocks
+    trial.relapped_blocks
 }
 
 proptest! {
@@ -326,17 +326,18 @@ proptest! {
 }
 
 #[test]
-fn the_store_agrees_with_the_model_while_hot_blocks_are_moved_and_deltas_stay_unfolded() {
+fn the_store_agrees_with_the_model_while_hot_blocks_go_round_again() {
     const CASES: u32 = 128;
-    let config = Config { deltas_min: 200, ..Config::tiny() };
+    // A block goes round only if its page is at hand, and the cleaner takes young segments.
+    let config = Config { cached_pages: 6, spread_percent: 1000, ..Config::tiny() };
     let options = ProptestConfig { cases: CASES, failure_persistence: None, ..Default::default() };
-    let moving = Cell::new(0);
+    let relapping = Cell::new(0);
     let cases = (any::<u64>(), vec(hot_action(), 400..1200));
     let verdict = TestRunner::new(options).run(&cases, |(seed, actions)| {
-        let moved = try_out(Trial::new(seed, 0.02, config.clone()), actions);
-        moving.set(moving.get() + u32::from(moved > 0));
+        let relapped = try_out(Trial::new(seed, 0.02, config.clone()), actions);
+        relapping.set(relapping.get() + u32::from(relapped > 0));
         Ok(())
     });
     verdict.unwrap();
-    assert!(moving.get() > CASES / 2, "only {} cases moved any", moving.get());
+    assert!(relapping.get() > CASES / 2, "only {} cases sent any round", relapping.get());
 }

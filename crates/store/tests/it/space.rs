@@ -1,5 +1,6 @@
 //! Space and replay stay bounded, and a full store can still be emptied.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_core::store::Store;
@@ -17,6 +18,7 @@ const MIB: u64 = 1 << 20;
 /// Eight tiny segments.
 const STAND_IN_BYTES: u64 = 4 * MIB;
 const RUN_BLOCKS: u32 = 8;
+/// A flush that the cleaner makes way for, and one for which it has given that up.
 const SLOW_FLUSHES: [Duration; 2] = [Duration::from_millis(11), Duration::from_millis(50)];
 
 fn run(number: u32) -> Blocks {
@@ -49,9 +51,11 @@ impl Filled {
         this
     }
 
-    fn within(bytes: u64, capacity_bytes: Option<u64>) -> Self {
-        let Config { ready_segments, .. } = Config::default();
-        let config = Config { ready_segments, capacity_bytes, cached_pages: 16, ..Config::tiny() };
+    /// Its cleaner may fall as many segments behind as that of a real store.
+    fn yielding(bytes: u64, capacity_bytes: Option<u64>) -> Self {
+        let Config { ready_segments, arrears_segments_max, .. } = Config::default();
+        let tiny = Config { capacity_bytes, cached_pages: 16, ..Config::tiny() };
+        let config = Config { ready_segments, arrears_segments_max, ..tiny };
         let mut this = Self::open(MemoryDisk::new(1), config);
         (0..bytes / 4096 / u64::from(RUN_BLOCKS)).for_each(|number| this.write(number as usize));
         this
@@ -116,6 +120,22 @@ fn overwriting_for_ever_takes_bounded_space_and_bounded_replay() {
 }
 
 #[test]
+fn under_hot_overwrites_the_journal_goes_round_a_few_segments_though_there_is_room_for_more() {
+    let config = Config { spread_percent: 1000, slack_segments: 1000, ..Config::tiny() };
+    let mut filled = Filled::open(MemoryDisk::new(1), config);
+    let mut homes = BTreeSet::new();
+    for number in 0..600 {
+        // Half the writes live on, so no segment empties by itself.
+        filled.write(1 + number);
+        filled.write(0);
+        let copies = filled.rig.store.disk().find(&block(filled.last_fill));
+        homes.extend(copies.iter().map(|location| location * 4096 / Config::tiny().segment_bytes));
+    }
+    assert!(homes.len() < 12, "80 segments' worth of commits went to {homes:?}");
+    filled.restart_and_verify();
+}
+
+#[test]
 fn a_first_fill_is_not_copied() {
     let config = Config { spread_percent: 200, ..Config::tiny() };
     let mut filled = Filled::open(MemoryDisk::new(1), config);
@@ -138,11 +158,13 @@ fn a_store_near_its_capacity_can_be_overwritten_without_running_low() {
 }
 
 #[test]
-fn slow_flushes_take_no_more_space() {
+fn a_cleaner_that_makes_way_takes_bounded_space_and_gives_it_back_when_idle() {
     let at_ease = 48 * MIB + STAND_IN_BYTES;
+    let arrears = Config::default().arrears_segments_max * Config::tiny().segment_bytes;
     for flush in SLOW_FLUSHES {
-        let mut filled = Filled::within(32 * MIB, None);
-        assert!(filled.overwrite_slowly(flush) <= at_ease);
+        let mut filled = Filled::yielding(32 * MIB, None);
+        let more_bytes = filled.overwrite_slowly(flush).saturating_sub(at_ease);
+        assert!((arrears / 5..arrears).contains(&more_bytes), "{more_bytes} more at {flush:?}");
         (0..6000).for_each(|_| filled.rig.turn(Duration::from_millis(5)));
         assert!(filled.rig.store.disk().used_bytes() < 48 * MIB);
         filled.restart_and_verify();
@@ -150,10 +172,11 @@ fn slow_flushes_take_no_more_space() {
 }
 
 #[test]
-fn slow_flushes_do_not_run_a_store_low_near_its_capacity() {
+fn making_way_does_not_run_a_store_low_near_its_capacity() {
+    // Only the first has room for the cleaner to fall behind.
     for live_mib in [30, 36, 42] {
         for flush in SLOW_FLUSHES {
-            let mut filled = Filled::within(live_mib * MIB, Some(64 * MIB));
+            let mut filled = Filled::yielding(live_mib * MIB, Some(64 * MIB));
             assert!(filled.overwrite_slowly(flush) <= 64 * MIB);
             filled.restart_and_verify();
         }
@@ -161,12 +184,14 @@ fn slow_flushes_do_not_run_a_store_low_near_its_capacity() {
 }
 
 #[test]
-fn the_cleaner_keeps_up_when_another_program_takes_most_of_the_device() {
-    let mut filled = Filled::within(32 * MIB, None);
-    filled.overwrite_slowly(SLOW_FLUSHES[0]);
+fn a_cleaner_that_is_behind_catches_up_when_another_program_takes_most_of_the_device() {
+    let mut filled = Filled::yielding(32 * MIB, None);
+    let behind_bytes = filled.overwrite_slowly(SLOW_FLUSHES[0]);
     let disk = filled.rig.store.disk_mut();
-    disk.size_bytes = 56 * MIB;
-    assert!(filled.overwrite_slowly(SLOW_FLUSHES[0]) <= 48 * MIB + STAND_IN_BYTES);
+    disk.size_bytes = disk.used_bytes() + 4 * MIB;
+    filled.overwrite_slowly(SLOW_FLUSHES[0]);
+    let used_bytes = filled.rig.store.disk().used_bytes();
+    assert!(used_bytes + 4 * MIB < behind_bytes, "{behind_bytes}, and then {used_bytes}");
     filled.restart_and_verify();
 }
 
