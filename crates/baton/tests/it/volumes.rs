@@ -40,6 +40,26 @@ fn growing_a_volume_succeeds_only_once_its_host_serves_the_new_size() {
     assert_eq!(Client::connect(uri).unwrap().size(), 2 * GIB);
 }
 
+/// A new placement is owed to a host in the same way as a new size, which is easier to see.
+#[test]
+fn a_host_is_sent_the_update_that_it_missed_as_soon_as_it_joins() {
+    let cluster = TestCluster::start();
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    cluster.process("h1").kill().unwrap();
+    assert_ne!(cluster.baton("volume grow disk --size 2G").code, Some(0));
+    wait_until("the sweep had tried in vain", || {
+        let status: serde_json::Value = cluster.api.get("status").ok();
+        status["problems"].to_string().contains("an update to the hosts of vm is held up")
+    });
+    let tried = Instant::now();
+    cluster.revive("h1");
+    wait_until("it served the new size", || {
+        Client::connect(uri).is_ok_and(|client| client.size() == 2 * GIB)
+    });
+    // The sweep's next try is at least 6 s after its last.
+    assert!(tried.elapsed() < Duration::from_secs(5), "it took {:?}", tried.elapsed());
+}
+
 #[test]
 fn a_disk_joins_and_leaves_a_running_vm() {
     let cluster = TestCluster::start();

@@ -8,9 +8,10 @@ use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume};
 use baton_proto::{Generation, Grant, HostId, Party};
 use futures_util::future::join_all;
 
-use crate::catalog::Transaction;
-use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume, Work};
-use crate::controller::Controller;
+use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume};
+use crate::catalog::rows::{Unfinished, Work};
+use crate::catalog::{Row, Transaction};
+use crate::controller::{Controller, repeat};
 use crate::failure::{CONTENDED, Failure, Result};
 
 /// A host answers once its sessions are open, which may have to wait for a failover.
@@ -94,6 +95,22 @@ impl Controller {
         self.export_unless_fenced(exports).await?;
         transaction.delete(&Work::Update.on(attachment));
         Ok(transaction.commit().await?)
+    }
+
+    /// Sends the updates that are pending for the host's attachments.
+    pub async fn resend_updates(&self, host: HostId) -> Result<()> {
+        let rows = self.catalog.all::<Exported>(&format!("{host}/")).await?;
+        let attachments: BTreeSet<_> = rows.into_iter().map(|row| row.attachment).collect();
+        let resend = async |name: &String| match self
+            .catalog
+            .get::<Unfinished>(&Work::Update.on(name).key())
+            .await?
+        {
+            Some(_) => repeat(|| self.update_exports(name)).await,
+            None => Ok(()),
+        };
+        let resends: Vec<_> = attachments.iter().map(resend).collect();
+        join_all(resends).await.into_iter().collect()
     }
 
     /// Closes what a host exports though it is over, and opens what the host has lost. `exported`

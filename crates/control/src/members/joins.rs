@@ -8,6 +8,7 @@ use baton_api::NodeMode;
 use baton_proto::admin::{AdminMessage, Cause, Report};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Generation, HostId, Identity, Party, ShardId};
+use futures_util::future::join;
 use tokio::sync::{mpsc, watch};
 
 use super::{Notice, Roster};
@@ -167,8 +168,9 @@ impl Controller {
             match repeat(|| self.register_host(host, identity, exports)).await {
                 Ok(()) => {
                     self.fleet.note_join(identity, None);
-                    // If this fails, the steward's rounds come to it.
-                    return drop(self.reconcile_exports(host, exports).await);
+                    // If these fail, the steward's rounds and the sweep come to them.
+                    let reconcile = self.reconcile_exports(host, exports);
+                    return drop(join(reconcile, self.resend_updates(host)).await);
                 }
                 Err(Failure::Catalog(_) | Failure::TimedOut) => {
                     tokio::time::sleep(REPORT_INTERVAL).await
