@@ -116,7 +116,24 @@ were down or had erased their replicas, so requests waited past P4's 10 s. A con
 and that waits for the third replica. It now tells them as it tells the target, and records that debt with the placement. The agent also
 forgot any shard that a target's list left out, though the list might be older than the move. It now keeps a placed shard until a target has listed it.
 The scenario is `a_host_that_hears_from_no_old_replica_finds_a_volume_whose_move_never_ends`.
-A host that is out of the controllers' reach as well is told by the sweep, whose tries can be 12 s apart or a little more. The simulator's controller tells it at once.
+A host that was out of the controllers' reach as well used to wait for the sweep, whose tries can be 12 s apart. It is now sent its pending updates when it joins.
+The test is `a_host_is_sent_the_update_that_it_missed_as_soon_as_it_joins`, on real processes.
+
+## A repair that never ended
+
+Seed 7043344 **left a move unfinished for good.** No data was lost: the three voters were whole, and the damage was on the learner alone.
+
+The learner's node had restarted, and too few witnesses had yet vouched for its disk. Such a replica is inactive, and ignores messages and alarms.
+But it did not ignore its store. The scrub found flipped bits, and repair sent two fetches. The patches were ignored, and so was the alarm that would
+have timed the fetches out. Once the disk was vouched for, the pass still waited for those two, so no other began. They also kept two of the
+shard's four places for repair. Four such fetches would have stopped all background repair on that shard.
+
+Any later alarm ends the overdue fetches, and a voter's election timers soon give one. So it took a learner, damage that was found before the
+vouching, and a peer in reach by then.
+
+An inactive replica now runs no repair. Damage only marks it as not whole, and the pass begins when it is vouched for. A halted target is inactive
+too, and had the same fault. It also drops the fetches that it has under way, which no test covers. The scenarios are
+`damage_that_is_found_before_the_disk_is_vouched_for_is_repaired_afterwards` and `targets_that_have_stopped_leave_their_shard_free_to_repair_other_volumes`.
 
 ## A known hole in the envelope
 

@@ -88,9 +88,9 @@ false ENOSPC. A scenario for a race proves nothing until its mutant has failed i
 | Seeds | Commit | Failed |
 | --- | --- | --- |
 | 5000000 to 5099999 | 35b1e4d | 5067660, [since fixed](bugs-the-simulator-found.md#with-racks-and-shards) |
-| 7000000 to 7059999 | 58b0e35 with that fix, so without af9404f's stricter check | 7043344, **not yet fixed**: the replicas do not end whole and in place |
+| 7000000 to 7059999 | 58b0e35 with that fix, so without af9404f's stricter check | 7043344, [since fixed](bugs-the-simulator-found.md#a-repair-that-never-ended) |
 
-A full 100,000 have yet to be run since the fix.
+A full 100,000 have yet to be run since these fixes.
 
 ## Scale
 

@@ -167,8 +167,13 @@ impl World {
     /// then vote again, and only an owner's word keeps their target from serving old data.
     pub fn restore_unnoticed(&mut self, backup: &Backup, span: Duration) {
         self.losses.replicas.retain(|&(pid, ..)| self.layout.machine_of(pid) != backup.node);
-        self.nodes.iter_mut().for_each(|node| node.may_halt = true);
+        self.allow_halts();
         self.restore(backup, span);
+    }
+
+    /// For a story outside the envelope, in which an owner's word is meant to stop a target.
+    pub fn allow_halts(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.may_halt = true);
     }
 
     /// The node returns after `span` with empty disks.

@@ -199,3 +199,29 @@ fn a_sector_that_takes_no_writes_on_every_disk_stops_nothing() {
         Ok(())
     });
 }
+
+/// It is a learner, since a voter's election timers would wake its repair too. After its restart it
+/// hears from one peer and not from the catalog, which is too few witnesses for its disk.
+#[test]
+fn damage_that_is_found_before_the_disk_is_vouched_for_is_repaired_afterwards() {
+    tell(|world| {
+        world.set_load(Load::IDLE);
+        fill(world)?;
+        rest(world)?;
+        let flaws = |world: &World| {
+            let store = world.store(SPARE).filter(|store| store.state(LEAD).is_some());
+            store.map(|store| store.flawed_extents(LEAD))
+        };
+        world.place(LEAD, [TARGET, 1, SPARE]);
+        assert!(world.run_until(ms(5000), |world| flaws(world) == Some(0))?);
+        world.partition(&[SPARE], &[TARGET, 2, CONTROLLER], FOREVER);
+        world.run_for(ms(500))?;
+        world.inflict(Fault::Kill(SPARE), ms(1));
+        world.run_for(ms(100))?;
+        world.flip_bits(SPARE, 40);
+        world.run_for(ms(15_000))?;
+        assert!(flaws(world) > Some(0), "no damage is left to repair");
+        world.heal()?;
+        wait(world, ms(2000), "the damage is repaired", |world| flaws(world) == Some(0))
+    });
+}

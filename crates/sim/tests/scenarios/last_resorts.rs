@@ -245,3 +245,33 @@ fn a_copy_that_is_set_aside_outlasts_its_disks_new_identity() {
         Ok(())
     });
 }
+
+/// There are four of them, since a shard runs four fetches at once.
+#[test]
+fn targets_that_have_stopped_leave_their_shard_free_to_repair_other_volumes() {
+    let (stopped, other) = ([1, 2, 3, 4].map(VolumeId), VolumeId(5));
+    let vms = vec![vec![[0, 1, 2]; 4], vec![[1, 0, 2]]];
+    tell_in(&Shape { vms, ..shape() }, |world| {
+        world.set_load(Load::IDLE);
+        for volume in world.volumes() {
+            world.request(Verb::Write, volume, 0..3 * EXTENT_SECTORS);
+        }
+        rest(world)?;
+        world.allow_halts();
+        for volume in stopped {
+            let lie = Stamp { index: u64::MAX, ..world.state(volume).expect("it runs").applied };
+            world.forge(SOURCE, TARGET, Request { volume, ..question(1, owner(world), lie) })?;
+        }
+        world.run_for(ms(10))?;
+        assert_eq!(halts(world), 4);
+        for _ in 0..2 {
+            world.flip_bits(TARGET, 100);
+            world.run_for(ms(15_000))?;
+        }
+        let store = world.store(TARGET).expect("it runs");
+        assert!(stopped.iter().all(|&volume| store.flawed_extents(volume) > 0));
+        assert_eq!(store.flawed_extents(other), 0);
+        world.inflict(Fault::Kill(TARGET), ms(1));
+        Ok(())
+    });
+}

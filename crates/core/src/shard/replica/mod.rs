@@ -122,6 +122,7 @@ impl Replica {
     }
 
     pub fn handle_store_event(&mut self, cx: &mut Context, event: StoreEvent) {
+        let is_active = self.is_active();
         let Self { group, repair, target, .. } = self;
         match event {
             StoreEvent::Read { ticket, result, .. } => {
@@ -136,7 +137,9 @@ impl Replica {
             StoreEvent::Merged { ticket, .. } => self.repairing(cx, |repair, cx, group| {
                 repair.handle_merged(cx, group, ticket);
             }),
-            StoreEvent::Damaged { .. } => repair.look_for_flaws(cx, group),
+            StoreEvent::Damaged { .. } if is_active => repair.look_for_flaws(cx, group),
+            // Repair begins once the disk is vouched for.
+            StoreEvent::Damaged { .. } => group.whole = false,
         }
         self.settle(cx);
     }
@@ -238,6 +241,8 @@ impl Replica {
         self.is_at_rest = is_calm && group.whole;
     }
 
+    /// An inactive replica ignores messages and alarms. So it must run no repair, which would never
+    /// end, and would keep its share of the shard's few fetches.
     fn is_active(&self) -> bool {
         self.vouched_for && !self.halted
     }
@@ -318,6 +323,7 @@ impl Replica {
         );
         cx.stats.halts += 1;
         self.halted = true;
+        std::mem::take(&mut self.repair).retire(cx);
         self.step_down(cx);
         self.group.route(cx, caller, None);
     }
