@@ -14,7 +14,7 @@ use crate::drive::{Operation, Queue};
 use crate::engine::Engine;
 use crate::index::{Change, KnownDrive, Mark};
 use crate::io::{Finished, Purpose};
-use crate::layout::{DriveId, DriveNumber, header};
+use crate::layout::{DriveId, DriveNumber, Slab, header};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,6 +33,8 @@ pub struct Probes {
     opened: Position,
     /// How far the latest marks go. The commit that records them calls for no more.
     marked: Position,
+    /// The slab that the log was last seen to go on in.
+    next_slab: Option<Slab>,
 }
 
 #[derive(Default)]
@@ -45,7 +47,13 @@ struct Probe {
 
 impl Probes {
     pub fn new(opened: Position) -> Self {
-        Self { drives: BTreeMap::new(), next_at: Time(0), opened, marked: Position(0) }
+        Self {
+            drives: BTreeMap::new(),
+            next_at: Time(0),
+            opened,
+            marked: Position(0),
+            next_slab: None,
+        }
     }
 
     /// Returns when it wants another turn, other than for an operation's end.
@@ -61,6 +69,12 @@ impl Probes {
             for drive in engine.io_mut().take_changed() {
                 self.drives.entry(drive).or_default().is_due = true;
             }
+        }
+        // If the log ran on to a drive that had no new mark, an old copy would pass for its end.
+        if let Some(slab) = engine.log().next_slab()
+            && self.next_slab.replace(slab) != Some(slab)
+        {
+            self.drives.entry(slab.drive).or_default().is_due = true;
         }
         let (root, flushed) = (engine.log().root(), engine.log().flushed());
         let stored =

@@ -522,6 +522,7 @@ impl<Q: Queue> Engine<Q> {
         Demand {
             owed_units: self.index.tally().owed_units,
             log_floor_slabs: LOG_FLOOR_SLABS + replayed,
+            is_root_stale: self.log.is_root_stale(),
         }
     }
 

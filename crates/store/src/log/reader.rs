@@ -98,8 +98,9 @@ impl<'a, D: Device> Reader<'a, D> {
             self.partial.drain(..self.partial.len() - rest.len());
         }
         // On a drive that is gone, the log may have gone on for any length.
-        let is_head_gone =
-            self.slab(self.expected).is_some_and(|it| self.lease.device_of(it).is_none());
+        let is_head_gone = self
+            .slab(self.expected)
+            .is_some_and(|it| self.lease.device_of(it).is_none() || sink.is_lost(it.drive));
         Ok(Tail {
             last: self.last,
             end: self.end,

@@ -90,6 +90,7 @@ impl Root {
 pub struct RootWriter {
     root: Root,
     durable: u64,
+    is_stale: bool,
     copies: BTreeMap<DriveNumber, Copies>,
 }
 
@@ -117,7 +118,12 @@ impl RootWriter {
         if copies.is_empty() {
             Err(failure)
         } else {
-            Ok(Self { durable: root.revision, root, copies })
+            Ok(Self {
+                durable: root.revision,
+                is_stale: copies.len() < lease.drives().len(),
+                root,
+                copies,
+            })
         }
     }
 
@@ -135,6 +141,11 @@ impl RootWriter {
         self.durable >= revision
     }
 
+    /// Whether some drive lacks the latest revision. Until it has it, no other may be removed.
+    pub fn is_stale(&self) -> bool {
+        self.is_stale
+    }
+
     /// Returns when to be called again, if a write has failed.
     pub fn step<Q: Queue>(
         &mut self,
@@ -143,14 +154,17 @@ impl RootWriter {
         lease: &Lease<Q::Device>,
     ) -> Option<Time> {
         let mut retry_at = None;
+        self.is_stale = false;
         for drive in lease.drives() {
             let copies = self.copies.entry(drive.number).or_insert(Copies::new(drive.id, 0));
+            self.is_stale |= copies.drive != drive.id || copies.revision < self.root.revision;
             if copies.in_flight > 0 {
                 continue;
             }
             if copies.drive != drive.id {
                 *copies = Copies::new(drive.id, 0);
             }
+            self.durable = self.durable.max(copies.revision);
             if copies.revision < self.root.revision && now < copies.retry_at {
                 retry_at = Some(copies.retry_at);
             } else if copies.revision < self.root.revision {
@@ -168,7 +182,7 @@ impl RootWriter {
         let copies = self.copies.get_mut(&done.drive).expect("it was written to");
         copies.in_flight -= 1;
         match done.result {
-            Ok(()) => (copies.revision, self.durable) = (revision, self.durable.max(revision)),
+            Ok(()) => copies.revision = revision,
             Err(_) => copies.retry_at = now + RETRY_PAUSE,
         }
     }

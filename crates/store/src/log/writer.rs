@@ -19,7 +19,9 @@ use super::root::{Checkpoint, Root, RootWriter};
 use super::segments::Segments;
 use crate::drive::{Buffer, Device, Queue};
 use crate::io::{Finished, Io, Purpose};
-use crate::layout::{Address, DriveNumber, Geometry, UNIT_BLOCKS, UNIT_BYTES, Unit, blocks, bytes};
+use crate::layout::{
+    Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit, blocks, bytes,
+};
 use crate::space::Lease;
 
 /// How long records that no one waits for may stay in memory,
@@ -308,6 +310,15 @@ impl Log {
         self.root.is_durable(revision)
     }
 
+    pub fn is_root_stale(&self) -> bool {
+        self.root.is_stale()
+    }
+
+    /// The slab that it goes on in, after the present segment.
+    pub fn next_slab(&self) -> Option<Slab> {
+        self.segments.slab(self.geometry.addresses(self.geometry.segment(self.end)).end)
+    }
+
     pub fn commits(&self) -> u64 {
         self.commits
     }
@@ -338,7 +349,9 @@ impl Log {
             self.due_since.get_or_insert(now);
             self.begin_commit(now, io, lease);
         }
+        self.root.step(now, io, lease);
         self.start_frame_writes(now, io, lease);
+        // A detour may have changed it again.
         self.root.step(now, io, lease).into_iter().for_each(|at| self.wake_by(at));
     }
 

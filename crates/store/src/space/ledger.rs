@@ -75,6 +75,8 @@ pub struct Demand {
     /// Homes for the blocks in its log that have none.
     pub owed_units: u64,
     pub log_floor_slabs: u64,
+    /// Some drive lacks its latest root, so it may need the copy on a drive that is otherwise empty.
+    pub is_root_stale: bool,
 }
 
 struct Account {
@@ -152,7 +154,8 @@ impl<D> Drive<D> {
 
 impl<D: Device> Ledger<D> {
     pub fn new(geometry: Geometry, shards: u16) -> Self {
-        let demand = Demand { owed_units: 0, log_floor_slabs: LOG_FLOOR_SLABS };
+        let demand =
+            Demand { owed_units: 0, log_floor_slabs: LOG_FLOOR_SLABS, is_root_stale: false };
         let accounts = (0..shards)
             .map(|_| Account { demand, log_slabs: BTreeMap::new(), revision: 0 })
             .collect();
@@ -168,6 +171,15 @@ impl<D: Device> Ledger<D> {
 
     pub fn active(&self) -> impl Iterator<Item = &Drive<D>> + Clone {
         self.drives.values().filter(|drive| drive.is_active())
+    }
+
+    /// A drive is not drained while it may have the only copy of a shard's latest root.
+    pub fn state_of(&self, drive: &Drive<D>) -> DriveState {
+        let is_needed = self.accounts.iter().any(|account| account.demand.is_root_stale);
+        match drive.state() {
+            DriveState::Drained if is_needed => DriveState::Draining,
+            state => state,
+        }
     }
 
     /// A number that no drive has, and that no running shard takes for another drive's.

@@ -204,7 +204,7 @@ impl<D: Device> Pool<D> {
         }
         let ledger = &mut *self.ledger.lock();
         let drive = find(ledger, name)?;
-        if !matches!(drive.state(), DriveState::Drained | DriveState::Failed) {
+        if !matches!(ledger.state_of(drive), DriveState::Drained | DriveState::Failed) {
             return Err(PoolError::InUse(name.into()));
         }
         ledger.remove(drive.label.number);
@@ -225,7 +225,7 @@ impl<D: Device> Pool<D> {
             allocated_bytes: 0,
             counts: DriveCounts::default(),
         };
-        let status = |drive: &Drive<D>| match drive.state() {
+        let status = |drive: &Drive<D>| match ledger.state_of(drive) {
             DriveState::Failed => DriveStatus {
                 id: Some(drive.label.id),
                 counts: drive.counts,

@@ -6,6 +6,7 @@ mod damage;
 mod files;
 mod memory_disk;
 mod model;
+mod moving_logs;
 mod ordering;
 mod pools;
 mod random;

@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 const SECTOR_BYTES: usize = 512;
+const HEADER_BYTES: u64 = 4 << 20;
 
 /// On a thin drive, the logs lie from this block on.
 pub const LOGS: u64 = DEVICE_BYTES_MAX / 2 / BLOCK_BYTES as u64;
@@ -64,6 +65,8 @@ pub struct Drive {
     pub misread: Option<u64>,
     /// It is a block device of its size, and not a file system.
     pub is_thick: bool,
+    /// Writes of the label, the roots and the marks fail.
+    pub has_bad_header: bool,
     /// Every operation fails.
     pub is_dead: bool,
     /// If set, it gets each block that is written, with its number.
@@ -105,6 +108,7 @@ impl Drive {
             loses_failed_writes: false,
             misread: None,
             is_thick: false,
+            has_bad_header: false,
             is_dead: false,
             history: None,
             failed_flushes: 0,
@@ -175,6 +179,11 @@ impl Drive {
     }
 
     fn meets_bad_sector(&self, operation: &Operation) -> bool {
+        if let Operation::Write { offset: ..HEADER_BYTES, .. } = operation
+            && self.has_bad_header
+        {
+            return true;
+        }
         let bad = match operation {
             Operation::Read { .. } => self.unreadable,
             Operation::Write { .. } => self.unwritable,

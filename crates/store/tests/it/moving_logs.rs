@@ -1,0 +1,71 @@
+//! A log that moves from one drive to another.
+
+use std::time::Duration;
+
+use baton_core::store::Store;
+use baton_proto::{Blocks, VolumeId};
+use baton_store::Config;
+use baton_store::drive::DEVICE_BYTES_MAX;
+
+use crate::memory_disk::MemoryDisk;
+use crate::rig::{Rig, payload};
+
+const VOLUME: VolumeId = VolumeId(1);
+const BLOCK: Blocks = Blocks { first: 0, count: 1 };
+
+/// The log begins on the first.
+fn on_two_drives() -> Rig {
+    let mut rig = Rig::open(vec![MemoryDisk::new(1), MemoryDisk::new(2)], Config::tiny()).unwrap();
+    rig.create(VOLUME);
+    rig.write(VOLUME, BLOCK, 7);
+    rig.flush();
+    rig
+}
+
+fn run(rig: &mut Rig, millis: u32) {
+    (0..millis).for_each(|_| rig.turn(Duration::from_millis(1)));
+}
+
+#[test]
+fn a_drive_is_not_removed_while_it_alone_has_the_latest_root() {
+    let mut rig = on_two_drives();
+    run(&mut rig, 500);
+    rig.disks[1].drive().has_bad_header = true;
+    rig.pool.set_draining("0", true).unwrap();
+    run(&mut rig, 3000);
+    assert!(rig.pool.remove("0").is_err());
+
+    rig.disks[1].drive().has_bad_header = false;
+    rig.wait_for("the removal", |rig| rig.pool.remove("0").ok());
+    rig.disks.remove(0);
+    assert_eq!(rig.lose_power().read(VOLUME, BLOCK), Ok(payload(7, 1)));
+}
+
+#[test]
+fn a_log_that_has_just_run_on_to_a_drive_that_returns_old_is_known_to_be_cut_short() {
+    let mut rig = on_two_drives();
+    rig.pool.set_draining("0", true).unwrap();
+    run(&mut rig, 3000);
+    rig.pool.set_draining("0", false).unwrap();
+    run(&mut rig, 3000);
+    let old = rig.disks[0].drive().platter.clone();
+    let write_until = |rig: &mut Rig, what, holds: fn(&Rig) -> bool| {
+        rig.wait_for(what, |rig| {
+            rig.store.save_notes(vec![1]);
+            rig.flush();
+            holds(rig).then_some(())
+        });
+    };
+    write_until(&mut rig, "a slab on the first", |rig| rig.pool.status().drives[0].log_bytes > 0);
+    run(&mut rig, 1500);
+    rig.disks[0].drive().history = Some(Vec::new());
+    write_until(&mut rig, "a frame on the first", |rig| {
+        let is_in_a_log = |(block, _): &(u64, _)| block * 4096 >= DEVICE_BYTES_MAX / 2;
+        rig.disks[0].drive().history.iter().flatten().any(is_in_a_log)
+    });
+    let flushed = rig.store.flushed();
+    rig.disks[0].drive().platter = old;
+    let rig = rig.lose_power();
+    assert!(rig.store.flushed() < flushed);
+    assert!(rig.store.has_lost_writes());
+}
