@@ -289,3 +289,35 @@ Before the faults below, drains made the victim the target of all 12 busy volume
 No volume changed its target twice in any of these. The last row showed that the limits promised too much: a target leaves only a link that is short on the way in.
 
 **Not covered:** 30 minutes, or separate machines, on f7dcf90; that hand-over itself; two agents that run as one host; single blocks that can't be read; a drive's volatile cache; and the rest of the list in the check's README.
+
+## A long write on disks that are late
+
+On the new store, `--heavy` with seed 945273 **failed P4** in `fill-two-devices`. A write of 28 MiB took 10.4 s, and 24 requests behind it
+up to 11.5 s. Other work was using the machine's disk, and its load was about 60.
+
+**What the record shows.** Room had been given back 70 s before, and all four nodes were on the one real disk again. The last rebuild ended
+4 s into the wait. No target changed, and nothing stopped: small writes to that target were answered at least every 0.5 s. But their median
+rose from 25 ms to between 230 and 370, on both nodes that had busy targets, while reads took under 90. The long write moved at 2.7 MiB/s,
+which is 512 KiB in 190 ms.
+
+**The cause that is ours.** A volume may have 512 KiB uncommitted beside others, and a lane whose answers take over 150 ms narrows to one
+piece. Both take lateness for a queue that sending less would shorten. So 32 MiB needed 64 to 128 round trips, even when urged on, however much
+bandwidth was spare. A scenario with nothing but late disks shows it. Now `Urge` names a stride, a sixteenth of a write of over
+4 MiB, and the host, the target and its lanes make room for that much.
+
+| A write of 32 MiB, simulated, with each disk operation late by | Small writes' median | Before | Only the volume's window widened | With the stride |
+| --- | --- | --- | --- | --- |
+| 50 ms | 77 ms | 5.6 s | 2.2 s | 2.4 s |
+| 80 ms | 130 ms | **14.5 s** | **14.4 s** | 3.5 s |
+| 120 ms | 190 ms | **25.3 s** | **23.2 s** | 4.9 s |
+| 200 ms | 590 ms | **44.9 s** | **41.9 s** | 7.4 s |
+| 300 ms | 1.1 s | **46.4 s** | **46.4 s** | **10.3 s** |
+
+Where bandwidth really is short, the neighbours pay. Beside four such writes on disks of 16 MB/s, a small write's longest wait rose from 0.25 s to 0.86.
+
+**What it doesn't show** is why commits were so slow. The record has no flush times, and counters only from before and after the fault. So it can't
+tell the shared disk from the store's own write-back, provisioning or `takes_writes`, nor say whether the disk had the bandwidth that a stride
+needs. Commits were nearly as slow during the fault's first rebuild, before any device was full. The check has not been run again with this seed.
+
+**Left:** a log of writes under 1 MiB waited 9.0 s in the same minute, at 2 to 8 writes a second. That looks like the longest bulk pause
+beside slow commits, and a stride does nothing for it.

@@ -45,7 +45,10 @@ pub enum Op {
     Inquire,
     /// The sender's VM has waited long, so its writes must not pause for others' sake just now.
     /// A target does not answer.
-    Urge,
+    Urge {
+        /// How much of the oldest write must go in each round trip, for it to end in time.
+        stride_bytes: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (13, 0x9d92_5505_d610_bfe2),
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
-    (16, 0x6803_8c3c_3616_6878),
+    (16, 0xb04c_6dfa_b578_03bf),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

@@ -57,6 +57,7 @@ pub struct Courier<T> {
     oldest: (u64, Time),
     round_began_at: Time,
     urged_at: Time,
+    stride_bytes: u32,
 }
 
 impl<T> Courier<T> {
@@ -79,11 +80,13 @@ impl<T> Courier<T> {
             oldest: (0, cx.now),
             round_began_at: cx.now,
             urged_at: cx.now,
+            stride_bytes: 0,
         }
     }
 
     pub fn has_room(&self) -> bool {
         self.flights.len() < FLIGHTS_MIN
+            || self.flight_bytes < self.stride_bytes as usize
             || (self.flight_bytes as u64) < self.window_bytes() + self.held_bytes()
     }
 
@@ -132,11 +135,14 @@ impl<T> Courier<T> {
         super::earliest(locate_at, Some(cx.now + TICK))
     }
 
-    pub fn urge(&mut self, cx: &mut Context) {
+    /// `None` if no write is urgent.
+    pub fn urge(&mut self, cx: &mut Context, stride_bytes: Option<u32>) {
+        self.stride_bytes = stride_bytes.unwrap_or(0);
+        let Some(stride_bytes) = stride_bytes else { return };
         if let Some(leg) = self.leg.filter(|_| cx.now - self.urged_at >= PATIENCE) {
             self.urged_at = cx.now;
             // No flight has this number.
-            self.send(cx, leg, 0, Op::Urge);
+            self.send(cx, leg, 0, Op::Urge { stride_bytes });
         }
     }
 

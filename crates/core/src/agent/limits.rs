@@ -60,6 +60,14 @@ pub fn urge_after(data_bytes: u64) -> Duration {
     Duration::from_secs(if is_one_piece { 4 } else { 1 })
 }
 
+/// How much of an urged write may be on its way, however late the answers are. Windows narrow for a
+/// disk that is late whatever it is given, and the longest write would then take 128 round trips.
+pub fn stride_bytes(data_bytes: u64) -> u32 {
+    const ROUND_TRIPS: u64 = 16;
+    let is_long = data_bytes > ROUND_TRIPS * IO_BLOCKS_MAX * BLOCK_BYTES as u64;
+    if is_long { (data_bytes.min(IO_BYTES_MAX) / ROUND_TRIPS) as u32 } else { 0 }
+}
+
 /// A read that takes longer is in no queue that sending less would shorten. It waits for the
 /// replica that has its block, and the rest of the disk need not.
 pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);

@@ -36,6 +36,7 @@ pub struct Writer {
     usual_bytes: usize,
     wrote_at: Time,
     urged_until: Time,
+    stride_bytes: usize,
 }
 
 impl BulkPace {
@@ -108,8 +109,13 @@ impl Writer {
             && now >= self.urged_until
     }
 
-    pub fn urge(&mut self, now: Time) {
-        self.urged_until = now + URGED_FOR;
+    pub fn urge(&mut self, now: Time, stride_bytes: usize) {
+        (self.urged_until, self.stride_bytes) = (now + URGED_FOR, stride_bytes);
+    }
+
+    /// What its host has asked to have under way, however narrow the windows are.
+    pub fn stride_bytes(&self, now: Time) -> usize {
+        if now < self.urged_until { self.stride_bytes } else { 0 }
     }
 
     pub fn note_write(&mut self, now: Time, bytes: usize) {

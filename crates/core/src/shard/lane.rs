@@ -64,6 +64,8 @@ pub struct Place {
     pub need: Need,
     /// The size of the next write that it has to send.
     pub next_bytes: usize,
+    /// What it must send in each round trip, while its host urges a long write on.
+    pub stride_bytes: usize,
     /// Where the lane's clock must be for it to have had no more than its share.
     start: u64,
     stage: Stage,
@@ -154,7 +156,7 @@ impl<K> Lane<K> {
             start: place.start.max(self.clock),
             arrival: self.arrivals,
             volume,
-            bytes: place.next_bytes,
+            bytes: place.next_bytes.max(place.stride_bytes),
         }));
         place.stage = Stage::InLine(place.need);
         false

@@ -345,3 +345,59 @@ fn a_returning_node_catches_up_under_hot_writes_and_is_reported_until_it_has() -
     assert!(is_current(&world));
     Ok(())
 }
+
+/// Some volumes make one write each, of `mib`, beside small writes to the rest. Returns the longest
+/// that each kind took.
+fn long_writes(count: usize, mib: u64, faults: &[Fault]) -> Verdict<(Duration, Duration)> {
+    let vms = (0..12).map(|vm| vec![[0, 1, 2].map(|node| (vm + node) % 3)]).collect();
+    let shape = Shape { nodes: 3, hosts: HOSTS, vms, size_blocks: mib * 256, ..shape() };
+    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.wait_until_attached()?;
+    faults.iter().for_each(|fault| world.inflict(*fault, FOREVER));
+    let (volumes, mut dice) = (world.volumes(), Dice::new(2));
+    let (writers, others) = volumes.split_at(count);
+    let mut step = |world: &mut World| {
+        let first = dice.below(700) * 8;
+        world.offer(Verb::Write, dice.pick(others), first..first + 8);
+        world.run_for(STEP).map(|()| world.take_latencies())
+    };
+    // An idle volume elects no target.
+    writers.iter().for_each(|&volume| world.request(Verb::Write, volume, 0..8));
+    (0..200).try_for_each(|_| step(&mut world).map(drop))?;
+    let (targets, mut long, mut small) = (changes(&world), Vec::new(), Duration::ZERO);
+    writers.iter().for_each(|&it| world.request(Verb::Write, it, 0..mib * EXTENT_SECTORS));
+    while long.len() < count {
+        for (volume, took) in step(&mut world)? {
+            match writers.contains(&volume) {
+                true => long.push(took),
+                false => small = small.max(took),
+            }
+        }
+    }
+    println!("long writes took {long:?}, and small ones up to {small:?}");
+    assert!(changes(&world) == targets, "a target changed");
+    Ok((long[count - 1], small))
+}
+
+/// They have bandwidth to spare, like a disk that others keep busy.
+#[test]
+fn the_longest_write_ends_in_time_on_disks_that_are_always_late() -> Verdict {
+    for (delay, at_most) in [(80, 4500), (120, 6000), (200, 9000)] {
+        let ailments = Ailments { delay: ms(delay), ..Ailments::default() };
+        let (took, _) = long_writes(1, 32, &[0, 1, 2].map(|node| Fault::Disk(node, ailments)))?;
+        assert!(took < ms(at_most), "it took {took:?} with flushes of {delay} ms");
+    }
+    Ok(())
+}
+
+#[test]
+fn long_writes_leave_room_for_others_where_bandwidth_is_short() -> Verdict {
+    let ailments = Ailments { bytes_per_s: Some(16 * MB), ..Ailments::default() };
+    let disks = [0, 1, 2].map(|node| Fault::Disk(node, ailments));
+    let link = [Fault::Kill(OTHER), Fault::Bottleneck { to: NARROW, bytes_per_s: 16 * MB }];
+    for faults in [&disks[..], &link] {
+        let (long, small) = long_writes(4, 32, faults)?;
+        assert!(long < ms(10_000) && small < ms(1500));
+    }
+    Ok(())
+}

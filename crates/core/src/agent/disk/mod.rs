@@ -20,7 +20,7 @@ use self::writes::Write;
 use super::courier::Courier;
 use super::job::{Job, JobKey, Jobs};
 use super::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN, IO_BYTES_MAX, SECTOR_BYTES};
-use super::limits::{WINDOWS_TAKEN_MAX, urge_after};
+use super::limits::{WINDOWS_TAKEN_MAX, stride_bytes, urge_after};
 use super::piece;
 use super::route::{LOCATE_TAG, Route};
 use super::throttle::Throttle;
@@ -182,12 +182,12 @@ impl Disk {
             self.reads_go_first ^= true;
         }
         self.backlog.note(cx.now, self.is_full(cx));
-        let oldest = self.courier.flights().next().map(|flight| &flight.errand);
-        if let Some(&Errand::Write(job)) = oldest
-            && self.is_urgent(cx.now, &self.jobs[job])
-        {
-            self.courier.urge(cx);
-        }
+        let oldest = match self.courier.flights().next().map(|flight| &flight.errand) {
+            Some(&Errand::Write(job)) => Some(&self.jobs[job]),
+            _ => None,
+        };
+        let urgent = oldest.filter(|write| self.is_urgent(cx.now, write));
+        self.courier.urge(cx, urgent.map(|write| stride_bytes(write.data_bytes)));
         self.courier.dispatch(cx)
     }
 

@@ -167,8 +167,10 @@ impl Target {
             Op::Locate => group.route_here(cx, caller),
             Op::Inquire if self.holds(caller) => {}
             Op::Inquire => group.route_here(cx, caller),
-            Op::Urge if is_from_its_host(cx, group, caller) => self.writer.urge(cx.now),
-            Op::Urge => {}
+            Op::Urge { stride_bytes } if is_from_its_host(cx, group, caller) => {
+                self.writer.urge(cx.now, stride_bytes as usize);
+            }
+            Op::Urge { .. } => {}
             Op::HandOver { to } => self.hand_over_on_request(cx, group, caller, to),
         }
     }

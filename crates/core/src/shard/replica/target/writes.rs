@@ -79,6 +79,8 @@ impl Target {
     }
 
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
+        self.place.stride_bytes = self.writer.stride_bytes(cx.now);
+        self.followers.set_stride(self.place.stride_bytes);
         while self.may_admit(cx, group) && !self.pauses(cx, group) {
             let has_room = cx.may_admit_writes();
             if !cx.budget.own_lane.ask(group.volume, &mut self.place, has_room) {
@@ -125,9 +127,10 @@ impl Target {
     }
 
     fn may_admit(&self, cx: &Context, group: &Group) -> bool {
+        let stride_bytes = self.place.stride_bytes.min(cx.budget.memory.volume_window_bytes);
         !self.waiting.is_empty()
             && self.hand_over.is_none()
-            && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now)
+            && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now).max(stride_bytes)
             && !self.writer.has_had_its_share(&cx.budget.bulk, cx.now, group.uncommitted_bytes())
             && !self.followers.hold_back(cx, group)
     }

@@ -102,6 +102,10 @@ impl Followers {
         self.conditions(cx, group).filter(is_current).map(|(member, _)| member)
     }
 
+    pub fn set_stride(&mut self, bytes: usize) {
+        self.all.iter_mut().for_each(|follower| follower.place.stride_bytes = bytes);
+    }
+
     /// Sends the new entries.
     pub fn replicate(&mut self, cx: &mut Context, group: &mut Group) {
         let last = group.log().last().index;
