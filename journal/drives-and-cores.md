@@ -29,9 +29,13 @@ for a drive that hangs. And the pool keeps no map of its free space: what is fre
 - At the start, a drive that can't be opened or is someone else's shows as failed, if the node has another. A drive of
   another format, or of another life of the node, stops it: only the operator can tell which side is right.
 - The node records how many shards it has opened, and drops the last ones at a start that finds them empty.
+  It erases their roots first.
 - The planner goes on looking at a dropped shard, since a replica may have been placed there and never built.
 
 ## What went wrong
 
 The planner weighed a move within a node against one shard's share of the space. A replica larger than that share could
 never have left a retiring shard. It now weighs whole nodes.
+
+A dropped shard kept its root. When `cores` rose again, it claimed the slab that its old log named, though another
+shard had homes there by then, and those were lost.

@@ -39,6 +39,9 @@ pub fn open(config: &Config, owner: u64) -> Result<(Drives, Vec<Store>), Error> 
             return Ok((drives, stores));
         }
         tracing::info!(from = recorded, to = shards, "dropping the shards that have retired");
+        drop(stores);
+        let erase = |shard| Replayed::erase(drives.pool(), shard);
+        (shards..recorded).try_for_each(erase).map_err(Error::Store)?;
     }
 }
 

@@ -17,7 +17,7 @@ use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
     Address, DriveNumber, Location, Slab, UNIT_BLOCKS, bytes, header, unseal_sector,
 };
-use crate::log::{Log, Reader, Root, Segments, Sink, Tail};
+use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
 use crate::{Config, Pool, ShardStore};
@@ -99,6 +99,15 @@ impl<D: Device> Replayed<D> {
         replayed.root.has_lost_writes |=
             replayed.recovery.cut_short || replayed.recovery.damaged_entries > 0;
         Ok(replayed)
+    }
+
+    /// Leaves the shard with a new store. It must be done before the pool is opened without that
+    /// shard: its root would go on naming space that others use, and claim it if the shard came back.
+    pub fn erase(pool: &Pool<D>, shard: u16) -> io::Result<()> {
+        let lease = pool.lease(shard);
+        let run = Root::read(&lease)?.map_or(0, |root| root.run) + 1;
+        let root = Root::new(run, pool.random(), lease.geometry().addresses(1).start);
+        RootWriter::open(root, &lease).map(drop)
     }
 
     /// Takes every shard of the pool, in order, each with its queue.

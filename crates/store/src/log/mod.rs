@@ -25,7 +25,7 @@ use std::time::Duration;
 use baton_proto::Position;
 pub use frame::DirectWrite;
 pub use reader::{Reader, Sink, Tail};
-pub use root::{Checkpoint, Root};
+pub use root::{Checkpoint, Root, RootWriter};
 pub use segments::Segments;
 pub use writer::Log;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_core::store::{Flawed, Store};
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
-use baton_store::{Config, DriveState, Pool, PoolError};
+use baton_store::{Config, DriveState, Pool, PoolError, Replayed};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
@@ -370,6 +370,34 @@ fn a_log_that_is_cut_short_does_not_take_back_space_that_another_shard_has_since
         rig.rest(8);
         assert_eq!(refused(rig.select(other), 16..48), 0);
         assert_eq!(refused(rig.lose_power().select(other), 16..48), 0);
+    }
+}
+
+#[test]
+fn a_shard_that_was_dropped_and_comes_back_takes_no_space_from_the_others() {
+    let open = |disks, shards: u16, seed| {
+        let config = Config { log_bytes: 8 * MIB, ..Config::tiny() };
+        let setup = Setup { config, shards, seed, ..Setup::default() };
+        Rig::open_with(disks, MemoryQueue::default, setup).unwrap()
+    };
+    let unit = |number: u32| Blocks { first: 16 * number, count: 16 };
+    // Homes spill into the logs' half of the drive, and may stop short of the dropped shard's checkpoint.
+    for units in 460..480 {
+        let mut rig = open(vec![disk(1, true)], 2, 1);
+        (0..2).for_each(|shard| rig.select(shard).create(VOLUME));
+        (0..20).for_each(|number| {
+            rig.commit(VOLUME, Blocks { first: 257 + 256 * number, count: 30 }, 1)
+        });
+        rig.store.remove(VOLUME, ReplicaId(1));
+        rig.flush();
+        Replayed::erase(&rig.pool, 1).unwrap();
+
+        let mut rig = open(rig.disks, 1, 2);
+        (0..units).for_each(|number| rig.write(VOLUME, unit(number), fill_of(number)));
+        rig.flush();
+        let mut rig = open(rig.disks, 2, 3);
+        assert_eq!(rig.store.flawed_extents(VOLUME), 0, "of {units} units");
+        assert_eq!(rig.select(1).store.volumes(), []);
     }
 }
 
