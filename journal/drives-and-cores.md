@@ -28,6 +28,7 @@ for a drive that hangs. And the pool keeps no map of its free space: what is fre
 - A drive is on the list, durably, before it joins the pool. So a crash in between costs nothing.
 - At the start, a drive that can't be opened or is someone else's shows as failed, if the node has another. A drive of
   another format, or of another life of the node, stops it: only the operator can tell which side is right.
+  So does one that is in use or forbidden: it is most likely sound, and a start without it gives up all that it holds.
 - The node records how many shards it has opened, and drops the last ones at a start that finds them empty.
   It erases their roots first.
 - The planner goes on looking at a dropped shard, since a replica may have been placed there and never built.

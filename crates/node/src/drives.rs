@@ -47,7 +47,8 @@ struct Changes {
 }
 
 impl Drives {
-    /// A drive that can't be opened, or is someone else's, is left out if there is another.
+    /// A drive that can't be opened, or is someone else's, is left out if there is another. One that
+    /// is in use or forbidden stops the start.
     pub fn open(config: &Config, owner: u64, shards: u16) -> Result<Self, Error> {
         let mut list = List::open(config)?;
         loop {
@@ -173,7 +174,7 @@ impl List {
                 number < paths.len() || list.entries.iter().any(|it| it.device.is_ok());
             match opened {
                 Ok(device) => list.set(path, Ok(device)),
-                Err(error) if has_another => {
+                Err(error) if has_another && !is_withheld(&error) => {
                     error!(?path, %error, "going on without a drive; its contents will be rebuilt");
                     list.set(path, Err(format!("it can't be opened: {error}")));
                 }
@@ -244,6 +245,13 @@ fn open_device(path: &Path, data: &Path) -> io::Result<FileDevice> {
         fs::create_dir_all(path)?;
     }
     FileDevice::open(path)
+}
+
+/// Such a drive is most likely sound, and a start without it would give up all that it holds. The
+/// kernel keeps a killed process's locks for as long as its last writes take.
+fn is_withheld(error: &io::Error) -> bool {
+    use ErrorKind::{PermissionDenied, ResourceBusy, WouldBlock};
+    matches!(error.kind(), WouldBlock | ResourceBusy | PermissionDenied)
 }
 
 fn has_lost_a_file(path: &Path, error: &io::Error) -> bool {

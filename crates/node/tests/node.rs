@@ -166,6 +166,21 @@ fn a_node_that_cannot_open_its_only_drive_ends() {
     );
 }
 
+/// The kernel may hold a killed process's locks for as long as its last writes take.
+#[test]
+fn a_drive_that_is_still_locked_stops_the_start_and_is_not_given_up() {
+    let fixture = Fixture::new();
+    let drives = ["a", "b"].map(|name| fixture.config.data.join(name));
+    let config = || Config { drives: drives.to_vec(), ..fixture.config.clone() };
+    // So that a start which gets past its drives ends too.
+    let _taken = TcpListener::bind((config().address, 7411)).unwrap();
+    assert!(matches!(run(config()), Err(Error::Listen { .. })));
+
+    let held = fs::File::open(drives[0].join("logs-0")).unwrap();
+    held.lock().unwrap();
+    assert!(matches!(run(config()), Err(Error::File { path, .. }) if path == drives[0]));
+}
+
 #[test]
 fn an_only_drive_that_has_lost_a_file_is_kept_and_the_node_starts_empty() {
     let mut fixture = Fixture::new();
