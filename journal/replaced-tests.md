@@ -300,11 +300,11 @@ No assertion or limit of an earlier test changed. These did:
 - **Some new checks and faults were wrong at first,** and were corrected after seeds failed. They are the last five
   [mistakes in the simulator](bugs-the-simulator-found.md#mistakes-in-the-simulator). The salvage drill now spares a shard its power cut if nothing of the volume has ever reached its drive.
   The check of each step also no longer
-  objects when a volume that has two voters swaps one for another.
+  objected when a volume that has two voters swapped one for another. It does again.
 
 ## A node with a pool of drives
 
-These asserted what the old store alone did. They have yet to be read by an outsider.
+These asserted what the old store alone did. An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below.
 
 | Test | Why it is wrong now | Now |
 | --- | --- | --- |
@@ -317,7 +317,7 @@ These asserted what the old store alone did. They have yet to be read by an outs
 
 ## The simulator on the store with homes and a pool
 
-No limit on a stall changed. Each of these asserted a mechanism of the old store, and has yet to be read by an outsider:
+No limit on a stall changed. Each of these asserted a mechanism of the old store. An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below.
 
 - **`a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too`** forced a checkpoint to put its data in pages. Checkpoints
   no longer write pages, so it waits for the idle store to fold, and asserts that it has. The fault and what follows are the same.
@@ -341,7 +341,7 @@ And in the simulator itself:
 
 ## The store's own tests, on the log with homes
 
-These have yet to be read by an outsider. A test that is not listed has its old assertions. Some have a new name, with "log" for "journal"
+An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below. A test that is not listed has its old assertions. Some have a new name, with "log" for "journal"
 and "write-back" for "the cleaner"; and some a new set-up that reaches the same state, since a page now comes from a fold and whole units bypass the log.
 
 | Test | Why it is wrong now | Now |
@@ -366,9 +366,7 @@ and "write-back" for "the cleaner"; and some a new set-up that reaches the same 
 | `ten_thousand_idle_volumes…` | A new store's first checkpoint would image them all, during the count | The store runs for a second first |
 | The model test's ban on `Damaged` events | When a drive leaves, each volume with a gap is reported again | No block or page may be counted as damaged or unreadable. `used_bytes` now counts a damaged block too |
 
-  objected when a volume that has two voters swapped one for another. It does again.
-
-## The four sections above, read by someone who wrote none of it
+## The four sections before the new store's, read by someone who wrote none of it
 
 Every assertion that was removed or changed since 571e0bb was read too.
 
@@ -387,7 +385,30 @@ Every assertion that was removed or changed since 571e0bb was read too.
 
 ## When hosts came to be told of a move as it begins
 
-This has yet to be read by an outsider:
+An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below.
 
 - **`new_members_are_dialled_and_remembered_and_old_ones_forgotten`** now hears both of a move's announcements, the one that adds a member and
   the one that removes another. It used to hear only the last, and an agent now keeps a placed shard until a target has listed it. Its assertions are the same.
+
+## The new store's tests, read by someone who wrote none of it
+
+Each was compared with its original, by reading. The four that were tightened were run again. **No limit on a stall
+is looser,** in the store's tests, the simulator, the tests of real processes or `check/`. Several limits on space are.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The model test's ban on `Damaged` events | **Looser than it had to be.** It let any event pass, in any case. | It allows only `Damaged`, and only once a drive has left. |
+| `a_long_log_on_a_slow_drive…` | **Looser, and not listed as that.** Its peak could be 112 MiB for 32 of data, where it was 67. The peak is 70.5. | 74 MiB. The 7 more are the price of the longer log. |
+| `a_page_lost_at_any_point_of_a_checkpoint…`, and `under_hot_overwrites…` (not listed before) | The first skips an extent with no page, and the second a copy outside the log. So each could judge next to nothing. | Each demands that it judged enough. |
+| `under_hot_overwrites…` again | **Looser.** The old store was allowed to spread, and did not. This one is given the shortest log. | Left: a real log goes round 256 MiB on purpose. |
+| An emptied store; a thousand new volumes | **Looser,** as admitted: 5.75 MiB for 3 or 4, and 72 MiB for 16. Both are the log's floor, and neither grows with the data or the volumes. | |
+| A neighbour takes the free space | **Looser,** as admitted. The store must stay `Ample` and shrink at all, where it had to give back 4 MiB. | |
+| Overwriting at nine tenths full | Stricter in its share, which is now of the whole drive. **Looser** in that it says nothing of 64 MiB, where the next test reaches 78%. | |
+| A store that can't be read; the lost root; the exits of `whatever_bits_flip…` | As strict on wrong answers. But **one protection is gone:** a store with a damaged superblock or checkpoint was set aside, and a shard with no root or checkpoint now starts empty and its space is reused. Only a lone drive that has lost a file is still kept. | |
+| The nine tests in `ring.rs` | Rightly dropped. They counted primed or cleaned segments, and none had a limit on time. | |
+| The store's other tests | As strict. Bounded space is stricter, at 48 MiB for 52. Reads of the log are tested with its cache off; only the hot model test and the counts of costs have it on. | |
+| The simulator's five stories, the moves, and its own changes | As strict: the faults, limits and last assertions are the same. The story of a replica that gains room by trims has a quieter load, which only its set-up needs. Flipped bits spare a little more of each log's end, and no root. | |
+| The two moves within a node, on real processes | As strict. Nothing tests the balancer within a node, which has nothing left to do there. | |
+| The power-loss test (not listed before) | Stricter: one more round, and one more planted bug. | |
+| The node's other tests, `bash_completes_verbs`, and the check's aim | As strict. The aim is easier to meet, but the judge's promises are unchanged. | |
+| `new_members_are_dialled…` | The assertions are as exact, but **it covers less.** A host that hears only a move's last announcement now goes on dialling the old shard, until a controller next places the volume. That is intended, and costs a connection. | |

@@ -140,6 +140,7 @@ fn a_page_lost_at_any_point_of_a_checkpoint_is_still_a_gap_after_a_restart() {
         }
     }
     assert_eq!(rig.store.stats().checkpoints, 2);
+    assert!(lost.len() > 20, "only {} pages were lost", lost.len());
     rig.flush();
     let mut rig = rig.lose_power();
     lost.retain(|extent| rig.read(VOLUME, start(*extent)).is_ok());

@@ -120,6 +120,7 @@ struct Trial {
     last_fill: u64,
     /// Up to the last crash.
     written_back_blocks: u64,
+    has_a_drive_left: bool,
 }
 
 impl Trial {
@@ -132,7 +133,17 @@ impl Trial {
         }
         let rig = Rig::open(disks, config).unwrap();
         let (model, flushed, unflushed, reads) = Default::default();
-        Self { rig, model, flushed, unflushed, reads, last_fill: 0, written_back_blocks: 0 }
+        let (last_fill, written_back_blocks, has_a_drive_left) = Default::default();
+        Self {
+            rig,
+            model,
+            flushed,
+            unflushed,
+            reads,
+            last_fill,
+            written_back_blocks,
+            has_a_drive_left,
+        }
     }
 
     fn act(mut self, action: Action) -> Self {
@@ -164,6 +175,7 @@ impl Trial {
     fn swap(&mut self, is_thick: bool) {
         let Rig { pool, disks, .. } = &mut self.rig;
         let drained = (0..disks.len()).find(|number| pool.remove(&number.to_string()).is_ok());
+        self.has_a_drive_left |= drained.is_some();
         let Some(number) = drained.or(Some(disks.len()).filter(|count| *count < 3)) else { return };
         let disk = MemoryDisk::new(self.last_fill);
         {
@@ -285,7 +297,13 @@ impl Trial {
         assert_eq!(stats.damaged_blocks + stats.damaged_pages + stats.unreadable_blocks, 0);
         for event in self.rig.events.drain(..) {
             // When a drive leaves, each volume with a gap is reported again.
-            let StoreEvent::Read { ticket, result, .. } = event else { continue };
+            let StoreEvent::Read { ticket, result, .. } = event else {
+                assert!(
+                    self.has_a_drive_left && matches!(event, StoreEvent::Damaged { .. }),
+                    "{event:?}"
+                );
+                continue;
+            };
             if let Some((_, blocks, allowed)) = self.reads.remove(&ticket) {
                 let answer = result.ok().as_ref().map(fills);
                 assert!(allowed.contains(&answer), "{blocks:?} held {answer:?}, not {allowed:?}");

@@ -130,7 +130,7 @@ fn under_hot_overwrites_the_log_goes_round_a_few_segments_though_there_is_room_f
         slabs
             .extend(copies.iter().filter_map(|at| Some(at.checked_sub(LOGS)? * 4096 / SLAB_BYTES)));
     }
-    assert!(slabs.len() < 12, "80 segments' worth of commits went to {slabs:?}");
+    assert!((2..12).contains(&slabs.len()), "80 segments' worth of commits went to {slabs:?}");
     filled.restart_and_verify();
 }
 
@@ -163,8 +163,8 @@ fn a_long_log_on_a_slow_drive_takes_bounded_space_and_gives_it_back_when_idle() 
     for flush in SLOW_FLUSHES {
         let mut filled = Filled::capped(32 * MIB, 1 << 40);
         let most_bytes = filled.overwrite_slowly(flush);
-        // At most twice its target, which is the size of the data.
-        assert!((60 * MIB..112 * MIB).contains(&most_bytes), "{most_bytes} at {flush:?}");
+        // Its target is the size of the data, and write-back keeps it near that.
+        assert!((60 * MIB..74 * MIB).contains(&most_bytes), "{most_bytes} at {flush:?}");
         filled.rig.rest(30);
         assert!(filled.rig.drive().used_bytes() < 48 * MIB);
         filled.restart_and_verify();
