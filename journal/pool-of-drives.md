@@ -38,20 +38,24 @@ as whole until then.
 
 If a shard's log drive dies while the node runs, the shard keeps its replicas: the log takes a detour, and a checkpoint from memory follows.
 
-A drive that is missing at start-up, or fails every write for 10 s, is forgotten. We thought of keeping its pointers in case it returns. A unit
+A folder that is not mounted, or a drive that is locked, stops the node's start. A device that is missing then, or a drive that fails every write for 10 s, is forgotten. We thought of keeping its pointers in case it returns. A unit
 could then be half repaired, with blocks in two homes, and we chose the simpler rule. So the same fault on one drive of each of a volume's
 three nodes loses data that the drives still hold.
 
 ## What went wrong
 
 The model test passed at its first run, on one to three drives with half of all writes failing. It never loses a drive, and that is where the
-bugs were. A reader who had written none of it, and the simulator, found these. Each has a test or a story, except the one marked.
+bugs were. Two readers who had written none of it, and the simulator, found these. Each has a test or a story, except the one marked.
 
 | Kind | Bug |
 | --- | --- |
 | Lost a write | An emptied or old drive made the last commit's direct writes fail their check, so an acknowledged commit passed for a torn one. Both found it. |
 | Lost a write | A log whose last frame ran on to a missing drive passed for a whole one. |
 | Lost a write | Nothing flushed the drives before replay. (The real backend does, as it opens them.) |
+| Lost a shard | A drained drive was removed while it alone had the latest root. We had seen that race, and thought it negligible. Two seeds of 100,000 met it. |
+| Lost a write | A log that had just run on to a drive with no fresh mark passed for whole when that drive came back old. One seed of 100,000. |
+| Lost data | A shard that was dropped with fewer `cores` kept its root, and claimed another's homes when it came back. A second reader. |
+| Lost a drive | One that was still locked by a killed process, or not yet mounted, was given up for good. The second reader. |
 | Lost a drive | A drive that had been replaced in its absence could take its number back, which emptied its successor. |
 | Wrong root | The root on a drive that had missed a run could pass for the newest. |
 | Wrong unit | A direct write that failed late could be rescued into the unit of its drive's successor. From reading; no test. |
@@ -65,6 +69,9 @@ bugs were. A reader who had written none of it, and the simulator, found these. 
 ## Left
 
 - A drive that hangs, and returns no error, is not given up.
+- A shard whose root or checkpoint is damaged starts empty, and its space is reused. The old store kept such a folder aside.
+- The dropped shard's bug can still be reached if `data/shards` is lost while `cores` is lowered and the drives survive.
+- `statvfs` runs under the pool's lock, so a hung file system stalls every shard.
 - A unit that takes no writes is freed, and handed out again.
 - An unreadable sector in the last commit, or under an unapplied entry, stops the node from starting.
 - A unit's number has 32 bits, so at most 256 TiB of a drive is used. A node has at most 255 drives.

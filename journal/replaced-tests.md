@@ -412,3 +412,10 @@ is looser,** in the store's tests, the simulator, the tests of real processes or
 | The power-loss test (not listed before) | Stricter: one more round, and one more planted bug. | |
 | The node's other tests, `bash_completes_verbs`, and the check's aim | As strict. The aim is easier to meet, but the judge's promises are unchanged. | |
 | `new_members_are_dialled…` | The assertions are as exact, but **it covers less.** A host that hears only a move's last announcement now goes on dialling the old shard, until a controller next places the volume. That is intended, and costs a connection. | |
+
+## A file system that another program has filled
+
+`a_file_system_that_another_program_has_filled_shows_in_the_status` waited for its volume to be healthy while one node's file system was
+still full, and failed. It was written while such a node could pass for ample, from its stock alone. The simulator showed that to be a bug. A
+full node is sent no write that the others can commit, so its volumes are degraded until it has room. The test now waits for their health after the
+filler is removed, with the same limit, and still reads every byte from that node alone.

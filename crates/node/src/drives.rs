@@ -48,7 +48,7 @@ struct Changes {
 
 impl Drives {
     /// A drive that can't be opened, or is someone else's, is left out if there is another. One that
-    /// is in use or forbidden stops the start.
+    /// is in use, forbidden or not mounted stops the start.
     pub fn open(config: &Config, owner: u64, shards: u16) -> Result<Self, Error> {
         let mut list = List::open(config)?;
         loop {
@@ -174,7 +174,7 @@ impl List {
                 number < paths.len() || list.entries.iter().any(|it| it.device.is_ok());
             match opened {
                 Ok(device) => list.set(path, Ok(device)),
-                Err(error) if has_another && !is_withheld(&error) => {
+                Err(error) if has_another && !is_withheld(path, &error) => {
                     error!(?path, %error, "going on without a drive; its contents will be rebuilt");
                     list.set(path, Err(format!("it can't be opened: {error}")));
                 }
@@ -248,10 +248,12 @@ fn open_device(path: &Path, data: &Path) -> io::Result<FileDevice> {
 }
 
 /// Such a drive is most likely sound, and a start without it would give up all that it holds. The
-/// kernel keeps a killed process's locks for as long as its last writes take.
-fn is_withheld(error: &io::Error) -> bool {
+/// kernel keeps a killed process's locks for as long as its last writes take. And after a power cut, every
+/// node may be late to mount a folder's file system.
+fn is_withheld(path: &Path, error: &io::Error) -> bool {
     use ErrorKind::{PermissionDenied, ResourceBusy, WouldBlock};
-    matches!(error.kind(), WouldBlock | ResourceBusy | PermissionDenied)
+    let is_unmounted = !path.starts_with("/dev") && path.try_exists().is_ok_and(|exists| !exists);
+    is_unmounted || matches!(error.kind(), WouldBlock | ResourceBusy | PermissionDenied)
 }
 
 fn has_lost_a_file(path: &Path, error: &io::Error) -> bool {

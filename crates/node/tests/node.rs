@@ -182,6 +182,16 @@ fn a_drive_that_is_still_locked_stops_the_start_and_is_not_given_up() {
 }
 
 #[test]
+fn a_folder_that_is_not_mounted_stops_the_start_and_is_not_given_up() {
+    let fixture = Fixture::new();
+    let drives = vec![fixture.config.data.join("a"), "/mnt/not-yet/baton".into()];
+    let config = Config { drives: drives.clone(), ..fixture.config.clone() };
+    // So that a start which gets past its drives ends too.
+    let _taken = TcpListener::bind((config.address, 7411)).unwrap();
+    assert!(matches!(run(config), Err(Error::File { path, .. }) if path == drives[1]));
+}
+
+#[test]
 fn an_only_drive_that_has_lost_a_file_is_kept_and_the_node_starts_empty() {
     let mut fixture = Fixture::new();
     let (data, rubbish) = (fixture.config.data.clone(), vec![0xA5; 1 << 20]);

@@ -36,6 +36,11 @@ impl<'a> Tenants<'a> {
 
     /// Whole MiBs go straight to their homes, and the small writes after them through the log.
     fn write(&self, salt: u64) {
+        self.write_without_waiting(salt);
+        self.wait_healthy();
+    }
+
+    fn write_without_waiting(&self, salt: u64) {
         for (name, number) in self.names.iter().zip(0..) {
             let mut disk = Client::connect(&self.uri(name)).unwrap();
             for at in (0..self.bytes_each).step_by(MIB as usize) {
@@ -44,7 +49,6 @@ impl<'a> Tenants<'a> {
                 disk.write(at, &data).and_then(|()| disk.write(at, &head)).unwrap();
             }
         }
-        self.wait_healthy();
     }
 
     fn busy(mut self) -> Self {
@@ -440,8 +444,10 @@ fn a_file_system_that_another_program_has_filled_shows_in_the_status() {
     wait_until_all_is_well(&cluster);
     run(&format!("dd if=/dev/zero of={} bs=1M", filler.display())).failed(1, "No space");
     wait_for_problem(&cluster, Severity::Warning, "its file system is full");
-    tenants.write(0);
+    // A full node is sent no write that the others can commit, so it must catch up afterwards.
+    tenants.write_without_waiting(0);
     fs::remove_file(filler).unwrap();
+    tenants.wait_healthy();
     wait_until_all_is_well(&cluster);
     tenants.assert_all_on_n1();
 }

@@ -67,5 +67,6 @@ fn a_log_that_has_just_run_on_to_a_drive_that_returns_old_is_known_to_be_cut_sho
     rig.disks[0].drive().platter = old;
     let rig = rig.lose_power();
     assert!(rig.store.flushed() < flushed);
+    assert_eq!(rig.store.recovery().lost_drives, 1);
     assert!(rig.store.has_lost_writes());
 }
