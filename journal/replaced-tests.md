@@ -419,3 +419,8 @@ is looser,** in the store's tests, the simulator, the tests of real processes or
 still full, and failed. It was written while such a node could pass for ample, from its stock alone. The simulator showed that to be a bug. A
 full node is sent no write that the others can commit, so its volumes are degraded until it has room. The test now waits for their health after the
 filler is removed, with the same limit, and still reads every byte from that node alone.
+
+Read by someone who wrote none of it, who agreed that the test was wrong, and found the replacement looser in two ways. It now has what that reader asked for: the volume must
+be degraded while the node is full, and what is written then is new. That version failed once too, and our account above was
+only half right: whether the node counts as full depends on how long its log is at that moment, since it can shrink that. With a pause of 3 s before the
+filler, it stayed healthy. So the test now writes 128 MiB, which no log could make room for. The reader has not seen the result.

@@ -115,3 +115,10 @@ of peers. It now compares 100 with 300.
 `fuzz/run` gave each target a minute: NBD 1.1 million inputs, the wire 9.3 million, three live shards
 84,000, the journal 38,000. None crashed. Nonsense from another node does reach the Raft library's
 assertions, which the shard catches, as it was built to.
+
+## 100,000 new seeds, with racks, shards and drives
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 72ac69d | 8000000 to 8099999 | 3, from two bugs in [the pool](pool-of-drives.md) |
+| bdca099, with both fixed | 9000000 to 9099999 | 0 |

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use baton_api::{Drive, DriveState, Node, Page, Severity, Status, Volume};
+use baton_api::{Drive, DriveState, Node, Page, Severity, Status, Volume, VolumeHealth};
 use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use baton_node::Config;
@@ -22,6 +22,8 @@ struct Tenants<'a> {
     cluster: &'a TestCluster,
     names: Vec<String>,
     bytes_each: u64,
+    /// That of the contents which they should have.
+    salt: u64,
     load: Option<Load>,
     written: Option<Written>,
 }
@@ -29,7 +31,7 @@ struct Tenants<'a> {
 impl<'a> Tenants<'a> {
     fn fill(cluster: &'a TestCluster, volumes: usize, bytes_each: u64) -> Self {
         let names = (0..volumes).map(|number| format!("v{number}")).collect();
-        let tenants = Self { cluster, names, bytes_each, load: None, written: None };
+        let tenants = Self { cluster, names, bytes_each, salt: 0, load: None, written: None };
         tenants.write(0);
         tenants
     }
@@ -74,7 +76,7 @@ impl<'a> Tenants<'a> {
             let mut disk = Client::connect(&self.uri(name)).unwrap();
             for at in (0..self.bytes_each).step_by(MIB as usize) {
                 let found = disk.read(at, MIB as u32).unwrap();
-                assert!(found == contents(number, at), "{name} is wrong at {at}");
+                assert!(found == contents(number + self.salt, at), "{name} is wrong at {at}");
             }
         }
         self.written.iter().for_each(|written| written.assert_on(&self.uri("busy")));
@@ -440,12 +442,15 @@ fn a_file_system_that_another_program_has_filled_shows_in_the_status() {
     let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
         configure(cluster, "n1", |config| config.drives = vec![drive]);
     });
-    let tenants = Tenants::fill(&cluster, 1, 16 * MIB).busy();
+    let mut tenants = Tenants::fill(&cluster, 1, 16 * MIB).busy();
     wait_until_all_is_well(&cluster);
     run(&format!("dd if=/dev/zero of={} bs=1M", filler.display())).failed(1, "No space");
     wait_for_problem(&cluster, Severity::Warning, "its file system is full");
-    // A full node is sent no write that the others can commit, so it must catch up afterwards.
-    tenants.write_without_waiting(0);
+    // This is more than the node could gain by shrinking its log. A full node is sent no write that
+    // the others can commit, so it must catch up afterwards.
+    (tenants.bytes_each, tenants.salt) = (128 * MIB, 1);
+    tenants.write_without_waiting(1);
+    wait_until("v0 was degraded", || cluster.api.volume("v0").health == VolumeHealth::Degraded);
     fs::remove_file(filler).unwrap();
     tenants.wait_healthy();
     wait_until_all_is_well(&cluster);
