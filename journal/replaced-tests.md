@@ -302,7 +302,71 @@ No assertion or limit of an earlier test changed. These did:
   The check of each step also no longer
   objected when a volume that has two voters swapped one for another. It does again.
 
-## The four sections above, read by someone who wrote none of it
+## A node with a pool of drives
+
+These asserted what the old store alone did. An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below.
+
+| Test | Why it is wrong now | Now |
+| --- | --- | --- |
+| `salvage_takes_the_whole_copy_while_a_replica_moves_within_its_node` | It waited for the balancer to even out two shards of a node. They share one pool, and are always even | Lowering `cores` starts the move. The delay and the assertions are the same |
+| `one_node_acknowledges_no_write_while_the_balancer_moves_a_replica_between_its_shards` | Likewise | Likewise, as `…_while_a_replica_moves_between_its_shards`. The second busy volume, which was there to make the shards uneven, is gone |
+| `bash_completes_verbs` | `baton node dr` also begins `drive` | It expects both |
+| `a_taken_port_another_core_count_and_another_cluster_each_stop_the_start` | `cores` may change | That clause is gone. `cores_go_up_and_down_across_restarts_and_no_replica_is_lost` checks what the refusal protected |
+| `a_shard_that_cannot_open_its_folder_ends_the_node`, `a_store_that_cannot_be_read_is_kept_and_the_shard_starts_empty` | Shards have no folders | The same, of a node's only drive |
+| The independent check's aim that the image makes a node prime a segment | Nothing is primed | The image must make a node write straight to fresh units, which is now how it takes new space |
+
+## The simulator on the store with homes and a pool
+
+No limit on a stall changed. Each of these asserted a mechanism of the old store. An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below.
+
+- **`a_lost_map_page_is_refilled_from_a_laggard_when_the_third_disk_is_lost_too`** forced a checkpoint to put its data in pages. Checkpoints
+  no longer write pages, so it waits for the idle store to fold, and asserts that it has. The fault and what follows are the same.
+- **`a_segment_that_is_free_only_in_memory_keeps_its_data_through_a_power_cut`** waited for the cleaner. It now fills a segment with small
+  writes, beside the homes that it had, and asserts that write-back has found that segment empty while the disk took no writes.
+- **`a_needed_disk_with_no_room_for_writes_takes_a_trim_that_covers_only_part_of_a_block`** exhausted a store by taking its stand-ins away. Trims'
+  edges in fifteen units now use up the last homes. **Stricter:** the disk must be reported `Exhausted` under every seed, where over half would do.
+- **`a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up`** has no trims in its background load now. A trim frees homes
+  at once, so a chance one of a whole volume gave the disk room before the story did. The assertions are the same.
+- **`two_filled_volumes_on_one_shard_of_two_are_parted_on_each_node`** is now `two_filled_volumes_on_one_node_of_two_are_parted_in_each_rack`.
+  A node's shards share one pool, so none is fuller than another. It has two nodes to a rack in place of two shards to a node, and the same assertions.
+
+And in the simulator itself:
+
+- **The stories of moves within a node** give it two drives, so that one shard's log can still be slow and the other's not.
+- **Flipped bits** spared a disk's last four durable writes. They now spare each shard's last three commits there, and no longer any root.
+- **A drive that is too damaged to open** is emptied, as before, but it may now hold more than one shard's log.
+- **The final check with a full disk** fills all of that node's drives, since one full drive of several is not a full node.
+- **Stricter:** at each start, a shard must have all that it had flushed, unless its node was harmed. If it hasn't, none of its replicas may vouch again. Every drain must end.
+- **The `journal` fuzz target** edits every page that was written, and can also forge the checksum of a label or a root.
+
+## The store's own tests, on the log with homes
+
+An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below. A test that is not listed has its old assertions. Some have a new name, with "log" for "journal"
+and "write-back" for "the cleaner"; and some a new set-up that reaches the same state, since a page now comes from a fold and whole units bypass the log.
+
+| Test | Why it is wrong now | Now |
+| --- | --- | --- |
+| `ring.rs`: `the_first_lap_after_a_bulk_write_takes_no_new_space`, `small_writes_never_wait_behind_zeros`, `a_device_that_is_short_of_room_is_not_primed`, `priming_on_a_disk_that_fails_writes_loses_nothing`, `zeros_that_are_slow_to_be_written_land_on_no_data` | Nothing is primed | Dropped. That the log reuses a few slabs is still tested. A slow write that might land on another's data is `a_home_that_is_trimmed_while_write_back_is_writing_it_is_not_reused_till_that_ends` |
+| `primed_space_is_given_back_even_after_a_restart` | Likewise | `a_trim_gives_its_space_back_even_if_the_store_restarts_at_once` covers space that an earlier run left |
+| `survivors_of_hot_extents_die_in_the_ring`, `a_block_that_outlives_its_hot_neighbours_stops_going_round` | There is no second lap | Dropped. `an_idle_store_comes_to_rest_though_an_entry_is_unapplied_or_a_block_is_ahead` checks that nothing goes round for ever |
+| The model test `while_hot_blocks_go_round_again` | Likewise | `while_hot_blocks_are_written_back`, in over half of its cases |
+| `the_cleaner_makes_way_while_flushes_are_long_and_catches_up_afterwards` | Flush time paces nothing | Dropped |
+| `a_cleaner_that_makes_way_takes_bounded_space_and_gives_it_back_when_idle` | There are no arrears | `a_long_log_on_a_slow_drive…`: the same load, a bound that follows from the log's limit, and the same bound once idle |
+| `making_way_does_not_run_a_store_low_near_its_capacity` | Likewise | `a_long_log_does_not_run_a_store_low_near_its_capacity`: the same sizes and a fuller one. The four header blocks are allowed beyond the capacity |
+| `a_cleaner_that_is_behind_catches_up_when_another_program_takes_most_of_the_device` | The log may keep spare space | It must stay `Ample` as before, and must not grow into the 4 MiB that are left. It need not shrink by a further 4 MiB |
+| `a_store_near_its_capacity_can_be_overwritten_without_running_low` | It measured against a capacity that was net of the cleaner's room | Nine tenths of the whole drive, at 192 MiB. At 64 MiB the fixed margin of 24 slabs is more than a tenth |
+| `a_first_fill_is_not_copied` | Small writes are now written twice | A fill by whole units is never copied, and costs under 1.05 times its bytes |
+| Four tests that an emptied store takes under 3 or 4 MiB | It keeps its log's floor of 8 slabs, where it kept one stand-in | **Looser:** under 5.75 MiB, with slabs of 512 KiB. `once_every_volume_is_gone…` adds that no unit at all is held |
+| `a_thousand_new_volumes_take_one_stand_in_and_next_to_nothing_else` | Likewise | **Looser:** 9 slabs. The volumes may still add only 256 KiB |
+| `a_store_that_is_empty_for_a_moment_keeps_its_stand_ins`, `a_roster_that_one_start_could_not_read…` | There are no stand-ins or rosters | The same steps, of the stock and of a root that names a detour |
+| `either_copy_of_the_superblock_will_do_but_one_is_needed`, and the exits of `whatever_bits_flip…` | There are a label and a root. One shard's lost root must not stop the node | Either copy of each will do. With no label the drive is refused. With no root the store is a new disk, with no volume and nothing flushed |
+| `a_damaged_header_in_the_middle…` | Only new notes end the report of a cut, where any change did | It saves notes |
+| `a_bad_sector_under_a_dead_block…` | Nothing moves data that is at home | The dead block lies in the log, amid seven that must go home |
+| `the_log_goes_round_a_sector_that_takes_no_writes…` | A rest closes the segment, so the sector would not be met | It has no rest before the fault, and one after it in every other case |
+| `ten_thousand_idle_volumes…` | A new store's first checkpoint would image them all, during the count | The store runs for a second first |
+| The model test's ban on `Damaged` events | When a drive leaves, each volume with a gap is reported again | No block or page may be counted as damaged or unreadable. `used_bytes` now counts a damaged block too |
+
+## The four sections before the new store's, read by someone who wrote none of it
 
 Every assertion that was removed or changed since 571e0bb was read too.
 
@@ -321,7 +385,42 @@ Every assertion that was removed or changed since 571e0bb was read too.
 
 ## When hosts came to be told of a move as it begins
 
-This has yet to be read by an outsider:
+An outsider's [verdicts](#the-new-stores-tests-read-by-someone-who-wrote-none-of-it) are below.
 
 - **`new_members_are_dialled_and_remembered_and_old_ones_forgotten`** now hears both of a move's announcements, the one that adds a member and
   the one that removes another. It used to hear only the last, and an agent now keeps a placed shard until a target has listed it. Its assertions are the same.
+
+## The new store's tests, read by someone who wrote none of it
+
+Each was compared with its original, by reading. The four that were tightened were run again. **No limit on a stall
+is looser,** in the store's tests, the simulator, the tests of real processes or `check/`. Several limits on space are.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The model test's ban on `Damaged` events | **Looser than it had to be.** It let any event pass, in any case. | It allows only `Damaged`, and only once a drive has left. |
+| `a_long_log_on_a_slow_drive…` | **Looser, and not listed as that.** Its peak could be 112 MiB for 32 of data, where it was 67. The peak is 70.5. | 74 MiB. The 7 more are the price of the longer log. |
+| `a_page_lost_at_any_point_of_a_checkpoint…`, and `under_hot_overwrites…` (not listed before) | The first skips an extent with no page, and the second a copy outside the log. So each could judge next to nothing. | Each demands that it judged enough. |
+| `under_hot_overwrites…` again | **Looser.** The old store was allowed to spread, and did not. This one is given the shortest log. | Left: a real log goes round 256 MiB on purpose. |
+| An emptied store; a thousand new volumes | **Looser,** as admitted: 5.75 MiB for 3 or 4, and 72 MiB for 16. Both are the log's floor, and neither grows with the data or the volumes. | |
+| A neighbour takes the free space | **Looser,** as admitted. The store must stay `Ample` and shrink at all, where it had to give back 4 MiB. | |
+| Overwriting at nine tenths full | Stricter in its share, which is now of the whole drive. **Looser** in that it says nothing of 64 MiB, where the next test reaches 78%. | |
+| A store that can't be read; the lost root; the exits of `whatever_bits_flip…` | As strict on wrong answers. But **one protection is gone:** a store with a damaged superblock or checkpoint was set aside, and a shard with no root or checkpoint now starts empty and its space is reused. Only a lone drive that has lost a file is still kept. | |
+| The nine tests in `ring.rs` | Rightly dropped. They counted primed or cleaned segments, and none had a limit on time. | |
+| The store's other tests | As strict. Bounded space is stricter, at 48 MiB for 52. Reads of the log are tested with its cache off; only the hot model test and the counts of costs have it on. | |
+| The simulator's five stories, the moves, and its own changes | As strict: the faults, limits and last assertions are the same. The story of a replica that gains room by trims has a quieter load, which only its set-up needs. Flipped bits spare a little more of each log's end, and no root. | |
+| The two moves within a node, on real processes | As strict. Nothing tests the balancer within a node, which has nothing left to do there. | |
+| The power-loss test (not listed before) | Stricter: one more round, and one more planted bug. | |
+| The node's other tests, `bash_completes_verbs`, and the check's aim | As strict. The aim is easier to meet, but the judge's promises are unchanged. | |
+| `new_members_are_dialled…` | The assertions are as exact, but **it covers less.** A host that hears only a move's last announcement now goes on dialling the old shard, until a controller next places the volume. That is intended, and costs a connection. | |
+
+## A file system that another program has filled
+
+`a_file_system_that_another_program_has_filled_shows_in_the_status` waited for its volume to be healthy while one node's file system was
+still full, and failed. It was written while such a node could pass for ample, from its stock alone. The simulator showed that to be a bug. A
+full node is sent no write that the others can commit, so its volumes are degraded until it has room. The test now waits for their health after the
+filler is removed, with the same limit, and still reads every byte from that node alone.
+
+Read by someone who wrote none of it, who agreed that the test was wrong, and found the replacement looser in two ways. It now has what that reader asked for: the volume must
+be degraded while the node is full, and what is written then is new. That version failed once too, and our account above was
+only half right: whether the node counts as full depends on how long its log is at that moment, since it can shrink that. With a pause of 3 s before the
+filler, it stayed healthy. So the test now writes 128 MiB, which no log could make room for. The reader has not seen the result.

@@ -1,29 +1,32 @@
 //! The storage node: a process with one thread for each shard.
 //!
-//! Shards share no lock on the path of a request. Each has its own folder, port and connections,
-//! and `driver` joins those to the protocol.
+//! Shards share no lock on the path of a request. Each has its own log, port and connections,
+//! and `driver` joins those to the protocol. They take their space from one pool of `drives`.
 
 mod config;
 mod driver;
+mod drives;
+mod keeper;
 mod monitor;
+mod stores;
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::mpsc;
-use std::{fs, io, thread};
+use std::{io, thread};
 
-use baton_daemon::{DataFolder, FolderError, write_atomically};
+use baton_daemon::{DataFolder, FolderError};
 use baton_net::{Credentials, Directory, PkiError};
-use baton_proto::{Identity, Role};
-use baton_store::OpenError;
-use baton_store::disk::Delay;
+use baton_proto::{Identity, NodeId, Role};
+use baton_store::PoolError;
 
 pub use self::config::{Config, ConfigError};
 use self::driver::Driver;
+use self::keeper::Keeper;
 
-/// The version of the data folder's layout. Each store has a version of its own.
-const FOLDER_FORMAT: u32 = 4;
+/// The version of the data folder's layout. Each drive has a version of its own.
+const FOLDER_FORMAT: u32 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -33,33 +36,20 @@ pub enum Error {
     Credentials(#[from] PkiError),
     #[error(transparent)]
     Folder(#[from] FolderError),
-    #[error(
-        "{} says that this node has {found} cores, not {wanted}, and each holds replicas; set \
-         `cores` back, or remove the node from the cluster and then empty its data folder",
-        path.display()
-    )]
-    CoresChanged { path: PathBuf, found: String, wanted: u16 },
     #[error("can't listen on {address}: {error}")]
     Listen { address: SocketAddr, error: io::Error },
     #[error("can't use {}: {error}", path.display())]
     File { path: PathBuf, error: io::Error },
-    #[error("can't open {}: {error}; {}", path.display(), remedy(error))]
-    Store { path: PathBuf, error: OpenError },
+    #[error(transparent)]
+    Pool(#[from] PoolError),
+    #[error("can't open the store: {0}; check the drives, and replace one that is failing")]
+    Store(io::Error),
     #[error("can't run on CPU {cpu}: {error}; check `cpus`")]
     Cpu { cpu: usize, error: io::Error },
-    #[error("shard {0} has panicked")]
-    Panic(u16),
+    #[error("the thread {0} has panicked")]
+    Panic(String),
     #[error("the system is short of something: {0}")]
     System(#[from] io::Error),
-}
-
-fn remedy(error: &OpenError) -> &'static str {
-    match error {
-        OpenError::Io(_) | OpenError::Damaged(_) => {
-            "check the disk, and if it must be replaced, start with an empty one"
-        }
-        OpenError::Format(_) => "run the version that wrote it",
-    }
 }
 
 /// Finds what can be found wrong without starting anything.
@@ -75,38 +65,41 @@ pub fn run(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string(), FOLDER_FORMAT)?;
-    check_cores(folder.path(), config.cores)?;
+    let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
+    let (drives, stores) = stores::open(&config, owner)?;
+    let (keeper, keep) = Keeper::new(drives);
 
     // Every port is taken before any shard dials, which might otherwise borrow one of them.
-    let directory = Directory::open(folder.path().join("directory"));
-    let bind = |index| Driver::bind(&config, index, &credentials, &directory);
-    let drivers = (0..config.cores).map(bind).collect::<Result<Vec<_>, _>>()?;
-    let delay = Delay::default();
-    monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), delay.clone())?;
+    let (directory, shards) =
+        (Directory::open(folder.path().join("directory")), stores.len() as u16);
+    let bind = |index| Driver::bind(&config, index, shards, &credentials, &directory, &keeper);
+    let drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
+    monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), keeper)?;
     baton_daemon::announce_start();
 
     let (failures, first_failure) = mpsc::channel();
-    for (index, driver) in (0..).zip(drivers) {
-        let (failures, delay) = (failures.clone(), delay.clone());
-        thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-            let outcome = catch_unwind(AssertUnwindSafe(|| driver.run(delay)));
-            let Err(error) = outcome.unwrap_or(Err(Error::Panic(index)));
-            let _ = failures.send(error);
-        })?;
+    spawn("drives".into(), &failures, || {
+        keep();
+        Ok(())
+    })?;
+    for (index, (driver, store)) in drivers.into_iter().zip(stores).enumerate() {
+        spawn(format!("shard-{index}"), &failures, || driver.run(store).map(drop))?;
     }
     Err(first_failure.recv().expect("this thread holds a sender"))
 }
 
-/// Replicas are placed on shards, so fewer shards would lose some without a word.
-fn check_cores(folder: &Path, wanted: u16) -> Result<(), Error> {
-    let path = folder.join("cores");
-    match fs::read_to_string(&path) {
-        Ok(found) if found.trim().parse() == Ok(wanted) => Ok(()),
-        Ok(found) => Err(Error::CoresChanged { path, found: found.trim().into(), wanted }),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            let written = write_atomically(&path, format!("{wanted}\n").as_bytes());
-            written.map_err(|error| Error::File { path, error })
+/// Starts a thread that the node can't do without.
+fn spawn(
+    name: String,
+    failures: &mpsc::Sender<Error>,
+    work: impl FnOnce() -> Result<(), Error> + Send + 'static,
+) -> io::Result<()> {
+    let failures = failures.clone();
+    let thread = thread::Builder::new().name(name.clone()).spawn(move || {
+        if let Err(error) = catch_unwind(AssertUnwindSafe(work)).unwrap_or(Err(Error::Panic(name)))
+        {
+            let _ = failures.send(error);
         }
-        Err(error) => Err(Error::File { path, error }),
-    }
+    });
+    thread.map(drop)
 }

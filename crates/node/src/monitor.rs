@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use baton_daemon::{Monitor, Response};
 use baton_proto::Time;
+use baton_proto::admin::DriveState;
 use baton_proto::peer::{Health, Space};
-use baton_store::disk::Delay;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+use crate::keeper::{Keeper, Seen};
 use crate::{Config, Error};
 
 /// Even an idle shard takes many turns a second, so one that has taken none for this long is stuck.
@@ -34,11 +35,9 @@ pub struct Reading {
     pub busy_us: u64,
     pub shard: baton_core::shard::Stats,
     pub store: baton_store::Stats,
-    pub device: baton_store::DeviceStats,
     pub net: baton_net::Stats,
     pub health: Health,
     pub used_bytes: u64,
-    pub allocated_bytes: u64,
     pub capacity_bytes: u64,
     pub replicas: u32,
     pub targets: u32,
@@ -65,7 +64,7 @@ impl Gauge {
     }
 }
 
-pub fn serve(config: &Config, gauges: Vec<Gauge>, delay: Delay) -> Result<(), Error> {
+pub fn serve(config: &Config, gauges: Vec<Gauge>, keeper: Keeper) -> Result<(), Error> {
     let mut registry = Registry::with_prefix("baton");
     for (prefix, counters, levels) in
         [("node", COUNTERS, GAUGES), ("device", DEVICE, &[]), ("client", CLIENT, &[])]
@@ -73,28 +72,43 @@ pub fn serve(config: &Config, gauges: Vec<Gauge>, delay: Delay) -> Result<(), Er
         let shards = Shards { readings: gauges.clone(), counters, gauges: levels };
         registry.sub_registry_with_prefix(prefix).register_collector(Box::new(shards));
     }
+    registry.sub_registry_with_prefix("drive").register_collector(Box::new(Drives(keeper.clone())));
     let is_ready =
         |reading: Reading| reading.has_controller && baton_net::now() - reading.at < STUCK;
     let mut monitor = Monitor::new(registry, move || gauges.iter().map(Gauge::get).all(is_ready));
     if config.fault_injection {
-        monitor =
-            monitor.route("POST", "/faults/disk-delay", move |query| slow_disk(&delay, query));
+        let slowed = keeper.clone();
+        monitor = monitor
+            .route("POST", "/faults/disk-delay", move |query| slow_drives(&slowed, query))
+            .route("POST", "/fault/drive", move |query| fail_drive(&keeper, query));
     }
     let address = SocketAddr::new(config.address, config.metrics_port);
     monitor.serve(address).map(drop).map_err(|error| Error::Listen { address, error })
 }
 
-fn slow_disk(delay: &Delay, query: &str) -> Response {
+fn slow_drives(keeper: &Keeper, query: &str) -> Response {
     let Some(Ok(ms)) = query.strip_prefix("ms=").map(str::parse::<u32>) else {
         return Response::text(400, "give the delay in whole milliseconds, as in ?ms=50\n");
     };
     tracing::warn!(ms, "injecting a delay into each disk operation");
-    delay.set(Duration::from_millis(ms.into()));
+    for device in keeper.seen().iter().filter_map(|drive| drive.device.as_ref()) {
+        device.faults().set_delay(Duration::from_millis(ms.into()));
+    }
     Response::text(200, "ok\n")
 }
 
-/// A name, its help text, and its value for one shard.
-type Metric = (&'static str, &'static str, fn(&Reading) -> f64);
+fn fail_drive(keeper: &Keeper, query: &str) -> Response {
+    let index = query.strip_prefix("index=").and_then(|it| it.parse::<usize>().ok());
+    let Some(device) = index.and_then(|index| keeper.seen().get(index)?.device.clone()) else {
+        return Response::text(400, "give a drive's place in `drives`, as in ?index=0\n");
+    };
+    tracing::warn!(index, "injecting an error into each operation of a drive");
+    device.faults().set_failing(true);
+    Response::text(200, "ok\n")
+}
+
+/// A name, its help text, and its value for one shard or drive.
+type Metric<Of = Reading> = (&'static str, &'static str, fn(&Of) -> f64);
 
 #[rustfmt::skip]
 const COUNTERS: &[Metric] = &[
@@ -111,17 +125,17 @@ const COUNTERS: &[Metric] = &[
     ("quarantines", "Times that the disk was found to be old", |r| r.shard.quarantines as f64),
     ("halts", "Targets stopped for lacking an acknowledged write", |r| r.shard.halts as f64),
     ("replica_panics", "Replicas restarted after a panic", |r| r.shard.panics as f64),
-    ("commits", "Flushes of the journal", |r| r.store.commits as f64),
-    ("journal_blocks", "Blocks written to the journal, for any reason", |r| r.store.journal_blocks as f64),
+    ("commits", "Flushes of the log", |r| r.store.commits as f64),
+    ("log_blocks", "Blocks written to the log, for any reason", |r| r.store.log_blocks as f64),
     ("appended_blocks", "Blocks of volumes' writes", |r| r.store.appended_blocks as f64),
-    ("moved_blocks", "Blocks rewritten by the cleaner", |r| r.store.moved_blocks as f64),
-    ("relapped_blocks", "Those that it put back in the journal", |r| r.store.relapped_blocks as f64),
-    ("primed_segments", "Segments written ahead with zeros", |r| r.store.primed_segments as f64),
+    ("direct_blocks", "Blocks that went straight to fresh units", |r| r.store.direct_blocks as f64),
+    ("written_back_blocks", "Blocks moved from the log to their homes", |r| r.store.written_back_blocks as f64),
+    ("relogged_blocks", "Blocks that could not go home, and were logged again", |r| r.store.relogged_blocks as f64),
+    ("written_pages", "Map pages written", |r| r.store.pages_written as f64),
     ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),
     ("damaged_blocks", "Blocks that failed their checksum", |r| r.store.damaged_blocks as f64),
     ("unreadable_blocks", "Blocks that the disk failed to read", |r| r.store.unreadable_blocks as f64),
     ("damaged_pages", "Map pages that failed their checksum", |r| r.store.damaged_pages as f64),
-    ("disk_write_errors", "Writes that the disk failed", |r| r.store.write_errors as f64),
     ("checkpoints", "Checkpoints of the store", |r| r.store.checkpoints as f64),
     ("received_bytes", "Bytes read from the network", |r| r.net.bytes_received as f64),
     ("sent_bytes", "Bytes written to the network", |r| r.net.bytes_sent as f64),
@@ -143,7 +157,6 @@ const GAUGES: &[Metric] = &[
     ("quarantined_replicas", "Replicas kept from an old disk", |r| r.quarantined.into()),
     ("flawed_extents", "Extents yet to be fetched", |r| r.flawed_extents as f64),
     ("used_bytes", "Live data", |r| r.used_bytes as f64),
-    ("allocated_bytes", "Space taken on the disk", |r| r.allocated_bytes as f64),
     ("capacity_bytes", "Room for live data", |r| r.capacity_bytes as f64),
     ("out_of_space", "1 while writes are refused", |r| (r.health.space != Space::Ample).into()),
     ("flush_seconds", "What a flush has lately taken", |r| f64::from(r.health.flush_us) / 1e6),
@@ -156,15 +169,38 @@ const GAUGES: &[Metric] = &[
 
 #[rustfmt::skip]
 const DEVICE: &[Metric] = &[
-    ("written_bytes", "Bytes written to the device", |r| r.device.written_bytes as f64),
-    ("read_bytes", "Bytes read from the device", |r| r.device.read_bytes as f64),
-    ("operations", "Operations that the device has finished", |r| r.device.operations as f64),
-    ("flushes", "Flushes and durable writes", |r| r.device.flushes as f64),
+    ("written_bytes", "Bytes written to the drives", |r| r.store.device.written_bytes as f64),
+    ("read_bytes", "Bytes read from the drives", |r| r.store.device.read_bytes as f64),
+    ("operations", "Operations that the drives have finished", |r| r.store.device.operations as f64),
+    ("flushes", "Flushes and durable writes", |r| r.store.device.flushes as f64),
 ];
 
 #[rustfmt::skip]
 const CLIENT: &[Metric] = &[
-    ("read_bytes", "Device bytes read as the data of VMs' reads", |r| r.device.client_read_bytes as f64),
+    ("read_bytes", "Device bytes read as the data of VMs' reads", |r| r.store.client_read_bytes as f64),
+];
+
+#[rustfmt::skip]
+const DRIVE_COUNTERS: &[Metric<Seen>] = &[
+    ("operations", "Operations that it has finished", |d| d.counts.operations as f64),
+    ("operation_seconds", "The time that they took, added up", |d| d.counts.latency_us as f64 / 1e6),
+    ("errors", "Those of them that failed", |d| d.counts.errors as f64),
+    ("flushes", "Flushes and durable writes", |d| d.counts.flushes as f64),
+    ("written_bytes", "Bytes written", |d| d.counts.written_bytes as f64),
+    ("read_bytes", "Bytes read", |d| d.counts.read_bytes as f64),
+];
+
+#[rustfmt::skip]
+const DRIVE_GAUGES: &[Metric<Seen>] = &[
+    ("failed", "1 once it has been given up, or if it can't be opened", |d| (d.report.state == DriveState::Failed).into()),
+    ("failing", "1 while its operations all fail, until it is given up", |d| (d.report.state == DriveState::Failing).into()),
+    ("draining", "1 while what it holds moves to the others", |d| (d.report.state == DriveState::Draining).into()),
+    ("drained", "1 once it can be removed", |d| (d.report.state == DriveState::Drained).into()),
+    ("used_bytes", "Volumes' data and their maps", |d| d.report.used_bytes as f64),
+    ("log_bytes", "What the shards' logs take", |d| d.report.log_bytes as f64),
+    ("allocated_bytes", "What a folder takes of its file system", |d| d.allocated_bytes as f64),
+    ("capacity_bytes", "Room for data and logs", |d| d.report.capacity_bytes as f64),
+    ("latency_seconds", "What an operation has lately taken", |d| d.report.latency_us as f64 / 1e6),
 ];
 
 #[derive(Debug)]
@@ -175,29 +211,57 @@ struct Shards {
 }
 
 impl Collector for Shards {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let readings: Vec<_> = self.readings.iter().map(Gauge::get).collect();
-        for (kind, metrics) in
-            [(MetricType::Counter, self.counters), (MetricType::Gauge, self.gauges)]
-        {
-            for (name, help, value) in metrics {
-                let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-                for (index, reading) in readings.iter().enumerate() {
-                    let labels = [("shard", index)];
-                    let sample = family.encode_family(&labels)?;
-                    let value = value(reading);
-                    // Counts are shown as integers, for the sake of simple readers.
-                    match (kind, value.fract() == 0.0) {
-                        (MetricType::Counter, true) => {
-                            ConstCounter::new(value as u64).encode(sample)
-                        }
-                        (MetricType::Counter, false) => ConstCounter::new(value).encode(sample),
-                        (_, true) => ConstGauge::new(value as i64).encode(sample),
-                        (_, false) => ConstGauge::new(value).encode(sample),
-                    }?;
-                }
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let label = |(index, gauge): (usize, &Gauge)| (index.to_string(), gauge.get());
+        let readings: Vec<_> = self.readings.iter().enumerate().map(label).collect();
+        encode_all(encoder, "shard", &readings, self.counters, self.gauges)
+    }
+}
+
+struct Drives(Keeper);
+
+impl fmt::Debug for Drives {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Drives")
+    }
+}
+
+impl Collector for Drives {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let escape =
+            |path: &str| path.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let label = |drive: &Seen| (escape(&drive.report.path), drive.clone());
+        let drives: Vec<_> = self.0.seen().iter().map(label).collect();
+        encode_all(encoder, "drive", &drives, DRIVE_COUNTERS, DRIVE_GAUGES)
+    }
+}
+
+/// Each subject comes with its value of `label`.
+fn encode_all<Of>(
+    mut encoder: DescriptorEncoder,
+    label: &str,
+    subjects: &[(String, Of)],
+    counters: &[Metric<Of>],
+    gauges: &[Metric<Of>],
+) -> fmt::Result {
+    for (kind, metrics) in [(MetricType::Counter, counters), (MetricType::Gauge, gauges)] {
+        for (name, help, value) in metrics {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            for (which, subject) in subjects {
+                let labels = [(label, which.as_str())];
+                encode_one(family.encode_family(&labels)?, kind, value(subject))?;
             }
         }
-        Ok(())
+    }
+    Ok(())
+}
+
+/// Counts are shown as integers, for the sake of simple readers.
+fn encode_one(sample: MetricEncoder, kind: MetricType, value: f64) -> fmt::Result {
+    match (kind, value.fract() == 0.0) {
+        (MetricType::Counter, true) => ConstCounter::new(value as u64).encode(sample),
+        (MetricType::Counter, false) => ConstCounter::new(value).encode(sample),
+        (_, true) => ConstGauge::new(value as i64).encode(sample),
+        (_, false) => ConstGauge::new(value).encode(sample),
     }
 }

@@ -148,7 +148,7 @@ impl Controller {
             return Ok(());
         }
         // It may hold replicas that a catalog from a backup has yet to learn of.
-        join_all(node.shard_ids().map(|shard| self.audit_shard_in_time(shard))).await;
+        join_all(node.running_shards().map(|shard| self.audit_shard_in_time(shard))).await;
         if !self.is_vacated(node).await? {
             return Ok(());
         }
@@ -171,7 +171,7 @@ impl Controller {
         if self.fleet.roster().revoked.contains(&Identity::new(Role::Node, &node.name)) {
             return Ok(names);
         }
-        for shard in node.shard_ids() {
+        for shard in node.running_shards() {
             if !self.fleet.is_up(shard) {
                 names.extend(node.needed_by.iter().cloned());
                 continue;
@@ -205,7 +205,7 @@ fn explain(cause: Cause) -> &'static str {
         Cause::Lost => "was away for too long",
         Cause::Starved => "was full",
         Cause::Full => "was running out of room",
-        Cause::Removed => "is being removed",
+        Cause::Removed => "is being removed, or has fewer cores",
         Cause::Crowded => "shared its rack with another replica",
         Cause::Uneven => "was fuller than others",
     }

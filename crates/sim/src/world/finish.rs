@@ -46,6 +46,7 @@ impl World {
         self.demand(PROGRESS, "the data was not read back", |w| w.waiting_since().is_none())?;
         self.run_for(GLANCE)?;
         self.demand_repair()?;
+        self.demand(REPAIR, "a drive is not drained", Self::are_drains_over)?;
         self.sweep_deleted()?;
         self.sweep()?;
         self.wiretap.conclude()?;
@@ -73,13 +74,13 @@ impl World {
         self.demand_progress()
     }
 
-    /// A store needs data before it takes stand-ins, and a moment to do so.
+    /// A pool needs data before it takes a stock of slabs, and a moment to do so.
     fn fill_up(&mut self, node: Pid) -> Verdict {
         let has_data = |pid| self.store(pid).is_some_and(|store| store.usage().used_bytes > 0);
         if has_data(node) {
             self.run_for(ms(1500))?;
             let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-            self.inflict(Fault::Drive(node, full), 3 * PROGRESS);
+            self.inflict(Fault::Disk(node, full), 3 * PROGRESS);
             let span = self.dice.span(ms(1), ms(1000));
             self.run_for(span)?;
         }
@@ -240,6 +241,9 @@ impl World {
 
     /// Puts in the trace what each node has, for whoever must find out why it is stuck.
     fn describe(&self) {
+        for (pid, node) in self.nodes.iter().enumerate() {
+            self.trace.note(self.now, format_args!("STUCK {pid}: {:?}", node.status()));
+        }
         for (node, shard) in self.shard_pids().filter_map(|node| Some((node, self.shard(node)?))) {
             let (store, report) = (shard.store(), shard.report());
             self.trace.note(self.now, format_args!("STUCK {node}: {report:?}"));

@@ -5,6 +5,7 @@
 //!   flushed that. A move may be under way. A disk with flipped bits,
 //!   bad sectors or garbled reads stays the harmed one until it is replaced, since the damage may
 //!   lie unnoticed. Reads that only fail for a while harm nothing, and may strike any disk.
+//!   The loss of one drive of several harms its node. A drive that is added or drained harms nothing.
 //! - An old disk must be one that others can tell is old: the catalog has a later mark, and so has
 //!   one fellow of each of its replicas. Until it is found out, those fellows may be silent but
 //!   don't crash, since they write their marks down only once a second.
@@ -22,7 +23,7 @@ use super::{Fault, World};
 use crate::check::{SECTOR_BYTES, Verdict, is_promise, origin, require};
 use crate::disk::{Ailments, Device};
 use crate::network::Pid;
-use crate::node::{Images, Node, SimStore};
+use crate::node::{Bay, Images, Node, SimStore};
 
 #[derive(Default)]
 pub struct Losses {
@@ -30,6 +31,8 @@ pub struct Losses {
     harmed: Option<Pid>,
     /// The shards whose old disks have been put back and not yet found out, with their identities.
     impostors: BTreeMap<Pid, DiskId>,
+    /// The node that has one old drive, until it starts. Only some of its shards will have gone back.
+    partly_old: Option<Pid>,
     /// What each shard, in this run of it, has shown that it knows of other disks.
     testimony: BTreeMap<(Pid, DiskId), Mark>,
     /// Each shard's disk, by its last beat.
@@ -209,7 +212,8 @@ impl World {
 
     pub fn flip_bits(&mut self, shard: Pid, bits: u64) {
         self.trace.note(self.now, format_args!("FAULT {bits} flipped bits on {shard}"));
-        let mut drive = self.damage(shard);
+        let bay = self.any_bay(shard);
+        let mut drive = self.damage(shard, bay);
         (0..bits).for_each(|_| drive.flip_bit());
     }
 
@@ -217,26 +221,89 @@ impl World {
     /// and only if it leaves no copy may a read of it be refused.
     pub fn spoil(&mut self, shards: &[Pid], volume: VolumeId, sector: u64) {
         let has = |page: &[u8]| origin(&page[..SECTOR_BYTES as usize], volume, sector) > Some(0);
-        shards.iter().for_each(|&shard| self.damage(shard).spoil(has));
+        for &shard in shards {
+            self.bays(shard).into_iter().for_each(|bay| self.damage(shard, bay).spoil(has));
+        }
         self.logbook.data_was_lost |= self.placement(volume).iter().all(|it| shards.contains(it));
     }
 
     pub fn make_unreadable(&mut self, shard: Pid, pages: u64) {
         self.trace.note(self.now, format_args!("FAULT {pages} unreadable pages on {shard}"));
-        let mut drive = self.damage(shard);
+        let bay = self.any_bay(shard);
+        let mut drive = self.damage(shard, bay);
         (0..pages).for_each(|_| drive.make_a_page_unreadable());
     }
 
     pub fn garble_reads(&mut self, shard: Pid, garbled_reads_percent: u64, span: Duration) {
-        self.damage(shard);
+        let bay = self.any_bay(shard);
+        self.damage(shard, bay);
         let ailments = Ailments { garbled_reads_percent, ..Ailments::default() };
-        self.inflict(Fault::Drive(shard, ailments), span);
+        self.inflict(Fault::Drive(shard, bay, ailments), span);
     }
 
-    fn damage(&mut self, shard: Pid) -> RefMut<'_, Device> {
-        self.losses.harmed = Some(self.layout.machine_of(shard));
-        let (node, index) = self.node_mut(shard);
-        node.damage(index)
+    /// The node returns after `span` with this one drive empty.
+    pub fn wipe_drive(&mut self, node: Pid, bay: Bay, span: Duration) {
+        self.trace.note(self.now, format_args!("FAULT empty drive {bay} of {node}"));
+        self.replace_drive(self.layout.machine_of(node), bay, None, span);
+    }
+
+    /// The drives that the backup has an earlier state of, if it may be restored.
+    pub fn restorable_bays(&self, backup: &Backup) -> Vec<Bay> {
+        let is_current = |it: &ShardBackup| self.losses.disks.get(&it.pid) == Some(&it.disk);
+        let may_restore = self.may_restore(backup) && backup.shards.iter().all(is_current);
+        let bays = self.bays(backup.node);
+        backup.images.bays().filter(|bay| may_restore && bays.contains(bay)).collect()
+    }
+
+    /// The node returns after `span` with this one drive old.
+    pub fn restore_drive(&mut self, backup: &Backup, bay: Bay, span: Duration) {
+        self.trace.note(self.now, format_args!("FAULT old drive {bay}, of {:?}", backup.shards));
+        self.replace_drive(backup.node, bay, Some(&backup.images), span);
+        self.losses.impostors.extend(backup.shards.iter().map(|shard| (shard.pid, shard.disk)));
+        self.losses.partly_old = Some(backup.node);
+    }
+
+    /// It fails every operation from now on, while its node runs.
+    pub fn kill_drive(&mut self, node: Pid, bay: Bay) {
+        self.trace.note(self.now, format_args!("FAULT dead drive {bay} of {node}"));
+        self.damage(node, bay).die();
+    }
+
+    /// Whatever made a shard lose what it had flushed, none of its replicas may vouch again.
+    pub(super) fn note_start(&mut self, node: Pid, gone_back: &[u16]) {
+        let is_partly_old = self.losses.partly_old.take_if(|it| *it == node).is_some();
+        for (pid, index) in self.layout.siblings(node).zip(0..) {
+            if gone_back.contains(&index) {
+                self.trace.note(self.now, format_args!("{pid} has gone back in time"));
+                for &(_, volume, replica) in self.losses.replicas.iter().filter(|it| it.0 == pid) {
+                    self.wiretap.note_amnesia(volume, replica);
+                }
+            } else if is_partly_old {
+                self.losses.impostors.remove(&pid);
+            }
+        }
+    }
+
+    fn replace_drive(&mut self, node: Pid, bay: Bay, images: Option<&Images>, span: Duration) {
+        self.inflict(Fault::PowerOff(node), span);
+        self.nodes[node].replace_drive(bay, images);
+        self.losses.harmed = Some(node);
+    }
+
+    pub fn bays(&self, node: Pid) -> Vec<Bay> {
+        self.node(node).bays()
+    }
+
+    /// More often than not, the drive with the shard's log.
+    pub fn any_bay(&mut self, shard: Pid) -> Bay {
+        let (bays, own) =
+            (self.bays(shard), self.node(shard).bay_of(self.layout.shard_of(shard).index));
+        if bays.len() > 1 && self.dice.percent(50) { self.dice.pick(&bays) } else { own }
+    }
+
+    fn damage(&mut self, node: Pid, bay: Bay) -> RefMut<'_, Device> {
+        self.losses.harmed = Some(self.layout.machine_of(node));
+        self.node_mut(node).0.damage(bay)
     }
 
     fn replace_drives(&mut self, node: Pid, images: Option<&Images>, span: Duration) {
@@ -244,6 +311,7 @@ impl World {
         self.nodes[node].replace_drives(images);
         self.losses.harmed = Some(node);
         self.losses.impostors.clear();
+        self.losses.partly_old = None;
         let is_there = |key: &&(Pid, _, _)| self.layout.machine_of(key.0) == node;
         for &(_, volume, replica) in self.losses.replicas.iter().filter(is_there) {
             self.wiretap.note_amnesia(volume, replica);

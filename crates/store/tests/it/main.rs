@@ -1,14 +1,17 @@
 //! The store against a model, on a disk in memory that misbehaves, and on real files.
 
+mod costs;
 mod cuts;
 mod damage;
 mod files;
 mod memory_disk;
 mod model;
+mod moving_logs;
+mod ordering;
+mod pools;
 mod random;
 mod renaming;
 mod rig;
-mod ring;
 mod space;
 mod unreadable;
 mod unwritable;

@@ -1,5 +1,7 @@
 //! A store with a clock, and calls that wait for their events.
 
+use std::cell::RefMut;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use baton_core::store::{Flawed, Store, StoreEvent, Ticket, Vote};
@@ -8,24 +10,47 @@ use baton_proto::peer::{Patch, Want};
 use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index, NodeId, RackId};
 use baton_proto::{Outcome, Payload, Record, SessionId, ShardId, Stamp, State, Time};
 use baton_proto::{VolumeId, Writer};
-use baton_store::disk::Disk;
-use baton_store::{Config, LogStore, OpenError};
+use baton_store::drive::Queue;
+use baton_store::{Config, DriveSpec, Pool, ShardStore};
 use roaring::RoaringBitmap;
 
-use crate::memory_disk::MemoryDisk;
+use crate::memory_disk::{Drive, MemoryDisk, MemoryQueue};
 
 const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const SESSION: SessionId = SessionId(1);
 /// The entries that give a new volume its owner.
 const PRELUDE: Index = 3;
-const PATIENCE: Duration = Duration::from_secs(60);
+/// By the real clock, since some drives are real.
+const PATIENCE: Duration = Duration::from_secs(20);
 
-pub struct Rig<D = MemoryDisk> {
-    pub store: LogStore<D>,
+pub type OpenError = Box<dyn std::error::Error>;
+
+/// A node. Calls go to the [selected](Self::select) shard, and all of them take turns.
+pub struct Rig<Q: Queue = MemoryQueue> {
+    pub store: ShardStore<Q>,
+    pub pool: Pool<Q::Device>,
+    pub disks: Vec<Q::Device>,
     pub now: Time,
     pub events: Vec<StoreEvent>,
-    config: Config,
+    shard: usize,
+    others: BTreeMap<usize, ShardStore<Q>>,
+    setup: Setup,
     last_ticket: Ticket,
+}
+
+#[derive(Clone)]
+pub struct Setup {
+    pub config: Config,
+    pub shards: u16,
+    /// Of each drive.
+    pub capacity_bytes: Option<u64>,
+    pub seed: u64,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self { config: Config::tiny(), shards: 1, capacity_bytes: None, seed: 0x5eed }
+    }
 }
 
 /// A block that no other `fill` gives. 0 gives zeros.
@@ -73,40 +98,103 @@ pub fn skip_writes(state: &mut State, writes: u64) {
     }
 }
 
+/// Drives are named by their places in the list.
+pub fn spec<D>(number: usize, device: D) -> DriveSpec<D> {
+    DriveSpec { name: number.to_string(), device, capacity_bytes: None }
+}
+
 impl Rig {
     pub fn tiny() -> Self {
-        Self::open(MemoryDisk::new(1), Config::tiny()).unwrap()
+        Self::open(vec![MemoryDisk::new(1)], Config::tiny()).unwrap()
     }
 
-    /// Kills the process, and opens the store again.
-    pub fn restart(self, meanwhile: impl FnOnce(&mut MemoryDisk)) -> Result<Self, OpenError> {
-        let mut disk = self.store.into_disk();
-        disk.kill_process();
-        meanwhile(&mut disk);
-        Self::open(disk, self.config)
+    pub fn open(disks: Vec<MemoryDisk>, config: Config) -> Result<Self, OpenError> {
+        Self::open_with(disks, MemoryQueue::default, Setup { config, ..Setup::default() })
+    }
+
+    /// The first.
+    pub fn drive(&self) -> RefMut<'_, Drive> {
+        self.disks[0].drive()
+    }
+
+    /// Kills the process, does something to each drive, and opens the store again.
+    pub fn restart(self, mut meanwhile: impl FnMut(&mut Drive)) -> Result<Self, OpenError> {
+        drop((self.store, self.others));
+        for disk in &self.disks {
+            meanwhile(&mut disk.drive());
+            disk.drive().holds = None;
+            // As opening a real drive does.
+            disk.drive().flush();
+        }
+        let setup = Setup { seed: self.setup.seed + 1, ..self.setup };
+        Self::open_with(self.disks, MemoryQueue::default, setup)
     }
 
     pub fn lose_power(self) -> Self {
-        self.restart(MemoryDisk::lose_power).unwrap()
+        self.restart(Drive::lose_power).unwrap()
     }
 }
 
-impl<D: Disk> Rig<D> {
-    pub fn open(disk: D, config: Config) -> Result<Self, OpenError> {
-        Self::seeded(disk, config, 0x5eed)
-    }
-
-    pub fn seeded(disk: D, config: Config, seed: u64) -> Result<Self, OpenError> {
-        let store = LogStore::open(disk, config.clone(), seed)?;
-        Ok(Self { store, now: Time(1), events: Vec::new(), config, last_ticket: 0 })
+impl<Q: Queue> Rig<Q> {
+    pub fn open_with(
+        disks: Vec<Q::Device>,
+        queue: impl FnMut() -> Q,
+        setup: Setup,
+    ) -> Result<Self, OpenError> {
+        let Setup { config, shards, capacity_bytes, seed } = setup.clone();
+        let specs = disks
+            .iter()
+            .cloned()
+            .enumerate()
+            .map(|(number, disk)| DriveSpec { capacity_bytes, ..spec(number, disk) });
+        let pool = Pool::open(specs.collect(), 1, shards, config, seed)?;
+        let queues = std::iter::repeat_with(queue).take(shards.into());
+        let mut others: BTreeMap<_, _> = (0..).zip(ShardStore::open_all(&pool, queues)?).collect();
+        let store = others.remove(&0).unwrap();
+        Ok(Self {
+            store,
+            pool,
+            disks,
+            now: Time(1),
+            events: Vec::new(),
+            shard: 0,
+            others,
+            setup,
+            last_ticket: 0,
+        })
     }
 
     pub fn turn(&mut self, elapsed: Duration) {
         self.now = self.now + elapsed;
         self.events.extend(std::iter::from_fn(|| self.store.poll_event(self.now)));
         self.store.submit(self.now);
+        for store in self.others.values_mut() {
+            while store.poll_event(self.now).is_some() {}
+            store.submit(self.now);
+        }
     }
 
+    pub fn select(&mut self, shard: usize) -> &mut Self {
+        if let Some(store) = self.others.remove(&shard) {
+            let before = std::mem::replace(&mut self.shard, shard);
+            self.others.insert(before, std::mem::replace(&mut self.store, store));
+        }
+        self
+    }
+
+    /// After six seconds of this, all that can go home has.
+    pub fn rest(&mut self, seconds: u64) {
+        (0..200 * seconds).for_each(|_| self.turn(Duration::from_millis(5)));
+    }
+
+    /// Waits for room in the log, as a shard does, and then for the flush.
+    pub fn commit(&mut self, volume: VolumeId, blocks: Blocks, fill: u64) {
+        self.wait_until("room in the log", ShardStore::takes_writes);
+        self.write(volume, blocks, fill);
+        self.flush();
+    }
+
+    #[track_caller]
     pub fn wait_for<T>(&mut self, what: &str, mut found: impl FnMut(&mut Self) -> Option<T>) -> T {
         let started = Instant::now();
         while started.elapsed() < PATIENCE {
@@ -118,7 +206,8 @@ impl<D: Disk> Rig<D> {
         panic!("gave up waiting for {what}");
     }
 
-    pub fn wait_until(&mut self, what: &str, holds: impl Fn(&LogStore<D>) -> bool) {
+    #[track_caller]
+    pub fn wait_until(&mut self, what: &str, holds: impl Fn(&ShardStore<Q>) -> bool) {
         self.wait_for(what, |rig| holds(&rig.store).then_some(()));
     }
 
