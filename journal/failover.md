@@ -11,7 +11,7 @@ the storm still meets one queue, and failover stops when that service does.
 
 Reports decide nothing at all. A volume's three replicas are a Raft group, and a term has one
 leader, which is all the single flight that safety needs. What is left is to make elections rare
-and quick (`shard/replica/election.rs`):
+and quick (`replication/election.rs`):
 
 - Liveness is a round trip per pair of shards. An idle volume has no timer and sends nothing.
 - Two replicas elect only if both have lost the target, and have heard each other without a break

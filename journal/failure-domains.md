@@ -28,7 +28,7 @@ The simulator could not find either. Each of its nodes had one shard, and it had
 A learner becomes a voter in one of two ways. It fills a vacancy, if no voter shares its domain. Or it
 takes another's place by joint consensus. No side of any configuration has more than three voters, or two
 in one domain, so plain majorities keep P1 and the write path has no new check.
-[`reconfiguration.rs`](../crates/core/src/shard/replica/reconfiguration.rs) is the whole rule, and has no I/O. The
+[`reconfiguration.rs`](../crates/core/src/replication/reconfiguration.rs) is the whole rule, and has no I/O. The
 target applies it to whatever placement it is given. The catalog supplies only the racks' names.
 
 - **The outgoing voter is demoted, not removed.** A voter that has caught up by snapshot counts toward quorums while

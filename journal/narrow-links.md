@@ -79,7 +79,7 @@ six placements of sixteen. In the two that we traced, all who waited longest had
 writes must come in over it, even if both its followers are sound. Those were about a third of what the link was offered, and they stood in the same four
 connections from the hosts as the volumes that had no choice.
 
-**Now such a target [hands over](../crates/core/src/shard/replica/target/hand_over.rs),** and its replica becomes surplus. All of this must hold:
+**Now such a target [hands over](../crates/core/src/replication/target/transfer.rs),** and its replica becomes surplus. All of this must hold:
 
 - Some peer is lost, so that there are volumes with no majority but through this link. Overload alone still changes no target.
 - The ways in from both followers are crowded, and the ways out to them are not. The delay is more than the shard's own lateness would explain.

@@ -77,5 +77,5 @@ sixth. It now passes by 185, and 16,000 are offered.
 ## Also
 
 A full disk and a narrow link each had a rule for whether a follower is needed.
-[One function](../crates/core/src/shard/replica/target/followers/need.rs) now decides, after every event.
+[One function](../crates/core/src/replication/target/followers/need.rs) now decides, after every event.
 By `perf`, it and all that it calls take under 0.4% of a node's CPU.

@@ -3,6 +3,7 @@
 //! drive this same code.
 
 pub mod agent;
+mod replication;
 pub mod shard;
 pub mod store;
 mod window;

@@ -75,7 +75,7 @@ impl Trio {
         trio
     }
 
-    /// It has been through reads, writes, checkpoints, a catch-up and a hand-over.
+    /// It has been through reads, writes, checkpoints, a catch-up and a target transfer.
     pub fn after_a_long_life() -> Self {
         let mut trio = Self { is_listening: true, ..Self::new() };
         let (grant, blocks) = (GRANT, Blocks { first: 0, count: 1 });
@@ -108,7 +108,7 @@ impl Trio {
             shards: order.map(shard_id),
             racks: order.map(rack_id),
         });
-        for op in [Op::Commit(place), Op::Describe, Op::HandOver { to: None }] {
+        for op in [Op::Commit(place), Op::Describe, Op::Transfer { to: None }] {
             trio.ask(CONTROL, VOLUME, op);
         }
         trio.run_ms(1200);

@@ -6,7 +6,7 @@ const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
 /// Checked when a connection opens. It rises with every incompatible change to a message.
-pub const PROTOCOL_VERSION: u32 = 16;
+pub const PROTOCOL_VERSION: u32 = 17;
 
 /// The unit of checksums and versions. Nodes see only whole blocks; agents widen the rest.
 pub const BLOCK_BYTES: usize = 4 * KIB;
@@ -30,8 +30,8 @@ pub const REPLICAS: usize = 3;
 /// effect before it was fenced, and must then be told that it did.
 pub const FORMER_MAX: usize = 4;
 
-/// How often two shards that share a volume exchange beats.
-pub const BEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// How often two shards that share a volume exchange heartbeats.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// Without a round trip for this long, the other end counts as lost.
 pub const SILENCE: Duration = Duration::from_millis(400);
 /// A break between round trips, or a stall of our own, that makes a link count as new. It is well
@@ -45,5 +45,5 @@ const _: () = {
     assert!(2 * APPEND_BYTES_MAX <= FRAME_BYTES_MAX);
     assert!(2 * EXTENT_BYTES <= FRAME_BYTES_MAX);
     assert!((VOLUME_BLOCKS_MAX / EXTENT_BLOCKS / 8) as usize <= FRAME_BYTES_MAX / 2);
-    assert!(HICCUP.as_millis() + 2 * BEAT_INTERVAL.as_millis() < SILENCE.as_millis());
+    assert!(HICCUP.as_millis() + 2 * HEARTBEAT_INTERVAL.as_millis() < SILENCE.as_millis());
 };

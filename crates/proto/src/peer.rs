@@ -10,7 +10,7 @@ use crate::{ReplicaId, Reply, Request, Salvaged, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
-    Beat(Beat),
+    Heartbeat(Heartbeat),
     Replica(Envelope),
     /// A request from someone who can't reach the target.
     Relay {
@@ -28,7 +28,7 @@ pub enum PeerMessage {
 /// Liveness for all the volumes that two shards share, and each one's testimony on the other's
 /// disk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Heartbeat {
     pub boot: BootId,
     pub disk: DiskId,
     /// On the sender's clock. It comes back in [`Echo::sent`], and so measures a round trip.
@@ -37,17 +37,17 @@ pub struct Beat {
     /// The sender's flushed position, once it has checked its disk against the receiver's mark.
     pub mark: Option<Mark>,
     pub health: Health,
-    /// The sender has a volume in common with the receiver, and so wants beats in return.
+    /// The sender has a volume in common with the receiver, and so wants heartbeats in return.
     pub needed: bool,
 }
 
-/// What the sender of a beat knows of its receiver.
+/// What the sender of a heartbeat knows of its receiver.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Echo {
     pub boot: BootId,
     pub disk: DiskId,
     pub sent: Time,
-    /// When that beat arrived, on the clock of the one who echoes it.
+    /// When that heartbeat arrived, on the clock of the one who echoes it.
     pub arrived: Time,
     /// The highest mark witnessed on that disk.
     pub mark: Option<Mark>,
@@ -103,8 +103,8 @@ pub enum Body {
     /// The receiver has been removed from the volume's members.
     Dismiss,
 
-    Canvass(Canvass),
-    Ballot {
+    VoteRequest(VoteRequest),
+    VoteReply {
         round: Round,
         granted: bool,
         /// With a refusal, the last entry that the sender knows to be committed. A demoted member
@@ -152,7 +152,7 @@ pub struct Appended {
     pub applied: Index,
     /// It has no extent left to fetch.
     pub whole: bool,
-    /// As in a beat, so that a witness's mark covers every answer that it has relied on.
+    /// As in a heartbeat, so that a witness's mark covers every answer that it has relied on.
     pub mark: Option<Mark>,
 }
 
@@ -167,7 +167,7 @@ pub struct Snapshot {
 
 /// A request for a vote, and what the sender has to recommend it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Canvass {
+pub struct VoteRequest {
     pub round: Round,
     pub last: Stamp,
     pub whole: bool,

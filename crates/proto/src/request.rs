@@ -39,7 +39,7 @@ pub enum Op {
     Locate,
     /// Make this voter the target, or with `None` any other that is up to date. Controllers only.
     /// It is answered with `Route` as soon as it has been tried.
-    HandOver { to: Option<ShardId> },
+    Transfer { to: Option<ShardId> },
     /// What has become of the request with this same tag? A target that still holds it says
     /// nothing. Any other answer is `Route`.
     Inquire,

@@ -119,7 +119,7 @@ fn a_host_touches_no_volume_that_is_not_its_own() {
     let next = Generation(generation.0 + 1);
     let mut ops = vec![
         Op::Describe,
-        Op::HandOver { to: None },
+        Op::Transfer { to: None },
         Op::Commit(Record::Offer(grant("h9", next))),
         Op::Commit(Record::Release(generation)),
     ];

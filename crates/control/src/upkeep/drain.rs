@@ -13,9 +13,9 @@ use crate::controller::Controller;
 use crate::failure::Result;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
-/// Each hand-over costs an election. With only a few at a time, the shard's other I/O flows on.
+/// Each target transfer costs an election. With only a few at a time, the shard's other I/O flows on.
 const HANDOVERS_AT_ONCE: usize = 16;
-/// Long enough for the last hand-over to show in the smoothed loads.
+/// Long enough for the last target transfer to show in the smoothed loads.
 const BALANCE_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Controller {
@@ -44,7 +44,7 @@ impl Controller {
                 let mut heirs = placed.shards.to_vec();
                 heirs.retain(|&heir| roster.is_active(heir) && self.fleet.is_up(heir));
                 let heir = heirs.choose(&mut rand::rng());
-                handovers.extend(heir.map(|&heir| self.hand_over(placed.id, shard, heir)));
+                handovers.extend(heir.map(|&heir| self.transfer(placed.id, shard, heir)));
             }
             join_all(handovers).await;
         }
@@ -71,14 +71,14 @@ impl Controller {
                 && let Some(heir) = balancer.heir(id, shard, &placed.shards, requests.into())
             {
                 tracing::info!(volume = placed.name, from = %shard, to = %heir, "balancing");
-                self.hand_over(id, shard, heir).await;
+                self.transfer(id, shard, heir).await;
                 break;
             }
         }
         Ok(())
     }
 
-    async fn hand_over(&self, volume: VolumeId, from: ShardId, to: ShardId) {
-        self.links.request(from, volume, Op::HandOver { to: Some(to) }, false).await;
+    async fn transfer(&self, volume: VolumeId, from: ShardId, to: ShardId) {
+        self.links.request(from, volume, Op::Transfer { to: Some(to) }, false).await;
     }
 }

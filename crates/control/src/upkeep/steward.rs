@@ -9,7 +9,7 @@ use crate::catalog::rows::Steward;
 use crate::controller::Controller;
 use crate::failure::Result;
 
-const BEAT_INTERVAL: Duration = Duration::from_secs(2);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A steward whose beat stands still for this long, on another's clock, is replaced by it.
 const TERM: Duration = Duration::from_secs(8);
 
@@ -33,7 +33,7 @@ impl Controller {
                 tracing::info!("this controller is the steward");
                 let in_office = async {
                     while self.beat(&mut seen).await == Ok(true) {
-                        sleep(BEAT_INTERVAL).await;
+                        sleep(HEARTBEAT_INTERVAL).await;
                     }
                 };
                 tokio::select! {
@@ -42,7 +42,7 @@ impl Controller {
                 }
                 self.metrics.steward.set(0);
             }
-            sleep(BEAT_INTERVAL).await;
+            sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 

@@ -27,14 +27,14 @@ pub struct Budget {
     pub is_outrun: bool,
     pub lanes: Lanes,
     pub bulk: BulkPace,
-    /// Some lane has a line or had one lately, as of the last beat.
+    /// Some lane has a line or had one lately, as of the last heartbeat.
     pub is_strained: bool,
-    /// Some peer has a jammed lane or a crowded link, as of the last beat.
+    /// Some peer has a jammed lane or a crowded link, as of the last heartbeat.
     pub has_narrow_peer: bool,
-    /// Since then, some volumes have had no majority without this shard. As of the last beat.
+    /// Since then, some volumes have had no majority without this shard. As of the last heartbeat.
     pub vital_since: Option<Time>,
-    /// How many more targets may hand over of their own accord before the next beat.
-    pub hand_overs: u32,
+    /// How many more targets may hand over of their own accord before the next heartbeat.
+    pub transfers: u32,
     last_written: VolumeId,
     written_at: Time,
     /// Until then, more than one volume counts as writing.
@@ -54,14 +54,14 @@ impl Budget {
             is_strained: false,
             has_narrow_peer: false,
             vital_since: None,
-            hand_overs: 0,
+            transfers: 0,
             last_written: VolumeId::default(),
             written_at: Time(0),
             shared_until: Time(0),
         }
     }
 
-    /// Called at each beat.
+    /// Called at each heartbeat.
     pub fn tick(&mut self, now: Time, own: Health, peers: &Peers) {
         let usual = peers.usual_health(own);
         self.is_outrun = is_far_slower(own, usual);

@@ -50,7 +50,7 @@ impl BulkPace {
         }
     }
 
-    /// Called at each beat, with what a flush takes on most disks around.
+    /// Called at each heartbeat, with what a flush takes on most disks around.
     pub fn tick(&mut self, now: Time, flush_us: u32) {
         let (shortest, longest) = (*BULK_PAUSE.start(), *BULK_PAUSE.end());
         let excess = flush_us as f32 / self.bearable_flush_us() as f32;
@@ -125,20 +125,20 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::limits::BEAT_INTERVAL;
+    use baton_proto::limits::HEARTBEAT_INTERVAL;
 
     use super::*;
 
-    /// The pause after each beat.
+    /// The pause after each heartbeat.
     fn pauses(flushes_us: impl IntoIterator<Item = u32>, request_bytes: usize) -> Vec<Duration> {
         let (mut pace, mut now) = (BulkPace::default(), Time(0));
-        let beat = |flush_us| {
-            now = now + BEAT_INTERVAL;
+        let heartbeat = |flush_us| {
+            now = now + HEARTBEAT_INTERVAL;
             pace.note_request(now, request_bytes);
             pace.tick(now, flush_us);
             pace.pause
         };
-        flushes_us.into_iter().map(beat).collect()
+        flushes_us.into_iter().map(heartbeat).collect()
     }
 
     #[test]

@@ -10,8 +10,8 @@ use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Message, Output, Party, Time, VolumeId};
 
 use super::Shard;
-use super::beats::on_the_beat;
 use super::context::Context;
+use super::heartbeat::on_the_heartbeat;
 use super::identity::Witness;
 use super::tuning::COUNTS_PER_TURN;
 use crate::store::Store;
@@ -32,7 +32,7 @@ impl<S: Store + 'static> Shard<S> {
         if !cx.identity.is_durable(cx.store.flushed()) {
             self.census = None;
         } else if self.census.is_none() && cx.now >= self.next_report {
-            self.next_report = on_the_beat(cx.now + REPORT_INTERVAL);
+            self.next_report = on_the_heartbeat(cx.now + REPORT_INTERVAL);
             let uncounted = self.replicas.keys().copied().collect();
             self.census = Some(Census { began: cx.now, uncounted, draft: Report::default() });
         }

@@ -54,11 +54,11 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub peers: Peers,
     pub budget: Budget,
     pub repairs: RepairPace,
-    /// The store's, as of the last beat.
+    /// The store's, as of the last heartbeat.
     pub health: Health,
     /// The disk has been slow for so long that targets should look for a better one.
     pub disk_is_slow: bool,
-    /// The last beat that told of no shortage of room.
+    /// The last heartbeat that told of no shortage of room.
     pub had_room_at: Time,
     pub stats: Stats,
     pub outputs: VecDeque<Output>,
@@ -173,7 +173,7 @@ impl Context {
         }
     }
 
-    /// Keeps beats going with this shard, until no replica has needed it for a while.
+    /// Keeps heartbeats going with this shard, until no replica has needed it for a while.
     pub fn need_peer(&mut self, shard: ShardId) {
         if shard != self.id && self.peers.need(self.now, shard) {
             self.outputs.push_back(Output::Connect(shard));

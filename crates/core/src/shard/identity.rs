@@ -128,13 +128,13 @@ impl Identity {
     /// message, `caller`, counts as one of them: it may have become a voter while we were away.
     pub fn is_vouched_for(
         &self,
-        fellows: impl Iterator<Item = DiskId> + Clone,
+        peers: impl Iterator<Item = DiskId> + Clone,
         caller: Option<DiskId>,
     ) -> bool {
         let vouched = |disk| self.vouchers.contains(&Witness::Peer(disk));
         self.fresh
-            || fellows.clone().all(vouched)
-            || (self.vouchers.contains(&Witness::Catalog) && fellows.chain(caller).any(vouched))
+            || peers.clone().all(vouched)
+            || (self.vouchers.contains(&Witness::Catalog) && peers.chain(caller).any(vouched))
     }
 
     /// Our present mark. A witness gets it only once we have checked the mark that it holds, or an

@@ -1,7 +1,7 @@
 //! The way from a shard's targets to one disk: a peer's, or the shard's own.
 //!
 //! A connection and a journal are first come, first served, so whatever is put into them delays
-//! all that follows, beats included. A lane lets in only a window's worth. The rest stays with its
+//! all that follows, heartbeats included. A lane lets in only a window's worth. The rest stays with its
 //! volume, and the volumes stand in line. The line is start-time fair queueing: whichever volume
 //! has sent least lately goes next, so the heaviest wait and a light one hardly does. Behind them
 //! all stand the copies that no write is waiting for.
@@ -27,9 +27,9 @@ pub struct Lane<K> {
     arrivals: u64,
     /// The start of the last volume called: how many bytes one that never paused would have sent.
     pub clock: u64,
-    /// Rises with each beat that finds a line, and falls with each that finds none.
+    /// Rises with each heartbeat that finds a line, and falls with each that finds none.
     strain: u32,
-    /// The link to the disk had a queue at the last beat, whoever's it was.
+    /// The link to the disk had a queue at the last heartbeat, whoever's it was.
     pub is_queued: bool,
 }
 
@@ -199,7 +199,7 @@ impl<K> Lane<K> {
         self.unanswered_bytes = 0;
     }
 
-    /// Called at each beat. Returns whether the lane is in use.
+    /// Called at each heartbeat. Returns whether the lane is in use.
     pub fn tick(&mut self, now: Time) -> bool {
         self.strain = match self.has_line() {
             true => (self.strain + 1).min(2 * JAMMED_AFTER_BEATS),

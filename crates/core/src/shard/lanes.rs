@@ -70,7 +70,7 @@ impl Lanes {
     }
 
     /// A replica may drop an append, or never answer it. That must not close the lane to the rest,
-    /// so a later beat's echo is taken for the answer, once the real one is long overdue.
+    /// so a later heartbeat's echo is taken for the answer, once the real one is long overdue.
     pub fn tick(&mut self, now: Time, peers: &Peers) {
         self.clock = self.iter().map(|lane| lane.clock).fold(self.clock, u64::max);
         self.all.retain(|_, lane| lane.tick(now));

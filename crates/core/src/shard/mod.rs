@@ -2,23 +2,22 @@
 //!
 //! A driver feeds it messages and link changes, calls [`Shard::turn`], and sends what
 //! [`Shard::poll_output`] yields. This module routes each event to the replica that it concerns;
-//! `replica` has the protocol for one volume.
+//! `replication` has the protocol for one volume.
 
 mod admin;
-mod beats;
-mod budget;
-mod bulk;
+pub(crate) mod budget;
+pub(crate) mod bulk;
 mod census;
-mod context;
-mod identity;
-mod lane;
-mod lanes;
-mod peers;
-mod replica;
-mod salvage;
+pub(crate) mod context;
+pub(crate) mod heartbeat;
+pub(crate) mod identity;
+pub(crate) mod lane;
+pub(crate) mod lanes;
+pub(crate) mod peers;
+pub(crate) mod salvage;
 mod slowness;
 mod transit;
-mod tuning;
+pub(crate) mod tuning;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -33,12 +32,12 @@ use rustc_hash::FxHashMap;
 
 use self::census::Census;
 use self::context::{Caller, Context, Held};
-use self::replica::{Fate, Replica};
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
 use self::slowness::Slowness;
 pub use self::tuning::Memory;
 use self::tuning::{ADMISSIONS_PER_TURN, CALLS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
+use crate::replication::{self, Fate, Replica};
 use crate::store::{Store, StoreEvent};
 
 /// Counts since the shard started.
@@ -50,7 +49,7 @@ pub struct Stats {
     pub relayed: u64,
     /// Elections won.
     pub elections: u64,
-    pub hand_overs: u64,
+    pub transfers: u64,
     pub snapshots_installed: u64,
     pub repaired_blocks: u64,
     /// Reads refused because no replica had a good copy.
@@ -69,11 +68,11 @@ pub struct Shard<S> {
     quarantined: BTreeSet<VolumeId>,
     histories: Histories,
     controllers: BTreeSet<ControlId>,
-    /// Those whose requests have come, since the last beat, to a shard that is slow to answer.
+    /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
     report: Report,
     census: Option<Census>,
-    next_beat: Time,
+    next_heartbeat: Time,
     next_report: Time,
     slowness: Slowness,
     cx: Context<S>,
@@ -94,7 +93,7 @@ impl<S: Store + 'static> Shard<S> {
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
             census: None,
-            next_beat: now,
+            next_heartbeat: now,
             next_report: now,
             slowness: Slowness::default(),
             cx: Context::new(id, store, seed, now, memory),
@@ -131,7 +130,7 @@ impl<S: Store + 'static> Shard<S> {
             (Party::Shard(shard), Link::Up) => {
                 self.cx.budget.lanes.forget(shard);
                 self.tell_of_salvages(shard);
-                self.beat(shard);
+                self.heartbeat(shard);
                 self.cx().repeat_farewells(shard);
             }
             (Party::Shard(shard), Link::Refused) => self.cx.peers.refused(self.cx.now, shard),
@@ -172,7 +171,7 @@ impl<S: Store + 'static> Shard<S> {
         let call = (may_admit || cx.budget.lanes.may_call()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
         let others = [alarm, call, census, cx.repairs.next_at(), cx.store.poll_timeout()];
-        others.into_iter().flatten().fold(self.next_beat, Time::min)
+        others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 
     /// While this is false, the driver leaves hosts' requests in their sockets.
@@ -274,7 +273,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn handle_peer(&mut self, sender: ShardId, message: PeerMessage) {
         match message {
-            PeerMessage::Beat(beat) => self.handle_beat(sender, &beat),
+            PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, &heartbeat),
             PeerMessage::Replica(envelope) => self.handle_envelope(sender, envelope),
             // A peer's socket can't be left unread, so the only way to push back is to drop it.
             PeerMessage::Relay { .. } if !self.accepts_host_input() => {}
@@ -296,7 +295,7 @@ impl<S: Store + 'static> Shard<S> {
             Some(id) if id == envelope.to => {}
             // It is meant for a member that this one has replaced.
             Some(id) if id > envelope.to => return,
-            _ if !replica::join(&mut self.cx, sender, &envelope) => return,
+            _ if !replication::join(&mut self.cx, sender, &envelope) => return,
             _ => self.load(volume),
         }
         self.with(volume, |replica, cx| replica.handle_envelope(cx, sender, envelope));

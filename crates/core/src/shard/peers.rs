@@ -4,14 +4,14 @@
 //! ends.
 //!
 //! A shard that is short of CPU is a poor judge of silence, and whatever starves it is likely to
-//! starve its peers too. So the later its own beats have been, the longer it waits for theirs.
+//! starve its peers too. So the later its own heartbeats have been, the longer it waits for theirs.
 //! Likewise for a peer whose echoes have been slow: a link that is full also loses packets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_proto::limits::{BEAT_INTERVAL, HICCUP, SILENCE};
-use baton_proto::peer::{Beat, Echo, Health};
+use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
+use baton_proto::peer::{Echo, Health, Heartbeat};
 use baton_proto::{BootId, DiskId, Member, ShardId, Time};
 
 use super::transit::Transit;
@@ -20,9 +20,9 @@ use super::tuning::{
     SLOW_RATIO,
 };
 
-/// An echo dates from when its beat was sent, but counts as no older than this. Under overload
-/// beats queue behind data both ways, and a link that is slow but flowing is not lost.
-const ECHO_AGE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
+/// An echo dates from when its heartbeat was sent, but counts as no older than this. Under overload
+/// heartbeats queue behind data both ways, and a link that is slow but flowing is not lost.
+const ECHO_AGE_MAX: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 
 /// One run of a shard on one disk. A target that has a new life no longer leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub struct Life {
     pub disk: DiskId,
 }
 
-/// A peer's beat, with when it left by that clock and came by ours.
+/// A peer's heartbeat, with when it left by that clock and came by ours.
 #[derive(Clone, Copy)]
 pub struct Heard {
     pub life: Life,
@@ -60,18 +60,18 @@ pub struct Peer {
     pub transit: Transit,
     /// The longest of its flushes, fading by half in under a second.
     pub worst_flush_us: u32,
-    /// Its last beat, to be echoed.
+    /// Its last heartbeat, to be echoed.
     pub to_echo: Option<Heard>,
-    /// When a replica here last had it as a member, and when it last asked for beats.
+    /// When a replica here last had it as a member, and when it last asked for heartbeats.
     pub needed_at: Option<Time>,
     asked_at: Option<Time>,
-    /// When we sent the latest beat that has come back.
+    /// When we sent the latest heartbeat that has come back.
     pub echoed: Time,
     heard_at: Time,
     unbroken_since: Time,
     /// What its slow round trips add to the silence that it is allowed.
     leeway: Duration,
-    /// When any of its replicas last spoke. While they do, a beat may be stuck among their
+    /// When any of its replicas last spoke. While they do, a heartbeat may be stuck among their
     /// messages.
     spoke_at: Time,
 }
@@ -90,7 +90,7 @@ impl Peer {
         // One late echo may be the end of a glitch, so the leeway is earned a little at a time.
         let earned =
             ((now - sent).saturating_sub(ROUND_TRIP_IGNORED) * SLACK_PER_LATENESS).min(LEEWAY_MAX);
-        self.leeway = (self.leeway * 49 / 50).max(earned.min(self.leeway + BEAT_INTERVAL * 2));
+        self.leeway = (self.leeway * 49 / 50).max(earned.min(self.leeway + HEARTBEAT_INTERVAL * 2));
         (self.life, self.echoed) = (Some(life), sent);
         self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ECHO_AGE_MAX));
         self.touch = self.judge(now, slack);
@@ -182,24 +182,34 @@ impl Peers {
         unneeded
     }
 
-    /// Takes in a beat, and its echo if that is of this run. Returns whether the
+    /// Takes in a heartbeat, and its echo if that is of this run. Returns whether the
     /// peer's run is new to us, in which case it waits for an echo of its own.
-    pub fn hear(&mut self, now: Time, shard: ShardId, beat: &Beat, echo: Option<&Echo>) -> bool {
-        let life = Life { boot: beat.boot, disk: beat.disk };
+    pub fn hear(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        heartbeat: &Heartbeat,
+        echo: Option<&Echo>,
+    ) -> bool {
+        let life = Life { boot: heartbeat.boot, disk: heartbeat.disk };
         let peer = self.peers.entry(shard).or_default();
         let (old_life, old_touch) = (peer.life, peer.touch);
-        let heard = Heard { life, sent: beat.sent, arrived: now };
+        let heard = Heard { life, sent: heartbeat.sent, arrived: now };
         let is_new = peer.to_echo.replace(heard).is_none_or(|old| old.life != life);
-        if beat.needed {
+        if heartbeat.needed {
             peer.asked_at = Some(now);
         }
         if let Some(&Echo { sent, arrived, .. }) =
             echo.filter(|e| e.sent > peer.echoed && e.sent <= now)
         {
-            peer.transit.hear(now, beat.sent, (now - sent).saturating_sub(beat.sent - arrived));
-            peer.health = beat.health;
+            peer.transit.hear(
+                now,
+                heartbeat.sent,
+                (now - sent).saturating_sub(heartbeat.sent - arrived),
+            );
+            peer.health = heartbeat.health;
             let faded = peer.worst_flush_us - peer.worst_flush_us / 20;
-            peer.worst_flush_us = faded.max(beat.health.flush_us);
+            peer.worst_flush_us = faded.max(heartbeat.health.flush_us);
             peer.complete_round_trip(now, life, sent, self.slack);
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
@@ -228,7 +238,7 @@ impl Peers {
         }
     }
 
-    /// Called for each beat, with how late it is.
+    /// Called for each heartbeat, with how late it is.
     pub fn tick(&mut self, now: Time, lateness: Duration) {
         let earned = lateness.saturating_sub(LATENESS_IGNORED) * SLACK_PER_LATENESS;
         self.slack = (self.slack * 49 / 50).max(earned.min(SLACK_MAX));
@@ -265,12 +275,13 @@ mod tests {
     fn a_peer_whose_echoes_come_late_is_in_touch_for_as_long_as_they_come() {
         let (mut peers, shard) = (Peers::default(), ShardId { node: NodeId(1), index: 0 });
         let (boot, disk, health) = (BootId(1), DiskId(1), Health::default());
-        let beat = Beat { boot, disk, sent: Time(0), echo: None, mark: None, health, needed: true };
+        let heartbeat =
+            Heartbeat { boot, disk, sent: Time(0), echo: None, mark: None, health, needed: true };
         let mut now = Time(0);
-        for sent in (1..40).map(|beats| Time(0) + beats * BEAT_INTERVAL) {
+        for sent in (1..40).map(|heartbeats| Time(0) + heartbeats * HEARTBEAT_INTERVAL) {
             now = sent + 2 * SILENCE;
-            let echo = Echo { boot, disk, sent, arrived: beat.sent, mark: None };
-            peers.hear(now, shard, &beat, Some(&echo));
+            let echo = Echo { boot, disk, sent, arrived: heartbeat.sent, mark: None };
+            peers.hear(now, shard, &heartbeat, Some(&echo));
             assert_ne!(peers.touch(shard), Touch::Lost);
         }
         peers.tick(now + SILENCE + LEEWAY_MAX, Duration::ZERO);

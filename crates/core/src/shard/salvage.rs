@@ -138,7 +138,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     /// Two replicas that return together are a majority of their history. This goes ahead of our
-    /// first beat, so they have heard it by the time that we vouch for their disks.
+    /// first heartbeat, so they have heard it by the time that we vouch for their disks.
     pub(super) fn tell_of_salvages(&mut self, peer: ShardId) {
         let latest = self.histories.latest.iter();
         let held = latest.filter(|(volume, _)| self.cx.store.state(**volume).is_some());

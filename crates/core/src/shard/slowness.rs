@@ -15,7 +15,7 @@ pub struct Slowness {
 }
 
 impl Slowness {
-    /// Called at each beat, with how late it is. Returns whether the disk is slow just now.
+    /// Called at each heartbeat, with how late it is. Returns whether the disk is slow just now.
     pub fn note(&mut self, flush_us: u32, lateness: Duration) -> bool {
         // A flush is timed from one turn to another, so a shard that runs late makes its disk seem
         // slow.

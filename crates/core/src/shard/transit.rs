@@ -6,7 +6,7 @@
 //! Distance is no queue, so only what a round trip takes beyond the shortest one counts.
 //!
 //! The two clocks differ by some offset. A one-way trip takes no less than zero and no more than
-//! the round trip, so each beat bounds that offset, and the estimate moves only as far as it must.
+//! the round trip, so each heartbeat bounds that offset, and the estimate moves only as far as it must.
 //! It is exact while the link is idle, and follows a clock that drifts or jumps.
 
 use std::time::Duration;
@@ -29,13 +29,13 @@ pub struct Transit {
 #[derive(Default)]
 pub struct Delay {
     latest: Duration,
-    /// Rises with each beat that has queued, and falls with each that has not.
+    /// Rises with each heartbeat that has queued, and falls with each that has not.
     strain: u32,
     is_crowded: bool,
 }
 
 impl Transit {
-    /// Takes in a beat that was `sent` by the peer's clock.
+    /// Takes in a heartbeat that was `sent` by the peer's clock.
     pub fn hear(&mut self, now: Time, sent: Time, round_trip: Duration) {
         let distance =
             self.distance.map_or(round_trip, |old| round_trip.min(old + DISTANCE_GROWTH));

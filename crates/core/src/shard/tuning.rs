@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use baton_proto::limits::{BEAT_INTERVAL, BLOCK_BYTES, IO_BLOCKS_MAX, SILENCE};
+use baton_proto::limits::{BLOCK_BYTES, HEARTBEAT_INTERVAL, IO_BLOCKS_MAX, SILENCE};
 
 use crate::window::Bounds;
 
@@ -90,7 +90,7 @@ impl Memory {
         lane_bytes: 16 * KIB,
     };
 
-    pub(super) const fn peer_window(&self) -> Bounds {
+    pub(crate) const fn peer_window(&self) -> Bounds {
         Bounds {
             least_bytes: self.lane_bytes / 4,
             resting_bytes: self.lane_bytes,
@@ -99,13 +99,13 @@ impl Memory {
         }
     }
 
-    /// It rests wider, as it carries all of the shard's targets, and no beat waits behind it.
-    pub(super) const fn own_window(&self) -> Bounds {
+    /// It rests wider, as it carries all of the shard's targets, and no heartbeat waits behind it.
+    pub(crate) const fn own_window(&self) -> Bounds {
         Bounds { resting_bytes: 4 * self.lane_bytes, ..self.peer_window() }
     }
 
     /// What a volume may send when it is called from a line, give or take a write.
-    pub(super) const fn ration_bytes(&self) -> usize {
+    pub(crate) const fn ration_bytes(&self) -> usize {
         self.lane_bytes / 16
     }
 
@@ -136,11 +136,11 @@ pub const ENTRY_CHARGE_MAX: u64 = 8 * KIB as u64;
 pub const CATCH_UP_SHARE: f32 = 0.25;
 /// Copies that no write waits for may fill one part in this many of a lane.
 pub const SURPLUS_SHARE: usize = 4;
-/// A beat that takes longer than this, one way, has stood in a queue.
+/// A heartbeat that takes longer than this, one way, has stood in a queue.
 pub const QUEUED_AFTER: Duration = ms(20);
-/// With each beat, this much more of a delay that never eases is put down to distance.
+/// With each heartbeat, this much more of a delay that never eases is put down to distance.
 pub const DISTANCE_GROWTH: Duration = Duration::from_micros(20);
-/// The most room that a lane makes for its line even when it is late. Beats may wait behind it.
+/// The most room that a lane makes for its line even when it is late. Heartbeats may wait behind it.
 pub const LINE_FITTED_BYTES: usize = 2 * MIB;
 pub const LANE_RESTS_AFTER: Duration = ms(1000);
 /// After a line has stood this long, its volumes either do without the lane or slow to its pace.
@@ -155,7 +155,7 @@ pub const BULK_BYTES: usize = 32 * KIB;
 /// A bulk writer's uncommitted writes, while there are small requests about: one of the longest.
 pub const BULK_WINDOW_BYTES: usize = IO_BLOCKS_MAX as usize * BLOCK_BYTES;
 pub const SMALL_REQUESTS_COUNT_FOR: Duration = ms(1000);
-/// Flushes that take longer than this, for this many beats in a row, start the pauses.
+/// Flushes that take longer than this, for this many heartbeats in a row, start the pauses.
 pub const LONG_FLUSH_US: u32 = 4000;
 pub const LONG_FOR_BEATS: u32 = 3;
 /// Only flushes longer than this bring long pauses. A write waits for up to two, and a VM with 32
@@ -184,16 +184,16 @@ pub const FAREWELLS_MAX: usize = 1024;
 
 // Elections.
 
-/// A shard whose beat is later than this waits longer before it counts a peer as lost: by this
+/// A shard whose heartbeat is later than this waits longer before it counts a peer as lost: by this
 /// many times the excess, up to a limit.
 pub const LATENESS_IGNORED: Duration = ms(20);
 pub const SLACK_PER_LATENESS: u32 = 8;
 pub const SLACK_MAX: Duration = ms(2000);
-/// The same for a peer whose round trips, with the wait for its next beat, take longer than this.
+/// The same for a peer whose round trips, with the wait for its next heartbeat, take longer than this.
 pub const ROUND_TRIP_IGNORED: Duration = ms(100);
 pub const LEEWAY_MAX: Duration = ms(1000);
 /// The wait before a pre-vote is tried again.
-pub const CANVASS_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
+pub const PRE_VOTE_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
 /// How long two replicas with no target wait for their link to be steady, before they elect one
 /// anyway. An overloaded link may never be.
 pub const UNSTEADY_PATIENCE: Duration = ms(1000);
@@ -205,8 +205,8 @@ pub const IDLE_ELECTIONS: RangeInclusive<Duration> = ms(30)..=ms(300);
 /// How long a replica that has just started waits to hear from a target. Only the first of a new
 /// volume's replicas doesn't wait, and so becomes its target.
 pub const FIRST_WORD_TIME: Duration = ms(400);
-pub const HAND_OVER_TIME: Duration = ms(300);
-pub const HAND_OVERS_PER_BEAT: u32 = 64;
+pub const TRANSFER_TIME: Duration = ms(300);
+pub const TRANSFERS_PER_BEAT: u32 = 64;
 
 // Slow disks.
 
@@ -215,7 +215,7 @@ pub const SLOW_FLUSH_US: u32 = 25_000;
 pub const SLOW_RATIO: u32 = 8;
 /// Beside a disk whose flush has taken this long, even a full one must take the writes under way.
 pub const STALLED_FLUSH_US: u32 = 1_000_000;
-/// A target hands over only when its disk has been slow at this many beats,
+/// A target hands over only when its disk has been slow at this many heartbeats,
 pub const SLOW_FOR_BEATS: u32 = 30;
 /// less one for every so many at which it was not.
 pub const SLOW_BEAT_WEIGHT: u32 = 3;
@@ -249,6 +249,6 @@ pub const SALVAGE_WITHIN: Duration = ms(3000);
 const _: () = {
     assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= Memory::DEFAULT.shared_window_bytes);
     // A peer that has stopped is lost before anyone slows down for it.
-    assert!(JAMMED_AFTER_BEATS as u128 * BEAT_INTERVAL.as_millis() > SILENCE.as_millis());
+    assert!(JAMMED_AFTER_BEATS as u128 * HEARTBEAT_INTERVAL.as_millis() > SILENCE.as_millis());
     assert!(Memory::DEFAULT.is_consistent() && Memory::TINY.is_consistent());
 };

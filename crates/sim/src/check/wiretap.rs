@@ -213,7 +213,7 @@ impl Volume {
     fn overhear(&mut self, envelope: &Envelope) -> Verdict {
         let Envelope { volume, from, to, epoch, body } = envelope;
         require!(NoAmnesia, !(is_promise(body) && self.amnesiacs.contains(from)), "{envelope:?}");
-        if let Body::Ballot { round: Round::Vote, granted: true, .. } = body {
+        if let Body::VoteReply { round: Round::Vote, granted: true, .. } = body {
             let first = *self.votes.entry((*epoch, *from)).or_insert(*to);
             require!(NoAmnesia, first == *to, "{volume}: {from} voted twice in {epoch}");
         }
@@ -225,8 +225,8 @@ impl Volume {
 pub fn is_promise(body: &Body) -> bool {
     matches!(
         body,
-        Body::Ballot { granted: true, .. }
-            | Body::Canvass(_)
+        Body::VoteReply { granted: true, .. }
+            | Body::VoteRequest(_)
             | Body::Confirmed { .. }
             | Body::Appended(_)
             | Body::Append { .. }

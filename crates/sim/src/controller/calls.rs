@@ -92,7 +92,7 @@ impl Calls {
 
     pub fn handle_reply(&mut self, now: Time, from: ShardId, reply: Reply) {
         let Some((call, send_at)) = self.pending.get_mut(&reply.tag) else { return };
-        let is_tried = matches!(call, Call::Ask(_, Op::HandOver { .. } | Op::Locate));
+        let is_tried = matches!(call, Call::Ask(_, Op::Transfer { .. } | Op::Locate));
         let redirected = reply.target.is_some_and(|target| target != from);
         match reply.target {
             Some(target) => self.targets.insert(reply.volume, target),

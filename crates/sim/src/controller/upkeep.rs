@@ -139,7 +139,7 @@ impl Desk {
                 Some((id, balancer.heir(id, shard, &placed, requests)?))
             });
             if let Some((id, to)) = heir {
-                self.calls.make(Call::Ask(id, Op::HandOver { to: Some(to) }));
+                self.calls.make(Call::Ask(id, Op::Transfer { to: Some(to) }));
             }
         }
     }

@@ -44,7 +44,7 @@ pub enum Act {
     Frenzy,
     Reattach,
     Place,
-    HandOver,
+    Transfer,
     OldCall,
     Grow,
     Limit,
@@ -278,9 +278,9 @@ impl Swarm {
             }
             Act::Reattach => world.begin(vm, host, Plan::Attach),
             Act::Place => world.place(volume, any_placement(dice, world.layout())),
-            Act::HandOver => {
+            Act::Transfer => {
                 let to = dice.percent(50).then_some(world.layout().shard_of(node));
-                world.ask(volume, Op::HandOver { to });
+                world.ask(volume, Op::Transfer { to });
             }
             Act::Grow => world.grow(volume, dice.pick(&[1, 3, 100])),
             Act::Limit => {

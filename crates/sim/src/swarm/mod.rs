@@ -25,7 +25,16 @@ use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS
 const AMBUSHES: [Kind; 11] = {
     use Kind::*;
     [
-        Claim, Committed, Appended, Members, Snapshot, Dismiss, Canvass, Ballot, TakeOver, Confirm,
+        Claim,
+        Committed,
+        Appended,
+        Members,
+        Snapshot,
+        Dismiss,
+        VoteRequest,
+        VoteReply,
+        TakeOver,
+        Confirm,
         Patch,
     ]
 };

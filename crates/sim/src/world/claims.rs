@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_core::store::Store;
-use baton_proto::peer::{Appended, Body, Canvass, Envelope, PeerMessage, Round, Snapshot};
+use baton_proto::peer::{Appended, Body, Envelope, PeerMessage, Round, Snapshot, VoteRequest};
 use baton_proto::{Extent, Index, Message, ReplicaId, Stamp, State, VolumeId};
 
 use super::World;
@@ -34,10 +34,10 @@ impl World {
         let Message::Peer(PeerMessage::Replica(envelope)) = message else { return Ok(()) };
         let volume = envelope.volume;
         match &envelope.body {
-            Body::Ballot { round: Round::Vote, granted: true, .. } => {
+            Body::VoteReply { round: Round::Vote, granted: true, .. } => {
                 self.check_vote(from, envelope, envelope.to)
             }
-            Body::Canvass(Canvass { round: Round::Vote, .. }) => {
+            Body::VoteRequest(VoteRequest { round: Round::Vote, .. }) => {
                 self.check_vote(from, envelope, envelope.from)
             }
             Body::Snapshot(Snapshot { state, since, changed })

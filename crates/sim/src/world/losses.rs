@@ -7,7 +7,7 @@
 //!   lie unnoticed. Reads that only fail for a while harm nothing, and may strike any disk.
 //!   The loss of one drive of several harms its node. A drive that is added or drained harms nothing.
 //! - An old disk must be one that others can tell is old: the catalog has a later mark, and so has
-//!   one fellow of each of its replicas. Until it is found out, those fellows may be silent but
+//!   one peer of each of its replicas. Until it is found out, those peers may be silent but
 //!   don't crash, since they write their marks down only once a second.
 
 use std::cell::RefMut;
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use baton_core::store::Store;
 use baton_proto::limits::REPLICAS;
-use baton_proto::peer::{Beat, Echo, PeerMessage};
+use baton_proto::peer::{Echo, Heartbeat, PeerMessage};
 use baton_proto::{DiskId, Mark, Member, MemberRole, Message, ReplicaId, VolumeId};
 
 use super::{Fault, World};
@@ -35,7 +35,7 @@ pub struct Losses {
     partly_old: Option<Pid>,
     /// What each shard, in this run of it, has shown that it knows of other disks.
     testimony: BTreeMap<(Pid, DiskId), Mark>,
-    /// Each shard's disk, by its last beat.
+    /// Each shard's disk, by its last heartbeat.
     disks: BTreeMap<Pid, DiskId>,
     /// Every replica that has promised anything, with its shard.
     replicas: BTreeSet<(Pid, VolumeId, ReplicaId)>,
@@ -55,13 +55,13 @@ struct ShardBackup {
     disk: DiskId,
     mark: Mark,
     /// For each of its replicas, the voters on other nodes.
-    fellows: Vec<Vec<Pid>>,
+    peers: Vec<Vec<Pid>>,
 }
 
 impl Losses {
     pub fn overhear(&mut self, from: Pid, message: &Message) {
         match message {
-            Message::Peer(PeerMessage::Beat(Beat { disk, echo, .. })) => {
+            Message::Peer(PeerMessage::Heartbeat(Heartbeat { disk, echo, .. })) => {
                 self.disks.insert(from, *disk);
                 self.impostors.retain(|&shard, old| shard != from || old == disk);
                 if let Some(Echo { disk, mark: Some(mark), .. }) = echo {
@@ -106,12 +106,12 @@ impl World {
     }
 
     pub fn may_restore(&self, backup: &Backup) -> bool {
-        let can_be_told = |ShardBackup { disk, mark: old, fellows, .. }: &ShardBackup| {
+        let can_be_told = |ShardBackup { disk, mark: old, peers, .. }: &ShardBackup| {
             let is_later = |mark: &Mark| (mark.run, mark.position) > (old.run, old.position);
             let can_tell =
                 |&pid: &Pid| self.losses.testimony.get(&(pid, *disk)).is_some_and(is_later);
             self.controller.catalog().marks.get(disk).is_some_and(is_later)
-                && fellows.iter().all(|fellows| fellows.iter().any(can_tell))
+                && peers.iter().all(|peers| peers.iter().any(can_tell))
         };
         self.may_harm(backup.node) && backup.shards.iter().all(can_be_told)
     }
@@ -146,14 +146,14 @@ impl World {
         let node = self.layout.machine_of(node);
         let back_up = |pid| {
             let (store, report) = (self.store(pid)?, self.shard(pid)?.report());
-            let fellows = |volume| {
+            let peers = |volume| {
                 let members = store.state(volume).into_iter().flat_map(|state| &state.members);
                 let voters = members.filter(|m| m.is_voter()).map(|m| self.layout.pid_of(m.shard));
                 voters.filter(|&voter| self.layout.machine_of(voter) != node).collect()
             };
             let mark = Mark { position: store.flushed(), ..report.mark? };
-            let fellows = store.volumes().into_iter().map(fellows).collect();
-            Some(ShardBackup { pid, disk: report.disk, mark, fellows })
+            let peers = store.volumes().into_iter().map(peers).collect();
+            Some(ShardBackup { pid, disk: report.disk, mark, peers })
         };
         let shards = self.layout.siblings(node).map(back_up).collect::<Option<_>>()?;
         Some(Backup { node, images: self.nodes[node].images(), shards })

@@ -132,8 +132,8 @@ fn a_replica_that_once_stood_in_vain_takes_over_when_it_is_told_to() {
         world.run_for(ms(3000))?;
         world.partition(&[TARGET], &[1], ms(1500));
         world.run_for(ms(4000))?;
-        assert!(world.take_traffic().messages(Kind::Canvass) > 0);
-        world.ask(LEAD, Op::HandOver { to: Some(shard_of(1)) });
+        assert!(world.take_traffic().messages(Kind::VoteRequest) > 0);
+        world.ask(LEAD, Op::Transfer { to: Some(shard_of(1)) });
         world.run_for(ms(100))?;
         world.request(Verb::Write, LEAD, 0..8);
         drain(world, ms(100))?;

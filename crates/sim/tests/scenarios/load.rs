@@ -36,7 +36,7 @@ fn overload_is_pushed_back_and_changes_no_target() {
     });
 }
 
-/// The lead's followers answer beats and nothing else. So its target holds a request that is larger
+/// The lead's followers answer heartbeats and nothing else. So its target holds a request that is larger
 /// than all its memory, while another volume there still has its majority.
 fn hold_beside_a_neighbour(verb: Verb, disable_followers: impl Fn(&mut World) -> Verdict) {
     let neighbour = VolumeId(2);

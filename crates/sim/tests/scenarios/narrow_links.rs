@@ -99,7 +99,7 @@ fn each_volume_of_large_writes_gets_one_done_in_every_round_trip() -> Verdict {
     Ok(())
 }
 
-/// A full link queues beats, and now and then drops so many that TCP stops for a while.
+/// A full link queues heartbeats, and now and then drops so many that TCP stops for a while.
 #[test]
 fn a_target_on_a_full_link_is_given_longer_and_is_still_replaced_in_time_if_it_dies() {
     tell(|world| {

@@ -5,19 +5,19 @@ use baton_sim::{Fault, Kind};
 use super::*;
 
 #[test]
-fn an_idle_cluster_sends_only_beats_and_reports() {
+fn an_idle_cluster_sends_only_heartbeats_and_reports() {
     tell(|world| {
         world.set_load(Load::IDLE);
         world.run_for(ms(3000))?;
         world.take_traffic();
         world.run_for(ms(10_000))?;
         let traffic = world.take_traffic();
-        // Three shards share volumes, and each beats to the other two 20 times a second.
-        assert_eq!(traffic.messages(Kind::Beat), 3 * 2 * 20 * 10);
+        // Three shards share volumes, and each sends the other two a heartbeat 20 times a second.
+        assert_eq!(traffic.messages(Kind::Heartbeat), 3 * 2 * 20 * 10);
         assert!(traffic.messages(Kind::Admin) <= 4 * 10);
         assert_eq!(
             traffic.all_messages(),
-            traffic.messages(Kind::Beat) + traffic.messages(Kind::Admin)
+            traffic.messages(Kind::Heartbeat) + traffic.messages(Kind::Admin)
         );
         Ok(())
     });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_core::shard::Shard;
 use baton_core::store::Store;
-use baton_proto::peer::{Beat, PeerMessage};
+use baton_proto::peer::{Heartbeat, PeerMessage};
 use baton_proto::{BootId, DiskId, Mark, Message, NodeId, Party, Position, ShardId};
 use baton_proto::{Time, VolumeId};
 use baton_store::{Config, Pool, ShardStore};
@@ -43,8 +43,9 @@ impl Run {
         for peer in 1..1000 {
             let (boot, disk, health) = (BootId(u64::MAX - peer), DiskId(peer), Default::default());
             let mark = Some(Mark { run: 1, boot, position: Position(1) });
-            let beat = Beat { boot, disk, sent: self.1, echo: None, mark, health, needed: false };
-            let message = Message::Peer(PeerMessage::Beat(beat));
+            let heartbeat =
+                Heartbeat { boot, disk, sent: self.1, echo: None, mark, health, needed: false };
+            let message = Message::Peer(PeerMessage::Heartbeat(heartbeat));
             self.0.handle_message(self.1, Party::Shard(shard(peer)), message);
         }
     }

@@ -7,10 +7,10 @@ use baton_proto::is_quorum;
 use baton_proto::peer::{Health, Space};
 
 use super::{Follower, Followers};
+use crate::replication::group::Group;
 use crate::shard::context::Context;
 use crate::shard::lane::{Lane, Need};
 use crate::shard::peers::Peer;
-use crate::shard::replica::group::Group;
 use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER, STALLED_FLUSH_US};
 
 impl Followers {
@@ -25,7 +25,7 @@ impl Followers {
             };
             follower.place.need = if is_surplus { Need::Surplus } else { Need::Pressing };
             if was_spared && !is_surplus {
-                follower.prod(cx, group);
+                follower.probe(cx, group);
                 group.wake_after(cx, RESEND_AFTER.first);
             }
         }

@@ -5,8 +5,8 @@ use baton_proto::{Answer, Member, Outcome, Record, Refusal, is_quorum};
 
 use super::Target;
 use super::queries::Question;
+use crate::replication::group::Group;
 use crate::shard::context::{Caller, Context};
-use crate::shard::replica::group::Group;
 use crate::shard::tuning::STUCK_AFTER;
 
 impl Target {
@@ -23,7 +23,7 @@ impl Target {
         if has_room {
             self.cramped_since = None;
         }
-        if has_room || self.hand_over.is_some() || !needs_room(cx, group, &record) {
+        if has_room || self.transfer.is_some() || !needs_room(cx, group, &record) {
             self.enqueue(cx, caller, record);
         } else if matches!(record, Record::Write { writer, .. }
             if group.state(cx).ownership.has_shut_out(writer))
@@ -43,7 +43,7 @@ impl Target {
 
     /// A full disk has room only for what is in the log. The rest is refused when it is repeated.
     pub(super) fn shed_if_cramped(&mut self, cx: &mut Context, group: &Group) {
-        if !self.waiting.is_empty() && self.hand_over.is_none() && !self.has_room(cx, group) {
+        if !self.waiting.is_empty() && self.transfer.is_none() && !self.has_room(cx, group) {
             self.waiting.retain(|(_, record)| {
                 let is_shed = needs_room(cx, group, record);
                 cx.budget.pending_bytes -= if is_shed { record.weight() } else { 0 };
@@ -71,7 +71,7 @@ impl Target {
         caller: Caller,
         record: Record,
     ) {
-        if self.hand_over.is_some() || is_flooded(cx, group) {
+        if self.transfer.is_some() || is_flooded(cx, group) {
             self.enqueue(cx, caller, record);
         } else {
             self.propose(cx, group, caller, record);
@@ -129,7 +129,7 @@ impl Target {
     fn may_admit(&self, cx: &Context, group: &Group) -> bool {
         let stride_bytes = self.place.stride_bytes.min(cx.budget.memory.volume_window_bytes);
         !self.waiting.is_empty()
-            && self.hand_over.is_none()
+            && self.transfer.is_none()
             && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now).max(stride_bytes)
             && !self.writer.has_had_its_share(&cx.budget.bulk, cx.now, group.uncommitted_bytes())
             && !self.followers.hold_back(cx, group)

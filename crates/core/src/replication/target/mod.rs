@@ -7,10 +7,10 @@
 mod checks;
 mod copies;
 mod followers;
-mod hand_over;
 mod members;
 mod queries;
 mod stuck;
+mod transfer;
 mod writes;
 
 use std::collections::VecDeque;
@@ -26,9 +26,9 @@ use baton_proto::{
 pub use self::checks::check;
 use self::checks::has_seen;
 use self::followers::Followers;
-use self::hand_over::HandOver;
 use self::members::Reshaping;
 use self::queries::{Queries, Question};
+use self::transfer::Transfer;
 use super::group::Group;
 use crate::shard::bulk;
 use crate::shard::context::{Caller, Context};
@@ -52,10 +52,10 @@ pub struct Target {
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
-    hand_over: Option<HandOver>,
-    /// How many hand-overs have come to nothing, and when another may begin. Each holds up I/O.
-    failed_hand_overs: usize,
-    next_hand_over: Time,
+    transfer: Option<Transfer>,
+    /// How many target transfers have come to nothing, and when another may begin. Each holds up I/O.
+    failed_transfers: usize,
+    next_transfer: Time,
     /// It is in touch with a majority.
     working: bool,
     /// Its standing in the lane to the shard's own disk.
@@ -87,9 +87,9 @@ impl Target {
             followers: Followers::new(cx.now, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
-            hand_over: None,
-            failed_hand_overs: 0,
-            next_hand_over: cx.now,
+            transfer: None,
+            failed_transfers: 0,
+            next_transfer: cx.now,
             working: true,
             place: Place::default(),
             writer: bulk::Writer::default(),
@@ -171,7 +171,7 @@ impl Target {
                 self.writer.urge(cx.now, stride_bytes as usize);
             }
             Op::Urge { .. } => {}
-            Op::HandOver { to } => self.hand_over_on_request(cx, group, caller, to),
+            Op::Transfer { to } => self.transfer_on_request(cx, group, caller, to),
         }
     }
 
@@ -219,9 +219,9 @@ impl Target {
             _ => {}
         }
         self.reshaping.due = true;
-        self.watch_hand_over(cx, group);
+        self.watch_transfer(cx, group);
         self.shed_if_cramped(cx, group);
-        self.followers.prod(cx, group);
+        self.followers.probe(cx, group);
         self.retry_queries(cx, group);
     }
 
@@ -313,8 +313,8 @@ impl Target {
         cx.budget.pending_bytes -= self.waiting.iter().map(|(_, r)| r.weight()).sum::<usize>();
         let proposed = self.proposed.drain(..).map(|(_, caller)| caller);
         let waiting = self.waiting.drain(..).map(|(caller, _)| caller);
-        let hand_over = self.hand_over.take().and_then(|hand_over| hand_over.caller);
-        for caller in proposed.chain(waiting).chain(self.queries.abandon(cx)).chain(hand_over) {
+        let transfer = self.transfer.take().and_then(|transfer| transfer.caller);
+        for caller in proposed.chain(waiting).chain(self.queries.abandon(cx)).chain(transfer) {
             group.route(cx, caller, successor);
         }
         self.turn_away_copy(cx, group, successor);

@@ -27,7 +27,7 @@ use self::election::Election;
 use self::group::Group;
 use self::repair::Repair;
 use self::target::Target;
-use super::context::{Caller, Context};
+use crate::shard::context::{Caller, Context};
 use crate::store::StoreEvent;
 
 /// What the shard must do with a replica after an event.
@@ -222,7 +222,7 @@ impl Replica {
         if !group.whole {
             report.flawed_extents += cx.store.flawed_extents(group.volume);
         }
-        // Every creation and hand-over leaves a moment with no target, which is no cause for alarm.
+        // Every creation and target transfer leaves a moment with no target, which is no cause for alarm.
         let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
         let was_leaderless = std::mem::replace(&mut self.was_leaderless, is_leaderless);
         let is_calm = match &mut self.target {
@@ -248,7 +248,7 @@ impl Replica {
     }
 
     fn check_vouchers(&mut self, cx: &mut Context, caller: Option<DiskId>) {
-        if cx.identity.is_vouched_for(self.group.fellows().map(|fellow| fellow.disk), caller) {
+        if cx.identity.is_vouched_for(self.group.other_voters().map(|peer| peer.disk), caller) {
             self.vouched_for = true;
             self.election.plan(cx, &mut self.group);
             if !self.group.whole {

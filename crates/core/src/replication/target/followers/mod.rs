@@ -10,12 +10,12 @@ use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, ShardId, Time};
 use raft::{Progress, ProgressState};
 
 use self::lag::Lag;
-use crate::shard::beats::on_the_beat;
+use crate::replication::group::Group;
 use crate::shard::context::Context;
+use crate::shard::heartbeat::on_the_heartbeat;
 use crate::shard::lane::{Lane, Need, Place};
 use crate::shard::lanes::PeerLane;
 use crate::shard::peers::{Life, is_far_slower};
-use crate::shard::replica::group::Group;
 use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER};
 
 /// What the target knows of another member, beyond the Raft library's progress.
@@ -42,8 +42,8 @@ pub struct Follower {
     /// gained by then, and shrinks by a part of all that is sent, so that no write waits for it all.
     /// It counts entries, as the lane does. By bytes, a large write would wait for many turns.
     lag_entries: f32,
-    prodded_at: Time,
-    prods: u32,
+    probed_at: Time,
+    probes: u32,
 }
 
 pub struct Followers {
@@ -161,7 +161,7 @@ impl Followers {
                     cx.identity.witness(follower.member.disk, mark);
                 }
                 if answer.index > follower.progress(group).matched && answer.mismatch.is_none() {
-                    (follower.waited_since, follower.prods) = (cx.now, 0);
+                    (follower.waited_since, follower.probes) = (cx.now, 0);
                     cx.budget.lanes.hear(cx.now, follower.member.shard, group.volume, answer.index);
                 }
                 follower.applied = answer.applied;
@@ -218,14 +218,14 @@ impl Followers {
     }
 
     pub fn reset_backoff(&mut self) {
-        self.all.iter_mut().for_each(|follower| follower.prods = 0);
+        self.all.iter_mut().for_each(|follower| follower.probes = 0);
     }
 
     /// Sends an append right now to this follower, or with `None` to each of them.
     pub fn remind(&mut self, cx: &mut Context, group: &mut Group, id: Option<ReplicaId>) {
         for follower in self.all.iter_mut().filter(|f| id.is_none_or(|id| id == f.member.id)) {
             if follower.progress(group).state != ProgressState::Snapshot {
-                follower.prod(cx, group);
+                follower.probe(cx, group);
             }
         }
         group.wake_after(cx, RESEND_AFTER.first);
@@ -233,14 +233,14 @@ impl Followers {
 
     /// Asks again of each follower that has kept us waiting, and sets the alarm for the next time.
     /// Once all know all that we know, there is no alarm.
-    pub fn prod(&mut self, cx: &mut Context, group: &mut Group) {
+    pub fn probe(&mut self, cx: &mut Context, group: &mut Group) {
         group.floor = self.floor(cx, group);
         for follower in &mut self.all {
-            if follower.next_prod(cx, group, self.sent_at).is_some_and(|at| at <= cx.now) {
-                follower.prod(cx, group);
+            if follower.next_probe(cx, group, self.sent_at).is_some_and(|at| at <= cx.now) {
+                follower.probe(cx, group);
             }
-            if let Some(at) = follower.next_prod(cx, group, self.sent_at) {
-                group.wake_by(cx, on_the_beat(at));
+            if let Some(at) = follower.next_probe(cx, group, self.sent_at) {
+                group.wake_by(cx, on_the_heartbeat(at));
             }
         }
     }
@@ -279,8 +279,8 @@ impl Follower {
             lag: Lag::default(),
             place: Place::default(),
             lag_entries: 0.0,
-            prodded_at: now,
-            prods: 0,
+            probed_at: now,
+            probes: 0,
         }
     }
 

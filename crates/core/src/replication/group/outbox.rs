@@ -1,6 +1,6 @@
 //! What a member says: to the other members, and to whoever sent it a request.
 
-use baton_proto::peer::{Appended, Body, Canvass, Envelope, Round};
+use baton_proto::peer::{Appended, Body, Envelope, Round, VoteRequest};
 use baton_proto::planted::Bug;
 use baton_proto::{Answer, Index, Position, ReplicaId, Reply, ShardId, Stamp};
 
@@ -19,10 +19,10 @@ impl Group {
             return;
         };
         let position = match envelope.body {
-            Body::Ballot { .. } if Bug::VoteBeforeDurable.is_planted() => Position(0),
+            Body::VoteReply { .. } if Bug::VoteBeforeDurable.is_planted() => Position(0),
             Body::Appended(_) => self.logged_at.max(self.voted_at),
-            Body::Canvass(Canvass { round: Round::Vote, .. })
-            | Body::Ballot { round: Round::Vote, .. }
+            Body::VoteRequest(VoteRequest { round: Round::Vote, .. })
+            | Body::VoteReply { round: Round::Vote, .. }
             | Body::Append { .. }
             | Body::Snapshot(_) => self.voted_at,
             _ => Position(0),

@@ -1,12 +1,12 @@
 //! Keeps a volume that makes no progress from holding up the others on its shard.
 //!
-//! A volume can be stuck for long: its followers may answer beats and nothing else, or a read may
+//! A volume can be stuck for long: its followers may answer heartbeats and nothing else, or a read may
 //! wait for a replica that is away. A few such volumes would take all the memory that the shard has
 //! for requests. So when memory is short their requests are dropped, for the hosts to send again.
 
 use super::Target;
+use crate::replication::group::Group;
 use crate::shard::context::Context;
-use crate::shard::replica::group::Group;
 use crate::shard::tuning::STUCK_AFTER;
 
 impl Target {
@@ -24,7 +24,7 @@ impl Target {
         // A VM whose requests all wait for our disk sends no other that would make us look.
         if self.has_work(group) {
             self.seek_better_shard(cx, group);
-            self.press_hand_over(cx, group);
+            self.press_transfer(cx, group);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 
-use baton_proto::peer::{Appended, Body, Canvass, Envelope, Round};
+use baton_proto::peer::{Appended, Body, Envelope, Round, VoteRequest};
 use baton_proto::{Entry, Epoch, Index, Member, MemberRole, Record, ReplicaId, Stamp, State};
 use baton_proto::{VolumeId, is_joint};
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
@@ -11,9 +11,9 @@ use raft::eraftpb::{ConfState, MessageType};
 use raft::{Raft, RaftState};
 
 use super::Group;
+use crate::replication::Fate;
+use crate::replication::log::{Log, outline};
 use crate::shard::context::Context;
-use crate::shard::replica::Fate;
-use crate::shard::replica::log::{Log, outline};
 use crate::store::Vote;
 
 static NO_LOGGER: LazyLock<slog::Logger> =
@@ -99,11 +99,11 @@ impl Group {
                 (message.index, message.reject) = (index, mismatch.is_some());
                 MessageType::MsgAppendResponse
             }
-            Body::Canvass(Canvass { round, last, .. }) => {
+            Body::VoteRequest(VoteRequest { round, last, .. }) => {
                 (message.log_term, message.index) = (last.epoch.0, last.index);
                 request_type(round)
             }
-            Body::Ballot { round, granted, .. } => {
+            Body::VoteReply { round, granted, .. } => {
                 message.reject = !granted;
                 raft::vote_resp_msg_type(request_type(round))
             }
@@ -163,15 +163,15 @@ impl Group {
     fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
         let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
         let committed = Stamp { epoch: Epoch(message.commit_term), index: message.commit };
-        let canvass = |round| {
-            Body::Canvass(Canvass {
+        let request = |round| {
+            Body::VoteRequest(VoteRequest {
                 round,
                 last: stamp(message.index),
                 whole: self.whole,
                 committed,
             })
         };
-        let ballot = |round| Body::Ballot { round, granted: !message.reject, committed };
+        let ballot = |round| Body::VoteReply { round, granted: !message.reject, committed };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 // One that has just been removed would erase itself before the others knew.
@@ -184,8 +184,8 @@ impl Group {
             MessageType::MsgAppendResponse => {
                 self.appended(message.index, message.reject.then(|| stamp(message.reject_hint)))
             }
-            MessageType::MsgRequestPreVote => canvass(Round::PreVote),
-            MessageType::MsgRequestVote => canvass(Round::Vote),
+            MessageType::MsgRequestPreVote => request(Round::PreVote),
+            MessageType::MsgRequestVote => request(Round::Vote),
             MessageType::MsgRequestPreVoteResponse => ballot(Round::PreVote),
             MessageType::MsgRequestVoteResponse => ballot(Round::Vote),
             _ => return None,

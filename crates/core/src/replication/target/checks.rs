@@ -3,8 +3,8 @@
 use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
 use baton_proto::{Op, Party, Record, Refusal, Request};
 
+use crate::replication::group::Group;
 use crate::shard::context::Context;
-use crate::shard::replica::group::Group;
 
 /// What can be refused without a look at the volume.
 pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
@@ -19,7 +19,7 @@ pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
         Op::Allocation { grant, blocks } => {
             (Some(*grant), (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()))
         }
-        Op::Describe | Op::HandOver { .. } => (None, true),
+        Op::Describe | Op::Transfer { .. } => (None, true),
     };
     match sender {
         Party::Control(_) => {}

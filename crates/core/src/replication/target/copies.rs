@@ -4,8 +4,8 @@
 use baton_proto::{Party, ROUND_BITS, ShardId};
 
 use super::Target;
+use crate::replication::group::Group;
 use crate::shard::context::{Caller, Context};
-use crate::shard::replica::group::Group;
 use crate::shard::tuning::COPIES_SOUGHT_AMONG;
 
 impl Target {

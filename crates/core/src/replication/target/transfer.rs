@@ -7,12 +7,12 @@ use baton_proto::peer::{Body, Space};
 use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
 
 use super::Target;
+use crate::replication::group::Group;
 use crate::shard::context::{Caller, Context};
 use crate::shard::peers::Peer;
-use crate::shard::replica::group::Group;
-use crate::shard::tuning::{HAND_OVER_TIME, SLOW_RATIO};
+use crate::shard::tuning::{SLOW_RATIO, TRANSFER_TIME};
 
-pub struct HandOver {
+pub struct Transfer {
     to: ReplicaId,
     until: Time,
     told: bool,
@@ -20,7 +20,7 @@ pub struct HandOver {
 }
 
 impl Target {
-    pub(super) fn hand_over_on_request(
+    pub(super) fn transfer_on_request(
         &mut self,
         cx: &mut Context,
         group: &mut Group,
@@ -28,7 +28,7 @@ impl Target {
         to: Option<ShardId>,
     ) {
         let suits = |member: &Member, _: &Peer| to.is_none_or(|to| to == member.shard);
-        if !self.begin_hand_over(cx, group, Some(caller), suits) {
+        if !self.begin_transfer(cx, group, Some(caller), suits) {
             group.route_here(cx, caller);
         }
     }
@@ -54,20 +54,20 @@ impl Target {
         let helps = is_quorum(&group.members, |member| {
             member.id != group.me && cx.peers.reach(member).is_some_and(is_better)
         });
-        let may_go = cx.budget.hand_overs > 0 || is_full;
-        if helps && may_go && self.begin_hand_over(cx, group, None, |_, peer| is_better(peer)) {
-            cx.budget.hand_overs = cx.budget.hand_overs.saturating_sub(1);
+        let may_go = cx.budget.transfers > 0 || is_full;
+        if helps && may_go && self.begin_transfer(cx, group, None, |_, peer| is_better(peer)) {
+            cx.budget.transfers = cx.budget.transfers.saturating_sub(1);
         }
     }
 
-    pub(super) fn begin_hand_over(
+    pub(super) fn begin_transfer(
         &mut self,
         cx: &mut Context,
         group: &mut Group,
         caller: Option<Caller>,
         suits: impl Fn(&Member, &Peer) -> bool,
     ) -> bool {
-        if self.hand_over.is_some() || cx.now < self.next_hand_over {
+        if self.transfer.is_some() || cx.now < self.next_transfer {
             return false;
         }
         let placed = group.placed;
@@ -83,37 +83,37 @@ impl Target {
             return false;
         }
         // Spreads the shard's volumes over the candidates, and tries another after each failure.
-        let to = candidates[(group.volume.0 as usize + self.failed_hand_overs) % candidates.len()];
-        let until = cx.now + HAND_OVER_TIME;
-        self.hand_over = Some(HandOver { to, until, told: false, caller });
+        let to = candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()];
+        let until = cx.now + TRANSFER_TIME;
+        self.transfer = Some(Transfer { to, until, told: false, caller });
         group.wake_by(cx, until);
         true
     }
 
     /// Once the successor has the whole log, and every write in it has been answered, it may stand.
-    pub(super) fn press_hand_over(&mut self, cx: &mut Context, group: &Group) {
-        let Some(hand_over) = self.hand_over.as_mut().filter(|h| !h.told) else { return };
+    pub(super) fn press_transfer(&mut self, cx: &mut Context, group: &Group) {
+        let Some(transfer) = self.transfer.as_mut().filter(|h| !h.told) else { return };
         let last = group.log().last().index;
         let has_all =
-            self.followers.get(hand_over.to).is_some_and(|f| f.progress(group).matched == last);
+            self.followers.get(transfer.to).is_some_and(|f| f.progress(group).matched == last);
         if has_all && group.applied == last {
-            hand_over.told = true;
-            cx.stats.hand_overs += 1;
-            group.tell(cx, hand_over.to, Body::TakeOver);
+            transfer.told = true;
+            cx.stats.transfers += 1;
+            group.tell(cx, transfer.to, Body::TakeOver);
         }
     }
 
-    pub(super) fn watch_hand_over(&mut self, cx: &mut Context, group: &mut Group) {
-        let expired = self.hand_over.take_if(|hand_over| hand_over.until <= cx.now);
+    pub(super) fn watch_transfer(&mut self, cx: &mut Context, group: &mut Group) {
+        let expired = self.transfer.take_if(|transfer| transfer.until <= cx.now);
         if expired.is_some() {
-            self.failed_hand_overs += 1;
-            self.next_hand_over = cx.now + 3 * HAND_OVER_TIME;
+            self.failed_transfers += 1;
+            self.next_transfer = cx.now + 3 * TRANSFER_TIME;
         }
-        if let Some(caller) = expired.and_then(|hand_over| hand_over.caller) {
+        if let Some(caller) = expired.and_then(|transfer| transfer.caller) {
             group.route_here(cx, caller);
         }
-        if let Some(hand_over) = &self.hand_over {
-            group.wake_by(cx, hand_over.until);
+        if let Some(transfer) = &self.transfer {
+            group.wake_by(cx, transfer.until);
         }
     }
 }

@@ -7,12 +7,12 @@ use baton_proto::peer::Body;
 use baton_proto::{Index, Member, Position, Record, ReplicaId};
 
 use super::{Target, announce};
+use crate::replication::Fate;
+use crate::replication::group::Group;
+use crate::replication::reconfiguration::{Change, Configuration};
 use crate::shard::context::{Context, Held};
 use crate::shard::peers::Touch;
-use crate::shard::replica::Fate;
-use crate::shard::replica::group::Group;
-use crate::shard::replica::reconfiguration::{Change, Configuration};
-use crate::shard::tuning::HAND_OVER_TIME;
+use crate::shard::tuning::TRANSFER_TIME;
 
 #[derive(Default)]
 pub struct Reshaping {
@@ -55,13 +55,13 @@ impl Target {
         if group.is_removed() {
             return self.leave(cx, group);
         }
-        self.press_hand_over(cx, group);
+        self.press_transfer(cx, group);
         if !self.reshaping.removed.is_empty() && self.is_reshaped(cx, group) {
             for member in self.reshaping.removed.drain(..) {
                 cx.send_farewell(member.shard, group.envelope(member.id, Body::Dismiss));
             }
         }
-        let is_free = self.working && self.hand_over.is_none() && self.is_ready(group);
+        let is_free = self.working && self.transfer.is_none() && self.is_ready(group);
         let is_between_steps = group.applied >= self.reshaping.last.max(self.reshaping.placement);
         if !(self.reshaping.due && is_free && is_between_steps) {
             return;
@@ -79,8 +79,8 @@ impl Target {
         let members = match configuration.next_change(ReplicaId(state.last_member.0 + 1), disk_of) {
             None => return,
             Some(Change::Remove(id)) if id == group.me => {
-                self.begin_hand_over(cx, group, None, |_, _| true);
-                return group.wake_after(cx, HAND_OVER_TIME);
+                self.begin_transfer(cx, group, None, |_, _| true);
+                return group.wake_after(cx, TRANSFER_TIME);
             }
             Some(change) => configuration.into_members_after(change),
         };
@@ -113,6 +113,6 @@ impl Target {
 
     fn majority_has_applied(&self, group: &Group, index: Index) -> bool {
         let knows = |id| self.followers.get(id).is_some_and(|follower| follower.has_applied(index));
-        group.has_majority(|fellow| knows(fellow.id))
+        group.has_majority(|peer| knows(peer.id))
     }
 }

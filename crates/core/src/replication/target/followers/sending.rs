@@ -1,4 +1,4 @@
-//! What one follower is sent, and when: entries, a prod if it has been silent, or a snapshot.
+//! What one follower is sent, and when: entries, a probe if it has been silent, or a snapshot.
 
 use baton_proto::limits::APPEND_BYTES_MAX;
 use baton_proto::peer::{Body, Snapshot};
@@ -7,14 +7,14 @@ use baton_proto::{Index, Time};
 use raft::ProgressState;
 
 use super::Follower;
+use crate::replication::group::Group;
 use crate::shard::context::Context;
-use crate::shard::replica::group::Group;
 use crate::shard::tuning::{CATCH_UP_SHARE, RESEND_AFTER, SETTLE_AFTER};
 
 impl Follower {
-    pub(super) fn next_prod(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
+    pub(super) fn next_probe(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
         let peer = cx.peers.reach(&self.member).filter(|_| !self.gone)?;
-        let again = self.prodded_at + RESEND_AFTER.wait(self.prods.saturating_sub(1));
+        let again = self.probed_at + RESEND_AFTER.wait(self.probes.saturating_sub(1));
         let lacks_entries = self.progress(group).matched < group.log().last().index;
         let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
         if lacks_entries || self.life != peer.life {
@@ -29,9 +29,9 @@ impl Follower {
     }
 
     /// Sends an append with no writes. The answer shows whether any were lost.
-    pub(super) fn prod(&mut self, cx: &mut Context, group: &mut Group) {
-        (self.prodded_at, self.floor_told) = (cx.now, group.floor);
-        self.prods += 1;
+    pub(super) fn probe(&mut self, cx: &mut Context, group: &mut Group) {
+        (self.probed_at, self.floor_told) = (cx.now, group.floor);
+        self.probes += 1;
         let base = group.log().base();
         let progress = self.progress_mut(group);
         match progress.state {
@@ -76,7 +76,7 @@ impl Follower {
             return false;
         }
         if is_behind_log {
-            self.prod(cx, group);
+            self.probe(cx, group);
             return false;
         }
         if !log.is_write(progress.next_idx) {
@@ -124,7 +124,7 @@ impl Follower {
             changed.remove(flaw.extent);
         }
         (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
-        (self.whole, self.prodded_at) = (false, cx.now);
+        (self.whole, self.probed_at) = (false, cx.now);
         self.progress_mut(group).become_snapshot(state.applied.index);
         group.tell(cx, self.member.id, Body::Snapshot(Snapshot { state, since, changed }));
         group.wake_after(cx, RESEND_AFTER.first);

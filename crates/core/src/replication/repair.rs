@@ -86,7 +86,7 @@ impl Repair {
     pub fn next(&mut self, cx: &mut Context, group: &mut Group) {
         let Pass::At(from) = self.pass else { return };
         let can_fetch = cx.health.space == Space::Ample
-            && sources(group).any(|fellow| cx.peers.reach(fellow).is_some());
+            && sources(group).any(|peer| cx.peers.reach(peer).is_some());
         match cx.store.next_flaw(group.volume, from) {
             Some(want) if can_fetch => {
                 self.pass = Pass::At(want.extent + 1);
@@ -214,8 +214,8 @@ impl Repair {
         if want != job.want {
             job = Job { want, applied: group.applied, asked: Vec::new(), answered: 0, ..job };
         }
-        let unasked = sources(group).filter(|fellow| !job.asked.contains(&fellow.id));
-        let unasked = unasked.filter_map(|fellow| Some((fellow.id, cx.peers.reach(fellow)?)));
+        let unasked = sources(group).filter(|peer| !job.asked.contains(&peer.id));
+        let unasked = unasked.filter_map(|peer| Some((peer.id, cx.peers.reach(peer)?)));
         // Of the sound disks, the target's is the surest to have applied all that we lack.
         let best = unasked.min_by_key(|(id, peer)| {
             (peer.health.flush_us >= SLOW_FLUSH_US, id.0 != group.raft.leader_id)

@@ -2,7 +2,7 @@
 //! election, repair, catch-up or the target.
 
 use baton_proto::limits::SILENCE;
-use baton_proto::peer::{Body, Canvass, Envelope, Round, Space};
+use baton_proto::peer::{Body, Envelope, Round, Space, VoteRequest};
 use baton_proto::{Entry, Record, ShardId};
 use raft::StateRole;
 
@@ -67,27 +67,27 @@ impl Replica {
             }
 
             (
-                Body::Canvass(Canvass { round: Round::PreVote, .. }) | Body::Resigned,
+                Body::VoteRequest(VoteRequest { round: Round::PreVote, .. }) | Body::Resigned,
                 Some(target),
             ) => {
                 target.handle_stray(cx, group, from);
             }
             (
-                Body::Canvass(Canvass { round: Round::PreVote, committed, .. })
-                | Body::Ballot { round: Round::PreVote, committed, .. },
+                Body::VoteRequest(VoteRequest { round: Round::PreVote, committed, .. })
+                | Body::VoteReply { round: Round::PreVote, committed, .. },
                 None,
             ) if group.learn_members(cx, committed) => {}
-            (body @ Body::Canvass(canvass), _) => {
+            (body @ Body::VoteRequest(request), _) => {
                 let envelope = Envelope { body, ..envelope };
-                if canvass.round == Round::Vote {
+                if request.round == Round::Vote {
                     election.be_patient(cx);
-                } else if !election.hear_canvass(cx, group, sender, &envelope, canvass) {
+                } else if !election.hear_pre_vote(cx, group, sender, &envelope, request) {
                     return;
                 }
                 group.receive(cx, envelope);
             }
-            (Body::Ballot { round, granted, .. }, _)
-                if !election.hear_ballot(cx, group, round, granted) => {}
+            (Body::VoteReply { round, granted, .. }, _)
+                if !election.hear_vote_reply(cx, group, round, granted) => {}
 
             (body, Some(target)) if epoch == group.epoch() => {
                 target.handle_answer(cx, group, Envelope { body, ..envelope });

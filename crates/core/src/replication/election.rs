@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use baton_proto::admin::Cause;
-use baton_proto::peer::{Body, Canvass, Envelope, Round};
+use baton_proto::peer::{Body, Envelope, Round, VoteRequest};
 use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use raft::StateRole;
 use rustc_hash::FxBuildHasher;
@@ -17,7 +17,7 @@ use super::group::Group;
 use crate::shard::context::Context;
 use crate::shard::peers::{Life, Peer, Touch};
 use crate::shard::tuning::{
-    BUSY_FOR, CANVASS_AFTER, ELECTION_TIME, FIRST_WORD_TIME, IDLE_ELECTIONS, UNSTEADY_PATIENCE,
+    BUSY_FOR, ELECTION_TIME, FIRST_WORD_TIME, IDLE_ELECTIONS, PRE_VOTE_AFTER, UNSTEADY_PATIENCE,
 };
 
 /// The target that we last heard from.
@@ -134,28 +134,28 @@ impl Election {
             self.stand(cx, group);
         } else if is_due && self.should_resign(cx, group) {
             self.back_off(cx);
-            group.fellows().for_each(|voter| group.tell(cx, voter.id, Body::Resigned));
+            group.other_voters().for_each(|voter| group.tell(cx, voter.id, Body::Resigned));
         }
     }
 
     /// Decides whether a pre-vote goes on to the Raft library, which may then grant it.
-    pub fn hear_canvass(
+    pub fn hear_pre_vote(
         &mut self,
         cx: &mut Context,
         group: &mut Group,
         sender: ShardId,
         envelope: &Envelope,
-        canvass: Canvass,
+        request: VoteRequest,
     ) -> bool {
         if envelope.epoch <= group.epoch() {
             // It is behind, and will learn the epoch from the refusal.
             return true;
         }
-        // A target that canvasses has said that it no longer leads.
+        // A target that asks for votes has said that it no longer leads.
         self.lose(envelope.from);
         // An entry of a later epoch shows that ours was replaced. If it has been removed since, it
         // will never tell us, though its shard stays in touch.
-        self.followed.take_if(|followed| followed.epoch < canvass.last.epoch);
+        self.followed.take_if(|followed| followed.epoch < request.last.epoch);
         let can_elect = |peer| self.can_elect_with(cx, group, peer);
         if self.target(cx, group).is_some() || !cx.peers.get(sender).is_some_and(can_elect) {
             return false;
@@ -163,12 +163,12 @@ impl Election {
         // Both survivors notice at about the same time. If each backed the other they would split
         // the vote, so the better placed one answers by standing itself.
         let ours = Rank::new(group.volume, group.me, group.log().last(), group.whole);
-        let theirs = Rank::new(group.volume, envelope.from, canvass.last, canvass.whole);
+        let theirs = Rank::new(group.volume, envelope.from, request.last, request.whole);
         if ours > theirs && self.should_stand(cx, group) && cx.now >= self.patient_until {
             self.stand(cx, group);
             return false;
         }
-        if group.log().last() <= canvass.last {
+        if group.log().last() <= request.last {
             if group.raft.state == StateRole::PreCandidate {
                 group.follow(cx, group.epoch(), ReplicaId(raft::INVALID_ID));
             }
@@ -177,8 +177,14 @@ impl Election {
         true
     }
 
-    /// Decides whether a ballot goes on to the Raft library.
-    pub fn hear_ballot(&self, cx: &Context, group: &Group, round: Round, granted: bool) -> bool {
+    /// Decides whether a vote goes on to the Raft library.
+    pub fn hear_vote_reply(
+        &self,
+        cx: &Context,
+        group: &Group,
+        round: Round,
+        granted: bool,
+    ) -> bool {
         // The target may have come back while the pre-vote was on its way.
         round == Round::Vote || !granted || self.should_stand(cx, group)
     }
@@ -202,7 +208,7 @@ impl Election {
         !group.leads()
             && self.target(cx, group).is_none()
             && group.member(group.me).is_some_and(|me| me.role == MemberRole::Demoted)
-            && group.fellows().any(|voter| cx.peers.reach(voter).is_some())
+            && group.other_voters().any(|voter| cx.peers.reach(voter).is_some())
     }
 
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
@@ -219,7 +225,7 @@ impl Election {
     }
 
     fn back_off(&mut self, cx: &mut Context) {
-        let wait = CANVASS_AFTER.wait(self.tries);
+        let wait = PRE_VOTE_AFTER.wait(self.tries);
         self.stand_at = Some(cx.jittered(wait..=wait * 2));
         self.tries += 1;
     }
@@ -234,7 +240,7 @@ impl Election {
         };
         // A lone voter wins on the spot, and the library wants a leader's log flushed.
         let is_flushed = group.raft.raft_log.persisted == group.log().last().index;
-        if is_flushed || group.fellows().next().is_some() {
+        if is_flushed || group.other_voters().next().is_some() {
             group.stand(cx);
         }
     }

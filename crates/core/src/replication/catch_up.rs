@@ -28,7 +28,7 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         }
         Body::Append { .. } => return answer(cx, Body::Absent { applied }),
         Body::Snapshot(snapshot) => snapshot,
-        Body::Canvass(_) if is_latecomer(cx, volume, me) => {
+        Body::VoteRequest(_) if is_latecomer(cx, volume, me) => {
             return answer(cx, Body::Absent { applied });
         }
         Body::Introduce(snapshot) if is_latecomer(cx, volume, me) => snapshot,

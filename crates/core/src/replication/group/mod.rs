@@ -18,8 +18,8 @@ use raft::{Raft, StateRole};
 
 use super::Fate;
 use super::log::{Log, outline};
-use crate::shard::beats::on_the_beat;
 use crate::shard::context::{Context, Held};
+use crate::shard::heartbeat::on_the_heartbeat;
 use crate::shard::peers::Peer;
 use crate::store::Vote;
 
@@ -103,7 +103,7 @@ impl Group {
 
     /// The extents that can't be read in full, now that there is nobody left to ask.
     pub fn unreadable_extents(&self, cx: &Context) -> u64 {
-        let is_final = self.has_lost_blocks || self.fellows().next().is_none();
+        let is_final = self.has_lost_blocks || self.other_voters().next().is_none();
         match is_final && !Bug::UnreadableIsHealthy.is_planted() {
             true => cx.store.flawed_extents(self.volume),
             false => 0,
@@ -119,7 +119,7 @@ impl Group {
     }
 
     /// The other voters.
-    pub fn fellows(&self) -> impl Iterator<Item = &Member> + Clone {
+    pub fn other_voters(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members.iter().filter(|member| member.is_voter() && member.id != self.me)
     }
 
@@ -129,9 +129,9 @@ impl Group {
         is_quorum(&self.members, |member| member.id == self.me || agree(member))
     }
 
-    /// The same, for fellows that are in touch and whose shards pass a test.
+    /// The same, for peers that are in touch and whose shards pass a test.
     pub fn reaches_majority(&self, cx: &Context, test: impl Fn(&Peer) -> bool) -> bool {
-        self.has_majority(|fellow| cx.peers.reach(fellow).is_some_and(&test))
+        self.has_majority(|peer| cx.peers.reach(peer).is_some_and(&test))
     }
 
     pub fn is_in_touch(&self, cx: &Context) -> bool {
@@ -153,7 +153,7 @@ impl Group {
 
     /// For a timer that needs no precision, and so need not wake the shard by itself.
     pub fn wake_after(&mut self, cx: &mut Context, span: Duration) {
-        let time = on_the_beat(cx.now + span);
+        let time = on_the_heartbeat(cx.now + span);
         self.wake_by(cx, time);
     }
 

@@ -1,23 +1,23 @@
-//! The shard's heartbeat: beats to its peers, what it makes of theirs, and its disk's standing.
+//! The shard's heartbeat: heartbeats to its peers, what it makes of theirs, and its disk's standing.
 
 use std::time::Duration;
 
-use baton_proto::limits::BEAT_INTERVAL;
-use baton_proto::peer::{Beat, Echo, PeerMessage, Space};
+use baton_proto::limits::HEARTBEAT_INTERVAL;
+use baton_proto::peer::{Echo, Heartbeat, PeerMessage, Space};
 use baton_proto::{DiskId, Mark, Message, ShardId, Time};
 use rand::RngExt;
 
 use super::Shard;
 use super::identity::Witness;
 use super::peers::Heard;
-use super::replica::Replica;
-use super::tuning::HAND_OVERS_PER_BEAT;
+use super::tuning::TRANSFERS_PER_BEAT;
+use crate::replication::Replica;
 use crate::store::Store;
 
-/// The first beat at or after `time`. Alarms that need no precision are set to one, so that they
+/// The first heartbeat at or after `time`. Alarms that need no precision are set to one, so that they
 /// never wake the shard by themselves.
-pub fn on_the_beat(time: Time) -> Time {
-    Time(time.0.next_multiple_of(BEAT_INTERVAL.as_micros() as u64))
+pub fn on_the_heartbeat(time: Time) -> Time {
+    Time(time.0.next_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64))
 }
 
 impl<S: Store + 'static> Shard<S> {
@@ -39,10 +39,10 @@ impl<S: Store + 'static> Shard<S> {
 
     pub(super) fn keep_in_touch(&mut self) {
         let now = self.cx.now;
-        if now >= self.next_beat {
-            let lateness = now - self.next_beat;
-            self.next_beat = on_the_beat(Time(now.0 + 1));
-            self.cx.budget.hand_overs = HAND_OVERS_PER_BEAT;
+        if now >= self.next_heartbeat {
+            let lateness = now - self.next_heartbeat;
+            self.next_heartbeat = on_the_heartbeat(Time(now.0 + 1));
+            self.cx.budget.transfers = TRANSFERS_PER_BEAT;
             self.check_disk(lateness);
             self.cx.peers.tick(now, lateness);
             self.cx.budget.tick(now, self.cx.health, &self.cx.peers);
@@ -52,7 +52,7 @@ impl<S: Store + 'static> Shard<S> {
                 self.cx().send(party, Message::Pong);
             }
             for shard in self.cx.peers.shards() {
-                self.beat(shard);
+                self.heartbeat(shard);
             }
         }
         if std::mem::take(&mut self.cx.peers.steadied) {
@@ -68,13 +68,13 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    pub(super) fn beat(&mut self, to: ShardId) {
+    pub(super) fn heartbeat(&mut self, to: ShardId) {
         let cx = self.cx();
         let flushed = cx.store.flushed();
         let Some(peer) = cx.peers.get(to).filter(|_| cx.identity.is_durable(flushed)) else {
             return;
         };
-        let beat = Beat {
+        let heartbeat = Heartbeat {
             boot: cx.identity.boot,
             disk: cx.disk(),
             sent: cx.now,
@@ -88,21 +88,22 @@ impl<S: Store + 'static> Shard<S> {
             health: cx.health,
             needed: peer.needed_at.is_some(),
         };
-        cx.send_peer(to, PeerMessage::Beat(beat));
+        cx.send_peer(to, PeerMessage::Heartbeat(heartbeat));
     }
 
-    pub(super) fn handle_beat(&mut self, from: ShardId, beat: &Beat) {
+    pub(super) fn handle_heartbeat(&mut self, from: ShardId, heartbeat: &Heartbeat) {
         let cx = self.cx();
-        if let Some(mark) = beat.mark {
-            cx.identity.witness(beat.disk, mark);
+        if let Some(mark) = heartbeat.mark {
+            cx.identity.witness(heartbeat.disk, mark);
         }
-        let echo = beat.echo.as_ref().filter(|e| (e.boot, e.disk) == (cx.identity.boot, cx.disk()));
-        let wants_echo = cx.peers.hear(cx.now, from, beat, echo);
+        let echo =
+            heartbeat.echo.as_ref().filter(|e| (e.boot, e.disk) == (cx.identity.boot, cx.disk()));
+        let wants_echo = cx.peers.hear(cx.now, from, heartbeat, echo);
         if let Some(echo) = echo {
-            self.hear_witness(Witness::Peer(beat.disk), echo.mark);
+            self.hear_witness(Witness::Peer(heartbeat.disk), echo.mark);
         }
         if wants_echo {
-            self.beat(from);
+            self.heartbeat(from);
         }
     }
 

@@ -12,9 +12,9 @@ use baton_proto::{Answer, Blocks, Description, Extent, Grant, Payload, Refusal, 
 
 use super::Target;
 use super::followers::Follower;
+use crate::replication::group::Group;
+use crate::replication::repair::Verdict;
 use crate::shard::context::{Caller, Context};
-use crate::shard::replica::group::Group;
-use crate::shard::replica::repair::Verdict;
 use crate::shard::tuning::{HEDGE_AFTER, REFUSALS_KEPT, STUCK_AFTER};
 use crate::store::{Flawed, Ticket};
 
@@ -260,13 +260,13 @@ impl Target {
             return u64::MAX;
         }
         let confirmed = |id| self.followers.get(id).map_or(0, |follower| follower.confirmed);
-        let rounds = group.fellows().map(|fellow| confirmed(fellow.id));
-        let stands = |round: &u64| group.has_majority(|fellow| confirmed(fellow.id) >= *round);
+        let rounds = group.other_voters().map(|peer| confirmed(peer.id));
+        let stands = |round: &u64| group.has_majority(|peer| confirmed(peer.id) >= *round);
         rounds.filter(stands).max().unwrap_or(0)
     }
 
     fn may_begin(&self, group: &Group) -> bool {
-        self.is_ready(group) && self.hand_over.is_none()
+        self.is_ready(group) && self.transfer.is_none()
     }
 
     fn begin(&self, cx: &mut Context, group: &Group, question: Question) -> Work {
