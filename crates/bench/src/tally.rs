@@ -68,6 +68,10 @@ impl Latencies {
         if kind == Kind::Write { &mut self.writes } else { &mut self.reads }.record(latency);
     }
 
+    pub fn longest(&self) -> Micros {
+        self.writes.quantile(1.0).max(self.reads.quantile(1.0))
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.writes.add(&other.writes);
         self.reads.add(&other.reads);

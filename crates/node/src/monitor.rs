@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use baton_daemon::{Monitor, Response};
 use baton_proto::Time;
 use baton_proto::admin::DriveState;
 use baton_proto::peer::{Health, Space};
+use baton_store::drive::Slowdown;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
@@ -87,12 +89,20 @@ pub fn serve(config: &Config, gauges: Vec<Gauge>, keeper: Keeper) -> Result<(), 
 }
 
 fn slow_drives(keeper: &Keeper, query: &str) -> Response {
-    let Some(Ok(ms)) = query.strip_prefix("ms=").map(str::parse::<u32>) else {
-        return Response::text(400, "give the delay in whole milliseconds, as in ?ms=50\n");
-    };
-    tracing::warn!(ms, "injecting a delay into each disk operation");
+    let mut slowdown = Slowdown::default();
+    for pair in query.split_terminator('&') {
+        match pair.split_once('=').map(|(key, value)| (key, value.parse::<u32>())) {
+            Some(("ms", Ok(ms))) => slowdown.delay = Duration::from_millis(ms.into()),
+            Some(("read_ms", Ok(ms))) => slowdown.read_delay = Duration::from_millis(ms.into()),
+            Some(("iops", Ok(iops))) => slowdown.iops = NonZeroU32::new(iops),
+            _ => {
+                return Response::text(400, "give whole numbers, as in ?ms=5&read_ms=50&iops=30\n");
+            }
+        }
+    }
+    tracing::warn!(?slowdown, "injecting a delay into disk operations");
     for device in keeper.seen().iter().filter_map(|drive| drive.device.as_ref()) {
-        device.faults().set_delay(Duration::from_millis(ms.into()));
+        device.faults().set_slowdown(slowdown);
     }
     Response::text(200, "ok\n")
 }

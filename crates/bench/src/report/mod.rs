@@ -4,8 +4,8 @@ mod device;
 mod summary;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::ops::Range;
+use std::{fmt, mem};
 
 use baton_local::Usage;
 use serde::Serialize;
@@ -20,6 +20,8 @@ pub use device::DeviceWork;
 pub use summary::milliseconds;
 
 const PAGE: &str = include_str!("page.html");
+/// How long the cluster has to adapt to a fault, before its latency counts as `settled`.
+const SETTLING_S: f64 = 5.0;
 
 /// All that the coordinator gathers for the report.
 #[derive(Default)]
@@ -33,9 +35,8 @@ pub struct Findings {
     pub happenings: Vec<Happening>,
     pub moves: Moves,
     pub move_us: Spread,
-    /// When each new target first answered a host, if it did.
-    pub target_changes: Vec<Option<Micros>>,
-    pub max_target_changes: usize,
+    /// For each volume, when each new target first answered a host, if it did.
+    pub target_changes: Vec<Vec<Option<Micros>>>,
     pub epoch_rises: u64,
     pub targets: BTreeMap<String, Targets>,
     /// At the start of the timed part, and at its end.
@@ -64,6 +65,8 @@ pub struct Report {
     #[serde(flatten)]
     all: Class,
     classes: BTreeMap<String, Class>,
+    /// The whole seconds before the first fault.
+    calm: Class,
     handoff_us: Quantiles<u64>,
     move_ms: Quantiles<f64>,
     moves: Moves,
@@ -81,7 +84,7 @@ pub struct Report {
     peak_disk_mib: Option<f64>,
     setup_s: f64,
     driver: Driver,
-    events: Vec<Happening>,
+    events: Vec<Event>,
     seconds: Vec<Second>,
     /// Each one's start in seconds, and its length in microseconds.
     handoffs: Vec<(f64, Micros)>,
@@ -150,13 +153,29 @@ pub struct Happening {
     pub on: Vec<String>,
     pub from_s: f64,
     pub to_s: f64,
+    #[serde(skip)]
+    pub is_fault: bool,
+}
+
+/// An event, and how the whole fleet fared while it lasted.
+#[derive(Serialize)]
+struct Event {
+    #[serde(flatten)]
+    happening: Happening,
+    /// The slowest request that was due in any second which the event touched.
+    longest_ms: f64,
+    settled: Class,
+    target_changes: usize,
+    max_target_changes: usize,
 }
 
 #[derive(Serialize)]
 struct Second {
     iops: u64,
+    write_p50_us: u64,
     write_p99_us: u64,
     read_p99_us: u64,
+    longest_us: u64,
     target_changes: usize,
 }
 
@@ -179,6 +198,11 @@ impl Report {
             Spread::from(handoffs.clone().map(|(_, length)| (length, 1)).collect::<Vec<_>>());
         findings.violations.sort_by(|a, b| (a.promise, &a.volume).cmp(&(b.promise, &b.volume)));
         findings.happenings.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
+        let first_fault = findings.happenings.iter().find(|it| it.is_fault);
+        let calm = findings.latencies(0..first_fault.map_or(duration_s, |it| it.from_s) as u64);
+        let happenings = mem::take(&mut findings.happenings);
+        let events = happenings.into_iter().map(|it| Event::of(it, &findings)).collect();
+        let changes = || findings.target_changes.iter().map(Vec::len);
         let usage = findings.usage.as_ref();
         Self {
             name: workload.name.clone(),
@@ -189,12 +213,13 @@ impl Report {
             mib_per_s: round(mib(bytes) / duration_s),
             all: Class::of(&all),
             classes: workload.vms.iter().enumerate().map(class).collect(),
+            calm: Class::of(&calm),
             handoff_us: Quantiles::in_us(&handoff_us),
             move_ms: Quantiles::in_ms(&findings.move_us),
             moves: findings.moves,
             stall_ms: Quantiles::in_ms(&tally.stalls),
-            target_changes: findings.target_changes.len(),
-            max_target_changes: findings.max_target_changes,
+            target_changes: changes().sum(),
+            max_target_changes: changes().max().unwrap_or(0),
             epoch_rises: findings.epoch_rises,
             fenced_writes: tally.fenced_writes,
             errors: tally.errors.values().sum(),
@@ -217,7 +242,7 @@ impl Report {
                 .collect(),
             handoffs: handoffs.collect(),
             targets: findings.targets,
-            events: findings.happenings,
+            events,
             violations: findings.violations,
             failures: findings.failures,
         }
@@ -231,6 +256,37 @@ impl Report {
     pub fn to_html(&self) -> String {
         // No name in the report can then end the script that holds it.
         PAGE.replace("REPORT_JSON", &self.to_json().replace('<', "\\u003c"))
+    }
+}
+
+impl Findings {
+    /// Of the requests that were due in these seconds of the timed part.
+    fn latencies(&self, seconds: Range<u64>) -> Latencies {
+        let mut sum = Latencies::default();
+        seconds.filter_map(|it| self.tally.seconds.get(&it)).for_each(|it| sum.add(&it.latencies));
+        sum
+    }
+
+    /// For each volume, how often its target changed in these seconds of the timed part.
+    fn changes(&self, seconds: Range<u64>) -> impl Iterator<Item = usize> {
+        let second = |time: &Micros| time.saturating_sub(self.timed.start) / SECOND;
+        self.target_changes.iter().map(move |times| {
+            times.iter().flatten().filter(|time| seconds.contains(&second(time))).count()
+        })
+    }
+}
+
+impl Event {
+    fn of(happening: Happening, findings: &Findings) -> Self {
+        let touched = happening.from_s as u64..happening.to_s.ceil() as u64;
+        let settled = (happening.from_s + SETTLING_S).round() as u64..happening.to_s as u64;
+        Self {
+            longest_ms: findings.latencies(touched.clone()).longest() as f64 / 1000.0,
+            settled: Class::of(&findings.latencies(settled)),
+            target_changes: findings.changes(touched.clone()).sum(),
+            max_target_changes: findings.changes(touched).max().unwrap_or(0),
+            happening,
+        }
     }
 }
 
@@ -290,13 +346,13 @@ impl Second {
     fn of(index: u64, findings: &Findings) -> Self {
         let none = Default::default();
         let second = findings.tally.seconds.get(&index).unwrap_or(&none);
-        let changes = findings.target_changes.iter().flatten();
-        let is_in = |time: &&Micros| time.saturating_sub(findings.timed.start) / SECOND == index;
         Self {
             iops: second.done,
+            write_p50_us: second.latencies.writes.quantile(0.5),
             write_p99_us: second.latencies.writes.quantile(0.99),
             read_p99_us: second.latencies.reads.quantile(0.99),
-            target_changes: changes.filter(is_in).count(),
+            longest_us: second.latencies.longest(),
+            target_changes: findings.changes(index..index + 1).sum(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Cost, Device, Moves, Quantiles, Report};
+use super::{Class, Cost, Device, Moves, Quantiles, Report};
 use crate::clock::Micros;
 
 /// The report has the rest.
@@ -29,6 +29,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         self.table(f)?;
         writeln!(f)?;
+        self.faults(f)?;
         self.totals(f)?;
         writeln!(f)?;
         self.verdict(f)
@@ -54,6 +55,28 @@ impl Report {
         row(f, "a move's calls", &self.move_ms, |ms| ms)?;
         row(f, "a disk's stall", &self.stall_ms, |ms| ms)?;
         row(f, "driver's lateness", &self.driver.lateness_us, from_us)
+    }
+
+    /// A row for each fault that lasted long enough for the cluster to settle.
+    fn faults(&self, f: &mut Formatter) -> fmt::Result {
+        let faults = self.events.iter().filter(|it| it.happening.is_fault);
+        let faults: Vec<_> = faults.filter(|it| it.settled.write_us.count > 0).collect();
+        if faults.is_empty() {
+            return Ok(());
+        }
+        let latencies = |of: &Class| {
+            let figures = [of.write_us.p50, of.write_us.p99, of.read_us.p99];
+            figures.map(|micros| format!("{:>10.2}", micros as f64 / 1000.0)).concat()
+        };
+        let title = "from 5 s into, in ms";
+        writeln!(f, "{title:<21} write p50 write p99  read p99   longest  target changes")?;
+        writeln!(f, "{:<21}{}", "the calm before", latencies(&self.calm))?;
+        for fault in faults {
+            let name = format!("{} at {:.0} s", fault.happening.event, fault.happening.from_s);
+            write!(f, "{name:<21}{}{:>10.2}", latencies(&fault.settled), fault.longest_ms)?;
+            writeln!(f, "  {}, at most {} on one", fault.target_changes, fault.max_target_changes)?;
+        }
+        writeln!(f)
     }
 
     fn totals(&self, f: &mut Formatter) -> fmt::Result {

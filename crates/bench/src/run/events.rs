@@ -57,6 +57,7 @@ impl Run {
             Some(nodes) => nodes.clone(),
             None => self.draw_nodes(index, &served).await?,
         };
+        self.faults.note_choice(index, &nodes);
         let mut rng = traffic::stream(self.workload.seed, "event", index);
         let hosts = self.draw_hosts(event.action.hosts(), &mut rng);
         let names = hosts.iter().map(|host| self.stage.hosts[*host].clone());
@@ -67,6 +68,7 @@ impl Run {
             on,
             from_s: since_start(self.clock.now()),
             to_s: 0.0,
+            is_fault: event.action.is_fault(),
         };
         self.watch.say(&format!("{:5.1} s  {happening}", happening.from_s));
 
@@ -120,6 +122,12 @@ impl Run {
         nodes.sort_by_key(|&node| (!self.holds.is_node_up(node), self.faults.on_node(node)));
         match self.workload.events[event].action.nodes() {
             (count, None) => nodes.truncate(count.unwrap_or(0)),
+            (_, Some(Pick::All)) => nodes.sort_unstable(),
+            (_, Some(Pick::Same)) => {
+                let chooser = self.workload.chooser_for(event).expect("the workload is valid");
+                let unknown = || Error::Impossible("the earlier event has no nodes yet".into());
+                nodes = self.faults.choice_of(chooser).ok_or_else(unknown)?;
+            }
             (_, Some(Pick::Rack)) => {
                 let rack = &self.stage.racks[nodes[0]];
                 nodes.retain(|node| self.stage.racks[*node] == *rack);

@@ -1,9 +1,10 @@
 //! Playing a fault from its start to its end, and keeping the list of outages by which the checker
-//! excuses a stall. `holds`, `network` and `old_disks` do the actual harm.
+//! excuses a stall. `holds`, `network`, `lag` and `old_disks` do the actual harm.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use baton_api::{Replica, ReplicaState, VolumeHealth};
@@ -11,11 +12,13 @@ use baton_local::Role;
 use futures_util::future::{join_all, try_join_all};
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
+use tokio::sync::OnceCell;
 
 use super::Run;
 use super::events::Scene;
 use super::fleet::Volume;
 use super::holds::Hold;
+use super::lag::{Lag, Relay};
 use super::moves::Manner;
 use super::network::{Bottleneck, Filter};
 use super::stage::blocking;
@@ -23,19 +26,32 @@ use crate::Error;
 use crate::check::stalls::{Effect, Outage};
 use crate::clock::{Micros, NEVER, micros};
 use crate::traffic::Rng;
-use crate::workload::{Action, Disk, Event};
+use crate::workload::{Action, Disk, Event, Operations};
 
-/// A disk this slow is as good as gone, as far as the 10 s promise goes.
+/// A disk or link this slow is as good as gone, as far as the 10 s promise goes.
 const DELAY_MS_HARMLESS: u64 = 1000;
+/// So is a link that loses this much.
+const LOSS_PERCENT_HARMLESS: f64 = 50.0;
 const REBUILD_POLL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Faults {
     /// Each outage, and whether it is left in place when the timed part ends.
     outages: RefCell<Vec<(Outage, bool)>>,
+    /// The nodes of each event that has begun.
+    choices: RefCell<HashMap<usize, Vec<usize>>>,
+    relay: OnceCell<Relay>,
 }
 
 impl Faults {
+    pub fn note_choice(&self, event: usize, nodes: &[usize]) {
+        self.choices.borrow_mut().insert(event, nodes.to_vec());
+    }
+
+    pub fn choice_of(&self, event: usize) -> Option<Vec<usize>> {
+        self.choices.borrow().get(&event).cloned()
+    }
+
     /// How many faults a node is suffering now.
     pub fn on_node(&self, node: usize) -> usize {
         let is_on = |it: &Outage| {
@@ -70,13 +86,24 @@ impl Run {
             (scene.hosts.clone(), scene.nodes.clone(), &scene.event.action);
         let effect = match *action {
             Action::Cut { .. } => Effect::Cut,
-            Action::SlowDisk { delay_ms: ..DELAY_MS_HARMLESS, .. } => Effect::Harmless,
-            Action::SlowLink { .. } => Effect::Harmless,
+            Action::SlowDisk { delay_ms: ..DELAY_MS_HARMLESS, .. }
+            | Action::Lag { delay_ms: ..DELAY_MS_HARMLESS, .. }
+            | Action::Loss { percent: ..LOSS_PERCENT_HARMLESS, .. }
+            | Action::SlowLink { .. }
+            | Action::SlowCpu { .. } => Effect::Harmless,
             _ => Effect::Away,
         };
         let outage = Outage { span: self.clock.now()..NEVER, effect, hosts, nodes };
+        let would_slow_the_read_back = matches!(
+            action,
+            Action::SlowLink { .. }
+                | Action::Lag { .. }
+                | Action::Loss { .. }
+                | Action::SlowCpu { .. }
+                | Action::SlowDisk { iops: Some(_), .. }
+        );
         let may_last = scene.event.for_s.is_none()
-            && !matches!(action, Action::SlowLink { .. })
+            && !would_slow_the_read_back
             && self.can_last(&outage)
             && !self.is_disk_lost_after(scene.event.at_s);
         let lasts = may_last || matches!(action, Action::FailDrive { .. });
@@ -180,8 +207,19 @@ impl Run {
             Action::KillControl {} => (Role::Control, &[0][..], Hold::Kill),
             Action::Kill { .. } => (Role::Node, &scene.nodes[..], Hold::Kill),
             Action::Pause { .. } => (Role::Node, &scene.nodes[..], Hold::Stop),
-            Action::SlowDisk { delay_ms, .. } => {
-                (Role::Node, &scene.nodes[..], Hold::SlowDisk { delay_ms })
+            Action::SlowDisk { delay_ms, only: Some(Operations::Reads), .. } => {
+                (Role::Node, &scene.nodes[..], Hold::SlowReads { delay_ms })
+            }
+            Action::SlowDisk { delay_ms, iops, .. } => {
+                (Role::Node, &scene.nodes[..], Hold::SlowDisk { delay_ms, iops })
+            }
+            Action::SlowCpu { percent, period_ms, .. } => {
+                return self.starve(scene, percent, micros(period_ms / 1000.0)).await;
+            }
+            Action::Lag { delay_ms, .. } => {
+                let lag = self.delay_packets(scene, Duration::from_millis(delay_ms)).await?;
+                self.clock.sleep_until(self.end_of(scene.event)).await;
+                return blocking(|| lag.remove()).await;
             }
             Action::FailDrive { .. } => return self.fail_drives(scene).await,
             Action::SlowLink { mbit_s, .. } => {
@@ -237,25 +275,58 @@ impl Run {
         event.for_s.map_or(self.timed().end, |for_s| self.clock.now() + micros(for_s))
     }
 
-    async fn lose_packets(&self, scene: &Scene<'_>) -> Result<Filter, Error> {
-        let local = self.stage.local();
-        let addresses = |role, indexes: &[usize]| -> Vec<_> {
-            indexes.iter().map(|index| local.process(role, *index).entry().address).collect()
-        };
-        let (hosts, nodes) =
-            (addresses(Role::Host, &scene.hosts), addresses(Role::Node, &scene.nodes));
-        let (these, those) = match scene.event.action {
-            Action::Cut { hosts: 0, .. } => (nodes.clone(), Some(nodes)),
-            Action::Cut { .. } => (hosts, Some(nodes)),
-            _ => ([hosts, nodes].concat(), None),
-        };
-        let (event, metrics_port) = (scene.index, local.process(Role::Node, 0).metrics().port());
-        blocking(move || Filter::install(event, &these, those.as_deref(), metrics_port)).await
+    /// Stops the nodes for the rest of each period once they have had their share, as a quota does.
+    async fn starve(&self, scene: &Scene<'_>, percent: f64, period: Micros) -> Result<(), Error> {
+        let (end, share) = (self.end_of(scene.event), (period as f64 * percent / 100.0) as Micros);
+        while self.clock.now() < end {
+            self.hold(Role::Node, &scene.nodes, Hold::Stop).await?;
+            self.clock.sleep_until(end.min(self.clock.now() + period - share)).await;
+            self.release(Role::Node, &scene.nodes, Hold::Stop).await?;
+            self.clock.sleep_until(self.clock.now() + share).await;
+        }
+        Ok(())
     }
 
+    async fn lose_packets(&self, scene: &Scene<'_>) -> Result<Filter, Error> {
+        let hosts = self.addresses(Role::Host, &scene.hosts);
+        let nodes = self.addresses(Role::Node, &scene.nodes);
+        let (these, those, percent) = match scene.event.action {
+            Action::Cut { hosts: 0, .. } => (nodes.clone(), Some(nodes), 100.0),
+            Action::Cut { .. } => (hosts, Some(nodes), 100.0),
+            Action::Loss { percent, .. } => ([hosts, nodes].concat(), None, percent),
+            _ => ([hosts, nodes].concat(), None, 100.0),
+        };
+        let (event, port) = (scene.index, self.metrics_port());
+        blocking(move || Filter::install(event, &these, those.as_deref(), percent, port)).await
+    }
+
+    async fn delay_packets(&self, scene: &Scene<'_>, delay: Duration) -> Result<Lag, Error> {
+        let (event, port) = (scene.index, self.metrics_port());
+        let start = || blocking(move || Relay::start(port));
+        let relay = self.faults.relay.get_or_try_init(start).await?.clone();
+        let nodes = self.addresses(Role::Node, &scene.nodes);
+        blocking(move || relay.delay(event, nodes, delay)).await
+    }
+
+    /// Where events overlap, the narrowest holds.
     async fn narrow_links(&self, scene: &Scene<'_>, mbit_s: u32) -> Result<Bottleneck, Error> {
-        let address = |node: &usize| self.stage.local().process(Role::Node, *node).entry().address;
-        let (event, nodes): (_, Vec<_>) = (scene.index, scene.nodes.iter().map(address).collect());
-        blocking(move || Bottleneck::install(event, &nodes, mbit_s)).await
+        let is_narrower = |(index, event): &(usize, &Event)| match event.action {
+            Action::SlowLink { mbit_s: other, .. } => (other.get(), *index) < (mbit_s, scene.index),
+            _ => false,
+        };
+        let rank = self.workload.events.iter().enumerate().filter(is_narrower).count();
+        let (nodes, port) = (self.addresses(Role::Node, &scene.nodes), self.metrics_port());
+        blocking(move || Bottleneck::install(rank, &nodes, mbit_s, port)).await
+    }
+
+    fn addresses(&self, role: Role, indexes: &[usize]) -> Vec<Ipv4Addr> {
+        indexes
+            .iter()
+            .map(|index| self.stage.local().process(role, *index).entry().address)
+            .collect()
+    }
+
+    fn metrics_port(&self) -> u16 {
+        self.stage.local().process(Role::Node, 0).metrics().port()
     }
 }

@@ -1,10 +1,12 @@
 //! Killing and stopping processes, and slowing or failing their drives.
 //!
 //! Events may overlap on one process, so each takes a hold on it. A process is dead while any event
-//! holds it killed, and otherwise stopped while any holds it stopped. Disk delays add up.
+//! holds it killed, and otherwise stopped while any holds it stopped. Disk delays add up, and of
+//! several caps on a drive the lowest holds.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use baton_local::{Role, Signal};
@@ -23,7 +25,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub enum Hold {
     Kill,
     Stop,
-    SlowDisk { delay_ms: u64 },
+    SlowDisk { delay_ms: u64, iops: Option<NonZeroU32> },
+    SlowReads { delay_ms: u64 },
     FailedDrive { index: usize },
 }
 
@@ -72,15 +75,23 @@ impl Holds {
         self.on.borrow().get(&(Role::Node, node)).into_iter().flatten().filter_map(index).collect()
     }
 
-    fn delay_ms(&self, role: Role, index: usize) -> u64 {
-        let on = self.on.borrow();
-        on.get(&(role, index)).into_iter().flatten().map(|hold| hold.delay_ms()).sum()
-    }
-}
-
-impl Hold {
-    fn delay_ms(self) -> u64 {
-        if let Self::SlowDisk { delay_ms } = self { delay_ms } else { 0 }
+    /// The query that tells a node how slow its drives are. It is empty if nothing slows them.
+    fn slowdown(&self, node: usize) -> String {
+        let (mut ms, mut read_ms, mut cap) = (0, 0, None);
+        for hold in self.on.borrow().get(&(Role::Node, node)).into_iter().flatten() {
+            match *hold {
+                Hold::SlowDisk { delay_ms, iops } => {
+                    ms += delay_ms;
+                    cap = cap.into_iter().chain(iops).min();
+                }
+                Hold::SlowReads { delay_ms } => read_ms += delay_ms,
+                Hold::Kill | Hold::Stop | Hold::FailedDrive { .. } => {}
+            }
+        }
+        let values =
+            [("ms", ms), ("read_ms", read_ms), ("iops", cap.map_or(0, |it| it.get().into()))];
+        let given = values.into_iter().filter(|(_, value)| *value > 0);
+        given.map(|(key, value)| format!("{key}={value}")).collect::<Vec<_>>().join("&")
     }
 }
 
@@ -148,9 +159,10 @@ impl Run {
             for index in self.holds.failed_drives(node) {
                 self.inject(node, || format!("/fault/drive?index={index}")).await?;
             }
-            let delay_ms = || self.holds.delay_ms(Role::Node, node);
-            if changed.delay_ms() != 0 || delay_ms() != 0 {
-                self.inject(node, || format!("/faults/disk-delay?ms={}", delay_ms())).await?;
+            let slowdown = || self.holds.slowdown(node);
+            let has_changed = matches!(changed, Hold::SlowDisk { .. } | Hold::SlowReads { .. });
+            if has_changed || !slowdown().is_empty() {
+                self.inject(node, || format!("/faults/disk-delay?{}", slowdown())).await?;
             }
             Ok(())
         };

@@ -12,6 +12,7 @@ mod events;
 mod faults;
 mod fleet;
 mod holds;
+mod lag;
 mod maintenance;
 mod moves;
 mod network;
@@ -113,14 +114,16 @@ pub fn run(workload: Workload, mut options: Options) -> Result<Report, Error> {
         let name = fault.name();
         return Err(Error::Impossible(format!("{name} needs a cluster that the run has started")));
     }
-    if actions.any(|action| action.drops_packets()) {
+    if actions.any(|action| action.harms_network()) {
         network::isolate()?;
     }
     if let Site::Local(site) = &mut options.site {
         // Counted before this process gives up any cores.
         options.workers.get_or_insert_with(|| workers::needed(&workload));
         let shards = workload.cluster.nodes * workload.cluster.cores_per_node;
-        site.cpus = cpus::set_aside(shards).doing("share out CPUs")?;
+        if !workload.cluster.share_cpus {
+            site.cpus = cpus::set_aside(shards).doing("share out CPUs")?;
+        }
     }
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(4).enable_all().build().doing("start threads")?;

@@ -46,8 +46,7 @@ impl Run {
         let epoch = volume.epoch.get();
         let changes = epochs::changes(before.epoch, epoch, services, findings.timed.start);
         let count = changes.len();
-        findings.max_target_changes = findings.max_target_changes.max(count);
-        findings.target_changes.extend(changes);
+        findings.target_changes.push(changes);
         findings.epoch_rises += epoch.saturating_sub(before.epoch);
         let of_node = findings.targets.entry(before.node.clone()).or_default();
         of_node.held += 1;

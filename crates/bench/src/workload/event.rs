@@ -63,6 +63,31 @@ pub enum Action {
     SlowDisk {
         nodes: Option<usize>,
         pick: Option<Pick>,
+        #[serde(default)]
+        delay_ms: u64,
+        /// The delay spares all other operations.
+        only: Option<Operations>,
+        /// The most that each drive does in a second.
+        iops: Option<NonZeroU32>,
+    },
+    SlowCpu {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+        /// The share of each period in which the nodes may run.
+        percent: f64,
+        #[serde(default = "usual_period_ms")]
+        period_ms: f64,
+    },
+    Loss {
+        #[serde(default)]
+        hosts: usize,
+        nodes: Option<usize>,
+        pick: Option<Pick>,
+        percent: f64,
+    },
+    Lag {
+        nodes: Option<usize>,
+        pick: Option<Pick>,
         delay_ms: u64,
     },
     FailDrive {
@@ -95,6 +120,15 @@ pub enum Action {
 pub enum Pick {
     Busiest,
     Rack,
+    All,
+    /// The nodes of the nearest event above, in the file, that chose its own.
+    Same,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operations {
+    Reads,
 }
 
 /// What a killed node finds when it returns.
@@ -111,8 +145,25 @@ fn usual_overlap_s() -> f64 {
     2.0
 }
 
+/// That of Linux's CPU quotas.
+fn usual_period_ms() -> f64 {
+    100.0
+}
+
+impl Workload {
+    /// The event whose nodes `pick = "same"` takes, for the event at `index`.
+    pub fn chooser_for(&self, index: usize) -> Option<usize> {
+        self.events[..index].iter().rposition(|event| {
+            matches!(
+                event.action.nodes(),
+                (Some(1..), _) | (_, Some(Pick::Busiest | Pick::Rack | Pick::All))
+            )
+        })
+    }
+}
+
 impl Event {
-    pub(super) fn check(&self, workload: &Workload) -> Result<(), String> {
+    pub(super) fn check(&self, index: usize, workload: &Workload) -> Result<(), String> {
         let (cluster, action) = (&workload.cluster, &self.action);
         require((0.0..=workload.duration_s).contains(&self.at_s), "it is outside the timed part")?;
         amount("for_s", self.for_s.unwrap_or(0.0))?;
@@ -123,6 +174,13 @@ impl Event {
         let nodes = match pick {
             None => nodes.unwrap_or(0),
             Some(Pick::Busiest) => 1,
+            Some(Pick::All) => cluster.nodes,
+            Some(Pick::Same) => {
+                let chooser = workload.chooser_for(index).map(|it| &workload.events[it]);
+                let is_earlier = chooser.is_some_and(|it| it.at_s < self.at_s);
+                require(is_earlier, "pick = \"same\" needs an earlier event on nodes above it")?;
+                cluster.nodes
+            }
             Some(Pick::Rack) => cluster.nodes.div_ceil(cluster.racks.max(1)),
         };
         let may_move = || require(cluster.hosts > 1, "a move needs a second host");
@@ -131,7 +189,16 @@ impl Event {
         };
         let has_no_length = require(self.for_s.is_none(), "for_s is not one of its keys");
         let touches = |any| require(any, "it would touch nothing");
+        let part = |it| require(0.0 < it && it <= 100.0, "percent must be over 0 and at most 100");
         match *action {
+            Action::Loss { percent, .. } => touches(hosts + nodes > 0).and(part(percent)),
+            Action::SlowCpu { percent, period_ms, .. } => touches(nodes > 0)
+                .and(part(percent))
+                .and(amount("period_ms", period_ms))
+                .and(require(period_ms >= 1.0, "period_ms must be at least 1")),
+            Action::SlowDisk { delay_ms, only, iops, .. } => touches(nodes > 0)
+                .and(require(delay_ms > 0 || iops.is_some(), "give delay_ms or iops"))
+                .and(require(only.is_none() || iops.is_none(), "give only or iops, not both")),
             Action::Drain { over_s, overlap_s, abort_share, .. } => has_no_length
                 .and(touches(hosts > 0))
                 .and(amount("over_s", over_s))
@@ -164,6 +231,7 @@ impl Action {
             | Self::Zombie { hosts }
             | Self::Glitch { hosts, .. }
             | Self::Cut { hosts, .. }
+            | Self::Loss { hosts, .. }
             | Self::KillAgent { hosts } => hosts,
             _ => 0,
         }
@@ -179,6 +247,9 @@ impl Action {
             | Self::FailDrive { nodes, pick }
             | Self::Restart { nodes, pick }
             | Self::SlowDisk { nodes, pick, .. }
+            | Self::SlowCpu { nodes, pick, .. }
+            | Self::Loss { nodes, pick, .. }
+            | Self::Lag { nodes, pick, .. }
             | Self::SlowLink { nodes, pick, .. } => (nodes, pick),
             _ => (None, None),
         }
@@ -189,7 +260,14 @@ impl Action {
         !matches!(self, Self::Drain { .. } | Self::Churn { .. } | Self::Pileup { .. })
     }
 
-    pub fn drops_packets(&self) -> bool {
-        matches!(self, Self::Glitch { .. } | Self::Cut { .. } | Self::SlowLink { .. })
+    pub fn harms_network(&self) -> bool {
+        matches!(
+            self,
+            Self::Glitch { .. }
+                | Self::Cut { .. }
+                | Self::SlowLink { .. }
+                | Self::Loss { .. }
+                | Self::Lag { .. }
+        )
     }
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::event::{Action, Disk, Event, Pick};
+pub use self::event::{Action, Disk, Event, Operations, Pick};
 use crate::Error;
 
 pub const SECTOR: u64 = 512;
@@ -51,6 +51,9 @@ pub struct Shape {
     capacity_gib: Option<f64>,
     #[serde(default = "number::<1>")]
     pub drives_per_node: usize,
+    /// No shard is given a CPU of its own, so that the run can share a busy machine.
+    #[serde(default)]
+    pub share_cpus: bool,
 }
 
 impl Shape {
@@ -140,9 +143,9 @@ impl Workload {
             let unique = require(names.insert(&class.class), "another class has this name");
             unique.and(class.check()).map_err(|rule| format!("class {}: {rule}", class.class))?;
         }
-        for event in &workload.events {
+        for (index, event) in workload.events.iter().enumerate() {
             let (name, at_s) = (event.action.name(), event.at_s);
-            event.check(&workload).map_err(|rule| format!("{name} at {at_s} s: {rule}"))?;
+            event.check(index, &workload).map_err(|rule| format!("{name} at {at_s} s: {rule}"))?;
         }
         Ok(workload)
     }
@@ -244,6 +247,16 @@ mod tests {
         assert!(problem("[[events]]\nat_s = 1\ndo = 'cut'\nnodes = 1").contains("nothing"));
         assert!(problem("[[events]]\nat_s = 1\ndo = 'kill'\nnodes = 4").contains("fewer"));
         assert!(problem("[[events]]\nat_s = 10\ndo = 'kill_control'").contains("outside"));
+    }
+
+    #[test]
+    fn the_same_nodes_are_those_of_an_earlier_event() {
+        let lag =
+            |at_s, which| format!("[[events]]\nat_s = {at_s}\ndo = 'lag'\ndelay_ms = 9\n{which}\n");
+        let same = lag(2, "pick = 'same'");
+        assert!(problem(&same).contains("earlier"));
+        assert!(problem(&(lag(3, "nodes = 1") + &same)).contains("earlier"));
+        Workload::parse(&format!("{BASE}{}{same}", lag(1, "nodes = 1"))).unwrap();
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::Path;
@@ -49,14 +50,29 @@ struct Part {
 /// What a test can make a drive suffer. Any thread may set it.
 #[derive(Debug, Default)]
 pub struct Faults {
-    delay_us: AtomicU64,
+    /// With the time from which the cap lets the next operation start.
+    slowdown: Mutex<Option<(Slowdown, Instant)>>,
+    /// Spares a drive that nobody has slowed that lock.
+    is_slow: AtomicBool,
     is_failing: AtomicBool,
 }
 
-impl Faults {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slowdown {
     /// Each operation takes that much longer.
-    pub fn set_delay(&self, delay: Duration) {
-        self.delay_us.store(delay.as_micros().try_into().unwrap_or(u64::MAX), Ordering::Relaxed);
+    pub delay: Duration,
+    /// Each read takes that much longer again.
+    pub read_delay: Duration,
+    /// Operations queue, so that no more than these finish in a second.
+    pub iops: Option<NonZeroU32>,
+}
+
+impl Faults {
+    pub fn set_slowdown(&self, slowdown: Slowdown) {
+        let mut slot = self.slowdown.lock();
+        let free_at = slot.filter(|_| slowdown.iops.is_some()).map_or(Instant::now(), |it| it.1);
+        *slot = Some((slowdown, free_at));
+        self.is_slow.store(slowdown != Slowdown::default(), Ordering::Relaxed);
     }
 
     /// Each operation fails.
@@ -64,8 +80,20 @@ impl Faults {
         self.is_failing.store(is_failing, Ordering::Relaxed);
     }
 
-    pub(super) fn delay(&self) -> Duration {
-        Duration::from_micros(self.delay_us.load(Ordering::Relaxed))
+    /// How much longer an operation takes that starts now.
+    pub(super) fn delay(&self, operation: &Operation) -> Duration {
+        let mut slot = self.is_slow.load(Ordering::Relaxed).then(|| self.slowdown.lock());
+        let Some(Some((slowdown, free_at))) = slot.as_deref_mut() else { return Duration::ZERO };
+        let mut delay = slowdown.delay;
+        if let Operation::Read { .. } = operation {
+            delay += slowdown.read_delay;
+        }
+        if let Some(iops) = slowdown.iops {
+            let now = Instant::now();
+            *free_at = now.max(*free_at) + Duration::from_secs(1) / iops.get();
+            delay += *free_at - now;
+        }
+        delay
     }
 
     pub(super) fn is_failing(&self) -> bool {

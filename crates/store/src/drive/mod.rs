@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use baton_proto::limits::BLOCK_BYTES;
 pub use buffer::Buffer;
-pub use files::{Faults, FileDevice};
+pub use files::{Faults, FileDevice, Slowdown};
 pub use queue::FileQueue;
 use serde::Serialize;
 

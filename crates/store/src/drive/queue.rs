@@ -45,8 +45,9 @@ impl Queue for FileQueue {
     type Device = FileDevice;
 
     fn push(&mut self, tag: Tag, device: &FileDevice, operation: Operation) {
-        self.delays
-            .extend(Some((tag, device.faults().delay())).filter(|(_, delay)| !delay.is_zero()));
+        self.delays.extend(
+            Some((tag, device.faults().delay(&operation))).filter(|(_, delay)| !delay.is_zero()),
+        );
         let suits_ring = matches!(operation, Operation::Read { .. } | Operation::Write { .. })
             && device.is_direct()
             && !device.faults().is_failing();

@@ -1,12 +1,13 @@
 //! Threads that do what would block: all of it where there is no io_uring, and otherwise only
 //! flushes, allocations and discards.
 
+use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 
 use super::{Completion, Device, FileDevice, Operation, Tag};
 
@@ -58,9 +59,21 @@ impl Workers {
             let (alarm, times) = crossbeam_channel::unbounded::<Instant>();
             let signal = self.signal.clone();
             thread::spawn(move || {
-                for time in times {
-                    thread::sleep(time.saturating_duration_since(Instant::now()));
-                    raise(&signal);
+                let mut set = BTreeSet::new();
+                loop {
+                    let next = match set.first() {
+                        Some(first) => times.recv_deadline(*first),
+                        None => times.recv().map_err(RecvTimeoutError::from),
+                    };
+                    match next {
+                        Ok(time) => _ = set.insert(time),
+                        Err(RecvTimeoutError::Disconnected) => return,
+                        Err(RecvTimeoutError::Timeout) => {}
+                    }
+                    while set.first().is_some_and(|first| *first <= Instant::now()) {
+                        set.pop_first();
+                        raise(&signal);
+                    }
                 }
             });
             alarm

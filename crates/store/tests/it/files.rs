@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use baton_core::store::Store;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
 use baton_store::Config;
-use baton_store::drive::{Buffer, FileDevice, FileQueue, Operation, Queue};
+use baton_store::drive::{Buffer, FileDevice, FileQueue, Operation, Queue, Slowdown};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::rig::{Rig, Setup, payload};
@@ -103,7 +103,9 @@ fn a_folder_in_use_is_refused() {
 fn a_delayed_operation_finishes_late_and_wakes_the_loop() {
     let folder = tempfile::tempdir().unwrap();
     let (device, mut disk) = (FileDevice::open(folder.path()).unwrap(), FileQueue::new().unwrap());
-    device.faults().set_delay(Duration::from_millis(50));
+    device
+        .faults()
+        .set_slowdown(Slowdown { delay: Duration::from_millis(50), ..Slowdown::default() });
     let started = Instant::now();
     disk.push(
         7,

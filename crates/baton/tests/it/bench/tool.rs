@@ -51,6 +51,23 @@ fn ageing_is_checked_and_the_device_figures_outlast_a_restart_of_every_node() {
     assert!(run.get("device/written") >= 1.0 && run.get("device/fill_written") >= 1.0);
 }
 
+/// Each fault is on every node, so that no change of target can hide it.
+#[test]
+fn every_fault_that_slows_nodes_is_felt() {
+    let run = Outcome::clean("faults/each-slowdown");
+    let ms = |second: u32, figure: &str| run.get(&format!("seconds/{second}/{figure}_us")) / 1e3;
+    // A write takes three messages from nodes: to a replica, back, and to the host.
+    assert!(ms(1, "write_p50") >= 3.0 * 30.0, "one lag");
+    assert!(ms(3, "write_p50") >= 3.0 * 60.0, "two lags");
+    assert!(ms(7, "read_p99") >= 900.0, "slow reads");
+    assert!(ms(7, "write_p50") < 900.0, "slow reads slowed the writes");
+    assert!(ms(11, "write_p50") >= 50.0, "a starved CPU");
+    assert!(ms(14, "write_p50") >= 1000.0 / 20.0, "capped drives");
+    // TCP waits for 200 ms before it resends a packet that nothing follows.
+    assert!(run.get("events/5/longest_ms") >= 200.0, "loss");
+    assert!(run.get("seconds/19/iops") > 0.0, "every packet was lost");
+}
+
 #[test]
 fn a_run_that_is_interrupted_or_killed_leaves_no_process_and_no_data() {
     for signal in [Signal::INT, Signal::KILL] {
