@@ -1,21 +1,21 @@
 //! The host's side of the protocol: it turns a VM's I/O into requests, and sees each one through.
 //!
 //! ```text
-//!  Agent ─▶ Attachment ─▶ Disk ─────────▶ Courier ──────▶ Route ───────▶ Paths
-//!           the switch    the session,    sends until     which replica  which shards
-//!                         write order     it is answered  to send to     can be reached
+//!  Agent ─▶ Attachment ─▶ Disk ─────────▶ RetransmitQueue ─▶ Route ───────▶ Paths
+//!           the switch    the session,    sends until        which replica  which shards
+//!                         write order     it is answered     to send to     can be reached
 //! ```
 //!
 //! No I/O ever times out. It is held until the volume's replicas give it a final answer.
 
 mod attachment;
-mod courier;
 mod disk;
 mod io;
 mod job;
 mod limits;
 mod paths;
 mod piece;
+mod retransmit;
 mod route;
 mod targets;
 #[cfg(test)]
@@ -179,18 +179,18 @@ impl Agent {
         self.cx.now = now;
         if std::mem::take(&mut self.cx.shards_changed) {
             let disks = self.attachments.values().flat_map(|attachment| &attachment.disks);
-            let shards = disks.flat_map(|disk| disk.courier.route.shards()).copied().collect();
+            let shards = disks.flat_map(|disk| disk.queue.route.shards()).copied().collect();
             self.cx.paths.keep_only(now, &shards);
         }
         if self.wake_at.is_some_and(|at| now - at > STALL) {
             // This process was not running, so it could not have heard from any shard.
             self.cx.paths.restart_timers(now);
-            self.disks_mut().for_each(|disk| disk.courier.restart_timer(now));
+            self.disks_mut().for_each(|disk| disk.queue.restart_timer(now));
         }
         let changed = self.cx.paths.take_changed();
         for &shard in &changed {
             let is_up = self.cx.paths.connection(shard).is_some();
-            self.disks_mut().for_each(|disk| disk.courier.route.handle_path(shard, is_up));
+            self.disks_mut().for_each(|disk| disk.queue.route.handle_path(shard, is_up));
         }
         if !changed.is_empty() || self.wake_at.is_some_and(|at| at <= now) {
             self.advance_waiting();

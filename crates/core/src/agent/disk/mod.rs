@@ -1,4 +1,4 @@
-//! One volume under one generation: takes its clients' I/O, and hands the pieces to the courier.
+//! One volume under one generation: cuts its clients' I/O into pieces for the retransmit queue.
 
 mod backlog;
 mod reads;
@@ -17,11 +17,11 @@ use self::backlog::Backlog;
 use self::reads::Purpose;
 use self::session::Session;
 use self::writes::Write;
-use super::courier::Courier;
 use super::job::{Job, JobKey, Jobs};
 use super::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN, IO_BYTES_MAX, SECTOR_BYTES};
 use super::limits::{WINDOWS_TAKEN_MAX, stride_bytes, urge_after};
 use super::piece;
+use super::retransmit::RetransmitQueue;
 use super::route::{LOCATE_TAG, Route};
 use super::throttle::Throttle;
 use super::{Completion, Context, Event, Io, IoError, Standing};
@@ -61,7 +61,7 @@ pub struct Disk {
     widening: Vec<u32>,
     /// The last write to be answered was refused for want of room.
     lacks_room: bool,
-    pub courier: Courier<Errand>,
+    pub queue: RetransmitQueue<Errand>,
     backlog: Backlog,
 }
 
@@ -81,7 +81,7 @@ impl Disk {
             reads_go_first: true,
             widening: Vec::new(),
             lacks_room: false,
-            courier: Courier::new(cx, Route::new(volume.id, &volume.shards)),
+            queue: RetransmitQueue::new(cx, Route::new(volume.id, &volume.shards)),
             backlog: Backlog::new(cx.now),
         };
         disk.send_open(None);
@@ -91,7 +91,7 @@ impl Disk {
     pub fn update(&mut self, cx: &mut Context, volume: &ExportedVolume) {
         self.size_blocks = self.size_blocks.max(volume.size_blocks);
         self.throttle.set_limits(volume.limits);
-        cx.shards_changed |= self.courier.route.expect_shards(&volume.shards);
+        cx.shards_changed |= self.queue.route.expect_shards(&volume.shards);
     }
 
     /// Drops its jobs unanswered.
@@ -100,7 +100,7 @@ impl Disk {
     }
 
     pub fn volume(&self) -> VolumeId {
-        self.courier.route.volume
+        self.queue.route.volume
     }
 
     pub fn generation(&self) -> Generation {
@@ -112,7 +112,7 @@ impl Disk {
             id: self.volume(),
             name: self.name.clone(),
             size_blocks: self.size_blocks,
-            shards: self.courier.route.shards_target_first(),
+            shards: self.queue.route.shards_target_first(),
             limits: self.throttle.limits(),
         }
     }
@@ -141,7 +141,7 @@ impl Disk {
     /// much more than its target is answering promptly.
     pub fn is_full(&self, cx: &Context) -> bool {
         let share = AGENT_WINDOW_BYTES.saturating_sub(cx.stats.window_bytes) / 2;
-        let room = WINDOWS_TAKEN_MAX * self.courier.window_bytes() + self.courier.held_bytes();
+        let room = WINDOWS_TAKEN_MAX * self.queue.window_bytes() + self.queue.held_bytes();
         let taken = self.jobs.window_bytes();
         taken > share || (taken > room && self.jobs.count() >= FLIGHTS_MIN)
     }
@@ -168,7 +168,7 @@ impl Disk {
     pub fn send_claim(&mut self) {
         if self.claim == Claim::Unsent {
             self.claim = Claim::Sent;
-            self.courier.post(Op::Commit(Record::Claim(self.grant)), Errand::Claim);
+            self.queue.post(Op::Commit(Record::Claim(self.grant)), Errand::Claim);
         }
     }
 
@@ -178,17 +178,17 @@ impl Disk {
         if self.standing() == Standing::Fenced {
             self.refuse_writes(cx);
         }
-        while self.courier.has_room() && self.start_piece(cx) {
+        while self.queue.has_room() && self.start_piece(cx) {
             self.reads_go_first ^= true;
         }
         self.backlog.note(cx.now, self.is_full(cx));
-        let oldest = match self.courier.flights().next().map(|flight| &flight.errand) {
+        let oldest = match self.queue.flights().next().map(|flight| &flight.errand) {
             Some(&Errand::Write(job)) => Some(&self.jobs[job]),
             _ => None,
         };
         let urgent = oldest.filter(|write| self.is_urgent(cx.now, write));
-        self.courier.urge(cx, urgent.map(|write| stride_bytes(write.data_bytes)));
-        self.courier.dispatch(cx)
+        self.queue.urge(cx, urgent.map(|write| stride_bytes(write.data_bytes)));
+        self.queue.dispatch(cx)
     }
 
     /// Gives back the room that a burst made its queues take.
@@ -198,7 +198,7 @@ impl Disk {
             self.throttled.shrink_to_fit();
             self.reads.shrink_to_fit();
             self.writes.shrink_to_fit();
-            self.courier.rest();
+            self.queue.rest();
         }
     }
 
@@ -209,14 +209,14 @@ impl Disk {
         epoch: Epoch,
         shards: &[ShardId],
     ) {
-        self.courier.route.hear(cx, target, (epoch, target), true);
-        let moved = self.courier.route.set_shards(epoch, shards);
+        self.queue.route.hear(cx, target, (epoch, target), true);
+        let moved = self.queue.route.set_shards(epoch, shards);
         self.note_moved(cx, moved);
     }
 
     /// Hands the reply back if it may be meant for another generation's disk.
     pub fn handle_reply(&mut self, cx: &mut Context, from: ShardId, reply: Reply) -> Option<Reply> {
-        let flight = self.courier.settle(cx.now, &reply);
+        let flight = self.queue.settle(cx.now, &reply);
         self.learn_route(cx, from, &reply, flight.is_some() || reply.tag == LOCATE_TAG);
         let Some(flight) = flight else { return Some(reply) };
         if let Errand::Read(job, _) | Errand::Write(job) = flight.errand {
@@ -243,7 +243,7 @@ impl Disk {
     }
 
     fn learn_route(&mut self, cx: &mut Context, from: ShardId, reply: &Reply, fresh: bool) {
-        let route = &mut self.courier.route;
+        let route = &mut self.queue.route;
         let mut moved = route.add_shards(reply.target.as_slice());
         if let Some(target) = reply.target {
             route.hear(cx, from, (reply.epoch, target), fresh);

@@ -25,7 +25,7 @@ impl Disk {
             return false;
         }
         let Some((job, op)) = self.reads.pop_front() else { return false };
-        self.courier.post(op, Errand::Read(job, Purpose::default()));
+        self.queue.post(op, Errand::Read(job, Purpose::default()));
         true
     }
 
@@ -54,7 +54,7 @@ impl Disk {
                 cx.stats.corrupt_reads += 1;
                 purpose.failures += 1;
                 if purpose.failures < READ_TRIES_MAX {
-                    return self.courier.post(op, Errand::Read(job, purpose));
+                    return self.queue.post(op, Errand::Read(job, purpose));
                 }
                 Err(IoError::Damaged)
             }

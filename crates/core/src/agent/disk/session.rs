@@ -72,7 +72,7 @@ impl Session {
 impl Disk {
     pub(super) fn send_open(&mut self, previous: Option<SessionId>) {
         let record = Record::Open { grant: self.grant, previous, session: self.session.id };
-        self.courier.post(Op::Commit(record), Errand::Open);
+        self.queue.post(Op::Commit(record), Errand::Open);
     }
 
     pub(super) fn opened(&mut self, cx: &mut Context, answer: &Answer) {
@@ -116,7 +116,7 @@ impl Disk {
 
     pub(super) fn advance_session(&mut self, cx: &mut Context) {
         if let Phase::Draining(error) = self.session.phase
-            && !self.courier.flights().any(|flight| flight.errand.is_write())
+            && !self.queue.flights().any(|flight| flight.errand.is_write())
         {
             let previous = std::mem::replace(&mut self.session.id, SessionId(cx.rng.random()));
             self.session.phase = Phase::Reopening(error);

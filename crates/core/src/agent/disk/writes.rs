@@ -11,9 +11,9 @@ use bytes::Bytes;
 
 use super::reads::Purpose;
 use super::{Claim, Disk, Errand, took_effect};
-use crate::agent::courier::Flight;
 use crate::agent::job::{JobKey, Part};
 use crate::agent::piece::{Change, Partial};
+use crate::agent::retransmit::Flight;
 use crate::agent::{Context, IoError};
 
 /// A piece of a client's write or zeroing.
@@ -105,14 +105,14 @@ impl Disk {
             self.lacks_room = matches!(answer, Answer::Refused(Refusal::NoSpace));
         }
         if took_effect(answer) {
-            let earlier = self.courier.recall(0..number, Errand::is_write);
+            let earlier = self.queue.recall(0..number, Errand::is_write);
             for write in earlier.iter().chain([&flight]).map(Sent::of) {
                 self.jobs.finish_piece(cx, write.job, Ok(Part::Changed));
             }
             return;
         }
         let may_have_landed = flight.is_resent && leaves_doubt(answer);
-        let later = self.courier.recall(number..u64::MAX, Errand::is_write);
+        let later = self.queue.recall(number..u64::MAX, Errand::is_write);
         let stopped = [&flight].into_iter().chain(&later).map(Sent::of);
         match answer {
             Answer::Refused(refusal) if IoError::from(*refusal) != IoError::Fenced => {
@@ -155,20 +155,20 @@ impl Disk {
             Some(payload) => Record::Write { writer, blocks, payload, is_edge },
             None => Record::Zero { writer, blocks },
         };
-        self.courier.post(Op::Commit(record), Errand::Write(job));
+        self.queue.post(Op::Commit(record), Errand::Write(job));
     }
 
     fn start_widening(&mut self, cx: &mut Context, job: JobKey, blocks: Blocks, partial: Partial) {
         cx.stats.widening_reads += 1;
         self.widening.push(blocks.first);
         let purpose = Purpose { partial: Some(partial), failures: 0 };
-        self.courier.post(Op::Read { grant: self.grant, blocks }, Errand::Read(job, purpose));
+        self.queue.post(Op::Read { grant: self.grant, blocks }, Errand::Read(job, purpose));
     }
 
     /// What the writes in flight will leave in the block, if any covers it. `Some(None)` is zeros.
     fn base_in_flight(&self, block: u32) -> Option<Option<&[u8]>> {
         let covers = |blocks: &Blocks| blocks.range().contains(&block.into());
-        self.courier.flights().rev().find_map(|flight| match &flight.op {
+        self.queue.flights().rev().find_map(|flight| match &flight.op {
             Op::Commit(Record::Write { blocks, payload, .. }) if covers(blocks) => {
                 Some(payload.data.chunks(BLOCK_BYTES).nth((block - blocks.first) as usize))
             }

@@ -1,4 +1,4 @@
-//! Sends one disk's requests, in order, until each has a final answer.
+//! A disk's retransmit queue: it sends requests, in order, until each has a final answer.
 //!
 //! Requests go out in rounds. Any sign that one was lost or turned away ends the round, and the
 //! next round repeats all that are unanswered. Each request's tag says which round it was sent in,
@@ -36,7 +36,7 @@ impl<T> Flight<T> {
     }
 }
 
-pub struct Courier<T> {
+pub struct RetransmitQueue<T> {
     pub route: Route,
     /// In order of their numbers.
     flights: VecDeque<Flight<T>>,
@@ -60,7 +60,7 @@ pub struct Courier<T> {
     stride_bytes: u32,
 }
 
-impl<T> Courier<T> {
+impl<T> RetransmitQueue<T> {
     pub fn new(cx: &mut Context, route: Route) -> Self {
         // Far from any number that an earlier run, or another disk of this volume, has used.
         let first = cx.rng.random_range(1..1 << (u64::BITS - ROUND_BITS - 1));
