@@ -154,6 +154,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: baton_node_sick{job="baton-node", instance="n1", shard="0"}
+        values: 0x4 1x5
+    alert_rule_test:
+      - { alertname: BatonNodeSick, eval_time: 4m }
+      - alertname: BatonNodeSick
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: "n1 is far slower than its peers, and its targets have left it."
+              advice: "`baton status` says whether its network, CPU or drives are at fault."
+
+  - interval: 1m
+    input_series:
       - series: baton_node_flush_seconds{job="baton-node", instance="n1", shard="0"}
         values: 0.001x10 0.05x10
     alert_rule_test:

@@ -98,6 +98,14 @@ groups:
           summary: "{{ $labels.instance }} is more than 85% full."
           advice: "Add drives or nodes, or delete or trim volumes."
 
+      - alert: BatonNodeSick
+        expr: max by (instance) (baton_node_sick) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than its peers, and its targets have left it."
+          advice: "`baton status` says whether its network, CPU or drives are at fault."
+
       - alert: BatonDiskSlow
         expr: max by (instance) (baton_node_flush_seconds) > 0.04
         for: 5m

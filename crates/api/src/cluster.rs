@@ -27,6 +27,9 @@ pub struct Node {
     pub requests_per_s: u64,
     /// What a flush has lately taken on its slowest shard.
     pub flush_us: u64,
+    /// Set while it is far slower than its peers, and for a while after.
+    #[serde(default)]
+    pub sickness: Option<Sickness>,
     /// Targets here with a replica that is not current.
     pub degraded: u64,
     /// Extents that its replicas have yet to fetch.
@@ -36,6 +39,18 @@ pub struct Node {
     pub problems: Vec<Problem>,
     #[serde(default)]
     pub drives: Vec<Drive>,
+}
+
+/// Why a node's targets have left it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Sickness {
+    /// The measurement that condemned it, in words.
+    pub diagnosis: String,
+    /// What a request would then have waited for at this node, and at its typical peer.
+    pub latency_us: u64,
+    pub peers_latency_us: u64,
+    /// It is no longer slow, but is given no targets yet.
+    pub recovering: bool,
 }
 
 /// A folder or a block device in a node's pool.

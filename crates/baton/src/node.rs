@@ -178,7 +178,13 @@ impl Row for Node {
         vec![
             self.name.clone(),
             self.rack.clone(),
-            if self.up { "up" } else { "down" }.into(),
+            match &self.sickness {
+                _ if !self.up => "down",
+                Some(sickness) if sickness.recovering => "recovering",
+                Some(_) => "sick",
+                None => "up",
+            }
+            .into(),
             self.mode.to_string(),
             size::show(self.used_bytes),
             size::show(self.capacity_bytes),

@@ -3,6 +3,7 @@
 //! drive this same code.
 
 pub mod agent;
+mod health;
 mod replication;
 pub mod shard;
 pub mod store;

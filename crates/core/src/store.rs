@@ -1,5 +1,7 @@
 //! What a shard needs of its disk.
 
+use std::time::Duration;
+
 use baton_proto::peer::{Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Outcome, Payload, Position};
 use baton_proto::{ReplicaId, State, Time, VolumeId};
@@ -112,6 +114,8 @@ pub trait Store {
     /// When to call [`submit`](Self::submit) even if nothing else has happened.
     fn poll_timeout(&self) -> Option<Time>;
     fn health(&self, now: Time) -> Health;
+
+    fn drive_sample(&self, now: Time) -> DriveSample;
     /// While it doesn't, writes must wait. That is no lack of space: write-back will catch up.
     fn takes_writes(&self) -> bool;
     fn usage(&self) -> Usage;
@@ -155,6 +159,19 @@ pub enum StoreEvent {
 /// needs repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flawed;
+
+/// How a shard's drives are keeping up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DriveSample {
+    /// As in [`Health`].
+    pub flush: Duration,
+    /// How long the oldest unfinished read has taken.
+    pub oldest_read: Duration,
+    /// These three are totals since the store was opened.
+    pub reads: u64,
+    pub read_time: Duration,
+    pub moved_bytes: u64,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {

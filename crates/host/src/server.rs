@@ -131,6 +131,7 @@ impl Server {
             }
             Event::Link(controller @ Party::Control(_), _) => self.exports.forget(controller),
             Event::Link(party, link) => self.agent.handle_link(now, party, link),
+            Event::Sample(..) => {}
             Event::Message(controller @ Party::Control(_), message) => match message {
                 Message::Admin(AdminMessage::Command { tag, command }) => {
                     let (agent, frontend) = (&mut self.agent, &mut self.frontend);

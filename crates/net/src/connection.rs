@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
 
+use baton_proto::health::{Segments, TcpSample};
 use baton_proto::limits::FRAME_BYTES_MAX;
 use baton_proto::{Identity, Message};
 use mio::net::TcpStream;
@@ -58,6 +59,8 @@ pub(crate) struct Connection {
     readable: bool,
     writable: bool,
     hung_up: bool,
+    /// TCP's totals, as of the last inspection.
+    segments: Segments,
 }
 
 impl Connection {
@@ -74,6 +77,7 @@ impl Connection {
             readable: true,
             writable: true,
             hung_up: false,
+            segments: Segments::default(),
         }
     }
 
@@ -104,8 +108,15 @@ impl Connection {
         self.tls.is_resumed()
     }
 
-    pub fn delivery(&self) -> io::Result<Delivery> {
-        socket::delivery(&self.stream)
+    /// The sample's segments are those since the last call.
+    pub fn inspect(&mut self) -> io::Result<(Delivery, TcpSample)> {
+        let (delivery, sample) = socket::inspect(&self.stream)?;
+        let before = mem::replace(&mut self.segments, sample.segments);
+        let segments = Segments {
+            sent: sample.segments.sent.wrapping_sub(before.sent),
+            retransmitted: sample.segments.retransmitted.wrapping_sub(before.retransmitted),
+        };
+        Ok((delivery, TcpSample { segments, ..sample }))
     }
 
     /// Reads once, into `scratch.greeting` and `scratch.messages`, and returns how many bytes.

@@ -15,6 +15,7 @@ use std::mem;
 use std::net::{IpAddr, SocketAddr};
 
 use baton_proto::admin::AdminMessage;
+use baton_proto::health::TcpSample;
 use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
@@ -54,6 +55,8 @@ pub struct Place {
 pub enum Event {
     Message(Party, Message),
     Link(Party, Link),
+    /// Only between two shards, about ten times a second.
+    Sample(ShardId, TcpSample),
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use baton_proto::health::{Segments, TcpSample};
 use libc::c_int;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -58,26 +59,29 @@ pub(crate) enum Delivery {
     /// They are on their way, or the other end's kernel says that its process isn't reading.
     Pending,
     /// TCP has timed out, and has had no acknowledgement since.
-    Failing {
-        round_trip: Duration,
-    },
+    Failing,
 }
 
-pub(crate) fn delivery(stream: &TcpStream) -> io::Result<Delivery> {
+/// What TCP knows of a connection. The segments are totals, which may wrap around.
+pub(crate) fn inspect(stream: &TcpStream) -> io::Result<(Delivery, TcpSample)> {
     let info = tcp_info(stream)?;
+    let round_trip = Duration::from_micros(info.tcpi_rtt.into());
+    let segments =
+        Segments { sent: info.tcpi_data_segs_out, retransmitted: info.tcpi_total_retrans };
     let failing = match info.tcpi_snd_wnd {
         // A kernel limits how often it answers window probes, so one may well go unanswered.
         0 => info.tcpi_probes >= 3,
         // Probes stand in for retransmissions when packets can't even leave this machine.
         _ => info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
     };
-    Ok(if info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 {
+    let delivery = if info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 {
         Delivery::Complete
     } else if failing {
-        Delivery::Failing { round_trip: Duration::from_micros(info.tcpi_rtt.into()) }
+        Delivery::Failing
     } else {
         Delivery::Pending
-    })
+    };
+    Ok((delivery, TcpSample { round_trip, segments }))
 }
 
 #[allow(unsafe_code)]

@@ -87,6 +87,7 @@ impl Member {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 Event::Link(_, link) => self.links.push(link),
+                Event::Sample(..) => {}
                 Event::Message(_, message) => self.messages.push(message),
             }
         }

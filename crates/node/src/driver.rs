@@ -135,6 +135,7 @@ impl Driver {
                     self.keeper.order(Order { from, tag, command, answers: self.answers.0.clone() })
                 }
                 Event::Message(from, message) => shard.handle_message(now, from, message),
+                Event::Sample(peer, sample) => shard.handle_tcp_sample(peer, sample),
                 Event::Link(party, link) => {
                     if let (Party::Control(_), Link::Up) = (party, link) {
                         self.endpoint.send(party, Message::Admin(self.joins.clone()));
@@ -176,6 +177,8 @@ impl Driver {
             store: shard.store().stats(),
             net: *self.endpoint.stats(),
             health: report.health,
+            verdict: report.verdict,
+            latency: shard.latency(),
             used_bytes: report.used_bytes,
             capacity_bytes: report.capacity_bytes,
             replicas: report.replicas,

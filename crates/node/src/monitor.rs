@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_daemon::{Monitor, Response};
 use baton_proto::Time;
 use baton_proto::admin::DriveState;
+use baton_proto::health::Verdict;
 use baton_proto::peer::{Health, Space};
 use baton_store::drive::Slowdown;
 use prometheus_client::collector::Collector;
@@ -39,6 +40,8 @@ pub struct Reading {
     pub store: baton_store::Stats,
     pub net: baton_net::Stats,
     pub health: Health,
+    pub verdict: Verdict,
+    pub latency: Duration,
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     pub replicas: u32,
@@ -170,6 +173,8 @@ const GAUGES: &[Metric] = &[
     ("capacity_bytes", "Room for live data", |r| r.capacity_bytes as f64),
     ("out_of_space", "1 while writes are refused", |r| (r.health.space != Space::Ample).into()),
     ("flush_seconds", "What a flush has lately taken", |r| f64::from(r.health.flush_us) / 1e6),
+    ("latency_seconds", "What a request would wait for here: network, CPU and drive", |r| r.latency.as_secs_f64()),
+    ("sick", "1 while that is several times its peers', so that its targets leave", |r| r.verdict.is_sick().into()),
     ("pushing_back", "1 while hosts' requests are left unread", |r| r.pushes_back.into()),
     ("jammed_lanes", "Peers whose link or disk can't keep up", |r| r.jammed_lanes as f64),
     ("bulk_pause_seconds", "What bulk writers wait between writes", |r| r.bulk_pause.as_secs_f64()),

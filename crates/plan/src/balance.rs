@@ -31,8 +31,8 @@ impl TargetBalancer {
     pub fn observe(&mut self, now: Time, cluster: &Cluster) -> Vec<ShardId> {
         (self.now, self.loads) = (now, cluster.loads());
         self.moved.retain(|_, at| now - *at < COOL_DOWN);
-        // A full shard seems idle, but would hand any target straight back.
-        self.loads.retain(|_, load| !load.cramped);
+        // A full or sick shard seems idle, but any target would leave it again.
+        self.loads.retain(|_, load| !load.cramped && !load.unwell);
         if cluster.is_calm() { hot(&self.loads) } else { Vec::new() }
     }
 

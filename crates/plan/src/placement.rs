@@ -37,6 +37,8 @@ pub struct Load {
     pub up: bool,
     /// It refuses writes, whatever its figures say.
     pub cramped: bool,
+    /// It is far slower than its peers, or was lately.
+    pub unwell: bool,
     /// Its node has fewer cores than it had, and its replicas are to move away.
     pub retiring: bool,
     pub replicas: u32,

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
     BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ReplicaId, Salvage, Salvaged,
@@ -72,6 +73,7 @@ pub struct Report {
     /// The flushed position, once the shard has checked its disk against the catalog's mark.
     pub mark: Option<Mark>,
     pub health: Health,
+    pub verdict: Verdict,
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     pub replicas: u32,
@@ -159,6 +161,7 @@ pub enum Cause {
     Founded,
     TargetLost,
     TargetRestarted,
+    TargetSick(ShardId, Diagnosis),
     /// It had itself restarted, or the target had stepped down.
     NoTarget,
 }

@@ -3,6 +3,7 @@
 
 pub mod admin;
 mod blocks;
+pub mod health;
 mod identity;
 mod ids;
 pub mod limits;

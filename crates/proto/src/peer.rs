@@ -5,6 +5,7 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::health::{Segments, Verdict};
 use crate::{Blocks, BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload};
 use crate::{ReplicaId, Reply, Request, Salvaged, Stamp, State, Time, VolumeId};
 
@@ -27,7 +28,7 @@ pub enum PeerMessage {
 
 /// Liveness for all the volumes that two shards share, and each one's testimony on the other's
 /// disk.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub boot: BootId,
     pub disk: DiskId,
@@ -37,6 +38,11 @@ pub struct Heartbeat {
     /// The sender's flushed position, once it has checked its disk against the receiver's mark.
     pub mark: Option<Mark>,
     pub health: Health,
+    /// What a request would wait for at the sender, and how that compares with its peers.
+    pub latency_us: u32,
+    pub verdict: Verdict,
+    /// What it has sent to the receiver since its last heartbeat.
+    pub segments: Segments,
     /// The sender has a volume in common with the receiver, and so wants heartbeats in return.
     pub needed: bool,
 }
@@ -171,6 +177,7 @@ pub struct VoteRequest {
     pub round: Round,
     pub last: Stamp,
     pub whole: bool,
+    pub healthy: bool,
     /// The last entry that it knows to be committed.
     pub committed: Stamp,
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use baton_proto::admin::{
     AdminMessage, Cause, Command, CommandError, Done, DriveCommand, DriveState,
 };
+use baton_proto::health::{Symptom, Verdict};
 use baton_proto::limits::PROTOCOL_VERSION;
 use baton_proto::peer::{Body, Content, PeerMessage, Round, Snapshot, Space};
 use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
@@ -25,7 +26,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
     (16, 0xb04c_6dfa_b578_03bf),
-    (17, 0xa376_fb0c_9e90_6608),
+    (17, 0x1d6d_6fcb_8e04_df3f),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.
@@ -40,6 +41,7 @@ fn layout() -> Result<Registry> {
     let state =
         Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, RackId(1), DiskId(1)); 3]));
     tracer.trace_value(&mut samples, &Snapshot { state, since: 0, changed: [1].into() })?;
+    trace!(Symptom, Verdict);
     trace!(Space, Round, Content, Body, PeerMessage);
     trace!(DriveState, DriveCommand);
     trace!(SocketAddr, Cause, Command, Done, CommandError, std::result::Result<Done, CommandError>);

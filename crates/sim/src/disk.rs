@@ -152,6 +152,8 @@ impl Model {
 pub struct Ailments {
     /// Added to each operation.
     pub delay: Duration,
+    /// Added to each read.
+    pub read_delay: Duration,
     /// The most that it writes. Writes then wait for each other.
     pub bytes_per_s: Option<u64>,
     /// A hypervisor's cap. This much is read or written at full speed in each tenth of a second,
@@ -441,8 +443,9 @@ impl Device {
 
     fn start(&mut self, queue: u16, tag: Tag, operation: Operation) {
         let slowest = if self.dice.percent(2) { us(8000) } else { us(600) };
-        let done =
-            self.queue_up(&operation) + self.dice.span(us(80), slowest) + self.ailments.delay;
+        let is_read = matches!(operation, Operation::Read { .. });
+        let delay = self.ailments.delay + self.ailments.read_delay * is_read.into();
+        let done = self.queue_up(&operation) + self.dice.span(us(80), slowest) + delay;
         self.operations += 1;
         self.under_way.insert((queue, done, self.operations), (self.now, tag, operation));
     }

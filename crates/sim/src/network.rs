@@ -1,4 +1,4 @@
-//! Connections as `baton-net` keeps them, over paths that can be cut, slowed or garbled.
+//! Connections as `baton-net` keeps them, over paths that can be cut, slowed, lossy or garbled.
 //!
 //! A cut holds messages back, as TCP does. They are lost only when the connection is given up, and
 //! then each end learns of it in its own time. Garbling goes beyond what TCP can do.
@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use baton_proto::health::{Segments, TcpSample};
 use baton_proto::{Link, Message, Time};
 
 use crate::dice::{Dice, ms, us};
@@ -23,6 +24,13 @@ const BACKOFF: (Duration, Duration) = (ms(1), ms(128));
 const CONNECT_PATIENCE: Duration = ms(200);
 /// What TCP may wait before it sends again what a cut has dropped.
 const RETRANSMIT: (Duration, Duration) = (ms(1), ms(200));
+/// A lost segment is sent again after a timeout, which doubles each time. On a connection that was
+/// used this recently, the segments that follow show the first loss within about as long.
+const RETRANSMISSION_TIMEOUT: Duration = ms(200);
+const FAST_RETRANSMIT: Duration = ms(5);
+const SEGMENT_BYTES: usize = 9000;
+/// How often a shard is told what TCP has seen.
+const SAMPLE_INTERVAL: Duration = ms(100);
 const BYTES_PER_US: usize = 1000;
 /// How long each sender in turn has a bottleneck to itself. It is longer than a process's turn.
 const FIRST_REFUSAL: Duration = us(200);
@@ -69,7 +77,12 @@ struct Path {
     packets: VecDeque<(Time, u64, Packet)>,
     cuts: u32,
     lag: Duration,
+    lost_percent: u64,
     garbled_percent: u64,
+    /// What the sender's TCP has counted since it was last asked, and when that was.
+    segments: Segments,
+    sampled_at: Time,
+    sent_at: Time,
 
     /// The connection that the receiver believes in.
     connection: Option<u64>,
@@ -80,6 +93,26 @@ struct Path {
     give_up_at: Option<Time>,
     /// Set while the receiver wants a connection.
     dial_at: Option<Time>,
+}
+
+impl Path {
+    /// Counts the packet's segments, and returns how long its losses delay it.
+    fn transmit(&mut self, now: Time, packet: &Packet, dice: &mut Dice) -> Duration {
+        let is_busy = now - std::mem::replace(&mut self.sent_at, now) < FAST_RETRANSMIT;
+        let mut longest = Duration::ZERO;
+        for _ in 0..=packet.bytes() / SEGMENT_BYTES {
+            let mut losses = 0;
+            while self.lost_percent > 0 && losses < 5 && dice.percent(self.lost_percent) {
+                losses += 1;
+            }
+            self.segments += Segments { sent: 1 + losses, retransmitted: losses };
+            let fast = losses.min(is_busy.into());
+            let delay = (self.lag + FAST_RETRANSMIT) * fast
+                + RETRANSMISSION_TIMEOUT * ((1 << (losses - fast)) - 1);
+            longest = longest.max(delay);
+        }
+        longest
+    }
 }
 
 /// A machine's link, while it takes in less than its senders can send. They take turns at it.
@@ -222,8 +255,8 @@ impl Network {
             sent.truncate(self.dice.index(2 * sent.len() + 1));
             let end = &mut self.paths[process][peer];
             let connection = end.sound.or(end.connection);
-            let Path { cuts, lag, garbled_percent, .. } = *end;
-            *end = Path { cuts, lag, garbled_percent, ..Path::default() };
+            let Path { cuts, lag, lost_percent, garbled_percent, .. } = *end;
+            *end = Path { cuts, lag, lost_percent, garbled_percent, ..Path::default() };
             self.paths[peer][process].sound = None;
             if let (Some(connection), Presence::Dead) = (connection, presence) {
                 self.push(now, process, peer, connection, Packet::Close);
@@ -245,6 +278,28 @@ impl Network {
 
     pub fn set_lag(&mut self, from: Pid, to: Pid, lag: Duration) {
         self.paths[to][from].lag = lag;
+    }
+
+    pub fn set_loss(&mut self, from: Pid, to: Pid, percent: u64) {
+        self.paths[to][from].lost_percent = percent;
+    }
+
+    /// What the sender's TCP has seen, if a sample is due. Its round trip includes the queue at a
+    /// bottleneck, but not what waits for a process to read it.
+    pub fn sample(&mut self, now: Time, from: Pid, to: Pid) -> Option<TcpSample> {
+        let path = &self.paths[to][from];
+        if path.sound.is_none() || now - path.sampled_at < SAMPLE_INTERVAL {
+            return None;
+        }
+        let one_way = |from: Pid, to: Pid| {
+            let path = &self.paths[to][from];
+            let queued = path.packets.front().filter(|_| self.bottlenecks[to].is_some());
+            us(150) + path.lag + queued.map_or(Duration::ZERO, |(arrival, ..)| now - *arrival)
+        };
+        let round_trip = one_way(from, to) + one_way(to, from);
+        let path = &mut self.paths[to][from];
+        path.sampled_at = now;
+        Some(TcpSample { round_trip, segments: std::mem::take(&mut path.segments) })
     }
 
     pub fn set_bottleneck(&mut self, to: Pid, bytes_per_s: Option<u64>) {
@@ -312,7 +367,10 @@ impl Network {
     fn push(&mut self, now: Time, from: Pid, to: Pid, connection: u64, packet: Packet) {
         let path = &mut self.paths[to][from];
         let slowest = if self.dice.percent(1) { ms(5) } else { us(300) };
-        let earliest = now + self.dice.span(us(30), slowest) + path.lag;
+        let earliest = now
+            + self.dice.span(us(30), slowest)
+            + path.lag
+            + path.transmit(now, &packet, &mut self.dice);
         let free_at = path.packets.back().map_or(now, |packet| packet.0);
         let arrival = earliest.max(free_at) + us((packet.bytes() / BYTES_PER_US) as u64);
         path.packets.push_back((arrival, connection, packet));

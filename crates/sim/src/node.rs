@@ -8,6 +8,7 @@ use std::error::Error;
 
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
+use baton_proto::health::TcpSample;
 use baton_proto::{
     Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, Time, VolumeId,
 };
@@ -190,6 +191,12 @@ impl Node {
             (Some(shard), Input::Message(message)) => shard.handle_message(local, from, message),
             (Some(shard), Input::Link(link)) => shard.handle_link(local, from, link),
             (None, _) => {}
+        }
+    }
+
+    pub fn handle_tcp_sample(&mut self, index: u16, peer: ShardId, sample: TcpSample) {
+        if let Some(shard) = self.shards.get_mut(usize::from(index)) {
+            shard.handle_tcp_sample(peer, sample);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use baton_core::shard::is_reserved;
-use baton_core::store::{Store, StoreEvent, Ticket, Usage, Vote};
+use baton_core::store::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::peer::{Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Position};
 use baton_proto::{ReplicaId, Stamp, State, Time, VolumeId};
@@ -107,6 +107,7 @@ impl<S: Store> Store for Recorder<S> {
         fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;
         fn poll_timeout(&self) -> Option<Time>;
         fn health(&self, now: Time) -> Health;
+        fn drive_sample(&self, now: Time) -> DriveSample;
         fn usage(&self) -> Usage;
     }
 

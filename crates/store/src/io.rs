@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::time::Duration;
 
+use baton_core::store::DriveSample;
 use baton_proto::Time;
 use baton_proto::planted::Bug;
 use slab::Slab;
@@ -38,17 +40,22 @@ struct Pending {
     purpose: Purpose,
     drive: DriveNumber,
     blocks: Range<u64>,
-    started: Time,
+    is_read: bool,
+    started: Option<Time>,
 }
 
 pub struct Io<Q: Queue> {
     queue: Q,
     devices: BTreeMap<DriveNumber, Q::Device>,
     pending: Slab<Pending>,
+    /// Those that are timed from the next submission. Between turns, `now` may be long past.
+    unsubmitted: Vec<usize>,
     /// Operations for drives that have left the pool. They fail at once.
     refused: VecDeque<Completion>,
     now: Time,
     totals: DriveCounts,
+    /// How many reads have finished, and what they took together.
+    reads: (u64, Duration),
     /// Since the pool was last told.
     untold: BTreeMap<DriveNumber, DriveCounts>,
     /// The drives whose data has changed since this was last taken.
@@ -57,8 +64,9 @@ pub struct Io<Q: Queue> {
 
 impl<Q: Queue> Io<Q> {
     pub fn new(queue: Q) -> Self {
-        let (devices, pending, refused, now, totals, untold, changed) = Default::default();
-        Self { queue, devices, pending, refused, now, totals, untold, changed }
+        let (devices, pending, unsubmitted, refused, now, totals, reads, untold, changed) =
+            Default::default();
+        Self { queue, devices, pending, unsubmitted, refused, now, totals, reads, untold, changed }
     }
 
     pub fn set_devices(&mut self, devices: impl Iterator<Item = (DriveNumber, Q::Device)>) {
@@ -71,9 +79,11 @@ impl<Q: Queue> Io<Q> {
 
     pub fn start(&mut self, purpose: Purpose, drive: DriveNumber, operation: Operation) {
         let Range { start, end } = operation.range();
-        let pending =
-            Pending { purpose, drive, blocks: blocks(start)..blocks(end), started: self.now };
+        let (blocks, is_read) =
+            (blocks(start)..blocks(end), matches!(operation, Operation::Read { .. }));
+        let pending = Pending { purpose, drive, blocks, is_read, started: None };
         let tag = self.pending.insert(pending) as u64;
+        self.unsubmitted.push(tag as usize);
         match self.devices.get(&drive) {
             Some(device) => self.queue.push(tag, device, operation),
             None => {
@@ -96,13 +106,23 @@ impl<Q: Queue> Io<Q> {
     }
 
     pub fn submit(&mut self) {
+        for tag in self.unsubmitted.drain(..) {
+            self.pending
+                .get_mut(tag)
+                .into_iter()
+                .for_each(|pending| pending.started = Some(self.now));
+        }
         self.queue.submit();
     }
 
     pub fn poll(&mut self) -> Option<Finished> {
         let Completion { tag, operation, result } =
             self.refused.pop_front().or_else(|| self.queue.poll())?;
-        let Pending { purpose, drive, started, .. } = self.pending.remove(tag as usize);
+        let Pending { purpose, drive, is_read, started, .. } = self.pending.remove(tag as usize);
+        let took = started.map(|started| self.now - started).unwrap_or_default();
+        if is_read {
+            self.reads = (self.reads.0 + 1, self.reads.1 + took);
+        }
         if let Err(error) = &result {
             tracing::debug!(?purpose, drive, %error, "a drive failed an operation");
         }
@@ -121,7 +141,7 @@ impl<Q: Queue> Io<Q> {
             read_bytes,
             written_bytes,
             errors: result.is_err_and(|kind| kind != ErrorKind::StorageFull).into(),
-            latency_us: (self.now - started).as_micros() as u64,
+            latency_us: took.as_micros() as u64,
         };
         self.totals += counts;
         *self.untold.entry(drive).or_default() += counts;
@@ -146,6 +166,21 @@ impl<Q: Queue> Io<Q> {
 
     pub fn totals(&self) -> DriveCounts {
         self.totals
+    }
+
+    /// All but the time of a flush, which is the log's to say.
+    pub fn sample(&self, now: Time) -> DriveSample {
+        let unfinished = self.pending.iter().filter(|(_, pending)| pending.is_read);
+        DriveSample {
+            oldest_read: unfinished
+                .filter_map(|(_, read)| Some(now - read.started?))
+                .max()
+                .unwrap_or_default(),
+            reads: self.reads.0,
+            read_time: self.reads.1,
+            moved_bytes: self.totals.read_bytes + self.totals.written_bytes,
+            ..DriveSample::default()
+        }
     }
 
     pub fn take_counts(&mut self) -> BTreeMap<DriveNumber, DriveCounts> {

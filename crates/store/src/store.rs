@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use baton_core::store::{Store, StoreEvent, Ticket, Usage, Vote};
+use baton_core::store::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::peer::{Health, Patch, Space, Want};
 use baton_proto::{
     Blocks, Entry, Extent, Index, Outcome, Position, ReplicaId, State, Time, VolumeId,
@@ -323,6 +323,11 @@ impl<Q: Queue> Store for ShardStore<Q> {
         let blocked_for = self.blocked_since.map(|since| now - since).unwrap_or_default();
         let flush_us = self.engine.log().flush_time(now).max(blocked_for).as_micros();
         Health { flush_us: flush_us.try_into().unwrap_or(u32::MAX), space: self.engine.space() }
+    }
+
+    fn drive_sample(&self, now: Time) -> DriveSample {
+        let flush = Duration::from_micros(self.health(now).flush_us.into());
+        DriveSample { flush, ..self.engine.io().sample(now) }
     }
 
     /// An exhausted store is sent only trims, which must not wait for room that they alone can make.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode, Page, Paging, Problem};
+use baton_proto::health::Verdict;
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::{Condition, Identity, Member, Party, Role, ShardId, is_quorum};
 use futures_util::future::try_join_all;
@@ -64,6 +65,7 @@ impl Controller {
             targets: live().map(|report| u64::from(report.targets)).sum(),
             requests_per_s: live().map(|report| report.requests).fold(0, u64::saturating_add),
             flush_us: live().map(|report| report.health.flush_us).max().unwrap_or(0).into(),
+            sickness: sickness(live().map(|report| report.verdict)),
             degraded: live().map(|report| u64::from(report.degraded.count)).sum(),
             rebuilding_extents: live()
                 .map(|report| report.flawed_extents)
@@ -249,4 +251,16 @@ impl Controller {
         })
         .await
     }
+}
+
+/// That of the worst of a node's shards.
+fn sickness(verdicts: impl Iterator<Item = Verdict>) -> Option<api::Sickness> {
+    let diagnosed = verdicts.filter_map(|verdict| Some((verdict.is_sick(), verdict.diagnosis()?)));
+    let (is_sick, diagnosis) = diagnosed.max_by_key(|(is_sick, it)| (*is_sick, it.latency_us))?;
+    Some(api::Sickness {
+        diagnosis: diagnosis.to_string(),
+        latency_us: diagnosis.latency_us.into(),
+        peers_latency_us: diagnosis.peers_latency_us.into(),
+        recovering: !is_sick,
+    })
 }

@@ -202,7 +202,14 @@ impl Controller {
                 problems.push(warning(format!("node {name} is nearly full"), more_room));
             }
             problems.extend(node.drives.iter().filter_map(|drive| drive_problem(name, drive)));
-            if node.flush_us > SLOW_FLUSH_US {
+            if let Some(api::Sickness { diagnosis, recovering, .. }) = &node.sickness {
+                let tense = if *recovering { "was lately" } else { "is" };
+                problems.push(warning(
+                    format!("node {name} {tense} sick, with {diagnosis}"),
+                    "Check its network, CPU or drives. Its targets leave by themselves, wherever \
+                     both other replicas are well.",
+                ));
+            } else if node.flush_us > SLOW_FLUSH_US {
                 let message = format!("node {name} takes {} ms to flush", node.flush_us / 1000);
                 problems
                     .push(warning(message, "Check its disk. Its peers cover for it meanwhile."));

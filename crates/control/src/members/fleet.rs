@@ -8,6 +8,7 @@ use baton_api::NodeMode;
 use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::placement::{Load, Placer, Site};
 use baton_proto::admin::{Cause, Report, Takeover};
+use baton_proto::health::Verdict;
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
 use baton_proto::{Generation, Identity, ShardId, VolumeId};
@@ -56,6 +57,7 @@ impl Sighting {
         Load {
             up: self.up,
             cramped: report.health.space != Space::Ample,
+            unwell: report.verdict != Verdict::Healthy,
             retiring: false,
             replicas: report.replicas,
             targets: report.targets,

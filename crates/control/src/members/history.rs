@@ -57,7 +57,10 @@ fn reason(cause: Cause, placed: &Placed, roster: &Roster) -> String {
     match (cause, drained) {
         (Cause::HandedOver, Some(shard)) => format!("{} was drained", roster.node_name(shard)),
         (Cause::HandedOver, None) => {
-            "handed over, for a move, for balance or from a slow disk or link".into()
+            "handed over, for a move, for balance or from a full disk".into()
+        }
+        (Cause::TargetSick(shard, diagnosis), _) => {
+            format!("{} was sick, with {diagnosis}", roster.node_name(shard))
         }
         (Cause::Founded, _) => "the volume was created".into(),
         (Cause::TargetLost, _) => "both other replicas lost the last target".into(),

@@ -231,6 +231,7 @@ impl Links {
                 Some(Notice::Came(party))
             }
             Event::Link(party, _) => up.remove(&party).map(|_| Notice::Left(party)),
+            Event::Sample(..) => None,
             Event::Message(party, message) => {
                 let calls = up.get_mut(&party)?;
                 calls.unheard_since = None;

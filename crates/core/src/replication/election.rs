@@ -2,13 +2,15 @@
 //!
 //! Both must have lost the target themselves, and have heard each other without a break meanwhile.
 //! So a target is not replaced because a host complains, or one link breaks, or the whole network
-//! stops for a moment. Raft keeps any election safe; these rules keep elections rare and quick.
+//! stops for a moment. A target that is sick counts as lost, if the others are well enough to do
+//! without it. Raft keeps any election safe; these rules keep elections rare and quick.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use baton_proto::admin::Cause;
-use baton_proto::peer::{Body, Envelope, Round, VoteRequest};
+use baton_proto::health::{Diagnosis, Verdict};
+use baton_proto::peer::{Body, Envelope, Health, Round, Space, VoteRequest};
 use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use raft::StateRole;
 use rustc_hash::FxBuildHasher;
@@ -21,7 +23,7 @@ use crate::shard::tuning::{
 };
 
 /// The target that we last heard from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Followed {
     pub id: ReplicaId,
     pub shard: ShardId,
@@ -34,22 +36,23 @@ pub struct Followed {
 struct Rank {
     last: Stamp,
     whole: bool,
+    healthy: bool,
     /// Spreads a lost shard's volumes over the survivors. A new volume goes to its first member.
     lot: u64,
 }
 
 impl Rank {
-    fn new(volume: VolumeId, id: ReplicaId, last: Stamp, whole: bool) -> Self {
+    fn new(volume: VolumeId, id: ReplicaId, last: Stamp, whole: bool, healthy: bool) -> Self {
         let is_new = last.index == 0;
         let lot = if is_new { !id.0 } else { FxBuildHasher.hash_one((volume, last.epoch, id)) };
-        Self { last, whole, lot }
+        Self { last, whole, healthy, lot }
     }
 }
 
 #[derive(Default)]
 pub struct Election {
     followed: Option<Followed>,
-    /// Since when we have had no target.
+    /// Since when we have wanted another target.
     orphaned_at: Option<Time>,
     /// When there was last an entry or a request.
     active_at: Option<Time>,
@@ -82,7 +85,31 @@ impl Election {
     pub fn hear_target(&mut self, cx: &Context, group: &Group, id: ReplicaId, shard: ShardId) {
         let (epoch, life) = (group.epoch(), cx.peers.life(shard));
         let followed = Some(Followed { id, shard, epoch, life });
-        *self = Self { followed, active_at: self.active_at, ..Self::default() };
+        if self.followed != followed || self.sickness(cx, group).is_none() {
+            *self = Self { followed, active_at: self.active_at, ..Self::default() };
+        }
+    }
+
+    /// Whether to ignore the target's appends. While a sick one goes on sending them, each
+    /// candidate's log is outgrown by its voter's. So both hold still, for the time of one election.
+    pub fn is_holding_still(&self, cx: &Context, group: &Group) -> bool {
+        self.orphaned_at.is_some_and(|since| cx.now - since < ELECTION_TIME)
+            && self.sickness(cx, group).is_some()
+    }
+
+    /// What ails the target, if it is sick and a majority that is well could do without it.
+    fn sickness(&self, cx: &Context, group: &Group) -> Option<Diagnosis> {
+        let target = self.target(cx, group)?;
+        let Verdict::Sick(diagnosis) = cx.peers.get(target.shard)?.verdict else { return None };
+        let is_well =
+            |verdict: Verdict, health: Health| !verdict.is_slow() && health.space == Space::Ample;
+        let can_do_without = is_well(cx.verdict(), cx.health)
+            && group.reaches_majority(cx, |peer| is_well(peer.verdict, peer.health));
+        can_do_without.then_some(diagnosis)
+    }
+
+    fn wants_target(&self, cx: &Context, group: &Group) -> bool {
+        self.target(cx, group).is_none() || self.sickness(cx, group).is_some()
     }
 
     /// This replica is not the target, whatever it was before.
@@ -109,7 +136,7 @@ impl Election {
 
     /// Sets the alarm for standing, if the target is lost and we could win, or for resigning.
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
-        let is_orphan = self.target(cx, group).is_none();
+        let is_orphan = self.wants_target(cx, group);
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
         if !self.should_stand(cx, group) && !self.should_resign(cx, group) {
             if is_orphan {
@@ -157,13 +184,15 @@ impl Election {
         // will never tell us, though its shard stays in touch.
         self.followed.take_if(|followed| followed.epoch < request.last.epoch);
         let can_elect = |peer| self.can_elect_with(cx, group, peer);
-        if self.target(cx, group).is_some() || !cx.peers.get(sender).is_some_and(can_elect) {
+        if !self.wants_target(cx, group) || !cx.peers.get(sender).is_some_and(can_elect) {
             return false;
         }
         // Both survivors notice at about the same time. If each backed the other they would split
         // the vote, so the better placed one answers by standing itself.
-        let ours = Rank::new(group.volume, group.me, group.log().last(), group.whole);
-        let theirs = Rank::new(group.volume, envelope.from, request.last, request.whole);
+        let is_healthy = cx.verdict() == Verdict::Healthy;
+        let ours = Rank::new(group.volume, group.me, group.log().last(), group.whole, is_healthy);
+        let theirs =
+            Rank::new(group.volume, envelope.from, request.last, request.whole, request.healthy);
         if ours > theirs && self.should_stand(cx, group) && cx.now >= self.patient_until {
             self.stand(cx, group);
             return false;
@@ -191,13 +220,16 @@ impl Election {
 
     /// Gives a real election, which has just begun here, the time to finish.
     pub fn be_patient(&mut self, cx: &mut Context) {
-        let time = ELECTION_TIME + cx.peers.slack;
+        let time = ELECTION_TIME + cx.peers.monitor().slack();
         self.patient_until = cx.jittered(time..=time * 3 / 2);
     }
 
     fn should_stand(&self, cx: &Context, group: &Group) -> bool {
+        // A replica with data still to fetch would be no better than a target that is only sick.
+        let may_stand =
+            self.target(cx, group).is_none() || (group.whole && self.wants_target(cx, group));
         !group.leads()
-            && self.target(cx, group).is_none()
+            && may_stand
             && group.raft.promotable()
             && group.reaches_majority(cx, |peer| self.can_elect_with(cx, group, peer))
     }
@@ -213,7 +245,7 @@ impl Election {
 
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
     fn can_elect_with(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
-        let found_at = peer.found_at + cx.peers.slack;
+        let found_at = peer.found_at + cx.peers.monitor().slack();
         let is_overdue = |since: Time| cx.now >= since.max(found_at) + UNSTEADY_PATIENCE;
         // A volume that has never had a target has none to wait for.
         let is_new = group.log().last().index == 0;
@@ -236,7 +268,9 @@ impl Election {
             _ if group.log().last().index == 0 => Cause::Founded,
             Some(old) if cx.peers.life(old.shard) != old.life => Cause::TargetRestarted,
             Some(old) if cx.peers.touch(old.shard) == Touch::Lost => Cause::TargetLost,
-            _ => Cause::NoTarget,
+            Some(old) => (self.sickness(cx, group))
+                .map_or(Cause::NoTarget, |diagnosis| Cause::TargetSick(old.shard, diagnosis)),
+            None => Cause::NoTarget,
         };
         // A lone voter wins on the spot, and the library wants a leader's log flushed.
         let is_flushed = group.raft.raft_log.persisted == group.log().last().index;

@@ -62,6 +62,8 @@ impl Replica {
                 group.follow(cx, epoch, from);
                 group.receive(cx, Envelope { body: Body::TakeOver, ..envelope });
             }
+            (Body::Append { .. }, None)
+                if epoch == group.epoch() && election.is_holding_still(cx, group) => {}
             (body @ Body::Append { .. }, _) => {
                 self.handle_append(cx, sender, Envelope { body, ..envelope });
             }

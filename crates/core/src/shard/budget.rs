@@ -31,10 +31,6 @@ pub struct Budget {
     pub is_strained: bool,
     /// Some peer has a jammed lane or a crowded link, as of the last heartbeat.
     pub has_narrow_peer: bool,
-    /// Since then, some volumes have had no majority without this shard. As of the last heartbeat.
-    pub vital_since: Option<Time>,
-    /// How many more targets may hand over of their own accord before the next heartbeat.
-    pub transfers: u32,
     last_written: VolumeId,
     written_at: Time,
     /// Until then, more than one volume counts as writing.
@@ -53,8 +49,6 @@ impl Budget {
             bulk: BulkPace::default(),
             is_strained: false,
             has_narrow_peer: false,
-            vital_since: None,
-            transfers: 0,
             last_written: VolumeId::default(),
             written_at: Time(0),
             shared_until: Time(0),
@@ -69,7 +63,6 @@ impl Budget {
         self.lanes.tick(now, peers);
         self.is_strained = self.own_lane.is_strained() || self.lanes.iter().any(Lane::is_strained);
         self.has_narrow_peer = self.lanes.iter().any(Lane::is_jammed) || peers.is_any_crowded();
-        self.vital_since = peers.last_loss();
         self.bulk.tick(now, usual.flush_us);
     }
 

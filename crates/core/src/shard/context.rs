@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use baton_proto::admin::{AdminMessage, Takeover};
+use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
 use baton_proto::{Generation, HostId, Request, ShardId, Stamp, Time, VolumeId};
@@ -56,8 +57,6 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub repairs: RepairPace,
     /// The store's, as of the last heartbeat.
     pub health: Health,
-    /// The disk has been slow for so long that targets should look for a better one.
-    pub disk_is_slow: bool,
     /// The last heartbeat that told of no shortage of room.
     pub had_room_at: Time,
     pub stats: Stats,
@@ -91,7 +90,6 @@ impl<S: Store> Context<S> {
             budget: Budget::new(memory),
             repairs: RepairPace::default(),
             health: store.health(now),
-            disk_is_slow: false,
             had_room_at: now,
             stats: Stats::default(),
             outputs: VecDeque::new(),
@@ -110,6 +108,11 @@ impl<S: Store> Context<S> {
 }
 
 impl<S: Store + ?Sized> Context<S> {
+    /// On this shard itself.
+    pub fn verdict(&self) -> Verdict {
+        self.peers.monitor().verdict()
+    }
+
     /// Whether there is room, in memory and in the store's log, for a target to log another write.
     pub fn may_admit_writes(&self) -> bool {
         self.budget.has_log_room() && self.store.takes_writes()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_proto::health::Verdict;
 use baton_proto::limits::HEARTBEAT_INTERVAL;
 use baton_proto::peer::{Echo, Heartbeat, PeerMessage, Space};
 use baton_proto::{DiskId, Mark, Message, ShardId, Time};
@@ -10,7 +11,6 @@ use rand::RngExt;
 use super::Shard;
 use super::identity::Witness;
 use super::peers::Heard;
-use super::tuning::TRANSFERS_PER_BEAT;
 use crate::replication::Replica;
 use crate::store::Store;
 
@@ -42,9 +42,7 @@ impl<S: Store + 'static> Shard<S> {
         if now >= self.next_heartbeat {
             let lateness = now - self.next_heartbeat;
             self.next_heartbeat = on_the_heartbeat(Time(now.0 + 1));
-            self.cx.budget.transfers = TRANSFERS_PER_BEAT;
-            self.check_disk(lateness);
-            self.cx.peers.tick(now, lateness);
+            self.check_health(lateness);
             self.cx.budget.tick(now, self.cx.health, &self.cx.peers);
             // Their pings are stuck behind their own writes. If they took us for lost, they would
             // send all of those again through a relay.
@@ -70,7 +68,8 @@ impl<S: Store + 'static> Shard<S> {
 
     pub(super) fn heartbeat(&mut self, to: ShardId) {
         let cx = self.cx();
-        let flushed = cx.store.flushed();
+        let (flushed, segments) = (cx.store.flushed(), cx.peers.take_segments(to));
+        let monitor = cx.peers.monitor();
         let Some(peer) = cx.peers.get(to).filter(|_| cx.identity.is_durable(flushed)) else {
             return;
         };
@@ -86,6 +85,9 @@ impl<S: Store + 'static> Shard<S> {
                 .life
                 .and_then(|life| cx.identity.mark_for(Witness::Peer(life.disk), flushed)),
             health: cx.health,
+            latency_us: monitor.advertised_latency().as_micros().try_into().unwrap_or(u32::MAX),
+            verdict: monitor.verdict(),
+            segments,
             needed: peer.needed_at.is_some(),
         };
         cx.send_peer(to, PeerMessage::Heartbeat(heartbeat));
@@ -117,17 +119,26 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    fn check_disk(&mut self, lateness: Duration) {
+    fn check_health(&mut self, lateness: Duration) {
         let cx = &mut self.cx;
         cx.health = cx.store.health(cx.now);
         if cx.health.space < Space::Scarce {
             cx.had_room_at = cx.now;
         }
-        let is_slow = self.slowness.note(cx.health.flush_us, lateness);
-        if is_slow && cx.store.usage().backlog_bytes == 0 {
+        let was_sick = cx.verdict().is_sick();
+        cx.peers.tick(cx.now, cx.id.node, lateness, cx.store.drive_sample(cx.now));
+        match cx.verdict() {
+            Verdict::Sick(diagnosis) if !was_sick => {
+                tracing::warn!(shard = %cx.id, "sick, with {diagnosis}");
+            }
+            verdict if was_sick && !verdict.is_sick() => {
+                tracing::info!(shard = %cx.id, "well again")
+            }
+            _ => {}
+        }
+        if cx.peers.monitor().is_in_doubt() && cx.store.usage().backlog_bytes == 0 {
             // Another flush, or an idle disk would be judged by one bad moment.
             cx.identity.save(&mut cx.store);
         }
-        cx.disk_is_slow = is_slow && self.slowness.has_lasted();
     }
 }

@@ -15,7 +15,6 @@ pub(crate) mod lane;
 pub(crate) mod lanes;
 pub(crate) mod peers;
 pub(crate) mod salvage;
-mod slowness;
 mod transit;
 pub(crate) mod tuning;
 
@@ -24,6 +23,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_proto::admin::Report;
+use baton_proto::health::TcpSample;
 use baton_proto::limits::HICCUP;
 use baton_proto::peer::{Envelope, PeerMessage};
 use baton_proto::{Answer, ControlId, Epoch, Link, Message, Output, Party, Reply, Request};
@@ -34,7 +34,6 @@ use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
-use self::slowness::Slowness;
 pub use self::tuning::Memory;
 use self::tuning::{ADMISSIONS_PER_TURN, CALLS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
 use crate::replication::{self, Fate, Replica};
@@ -74,7 +73,6 @@ pub struct Shard<S> {
     census: Option<Census>,
     next_heartbeat: Time,
     next_report: Time,
-    slowness: Slowness,
     cx: Context<S>,
 }
 
@@ -95,7 +93,6 @@ impl<S: Store + 'static> Shard<S> {
             census: None,
             next_heartbeat: now,
             next_report: now,
-            slowness: Slowness::default(),
             cx: Context::new(id, store, seed, now, memory),
         };
         if shard.cx.store.has_lost_writes() {
@@ -141,6 +138,10 @@ impl<S: Store + 'static> Shard<S> {
             (Party::Control(control), _) => drop(self.controllers.remove(&control)),
             _ => {}
         }
+    }
+
+    pub fn handle_tcp_sample(&mut self, peer: ShardId, sample: TcpSample) {
+        self.cx.peers.handle_tcp_sample(peer, sample);
     }
 
     /// Does what is due, each kind of work within its budget, and starts the next flush.
@@ -193,6 +194,11 @@ impl<S: Store + 'static> Shard<S> {
     pub fn buffered_bytes(&self) -> usize {
         let logs = self.replicas.values().map(|replica| replica.log_bytes());
         self.cx.budget.pending_bytes + logs.sum::<usize>()
+    }
+
+    /// What a request would lately have waited for here.
+    pub fn latency(&self) -> Duration {
+        self.cx.peers.monitor().advertised_latency()
     }
 
     pub fn stats(&self) -> &Stats {
@@ -286,7 +292,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn handle_envelope(&mut self, sender: ShardId, envelope: Envelope) {
-        self.cx.peers.hear_replica(self.cx.now, sender);
+        self.cx.peers.hear_replica(self.cx.now, sender, &envelope.body);
         let volume = envelope.volume;
         if is_reserved(volume) || !self.hear_history(sender, volume, envelope.to.salvages()) {
             return;

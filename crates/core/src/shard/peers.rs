@@ -2,23 +2,19 @@
 //!
 //! Only a round trip counts as hearing from a peer, so a link that works one way is lost at both
 //! ends.
-//!
-//! A shard that is short of CPU is a poor judge of silence, and whatever starves it is likely to
-//! starve its peers too. So the later its own heartbeats have been, the longer it waits for theirs.
-//! Likewise for a peer whose echoes have been slow: a link that is full also loses packets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_proto::health::{Segments, TcpSample, Verdict};
 use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
-use baton_proto::peer::{Echo, Health, Heartbeat};
-use baton_proto::{BootId, DiskId, Member, ShardId, Time};
+use baton_proto::peer::{Body, Echo, Health, Heartbeat};
+use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
 use super::transit::Transit;
-use super::tuning::{
-    LATENESS_IGNORED, LEEWAY_MAX, ROUND_TRIP_IGNORED, SLACK_MAX, SLACK_PER_LATENESS, SLOW_FLUSH_US,
-    SLOW_RATIO,
-};
+use super::tuning::{SLOW_FLUSH_US, SLOW_RATIO};
+use crate::health::{LinkMonitor, Monitor, PeerSample, SLACK_MAX};
+use crate::store::DriveSample;
 
 /// An echo dates from when its heartbeat was sent, but counts as no older than this. Under overload
 /// heartbeats queue behind data both ways, and a link that is slow but flowing is not lost.
@@ -58,8 +54,9 @@ pub struct Peer {
     pub found_at: Time,
     pub health: Health,
     pub transit: Transit,
-    /// The longest of its flushes, fading by half in under a second.
-    pub worst_flush_us: u32,
+    pub verdict: Verdict,
+    latency: Duration,
+    link: LinkMonitor,
     /// Its last heartbeat, to be echoed.
     pub to_echo: Option<Heard>,
     /// When a replica here last had it as a member, and when it last asked for heartbeats.
@@ -69,9 +66,7 @@ pub struct Peer {
     pub echoed: Time,
     heard_at: Time,
     unbroken_since: Time,
-    /// What its slow round trips add to the silence that it is allowed.
-    leeway: Duration,
-    /// When any of its replicas last spoke. While they do, a heartbeat may be stuck among their
+    /// When any of its replicas last spoke. While they do, its heartbeat may be queued among their
     /// messages.
     spoke_at: Time,
 }
@@ -87,10 +82,6 @@ impl Peer {
         if was_broken || self.life != Some(life) {
             self.unbroken_since = now;
         }
-        // One late echo may be the end of a glitch, so the leeway is earned a little at a time.
-        let earned =
-            ((now - sent).saturating_sub(ROUND_TRIP_IGNORED) * SLACK_PER_LATENESS).min(LEEWAY_MAX);
-        self.leeway = (self.leeway * 49 / 50).max(earned.min(self.leeway + HEARTBEAT_INTERVAL * 2));
         (self.life, self.echoed) = (Some(life), sent);
         self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ECHO_AGE_MAX));
         self.touch = self.judge(now, slack);
@@ -98,7 +89,7 @@ impl Peer {
 
     fn judge(&self, now: Time, slack: Duration) -> Touch {
         let silence = now - self.heard_at;
-        let leeway = if now - self.spoke_at < HICCUP { LEEWAY_MAX } else { self.leeway };
+        let leeway = if now - self.spoke_at < HICCUP { SLACK_MAX / 2 } else { Duration::ZERO };
         if silence >= SILENCE + slack.max(leeway) {
             Touch::Lost
         } else if silence < HICCUP && now - self.unbroken_since >= SILENCE + slack {
@@ -116,8 +107,7 @@ pub struct Peers {
     pub changed: Vec<ShardId>,
     /// Some peer has become steady. That matters to few replicas, and happens often under strain.
     pub steadied: bool,
-    /// What our own lateness adds to every wait for a peer. It fades by half in under two seconds.
-    pub slack: Duration,
+    monitor: Monitor,
 }
 
 impl Peers {
@@ -137,14 +127,13 @@ impl Peers {
         self.get(shard).map_or(Touch::Lost, |peer| peer.touch)
     }
 
-    pub fn is_any_crowded(&self) -> bool {
-        self.peers.values().any(Peer::is_crowded)
+    /// How this shard itself is doing.
+    pub fn monitor(&self) -> &Monitor {
+        &self.monitor
     }
 
-    /// When we last heard from any peer that is lost, and that a volume here would have needed.
-    pub fn last_loss(&self) -> Option<Time> {
-        let is_missed = |peer: &&Peer| peer.touch == Touch::Lost && peer.needed_at.is_some();
-        self.peers.values().filter(is_missed).map(|peer| peer.heard_at).max()
+    pub fn is_any_crowded(&self) -> bool {
+        self.peers.values().any(Peer::is_crowded)
     }
 
     /// That of the median disk, among ours and those in touch. Of two, it is the slower.
@@ -193,7 +182,8 @@ impl Peers {
     ) -> bool {
         let life = Life { boot: heartbeat.boot, disk: heartbeat.disk };
         let peer = self.peers.entry(shard).or_default();
-        let (old_life, old_touch) = (peer.life, peer.touch);
+        let (old_life, old_touch, old_verdict) = (peer.life, peer.touch, peer.verdict);
+        peer.link.count(heartbeat.segments);
         let heard = Heard { life, sent: heartbeat.sent, arrived: now };
         let is_new = peer.to_echo.replace(heard).is_none_or(|old| old.life != life);
         if heartbeat.needed {
@@ -202,15 +192,12 @@ impl Peers {
         if let Some(&Echo { sent, arrived, .. }) =
             echo.filter(|e| e.sent > peer.echoed && e.sent <= now)
         {
-            peer.transit.hear(
-                now,
-                heartbeat.sent,
-                (now - sent).saturating_sub(heartbeat.sent - arrived),
-            );
-            peer.health = heartbeat.health;
-            let faded = peer.worst_flush_us - peer.worst_flush_us / 20;
-            peer.worst_flush_us = faded.max(heartbeat.health.flush_us);
-            peer.complete_round_trip(now, life, sent, self.slack);
+            let round_trip = (now - sent).saturating_sub(heartbeat.sent - arrived);
+            peer.transit.hear(now, heartbeat.sent, round_trip);
+            peer.link.handle_round_trip(round_trip);
+            (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
+            peer.latency = Duration::from_micros(heartbeat.latency_us.into());
+            peer.complete_round_trip(now, life, sent, self.monitor.slack());
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
         if is_found {
@@ -218,14 +205,31 @@ impl Peers {
         }
         let has_new_life = peer.life != old_life;
         self.steadied |= old_touch != Touch::Steady && peer.touch == Touch::Steady;
-        if is_found || has_new_life {
+        let has_new_verdict = peer.verdict != old_verdict;
+        if is_found || has_new_life || (has_new_verdict && old_verdict.is_sick()) {
             self.changed.push(shard);
+        }
+        if has_new_verdict {
+            self.review_the_sick();
         }
         is_new || is_found
     }
 
-    pub fn hear_replica(&mut self, now: Time, shard: ShardId) {
-        self.peers.entry(shard).and_modify(|peer| peer.spoke_at = now);
+    pub fn hear_replica(&mut self, now: Time, shard: ShardId, body: &Body) {
+        let Some(peer) = self.peers.get_mut(&shard) else { return };
+        peer.spoke_at = now;
+        if matches!(body, Body::Append { entries, .. } if !entries.is_empty()) {
+            peer.link.handle_data();
+        }
+    }
+
+    pub fn handle_tcp_sample(&mut self, shard: ShardId, sample: TcpSample) {
+        self.peers.entry(shard).and_modify(|peer| peer.link.handle_tcp_sample(sample));
+    }
+
+    /// What we have sent to it since this was last asked.
+    pub fn take_segments(&mut self, shard: ShardId) -> Segments {
+        self.peers.get_mut(&shard).map(|peer| peer.link.take_untold()).unwrap_or_default()
     }
 
     /// Its process is gone, so there is no need to wait out the silence.
@@ -239,17 +243,36 @@ impl Peers {
     }
 
     /// Called for each heartbeat, with how late it is.
-    pub fn tick(&mut self, now: Time, lateness: Duration) {
-        let earned = lateness.saturating_sub(LATENESS_IGNORED) * SLACK_PER_LATENESS;
-        self.slack = (self.slack * 49 / 50).max(earned.min(SLACK_MAX));
+    pub fn tick(&mut self, now: Time, own: NodeId, lateness: Duration, drive: DriveSample) {
+        self.peers.values_mut().for_each(|peer| peer.link.tick());
+        let comparable =
+            self.peers.iter().filter(|(shard, peer)| shard.node != own && peer.touch > Touch::Lost);
+        let mut samples: Vec<_> = comparable
+            .map(|(shard, peer)| PeerSample {
+                node: shard.node,
+                link: &peer.link,
+                latency: peer.latency,
+            })
+            .collect();
+        let old_verdict = self.monitor.verdict();
+        self.monitor.tick(now, lateness, drive, &mut samples);
+        if self.monitor.verdict() != old_verdict {
+            self.review_the_sick();
+        }
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.touch != Touch::Lost) {
-            let touch = peer.judge(now, self.slack);
+            let touch = peer.judge(now, self.monitor.slack());
             match (std::mem::replace(&mut peer.touch, touch), touch) {
                 (_, Touch::Lost) => self.changed.push(*shard),
                 (Touch::Recent, Touch::Steady) => self.steadied = true,
                 _ => {}
             }
         }
+    }
+
+    /// Whether a sick shard's targets can leave it depends on the other replicas' verdicts too.
+    fn review_the_sick(&mut self) {
+        let sick = self.peers.iter().filter(|(_, peer)| peer.verdict.is_sick());
+        self.changed.extend(sick.map(|(shard, _)| *shard));
     }
 
     /// We were stalled ourselves, so the silence says nothing about anyone else.
@@ -267,16 +290,13 @@ pub fn is_far_slower(disk: Health, other: Health) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::NodeId;
-
     use super::*;
 
     #[test]
     fn a_peer_whose_echoes_come_late_is_in_touch_for_as_long_as_they_come() {
         let (mut peers, shard) = (Peers::default(), ShardId { node: NodeId(1), index: 0 });
-        let (boot, disk, health) = (BootId(1), DiskId(1), Health::default());
-        let heartbeat =
-            Heartbeat { boot, disk, sent: Time(0), echo: None, mark: None, health, needed: true };
+        let (boot, disk) = (BootId(1), DiskId(1));
+        let heartbeat = Heartbeat { boot, disk, needed: true, ..Heartbeat::default() };
         let mut now = Time(0);
         for sent in (1..40).map(|heartbeats| Time(0) + heartbeats * HEARTBEAT_INTERVAL) {
             now = sent + 2 * SILENCE;
@@ -284,7 +304,12 @@ mod tests {
             peers.hear(now, shard, &heartbeat, Some(&echo));
             assert_ne!(peers.touch(shard), Touch::Lost);
         }
-        peers.tick(now + SILENCE + LEEWAY_MAX, Duration::ZERO);
+        peers.tick(
+            now + SILENCE + Duration::from_secs(1),
+            NodeId(0),
+            Duration::ZERO,
+            DriveSample::default(),
+        );
         assert_eq!(peers.touch(shard), Touch::Lost);
     }
 }

@@ -59,11 +59,6 @@ impl Delay {
         self.is_crowded
     }
 
-    /// It is crowded, and queues for longer than this just now.
-    pub fn is_crowded_beyond(&self, excused: Duration) -> bool {
-        self.is_crowded && self.latest > excused
-    }
-
     fn note(&mut self, latest: Duration) {
         self.latest = latest;
         self.strain = match self.is_queued() {

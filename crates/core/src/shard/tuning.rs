@@ -184,14 +184,6 @@ pub const FAREWELLS_MAX: usize = 1024;
 
 // Elections.
 
-/// A shard whose heartbeat is later than this waits longer before it counts a peer as lost: by this
-/// many times the excess, up to a limit.
-pub const LATENESS_IGNORED: Duration = ms(20);
-pub const SLACK_PER_LATENESS: u32 = 8;
-pub const SLACK_MAX: Duration = ms(2000);
-/// The same for a peer whose round trips, with the wait for its next heartbeat, take longer than this.
-pub const ROUND_TRIP_IGNORED: Duration = ms(100);
-pub const LEEWAY_MAX: Duration = ms(1000);
 /// The wait before a pre-vote is tried again.
 pub const PRE_VOTE_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
 /// How long two replicas with no target wait for their link to be steady, before they elect one
@@ -206,7 +198,6 @@ pub const IDLE_ELECTIONS: RangeInclusive<Duration> = ms(30)..=ms(300);
 /// volume's replicas doesn't wait, and so becomes its target.
 pub const FIRST_WORD_TIME: Duration = ms(400);
 pub const TRANSFER_TIME: Duration = ms(300);
-pub const TRANSFERS_PER_BEAT: u32 = 64;
 
 // Slow disks.
 
@@ -215,10 +206,6 @@ pub const SLOW_FLUSH_US: u32 = 25_000;
 pub const SLOW_RATIO: u32 = 8;
 /// Beside a disk whose flush has taken this long, even a full one must take the writes under way.
 pub const STALLED_FLUSH_US: u32 = 1_000_000;
-/// A target hands over only when its disk has been slow at this many heartbeats,
-pub const SLOW_FOR_BEATS: u32 = 30;
-/// less one for every so many at which it was not.
-pub const SLOW_BEAT_WEIGHT: u32 = 3;
 
 // Repair.
 

@@ -9,10 +9,11 @@
 use std::mem;
 use std::time::Duration;
 
-use baton_proto::{Message, Time};
+use baton_proto::health::TcpSample;
+use baton_proto::{Message, Party, Time};
 use mio::Token;
 
-use super::{BACKLOG_BYTES_MAX, Endpoint, Line};
+use super::{BACKLOG_BYTES_MAX, Endpoint, Event, Line};
 use crate::NEVER;
 use crate::fault::Fault;
 use crate::socket::Delivery;
@@ -58,7 +59,14 @@ impl Endpoint {
         for token in mem::take(&mut self.watched) {
             let Some(line) = self.lines.get_mut(&token) else { continue };
             line.watch.listed = false;
-            match line.inspect(self.now, patience) {
+            let inspection = line.connection.inspect();
+            if let (Party::Shard(_), Some(Party::Shard(peer)), Ok((_, sample))) =
+                (self.me, line.party(), &inspection)
+            {
+                self.events.push_back(Event::Sample(peer, *sample));
+            }
+            match inspection.map_err(Fault::from).and_then(|it| line.review(self.now, patience, it))
+            {
                 Ok(true) => self.watch(token),
                 Ok(false) => {}
                 Err(fault) => self.close(token, fault),
@@ -86,21 +94,24 @@ impl Endpoint {
 
 impl Line {
     /// Returns whether the line still needs watching.
-    fn inspect(&mut self, now: Time, handshake_patience: Duration) -> Result<bool, Fault> {
+    fn review(
+        &mut self,
+        now: Time,
+        handshake_patience: Duration,
+        (delivery, TcpSample { round_trip, .. }): (Delivery, TcpSample),
+    ) -> Result<bool, Fault> {
         let is_up = self.party().is_some();
         // If there is something to read, it is we who are slow.
         if !is_up && !self.to_read && now - self.since > handshake_patience {
             return Err(Fault::SlowHandshake);
         }
         let failing_since = self.watch.failing_since.take().unwrap_or(now);
-        match self.connection.delivery()? {
+        match delivery {
             Delivery::Complete => Ok(!is_up || self.connection.backlog_bytes() > 0),
             Delivery::Pending => Ok(true),
             // The retransmission has had its chance.
-            Delivery::Failing { round_trip } if now - failing_since > 2 * round_trip => {
-                Err(Fault::Lossy)
-            }
-            Delivery::Failing { .. } => {
+            Delivery::Failing if now - failing_since > 2 * round_trip => Err(Fault::Lossy),
+            Delivery::Failing => {
                 self.watch.failing_since = Some(failing_since);
                 Ok(true)
             }

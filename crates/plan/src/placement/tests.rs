@@ -5,6 +5,7 @@ use super::*;
 const IDLE: Load = Load {
     up: true,
     cramped: false,
+    unwell: false,
     retiring: false,
     replicas: 0,
     targets: 0,

@@ -85,6 +85,7 @@ impl Overview {
         let load = Load {
             up: away.is_none(),
             cramped: report.health.space != Space::Ample,
+            unwell: report.verdict != baton_proto::health::Verdict::Healthy,
             retiring: false,
             replicas: report.replicas,
             targets: report.targets,

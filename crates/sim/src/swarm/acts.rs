@@ -23,6 +23,8 @@ pub enum Act {
     Glitch,
     Flap,
     Lag,
+    /// A node limps in one way or another, for long enough to be condemned.
+    Sicken,
     Garble,
     Reset,
     Pause,
@@ -105,6 +107,23 @@ impl Swarm {
                 }
             }
             Act::Lag => world.inflict(Fault::Lag { from, to, by: dice.span(ms(1), ms(600)) }, span),
+            Act::Sicken => {
+                let (span, by, percent) =
+                    (span + ms(1000), dice.span(ms(10), ms(300)), dice.within(2..=30));
+                let machine = layout.machine_of(node);
+                let others = everyone.into_iter().filter(|&other| other != machine);
+                let paths = others.flat_map(|other| [(machine, other), (other, machine)]);
+                let faults = match dice.below(5) {
+                    0 => paths.map(|(from, to)| Fault::Loss { from, to, percent }).collect(),
+                    1 => paths.map(|(from, to)| Fault::Lag { from, to, by }).collect(),
+                    2 => vec![Fault::Bottleneck { to: node, bytes_per_s: 1_000_000 }],
+                    3 => {
+                        vec![Fault::Disk(node, Ailments { read_delay: by, ..Ailments::default() })]
+                    }
+                    _ => vec![Fault::Starve(node, by)],
+                };
+                faults.into_iter().for_each(|fault| world.inflict(fault, span));
+            }
             Act::Garble => {
                 let percent = dice.pick(&[5, 30, 90]);
                 for peer in everyone.into_iter().filter(|_| dice.percent(70)) {

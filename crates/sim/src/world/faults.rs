@@ -31,6 +31,12 @@ pub enum Fault {
         to: Pid,
         by: Duration,
     },
+    /// This share of packets is lost, and TCP sends them again.
+    Loss {
+        from: Pid,
+        to: Pid,
+        percent: u64,
+    },
     /// This shard or process takes in no more than this, from all senders together.
     Bottleneck {
         to: Pid,
@@ -48,6 +54,8 @@ pub enum Fault {
         peer: Pid,
     },
     Pause(Pid),
+    /// After each turn, its threads wait for up to this long for a CPU.
+    Starve(Pid, Duration),
     /// One shard's thread is stuck.
     Stall(Pid),
     /// The process dies, and is started again when the fault ends.
@@ -73,6 +81,8 @@ impl World {
             }
             Fault::Blackhole { from, to } => self.network.cut(from, to),
             Fault::Lag { from, to, by } => self.set_lag(from, to, by),
+            Fault::Loss { from, to, percent } => self.set_loss(from, to, percent),
+            Fault::Starve(pid, wait) => self.set_cpu_wait(pid, wait),
             Fault::Bottleneck { to, bytes_per_s } => {
                 self.network.set_bottleneck(to, Some(bytes_per_s));
             }
@@ -128,6 +138,8 @@ impl World {
                 }
                 Fault::Blackhole { from, to } => self.network.mend(now, from, to),
                 Fault::Lag { from, to, .. } => self.set_lag(from, to, Duration::ZERO),
+                Fault::Loss { from, to, .. } => self.set_loss(from, to, 0),
+                Fault::Starve(pid, _) => self.set_cpu_wait(pid, Duration::ZERO),
                 Fault::Bottleneck { to, .. } => self.network.set_bottleneck(to, None),
                 Fault::Garble { from, to, .. } => self.set_garbling(from, to, 0),
                 Fault::Pause(pid) | Fault::Stall(pid) | Fault::Kill(pid) | Fault::PowerOff(pid) => {
@@ -219,6 +231,14 @@ impl World {
 
     fn set_lag(&mut self, from: Pid, to: Pid, lag: Duration) {
         self.paths(from, to).for_each(|(a, b)| self.network.set_lag(a, b, lag));
+    }
+
+    fn set_loss(&mut self, from: Pid, to: Pid, percent: u64) {
+        self.paths(from, to).for_each(|(a, b)| self.network.set_loss(a, b, percent));
+    }
+
+    fn set_cpu_wait(&mut self, machine: Pid, wait: Duration) {
+        self.layout.siblings(machine).for_each(|pid| self.processes[pid].cpu_wait = wait);
     }
 
     fn set_garbling(&mut self, from: Pid, to: Pid, percent: u64) {

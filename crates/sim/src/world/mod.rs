@@ -43,6 +43,8 @@ struct Process {
     wake_at: Time,
     /// A turn takes a while, in which input gathers into a batch.
     busy_until: Time,
+    /// The most that it then waits for a CPU.
+    cpu_wait: Duration,
     idle_turns: u32,
 }
 
@@ -101,6 +103,7 @@ impl World {
             clock: Clock::new(Time(0), Time(0)),
             wake_at: NEVER,
             busy_until: Time(0),
+            cpu_wait: Duration::ZERO,
             idle_turns: 0,
         };
         let processes: Vec<_> = parties.map(process).collect();
@@ -207,7 +210,7 @@ impl World {
         self.emit(pid, outputs)?;
         let process = &mut self.processes[pid];
         process.wake_at = wake_at;
-        process.busy_until = now + self.dice.span(us(5), us(150));
+        process.busy_until = now + self.dice.span(us(5), us(150) + process.cpu_wait);
         process.idle_turns = if had_input || wake_at > now { 0 } else { process.idle_turns + 1 };
         require!(Progress, process.idle_turns < IDLE_TURNS_MAX, "process {pid} spins");
         Ok(())
@@ -228,6 +231,12 @@ impl World {
     }
 
     fn turn_shard(&mut self, pid: Pid, clock: &Clock) -> Verdict<(Vec<Output>, Time)> {
+        for peer in self.shard_pids() {
+            if let Some(sample) = self.network.sample(self.now, pid, peer) {
+                let (peer, (node, index)) = (self.layout.shard_of(peer), self.node_mut(pid));
+                node.handle_tcp_sample(index, peer, sample);
+            }
+        }
         let (now, (node, index)) = (self.now, self.node_mut(pid));
         let (mut outputs, wake_at) = node.turn(index, now, clock)?;
         for fact in node.take_facts(index) {

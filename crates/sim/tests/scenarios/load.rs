@@ -2,6 +2,7 @@
 
 use baton_core::store::Store;
 use baton_proto::HostId;
+use baton_proto::health::Symptom;
 use baton_sim::{Ailments, Fault, Verb};
 
 use super::*;
@@ -86,24 +87,26 @@ fn starve(world: &mut World, nodes: &[Pid], each_time: Duration, times: usize) -
 }
 
 #[test]
-fn a_shard_that_is_short_of_cpu_does_not_take_its_disk_for_slow() {
+fn a_shard_that_is_short_of_cpu_loses_each_target_once_and_its_disk_is_not_blamed() {
     tell(|world| {
         world.inflict(
             Fault::Disk(TARGET, Ailments { delay: ms(2), ..Ailments::default() }),
             ms(6000),
         );
         starve(world, &[TARGET], ms(90), 60)?;
-        assert_eq!(changes(world), [0, 0, 0]);
+        assert_eq!(changes(world), [1, 1, 0]);
+        let diagnosis = world.shard(TARGET).and_then(|it| it.report().verdict.diagnosis());
+        assert_eq!(diagnosis.map(|it| it.symptom), Some(Symptom::Cpu));
         Ok(())
     });
 }
 
 #[test]
-fn a_shard_that_is_short_of_cpu_does_not_take_its_link_for_small_when_a_peer_is_lost() {
+fn a_shard_that_is_short_of_cpu_keeps_the_targets_that_have_lost_a_replica() {
     tell_in(&Shape { vms: vec![vec![[TARGET, 1, 2], [TARGET, 1, SPARE]]], ..shape() }, |world| {
         world.inflict(Fault::Kill(SPARE), FOREVER);
         starve(world, &[TARGET], ms(90), 60)?;
-        assert_eq!(changes(world), [0, 0]);
+        assert_eq!(changes(world), [1, 0]);
         Ok(())
     });
 }

@@ -16,6 +16,7 @@ mod queues;
 mod quiet;
 mod races;
 mod saturation;
+mod sick_nodes;
 mod slow_disks;
 mod upkeep;
 

@@ -100,17 +100,37 @@ fn each_volume_of_large_writes_gets_one_done_in_every_round_trip() -> Verdict {
 }
 
 /// A full link queues heartbeats, and now and then drops so many that TCP stops for a while.
+fn stutter(world: &mut World) -> Verdict {
+    for _ in 0..5 {
+        world.run_for(ms(2000))?;
+        world.cut(&[1, 2], &[TARGET], ms(400));
+    }
+    world.run_for(ms(2000))
+}
+
 #[test]
-fn a_target_on_a_full_link_is_given_longer_and_is_still_replaced_in_time_if_it_dies() {
+fn a_target_on_a_full_link_is_replaced_once_and_its_death_then_stalls_nothing() {
     tell(|world| {
         for from in [1, 2] {
             world.inflict(Fault::Lag { from, to: TARGET, by: ms(200) }, FOREVER);
         }
-        for _ in 0..5 {
-            world.run_for(ms(2000))?;
-            world.cut(&[1, 2], &[TARGET], ms(400));
+        stutter(world)?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        world.run_for(ms(2500))?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
+
+#[test]
+fn where_all_links_are_full_a_target_is_given_longer_and_is_still_replaced_in_time_if_it_dies() {
+    tell(|world| {
+        for (from, to) in [(1, TARGET), (2, TARGET), (1, 2)] {
+            world.inflict(Fault::Lag { from, to, by: ms(100) }, FOREVER);
         }
-        world.run_for(ms(2000))?;
+        stutter(world)?;
         assert_eq!(changes(world), [0, 0, 0]);
         world.take_longest_stall();
         world.inflict(Fault::PowerOff(TARGET), FOREVER);
@@ -126,19 +146,14 @@ fn a_target_that_could_do_without_its_full_link_leaves_it_once_to_those_that_can
     tell_in(
         &Shape { vms: vec![vec![[TARGET, 1, 2], [TARGET, 1, SPARE], [1, 2, SPARE]]], ..shape() },
         |world| {
-            let crowd = |world: &mut World, to: Pid| {
-                for from in world.node_pids().filter(|&from| from != to) {
-                    world.inflict(Fault::Lag { from, to, by: ms(100) }, ms(4000));
-                }
-                world.run_for(ms(7000))
-            };
-            crowd(world, TARGET)?;
-            assert_eq!(changes(world), [0, 0, 0], "no volume needed that link");
             world.inflict(Fault::Kill(SPARE), FOREVER);
-            crowd(world, TARGET)?;
-            assert_eq!(changes(world), [1, 0, 0]);
-            crowd(world, world.targets(LEAD)[1])?;
-            assert_eq!(changes(world), [1, 0, 0]);
+            for _ in 0..3 {
+                for from in [1, 2] {
+                    world.inflict(Fault::Lag { from, to: TARGET, by: ms(100) }, ms(4000));
+                }
+                world.run_for(ms(10_000))?;
+                assert_eq!(changes(world), [1, 0, 0]);
+            }
             Ok(())
         },
     );

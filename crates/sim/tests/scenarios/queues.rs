@@ -174,8 +174,13 @@ fn queues_of_large_writes_move_in_time_on_a_small_link_that_majorities_need() ->
         fleet.write_for(ms(18_000))?;
         for volume in fleet.world.volumes() {
             let targets = fleet.world.targets(volume);
-            let changes_max = usize::from([0, 1].contains(&targets[0]));
-            assert!(targets.len() - 1 <= changes_max, "{volume} has had the targets {targets:?}");
+            // One change for each fault: a target may leave the small link, and then lose power.
+            let is_needed = |change: &[Pid]| [0, 1].contains(&change[0]);
+            let is_return = |(nth, target)| targets[..nth].contains(target);
+            assert!(
+                targets.windows(2).all(is_needed) && !targets.iter().enumerate().any(is_return),
+                "{volume} has had the targets {targets:?}"
+            );
         }
         Ok(fleet)
     })

@@ -28,14 +28,20 @@ fn cluster() -> Verdict<World> {
 }
 
 fn saturate(mut world: World, capacity: u64, times: u64, goodput_percent: u64) -> Verdict {
-    let snapshots = overload(&mut world, capacity, times, goodput_percent)?;
+    let snapshots = overload(&mut world, capacity, times, goodput_percent, None)?;
     assert_eq!(snapshots, 0, "replicas were left behind");
     world.finish().map(drop)
 }
 
 /// Offers `times` the `capacity`, evenly over the volumes, and then nothing. Returns how many
-/// snapshots that took.
-fn overload(world: &mut World, capacity: u64, times: u64, goodput_percent: u64) -> Verdict<u64> {
+/// snapshots that took. Only a `sick` node's targets may change, once, with what they hold sent again.
+fn overload(
+    world: &mut World,
+    capacity: u64,
+    times: u64,
+    goodput_percent: u64,
+    sick: Option<Pid>,
+) -> Verdict<u64> {
     let (volumes, began) = (world.volumes(), world.now());
     let (targets, answered) = (changes(world), world.answered());
     let snapshots = |w: &World| -> u64 {
@@ -71,8 +77,11 @@ fn overload(world: &mut World, capacity: u64, times: u64, goodput_percent: u64) 
     assert!(percent >= goodput_percent, "only {percent}% of the capacity was of use");
     assert!(stall.max(world.take_longest_stall()) < ms(5000), "a request waited too long");
     assert!(recovery < ms(3000), "the backlog lasted {recovery:?} after the load");
-    assert!(copies == 1.0, "hosts sent writes again");
-    assert!(changes(world) == targets, "a target changed");
+    assert!(copies <= if sick.is_some() { 1.05 } else { 1.0 }, "hosts sent writes again");
+    for (volume, earlier) in volumes.into_iter().zip(targets) {
+        let targets = &world.targets(volume)[earlier..];
+        assert!(targets.len() - 1 <= usize::from(Some(targets[0]) == sick), "a target changed");
+    }
     Ok(snapshots)
 }
 
@@ -101,7 +110,7 @@ fn a_third_replicas_small_link_does_not_set_the_pace() {
     at_each_overload(|times| {
         let mut world = cluster()?;
         world.inflict(Fault::Bottleneck { to: NARROW, bytes_per_s: 10 * MB }, FOREVER);
-        overload(&mut world, 10 * MB, times, 75 * times)?;
+        overload(&mut world, 10 * MB, times, 75 * times, Some(NARROW))?;
         wait(&mut world, ms(10_000), "it catches up over that link", is_current)?;
         world.finish().map(drop)
     });

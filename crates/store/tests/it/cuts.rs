@@ -44,7 +44,7 @@ impl Run {
             let (boot, disk, health) = (BootId(u64::MAX - peer), DiskId(peer), Default::default());
             let mark = Some(Mark { run: 1, boot, position: Position(1) });
             let heartbeat =
-                Heartbeat { boot, disk, sent: self.1, echo: None, mark, health, needed: false };
+                Heartbeat { boot, disk, sent: self.1, mark, health, ..Heartbeat::default() };
             let message = Message::Peer(PeerMessage::Heartbeat(heartbeat));
             self.0.handle_message(self.1, Party::Shard(shard(peer)), message);
         }

@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 
+use baton_proto::health::Verdict;
 use baton_proto::peer::{Appended, Body, Envelope, Round, VoteRequest};
 use baton_proto::{Entry, Epoch, Index, Member, MemberRole, Record, ReplicaId, Stamp, State};
 use baton_proto::{VolumeId, is_joint};
@@ -152,7 +153,7 @@ impl Group {
     pub fn send_messages(&mut self, cx: &mut Context) {
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            if let Some(body) = self.translate(&message) {
+            if let Some(body) = self.translate(cx, &message) {
                 let envelope = self.envelope(ReplicaId(message.to), body);
                 self.send(cx, Envelope { epoch: Epoch(message.term), ..envelope });
             }
@@ -160,7 +161,7 @@ impl Group {
         self.raft.msgs = messages;
     }
 
-    fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
+    fn translate(&self, cx: &Context, message: &eraftpb::Message) -> Option<Body> {
         let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
         let committed = Stamp { epoch: Epoch(message.commit_term), index: message.commit };
         let request = |round| {
@@ -168,6 +169,7 @@ impl Group {
                 round,
                 last: stamp(message.index),
                 whole: self.whole,
+                healthy: cx.verdict() == Verdict::Healthy,
                 committed,
             })
         };

@@ -36,7 +36,6 @@ use crate::shard::lane::Place;
 
 pub struct Target {
     epoch: Epoch,
-    began: Time,
     /// This epoch's first entry. Until it is applied, the state may lack acknowledged writes.
     first: Index,
     /// Records not yet admitted to the log.
@@ -77,7 +76,6 @@ impl Target {
         group.wake_now(cx);
         Self {
             epoch: group.epoch(),
-            began: cx.now,
             first: group.log().last().index,
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
@@ -300,7 +298,7 @@ impl Target {
 
     fn count_request(&mut self, cx: &mut Context, group: &mut Group) {
         self.requests = self.requests.saturating_add(1);
-        self.seek_better_shard(cx, group);
+        self.leave_if_full(cx, group);
     }
 
     fn mark_dirty(&mut self, cx: &mut Context, group: &Group) {

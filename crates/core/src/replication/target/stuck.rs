@@ -21,9 +21,9 @@ impl Target {
             self.queries.drop_stale(cx);
         }
         self.shed_if_stuck(cx, group);
-        // A VM whose requests all wait for our disk sends no other that would make us look.
+        // A VM whose requests all wait sends no other that would make us look.
         if self.has_work(group) {
-            self.seek_better_shard(cx, group);
+            self.leave_if_full(cx, group);
             self.press_transfer(cx, group);
         }
     }

@@ -3,6 +3,7 @@
 //! The target stops admitting records, waits until its successor has the whole log, and tells it
 //! to stand. If that takes too long it goes on serving.
 
+use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Space};
 use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
 
@@ -10,7 +11,7 @@ use super::Target;
 use crate::replication::group::Group;
 use crate::shard::context::{Caller, Context};
 use crate::shard::peers::Peer;
-use crate::shard::tuning::{SLOW_RATIO, TRANSFER_TIME};
+use crate::shard::tuning::TRANSFER_TIME;
 
 pub struct Transfer {
     to: ReplicaId,
@@ -33,30 +34,13 @@ impl Target {
         }
     }
 
-    /// Hands over, at the shard's pace, if our disk or link is in trouble and that would help.
-    pub(super) fn seek_better_shard(&mut self, cx: &mut Context, group: &mut Group) {
-        let (own, is_slow, slack) = (cx.health, cx.disk_is_slow, cx.peers.slack);
-        let is_full = own.space != Space::Ample;
-        // A volume that could do without our link makes way for those that can't. It does so once
-        // for each loss, and so never goes back and forth.
-        let may_make_way = cx.budget.vital_since.is_some_and(|since| self.began < since);
-        if !is_slow && !is_full && !may_make_way {
-            return;
-        }
-        let is_better = move |peer: &Peer| {
-            let is_faster = peer.worst_flush_us < own.flush_us / SLOW_RATIO;
-            // A shard that is short of CPU is late to read its sockets, whatever its link.
-            let is_wider = peer.transit.inbound.is_crowded_beyond(slack) && !peer.is_crowded();
-            peer.health.space == Space::Ample
-                && (is_full || (is_slow && is_faster) || (may_make_way && is_wider))
-        };
-        // With only one that is better, the new target would wait for us all the same.
-        let helps = is_quorum(&group.members, |member| {
-            member.id != group.me && cx.peers.reach(member).is_some_and(is_better)
-        });
-        let may_go = cx.budget.transfers > 0 || is_full;
-        if helps && may_go && self.begin_transfer(cx, group, None, |_, peer| is_better(peer)) {
-            cx.budget.transfers = cx.budget.transfers.saturating_sub(1);
+    /// Hands over if our disk is short of room, and the others could commit without it.
+    pub(super) fn leave_if_full(&mut self, cx: &mut Context, group: &mut Group) {
+        let has_room = |peer: &Peer| peer.health.space == Space::Ample;
+        let is_other_with_room =
+            |member: &Member| member.id != group.me && cx.peers.reach(member).is_some_and(has_room);
+        if cx.health.space != Space::Ample && is_quorum(&group.members, is_other_with_room) {
+            self.begin_transfer(cx, group, None, |_, peer| has_room(peer));
         }
     }
 
@@ -78,12 +62,19 @@ impl Target {
                 && follower.condition(cx, group) == Condition::Current
                 && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))
         });
-        let candidates: Vec<_> = candidates.map(|follower| follower.member.id).collect();
+        let mut candidates: Vec<_> = candidates.map(|follower| follower.member).collect();
+        let is_healthy = |member: &Member| {
+            cx.peers.reach(member).is_some_and(|it| it.verdict == Verdict::Healthy)
+        };
+        if self.failed_transfers == 0 && candidates.iter().any(is_healthy) {
+            candidates.retain(is_healthy);
+        }
         if candidates.is_empty() {
             return false;
         }
         // Spreads the shard's volumes over the candidates, and tries another after each failure.
-        let to = candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()];
+        let to =
+            candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()].id;
         let until = cx.now + TRANSFER_TIME;
         self.transfer = Some(Transfer { to, until, told: false, caller });
         group.wake_by(cx, until);

@@ -1,0 +1,89 @@
+//! Turns "far slower than its peers just now" into a verdict that neither hiccups nor flaps.
+//!
+//! ```text
+//!  Healthy ◀──▶ Suspect ──▶ Sick ──▶ Recovering ──▶ Healthy
+//!                  ▲                     │  (after a hold-down, which each relapse doubles)
+//!                  └─────────────────────┘
+//! ```
+
+use std::time::Duration;
+
+use baton_proto::health::{Diagnosis, Verdict};
+
+use super::Latency;
+
+/// A shard is far slower than another if its latency is this many times as long,
+const RATIO: u32 = 4;
+/// and longer by this much.
+pub const SIGNIFICANT: Duration = Duration::from_millis(5);
+/// The evidence that condemns a shard. A quarter of it makes a suspect.
+pub const SICK_AFTER: Duration = Duration::from_secs(1);
+pub const HOLD_DOWN: Duration = Duration::from_secs(10);
+const HOLD_DOWN_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Judge {
+    /// The time spent far slower, less half of the time spent otherwise. So a fault that bites
+    /// only at times, as a capped drive's does, still adds up.
+    evidence: Duration,
+    /// The worst moment since there was last no evidence.
+    worst: Option<Diagnosis>,
+    /// Either `Healthy`, `Sick` or `Recovering`.
+    standing: Verdict,
+    hold_down: Duration,
+    /// How long ago it ceased to be sick.
+    well_for: Duration,
+}
+
+impl Judge {
+    /// Takes in that the shard's latency and its peers' have been these for the `span` just past.
+    pub fn weigh(&mut self, span: Duration, own: Latency, peers: Duration) {
+        if own.total() >= (peers * RATIO).max(peers + SIGNIFICANT) {
+            self.evidence = (self.evidence + span).min(2 * SICK_AFTER);
+            let diagnosis = diagnose(own, peers);
+            let worse = self.worst.filter(|worst| worst.latency_us > diagnosis.latency_us);
+            self.worst = worse.or(Some(diagnosis));
+        } else {
+            self.evidence = self.evidence.saturating_sub(span / 2);
+            self.worst = self.worst.filter(|_| !self.evidence.is_zero());
+        }
+
+        self.well_for += span;
+        match (self.standing, self.worst) {
+            (Verdict::Sick(diagnosis), None) => {
+                (self.standing, self.well_for) = (Verdict::Recovering(diagnosis), Duration::ZERO);
+            }
+            (Verdict::Sick(_), Some(_)) => {}
+            (_, Some(diagnosis)) if self.evidence >= SICK_AFTER => {
+                let is_relapse = self.well_for < HOLD_DOWN_MAX;
+                self.hold_down = if is_relapse { 2 * self.hold_down } else { Duration::ZERO };
+                self.hold_down = self.hold_down.clamp(HOLD_DOWN, HOLD_DOWN_MAX);
+                self.standing = Verdict::Sick(diagnosis);
+            }
+            _ if self.well_for >= self.hold_down => self.standing = Verdict::Healthy,
+            _ => {}
+        }
+    }
+
+    pub fn has_evidence(&self) -> bool {
+        !self.evidence.is_zero()
+    }
+
+    pub fn standing(&self) -> Verdict {
+        self.standing
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        let is_suspect = self.evidence >= SICK_AFTER / 4 && !self.standing.is_sick();
+        if is_suspect { Verdict::Suspect } else { self.standing }
+    }
+}
+
+fn diagnose(own: Latency, peers: Duration) -> Diagnosis {
+    let micros = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
+    Diagnosis {
+        symptom: own.worst_symptom(),
+        latency_us: micros(own.total()),
+        peers_latency_us: micros(peers),
+    }
+}

@@ -1,0 +1,114 @@
+//! What the link to one peer adds to a request, and how much of that is this shard's fault.
+
+use std::time::Duration;
+
+use baton_proto::health::{Segments, TcpSample};
+use baton_proto::limits::HEARTBEAT_INTERVAL;
+
+use super::PeerSample;
+use super::judge::SICK_AFTER;
+
+/// What a lost segment costs when no other follows it: Linux's least retransmission timeout.
+const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
+/// What is kept at each heartbeat of a link's recent figures, and of its lasting ones. These halve in
+/// about a tenth of a second, and in about two.
+const RECENT_KEPT: f32 = 0.75;
+const LASTING_KEPT: f32 = 0.98;
+
+#[derive(Default)]
+pub struct LinkMonitor {
+    /// The latest heartbeat's, and TCP's own.
+    round_trip: Duration,
+    tcp_round_trip: Option<Duration>,
+    /// Ours, since the peer was last told.
+    untold: Segments,
+    /// Both directions together.
+    recent: LossRate,
+    lasting: LossRate,
+    lasting_round_trip: Duration,
+    /// How long ago the peer last sent us data, if that was lately.
+    unloaded_for: Option<Duration>,
+}
+
+impl LinkMonitor {
+    pub fn handle_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
+    }
+
+    pub fn handle_tcp_sample(&mut self, sample: TcpSample) {
+        self.tcp_round_trip = Some(sample.round_trip);
+        self.untold += sample.segments;
+        self.count(sample.segments);
+    }
+
+    pub fn handle_data(&mut self) {
+        self.unloaded_for = Some(Duration::ZERO);
+    }
+
+    /// Counts what either end has sent. Only a sender knows what was lost.
+    pub fn count(&mut self, segments: Segments) {
+        self.recent.add(segments);
+        self.lasting.add(segments);
+    }
+
+    pub fn take_untold(&mut self) -> Segments {
+        std::mem::take(&mut self.untold)
+    }
+
+    /// Called at each heartbeat.
+    pub fn tick(&mut self) {
+        self.unloaded_for =
+            self.unloaded_for.map(|it| it + HEARTBEAT_INTERVAL).filter(|it| *it < SICK_AFTER);
+        self.recent.fade(RECENT_KEPT);
+        self.lasting.fade(LASTING_KEPT);
+        self.lasting_round_trip = self.lasting_round_trip.mul_f32(LASTING_KEPT)
+            + self.round_trip().mul_f32(1.0 - LASTING_KEPT);
+    }
+
+    /// A heartbeat also waits behind our own data, and TCP for delayed acknowledgements. The first
+    /// happens only on a busy link and the second only on a quiet one, so the lesser is the path's.
+    fn round_trip(&self) -> Duration {
+        self.tcp_round_trip.map_or(self.round_trip, |tcp| tcp.min(self.round_trip))
+    }
+}
+
+/// The round trip and the cost of loss that this shard has even on the best third of its links. A bad
+/// link is the fault of one end or the other, and only at the faulty end are all links bad.
+pub fn own_share(peers: &[PeerSample]) -> (Duration, Duration) {
+    // Heartbeats alone may slip through a narrow link, so those that bring data say more. But it
+    // takes two nodes to tell their fault from ours.
+    let mut links: Vec<_> = peers.iter().filter(|peer| peer.link.unloaded_for.is_some()).collect();
+    if links.iter().all(|peer| peer.node == links[0].node) {
+        links = peers.iter().collect();
+    }
+    links.sort_unstable_by_key(|peer| peer.link.lasting_round_trip + peer.link.lasting.cost());
+    let best = || links.iter().take((links.len() / 3).max(1)).map(|peer| peer.link);
+    let loss = best().fold(LossRate::default(), |sum, link| sum.pooled_with(link.recent));
+    (best().map(LinkMonitor::round_trip).min().unwrap_or_default(), loss.cost())
+}
+
+#[derive(Clone, Copy, Default)]
+struct LossRate {
+    sent: f32,
+    lost: f32,
+}
+
+impl LossRate {
+    fn add(&mut self, segments: Segments) {
+        let (sent, lost) = (segments.sent as f32, segments.retransmitted as f32);
+        *self = self.pooled_with(Self { sent, lost });
+    }
+
+    fn pooled_with(self, other: Self) -> Self {
+        Self { sent: self.sent + other.sent, lost: self.lost + other.lost }
+    }
+
+    fn fade(&mut self, kept: f32) {
+        *self = Self { sent: self.sent * kept, lost: self.lost * kept };
+    }
+
+    /// The mean wait of a request and its answer, each of which may be lost.
+    fn cost(self) -> Duration {
+        2 * RETRANSMISSION_TIME.mul_f32(self.lost / self.sent.max(self.lost).max(1.0))
+    }
+}

@@ -1,0 +1,133 @@
+use baton_proto::health::{Segments, TcpSample};
+use baton_proto::limits::HEARTBEAT_INTERVAL;
+
+use super::judge::{HOLD_DOWN, SICK_AFTER};
+use super::*;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// What a shard with two peers meets at each heartbeat.
+#[derive(Clone, Copy, Default)]
+struct Conditions {
+    round_trips: [Duration; 2],
+    /// The part of each round trip that is spent behind the shard's own data.
+    own_queue: Duration,
+    lost_percent: [u32; 2],
+    lateness: Duration,
+    flush: Duration,
+    read: Duration,
+    drive_bytes_per_s: u64,
+    peers: [Duration; 2],
+}
+
+#[derive(Default)]
+struct Rig {
+    now: Time,
+    monitor: Monitor,
+    links: [LinkMonitor; 2],
+    drive: DriveSample,
+}
+
+impl Rig {
+    fn run(&mut self, span: Duration, it: Conditions) -> Verdict {
+        for _ in 0..span.div_duration_f32(HEARTBEAT_INTERVAL).round() as u32 {
+            self.now = self.now + HEARTBEAT_INTERVAL;
+            for (peer, link) in self.links.iter_mut().enumerate() {
+                let segments = Segments { sent: 100, retransmitted: it.lost_percent[peer] };
+                link.handle_tcp_sample(TcpSample { round_trip: it.round_trips[peer], segments });
+                link.handle_round_trip(it.round_trips[peer] + it.own_queue);
+                link.tick();
+            }
+            self.drive.flush = it.flush;
+            self.drive.reads += 1;
+            self.drive.read_time += it.read;
+            self.drive.moved_bytes += it.drive_bytes_per_s / 20;
+            let mut peers = [0, 1].map(|peer| PeerSample {
+                node: NodeId(peer as u64),
+                link: &self.links[peer],
+                latency: it.peers[peer],
+            });
+            self.monitor.tick(self.now, it.lateness, self.drive, &mut peers);
+        }
+        self.monitor.verdict()
+    }
+}
+
+fn calm() -> Conditions {
+    Conditions { flush: ms(1), peers: [ms(1); 2], ..Conditions::default() }
+}
+
+fn far() -> Conditions {
+    Conditions { round_trips: [ms(20); 2], ..calm() }
+}
+
+#[test]
+fn every_kind_of_sickness_is_condemned_after_a_second_and_named() {
+    let kinds = [
+        (far(), Symptom::RoundTrip),
+        (Conditions { lost_percent: [5; 2], ..calm() }, Symptom::Loss),
+        (Conditions { lateness: ms(40), flush: ms(45), ..calm() }, Symptom::Cpu),
+        (Conditions { flush: ms(20), drive_bytes_per_s: 100 << 20, ..calm() }, Symptom::Flush),
+        (Conditions { read: ms(20), ..calm() }, Symptom::Read),
+    ];
+    for (conditions, symptom) in kinds {
+        let mut rig = Rig::default();
+        assert_eq!(rig.run(ms(5000), calm()), Verdict::Healthy);
+        assert_eq!(rig.run(SICK_AFTER / 2, conditions), Verdict::Suspect);
+        let verdict = rig.run(SICK_AFTER / 2 + ms(100), conditions);
+        assert!(matches!(verdict, Verdict::Sick(it) if it.symptom == symptom), "{verdict:?}");
+    }
+}
+
+#[test]
+fn a_shard_is_not_blamed_for_a_peers_trouble_or_everyones_or_its_own_load() {
+    let blameless = [
+        Conditions { round_trips: [ms(300), ms(0)], ..calm() },
+        Conditions { lost_percent: [0, 30], ..calm() },
+        Conditions { peers: [ms(21); 2], ..far() },
+        Conditions { peers: [ms(1), ms(21)], ..far() },
+        Conditions { own_queue: ms(50), ..calm() },
+        Conditions { read: ms(20), drive_bytes_per_s: 1 << 30, ..calm() },
+        Conditions { flush: ms(4), peers: [Duration::from_micros(100); 2], ..calm() },
+    ];
+    for (case, conditions) in blameless.into_iter().enumerate() {
+        assert_eq!(Rig::default().run(ms(10_000), conditions), Verdict::Healthy, "case {case}");
+    }
+}
+
+#[test]
+fn hiccups_are_forgiven_unless_they_fill_a_third_of_the_time() {
+    let ever_sick = |bad, good| {
+        let mut rig = Rig::default();
+        (0..50).any(|_| rig.run(bad, far()).is_sick() || rig.run(good, calm()).is_sick())
+    };
+    assert!(!ever_sick(ms(500), ms(1200)));
+    assert!(ever_sick(ms(100), ms(100)));
+}
+
+#[test]
+fn each_relapse_doubles_the_hold_down() {
+    let mut rig = Rig::default();
+    for hold_down in [HOLD_DOWN, 2 * HOLD_DOWN, 4 * HOLD_DOWN] {
+        assert!(rig.run(ms(3000), far()).is_sick());
+        assert!(matches!(rig.run(ms(3000) + hold_down, calm()), Verdict::Recovering(_)));
+        assert_eq!(rig.run(ms(2000), calm()), Verdict::Healthy);
+    }
+}
+
+#[test]
+fn only_a_shard_whose_own_messages_are_late_waits_longer_for_its_peers() {
+    let slack = |conditions| {
+        let mut rig = Rig::default();
+        rig.run(ms(3000), conditions);
+        rig.monitor.slack()
+    };
+    assert!(slack(Conditions { flush: ms(500), ..calm() }).is_zero());
+    assert!(slack(Conditions { round_trips: [ms(300), ms(0)], ..calm() }).is_zero());
+    assert!(
+        (SLACK_MAX * 9 / 10..=SLACK_MAX)
+            .contains(&slack(Conditions { lateness: ms(900), ..calm() }))
+    );
+}
