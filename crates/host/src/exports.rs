@@ -81,8 +81,8 @@ impl Exports {
         self.answers.push_back((caller, result));
     }
 
-    /// The generation's placement has changed.
-    pub fn note_moved(&self, generation: Generation, agent: &Agent) {
+    /// The agent has learnt of the generation's placement or claims.
+    pub fn note_changed(&self, generation: Generation, agent: &Agent) {
         self.archive.note(generation, agent.exported(generation));
     }
 

@@ -89,7 +89,9 @@ impl Server {
         while let Some(event) = self.agent.poll_event() {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
-                agent::Event::Moved(generation) => self.exports.note_moved(generation, &self.agent),
+                agent::Event::ExportChanged(generation) => {
+                    self.exports.note_changed(generation, &self.agent)
+                }
             }
         }
         self.send(now);

@@ -1,6 +1,7 @@
 //! A hypervisor: what `baton-host` does, with guests in place of NBD.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_core::agent::{Agent, DiskKey, Event, Standing};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
@@ -13,6 +14,9 @@ use crate::dice::{Dice, ms, us};
 use crate::guest::{BLOCK_SECTORS, Guest, Load, Logbook};
 use crate::network::Input;
 
+/// How long what the agent has learnt by itself may wait to be saved.
+const SAVE_DELAY: Duration = ms(500);
+
 pub struct Host {
     pub id: HostId,
     dice: Dice,
@@ -20,6 +24,8 @@ pub struct Host {
     run: u32,
     /// What the agent keeps on its own disk.
     exports: BTreeMap<Generation, Export>,
+    /// Changes on their way there, oldest first, each with when it arrives.
+    unsaved: Vec<(Time, Export)>,
     pub guests: BTreeMap<Generation, Guest>,
     /// Commands that are answered once their sessions are open.
     exporting: Vec<(u64, Generation)>,
@@ -35,6 +41,7 @@ impl Host {
             agent: None,
             run: 0,
             exports: BTreeMap::new(),
+            unsaved: Vec::new(),
             guests: BTreeMap::new(),
             exporting: Vec::new(),
             done: Vec::new(),
@@ -50,7 +57,10 @@ impl Host {
     }
 
     /// What its guests have in flight is never answered.
-    pub fn stop(&mut self) {
+    pub fn stop(&mut self, now: Time) {
+        for (_, export) in self.unsaved.drain(..).filter(|(saved_at, _)| *saved_at <= now) {
+            self.exports.entry(export.grant.generation).and_modify(|saved| *saved = export);
+        }
         self.agent = None;
         self.guests.clear();
         self.exporting.clear();
@@ -107,8 +117,9 @@ impl Host {
         agent.turn(local);
         while let Some(event) = agent.poll_event() {
             match event {
-                Event::Moved(generation) => {
-                    self.exports.extend(agent.exported(generation).map(|e| (generation, e)));
+                Event::ExportChanged(generation) => {
+                    self.unsaved
+                        .extend(agent.exported(generation).map(|it| (now + SAVE_DELAY, it)));
                 }
                 Event::Done { id, result } => {
                     let guest = self.guests.values_mut().find(|guest| guest.awaits(id));
@@ -161,6 +172,7 @@ impl Host {
         if export.claimed {
             guest.resumes_at = now;
         }
+        self.unsaved.retain(|(_, it)| it.grant.generation != generation);
         self.exports.insert(generation, export);
         Ok(())
     }

@@ -2,8 +2,11 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::time::Duration;
+use std::{fs, thread};
 
-use baton_local::Role;
+use baton_api::{Attachment, Exports, Migration};
+use baton_local::{Role, Shape};
 use baton_nbd_client::Client;
 use baton_nbd_client::wire::{Command, Request};
 
@@ -29,6 +32,92 @@ fn a_restarted_agent_serves_the_same_exports_with_no_controller() {
     let mut client = Client::connect(uri).unwrap();
     client.write(4096, &noise(2, 512)).unwrap();
     assert_eq!(client.read(0, 4608).unwrap(), [noise(1, 4096), noise(2, 512)].concat());
+}
+
+/// Moves a VM from h1 to h2, short of the switch. Returns its exports there, a disk that is not its
+/// lead, and two nodes which that disk's majority needs and the lead's does not.
+fn begin_with_disks_apart(cluster: &TestCluster) -> (Exports, String, Vec<String>) {
+    let names = ["lead", "a", "b", "c"];
+    cluster.api.vm("vm", "h1", &names, GIB);
+    let nodes = |name| cluster.api.volume(name).replicas.into_iter().map(|it| it.node);
+    let apart = |name| {
+        let mut own: Vec<_> = nodes(name).collect();
+        own.sort_by_key(|node| nodes("lead").any(|it| it == *node));
+        own.truncate(2);
+        (!nodes("lead").any(|it| it == own[0])).then(|| (name.to_owned(), own))
+    };
+    let (sibling, majority) = names.into_iter().find_map(apart).expect("the volumes are spread");
+    (cluster.api.begin("move", "vm", "h2").exports, sibling, majority)
+}
+
+fn restart_destination(cluster: &TestCluster, uri: &str) -> Client {
+    cluster.process("h2").kill().unwrap();
+    cluster.process("h2").start().unwrap();
+    wait_until("the export was back", || Client::connect(uri).is_ok());
+    Client::connect(uri).unwrap()
+}
+
+fn wait_until_saved_as_claimed(cluster: &TestCluster) {
+    let slots = ["exports.0", "exports.1"].map(|it| cluster.process("h2").entry().data.join(it));
+    let is_claimed =
+        |slot| String::from_utf8_lossy(&fs::read(slot).unwrap()).contains(r#""claimed":true"#);
+    wait_until("the switch was saved", || slots.iter().any(is_claimed));
+}
+
+/// The write must be answered while the nodes are paused.
+fn assert_waits_for_no_sibling(cluster: &TestCluster, uri: &str, majority: &[String]) {
+    cluster.process("c1").kill().unwrap();
+    majority.iter().for_each(|node| cluster.process(node).pause().unwrap());
+    let mut client = restart_destination(cluster, uri);
+    let write = thread::spawn(move || client.write(0, &noise(2, 4096)).unwrap());
+    wait_until("the healthy disk answered", || write.is_finished());
+    write.join().unwrap();
+}
+
+#[test]
+fn after_a_switch_by_its_first_write_a_restarted_agent_waits_for_no_sibling() {
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
+    let (exports, _, majority) = begin_with_disks_apart(&cluster);
+    cluster.process("c1").pause().unwrap();
+    Client::connect(&exports["lead"]).unwrap().write(0, &noise(1, 4096)).unwrap();
+    wait_until_saved_as_claimed(&cluster);
+    assert_waits_for_no_sibling(&cluster, &exports["lead"], &majority);
+}
+
+#[test]
+fn after_a_switch_by_a_controller_a_restarted_agent_waits_for_no_sibling() {
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
+    let (exports, _, majority) = begin_with_disks_apart(&cluster);
+    cluster.api.step("move", "finish").ok::<Migration>();
+    wait_until_saved_as_claimed(&cluster);
+    assert_waits_for_no_sibling(&cluster, &exports["lead"], &majority);
+}
+
+#[test]
+fn a_restart_in_mid_switch_acknowledges_nothing_until_the_source_is_fenced_on_every_disk() {
+    let cluster = TestCluster::with(Shape { nodes: 6, ..Shape::default() });
+    let (exports, sibling, majority) = begin_with_disks_apart(&cluster);
+    let source: Attachment = cluster.api.get("attachments/vm").ok();
+    let mut source = Client::connect(&source.exports[&sibling]).unwrap();
+    cluster.process("c1").pause().unwrap();
+    majority.iter().for_each(|node| cluster.process(node).pause().unwrap());
+
+    // Each write is seen to have landed, and the agent has time to save whatever it means to.
+    let uri = &exports["lead"];
+    let write = |seed| {
+        let mut client = restart_destination(&cluster, uri);
+        let write = thread::spawn(move || client.write(0, &noise(seed, 4096)));
+        let mut reader = Client::connect(uri).unwrap();
+        wait_until("it landed", || reader.read(0, 4096).unwrap() == noise(seed, 4096));
+        thread::sleep(Duration::from_secs(1));
+        assert!(!write.is_finished(), "the source still owns {sibling}");
+        write
+    };
+    write(1);
+    let held = write(2);
+    majority.iter().for_each(|node| cluster.process(node).resume().unwrap());
+    held.join().unwrap().unwrap();
+    assert!(source.write(0, &noise(3, 4096)).is_err_and(|error| error.is_fenced()));
 }
 
 #[test]
@@ -72,7 +161,7 @@ fn a_write_left_unread_in_a_closed_connection_never_lands() {
     let agent = cluster.process("h1");
     agent.pause().unwrap();
     wait_until("the agent was stopped", || {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", agent.entry().pid));
+        let status = fs::read_to_string(format!("/proc/{}/status", agent.entry().pid));
         status.unwrap().contains("(stopped)")
     });
     gone.send_write(0, &noise(1, 4096)).unwrap();

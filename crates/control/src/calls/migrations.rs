@@ -274,6 +274,8 @@ impl Handoff<'_> {
             record_owner(&mut self.transaction, disk, Some(to), &format!("migration {id}"));
         }
         self.transaction.put(&self.attachment);
+        // An agent whose VM has not written would otherwise claim again, and wait for every disk.
+        self.transaction.put(&Work::Update.on(&self.attachment.name));
         Ok(())
     }
 

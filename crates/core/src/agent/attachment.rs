@@ -9,19 +9,22 @@
 //!
 //! An abort also goes to the lead volume first. So if it races with the switch, the order in that
 //! one log decides which of them wins, and the VM's disks never end up on different hosts.
+//!
+//! Until every claim is committed, a disk that has no majority holds up its siblings' writes. So the
+//! export is saved as claimed from then on. If a crash comes before that save, the agent merely
+//! repeats its claims.
 
 use baton_proto::admin::{CommandError, Export};
 use baton_proto::limits::VOLUME_BLOCKS_MAX;
 use baton_proto::{Grant, Time, VolumeId};
 
 use super::disk::{Claim, Disk};
-use super::{Context, Standing, earliest};
+use super::{Context, Event, Standing, earliest};
 
 pub struct Attachment {
     name: String,
     grant: Grant,
-    /// A controller has said that every claim is committed. Only that is saved: after a restart the
-    /// agent repeats any claims that it had made itself.
+    /// Every claim is committed, as this agent has seen or a controller has said.
     claimed: bool,
     /// The switch is over, one way or the other.
     settled: bool,
@@ -110,6 +113,9 @@ impl Attachment {
         } else if disks.iter().all(|disk| disk.claim == Claim::Committed) {
             disks.iter_mut().for_each(|disk| disk.jobs.release_acknowledgements(cx));
             self.settled = true;
+            if !std::mem::replace(&mut self.claimed, true) {
+                cx.events.push_back(Event::ExportChanged(self.grant.generation));
+            }
         } else if disks[0].claim == Claim::Committed {
             disks.iter_mut().for_each(Disk::send_claim);
         } else if disks.iter().any(Disk::wants_to_write) {

@@ -67,9 +67,9 @@ pub enum Event {
         id: u64,
         result: Result<Completion, IoError>,
     },
-    /// A volume of this generation has moved to other shards. Save its export again, so that a
-    /// restarted agent can find it.
-    Moved(Generation),
+    /// A volume of this generation has moved to other shards, or its switch has been confirmed.
+    /// Save its export again for a restarted agent, soon. No promise rests on when.
+    ExportChanged(Generation),
 }
 
 /// Where an attachment's sessions stand.

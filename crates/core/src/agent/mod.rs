@@ -126,7 +126,7 @@ impl Agent {
         self.attachments.get(&generation).map(Attachment::standing)
     }
 
-    /// What to export again after a restart, with the placement as learnt since.
+    /// What to export again after a restart, with the placement and claims as learnt since.
     pub fn exported(&self, generation: Generation) -> Option<Export> {
         self.attachments.get(&generation).map(Attachment::exported)
     }

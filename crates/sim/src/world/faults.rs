@@ -189,7 +189,7 @@ impl World {
             Role::Shard(node, _) => {
                 drop(self.nodes[node].stop(self.now, presence == Presence::Off))
             }
-            Role::Host(host) => self.hosts[host].stop(),
+            Role::Host(host) => self.hosts[host].stop(self.now),
             Role::Controller => {}
         }
     }

@@ -122,3 +122,58 @@ fn a_destination_that_is_moved_on_before_it_has_heard_of_its_claims_gets_true_an
         drain(world, ms(4000))
     });
 }
+
+/// VM 0's second volume has no majority without these two, and its lead volume has.
+const SIBLINGS_MAJORITY: [Pid; 2] = [2, SPARE];
+
+/// Begins a move whose end the destination hears nothing of, and returns as its switch starts.
+fn switch_unattended(world: &mut World, finish_after: Duration) -> Verdict {
+    rest(world)?;
+    world.begin(0, DESTINATION, Plan::Migrate { finish_after, abort_after: None });
+    world.run_for(ms(50))?;
+    world.partition(&[DESTINATION], &[CONTROLLER], FOREVER);
+    world.set_load(Load { read_percent: 0, ..Load::STEADY });
+    assert!(world.run_until_sent(ms(900), Kind::Claim)?.is_some());
+    Ok(())
+}
+
+fn disks_apart() -> Shape {
+    Shape { vms: vec![vec![[TARGET, 1, 2], [SPARE, 2, 1]]], ..shape() }
+}
+
+#[test]
+fn after_a_confirmed_switch_a_restarted_agents_disks_wait_for_no_sibling() {
+    tell_in(&disks_apart(), |world| {
+        switch_unattended(world, ms(1000))?;
+        wait(world, ms(2000), "the move ends", |world| world.home(0) == Some(DESTINATION))?;
+        rest(world)?;
+        SIBLINGS_MAJORITY.iter().for_each(|&node| world.inflict(Fault::Kill(node), FOREVER));
+        world.inflict(Fault::Kill(DESTINATION), ms(100));
+        world.run_for(ms(200))?;
+        world.request(baton_sim::Verb::Write, LEAD, 0..8);
+        drain(world, ms(100))
+    });
+}
+
+/// The source wakes after the crashes and writes wherever it can, so the checker would see P6 break.
+#[test]
+fn an_agent_that_dies_at_any_point_of_a_switch_acknowledges_nothing_that_is_unconfirmed() {
+    for crash_after in [us(0), us(300), us(1000), us(3000), ms(100), ms(1000)] {
+        for is_sibling_in_reach in [false, true] {
+            tell_in(&disks_apart(), |world| {
+                switch_unattended(world, ms(6000))?;
+                world.inflict(Fault::Pause(SOURCE), ms(3500));
+                if !is_sibling_in_reach {
+                    // Its lead volume's target is no replica of the second, and so can't relay.
+                    world.partition(&[DESTINATION], &[1, 2, SPARE], ms(4000));
+                }
+                world.run_for(crash_after)?;
+                for _ in 0..8 {
+                    world.inflict(Fault::Kill(DESTINATION), ms(10));
+                    world.run_for(ms(300))?;
+                }
+                world.run_for(ms(1600))
+            });
+        }
+    }
+}

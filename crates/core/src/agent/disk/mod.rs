@@ -261,7 +261,7 @@ impl Disk {
     fn note_moved(&self, cx: &mut Context, moved: bool) {
         if moved {
             cx.shards_changed = true;
-            cx.events.push_back(Event::Moved(self.generation()));
+            cx.events.push_back(Event::ExportChanged(self.generation()));
         }
     }
 

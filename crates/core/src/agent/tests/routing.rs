@@ -169,7 +169,7 @@ fn new_members_are_dialled_and_remembered_and_old_ones_forgotten() {
 
     let outputs: Vec<_> = std::iter::from_fn(|| story.agent.poll_output()).collect();
     assert_eq!(outputs, [Output::Forget(shard(3)), Output::Connect(shard(4))]);
-    assert_eq!(story.agent.poll_event(), Some(Event::Moved(GRANT.generation)));
+    assert_eq!(story.agent.poll_event(), Some(Event::ExportChanged(GRANT.generation)));
     assert_eq!(story.agent.exported(GRANT.generation).unwrap().volumes[0].shards, members);
 }
 

@@ -82,6 +82,18 @@ fn a_restart_in_mid_switch_makes_every_claim_before_it_acknowledges() {
 }
 
 #[test]
+fn an_export_is_saved_as_claimed_once_the_last_claim_is_committed_and_no_sooner() {
+    let mut story = Story::destination(3);
+    let is_claimed = |story: &Story| story.agent.exported(GRANT.generation).unwrap().claimed;
+    story.write(1, 0, 4 * KIB, 7);
+    while !story.wire.is_empty() {
+        assert!(!is_claimed(&story), "with {:?} unanswered", story.sent());
+        story.serve_one(0);
+    }
+    assert!(is_claimed(&story));
+}
+
+#[test]
 fn a_write_that_landed_in_a_switch_that_never_completes_is_neither_acknowledged_nor_refused() {
     let mut story = Story::destination(2);
     let write = story.write(1, 0, 4 * KIB, 7);
