@@ -21,6 +21,7 @@ code was written.
 
 - [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
+- [Write-offs](write-offs.md): a node overwrites nothing that it can't read until that is whole elsewhere; hung drives.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
 - [The write cache](the-write-cache.md): what brings on a shared virtual disk's slow spells.

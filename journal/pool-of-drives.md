@@ -1,6 +1,6 @@
 # One pool of drives
 
-**Status:** current. It replaces the stand-ins of [bad disks](bad-disks.md).
+**Status:** current. It replaces the stand-ins of [bad disks](bad-disks.md). [Write-offs](write-offs.md) replace its rule for giving up a drive.
 
 ## Problem
 
@@ -68,9 +68,6 @@ bugs were. Two readers who had written none of it, and the simulator, found thes
 
 ## Left
 
-- A drive that hangs, and returns no error, is not given up.
-- A shard whose root or checkpoint is damaged starts empty, and its space is reused. The old store kept such a folder aside.
-- The dropped shard's bug can still be reached if `data/shards` is lost while `cores` is lowered and the drives survive.
 - `statvfs` runs under the pool's lock, so a hung file system stalls every shard.
 - A unit that takes no writes is freed, and handed out again.
 - An unreadable sector in the last commit, or under an unapplied entry, stops the node from starting.

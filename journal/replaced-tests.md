@@ -424,3 +424,14 @@ Read by someone who wrote none of it, who agreed that the test was wrong, and fo
 be degraded while the node is full, and what is written then is new. That version failed once too, and our account above was
 only half right: whether the node counts as full depends on how long its log is at that moment, since it can shrink that. With a pause of 3 s before the
 filler, it stayed healthy. So the test now writes 128 MiB, which no log could make room for. The reader has not seen the result.
+
+## Write-offs
+
+A node no longer gives up a drive [unasked](write-offs.md). No outsider has read these yet.
+
+| Test | Change |
+| --- | --- |
+| `a_drive_that_fails_is_given_up_while_writes_go_on…`, `a_drive_that_turns_read_only…` | They approve the write-off, as a controller does. Their limits are the same. |
+| `a_nodes_last_drive_is_never_given_up` | It also asserts that no write-off is wanted. |
+| `a_drive_that_was_replaced_in_its_absence…` | Unchanged, but **it covers less:** the successor no longer has the same number. That now takes 255 joins. |
+| The simulator's seeds | A quarter of those with several drives also have outages, drawn by dice of their own. A node that lacks something starts only once the steward's rule allows. |

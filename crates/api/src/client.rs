@@ -273,6 +273,12 @@ impl Client {
         self.change_drive(&path!("nodes/{}/drives/remove", node), path).await
     }
 
+    /// Approves the write-off that the node waits for, whatever is lost by it.
+    pub async fn write_off(&self, node: &str) -> Result<Vec<Drive>, Error> {
+        let call = path!("nodes/{}/drives/write-off", node);
+        Ok(self.call::<Page<_>>(Method::POST, &call).await?.items)
+    }
+
     async fn change_drive(&self, call: &str, path: &str) -> Result<Vec<Drive>, Error> {
         Ok(self.post::<Page<_>>(call, &DrivePath { path: path.to_owned() }).await?.items)
     }

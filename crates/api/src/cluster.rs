@@ -80,7 +80,7 @@ words! {
         Draining = "draining",
         /// It holds nothing, and can be removed.
         Drained = "drained",
-        /// Its latest operations have all failed. If that lasts it is given up, unless it is the last.
+        /// Its latest operations have all failed. If that lasts, its node asks to write it off.
         Failing = "failing",
         /// It is no longer used, and what it held is rebuilt from other nodes.
         Failed = "failed",

@@ -30,6 +30,13 @@ pub enum Verb {
     Undrain(Which),
     /// Forget a drive that is drained or has failed, so that it can be taken out
     Remove(Which),
+    /// Let a node give up the drives or shards that it can't read, though they may hold a last copy
+    WriteOff {
+        node: String,
+        /// Acknowledged writes may be lost for good
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -56,6 +63,7 @@ impl Verb {
             Self::Drain { which, timeout } => (drain(api, out, &which, timeout).await?, which.node),
             Self::Undrain(Which { node, path }) => (api.undrain_drive(&node, &path).await?, node),
             Self::Remove(Which { node, path }) => (api.remove_drive(&node, &path).await?, node),
+            Self::WriteOff { node, .. } => (api.write_off(&node).await?, node),
         };
         out.list(of(&node, &drives).collect())
     }

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::Upkeep;
 use crate::catalog::{Catalog, Counter};
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::members::{Fleet, Links, Marks, Targets, Waits};
+use crate::members::{Fleet, Links, Marks, Targets, Waits, WriteOffs};
 use crate::metrics::Metrics;
 use crate::upkeep::Stuck;
 
@@ -28,6 +28,7 @@ pub struct Controller {
     pub fleet: Fleet,
     pub marks: Marks,
     pub waits: Waits,
+    pub write_offs: WriteOffs,
     pub stuck: Stuck,
     pub metrics: Metrics,
     pub reading_roster: tokio::sync::Mutex<()>,
@@ -50,6 +51,7 @@ impl Controller {
             fleet: Fleet::new(),
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),
+            write_offs: WriteOffs::default(),
             stuck: Stuck::default(),
             reading_roster: tokio::sync::Mutex::default(),
             catalog,

@@ -146,10 +146,13 @@ impl Driver {
         }
         shard.turn(now);
         while let Some(mut output) = shard.poll_output() {
-            if let Output::Send(_, Message::Admin(AdminMessage::Report(report))) = &mut output
+            if let Output::Send(to, Message::Admin(AdminMessage::Report(report))) = &mut output
                 && self.id.index == 0
             {
                 report.drives = self.keeper.reports();
+                if let Some(wanted) = self.keeper.wanted_write_off() {
+                    self.endpoint.send(*to, Message::Admin(AdminMessage::WantsWriteOff(wanted)));
+                }
             }
             self.endpoint.handle_output(output);
         }

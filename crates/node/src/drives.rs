@@ -49,15 +49,20 @@ struct Changes {
 impl Drives {
     /// A drive that can't be opened, or is someone else's, is left out if there is another. One that
     /// is in use, forbidden or not mounted stops the start.
-    pub fn open(config: &Config, owner: u64, shards: u16) -> Result<Self, Error> {
+    pub fn open(config: &Config, owner: u64) -> Result<Self, Error> {
         let mut list = List::open(config)?;
+        if let Some(absent) = list.entries.iter().find(|entry| entry.device.is_err())
+            && list.entries.iter().filter_map(|entry| list.spec(entry)).all(|spec| spec.is_blank())
+        {
+            return Err(PoolError::MayHoldPool(absent.name()).into());
+        }
         loop {
             let specs = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
             let has_another = list.entries.iter().filter(|it| it.device.is_ok()).count() > 1;
-            match Pool::open(specs, owner, shards, Default::default(), entropy()) {
+            match Pool::open(specs, owner, config.cores, Default::default(), entropy()) {
                 Ok(pool) => return Ok(Self { pool, list }),
                 Err(ref error @ PoolError::Foreign(ref name)) if has_another => {
-                    error!(%error, "going on without a drive");
+                    error!(%error, "a drive is left out");
                     list.set(Path::new(name), Err(error.to_string()));
                 }
                 Err(error) => return Err(error.into()),
@@ -84,6 +89,10 @@ impl Drives {
             DriveCommand::Drain(path) => self.set_draining(Path::new(path), true),
             DriveCommand::Undrain(path) => self.set_draining(Path::new(path), false),
             DriveCommand::Remove(path) => self.remove(Path::new(path)),
+            DriveCommand::WriteOff(id) => {
+                self.pool.write_off(*id);
+                Ok(())
+            }
         }?;
         info!(?command, "changed the drives");
         Ok(())
@@ -175,7 +184,7 @@ impl List {
             match opened {
                 Ok(device) => list.set(path, Ok(device)),
                 Err(error) if has_another && !is_withheld(path, &error) => {
-                    error!(?path, %error, "going on without a drive; its contents will be rebuilt");
+                    error!(?path, %error, "a drive is left out");
                     list.set(path, Err(format!("it can't be opened: {error}")));
                 }
                 Err(error) => return Err(Error::File { path: path.clone(), error }),
@@ -247,7 +256,7 @@ fn open_device(path: &Path, data: &Path) -> io::Result<FileDevice> {
     FileDevice::open(path)
 }
 
-/// Such a drive is most likely sound, and a start without it would give up all that it holds. The
+/// Such a drive is most likely sound, and soon to be had, so it is not worth a rebuild. The
 /// kernel keeps a killed process's locks for as long as its last writes take. And after a power cut, every
 /// node may be late to mount a folder's file system.
 fn is_withheld(path: &Path, error: &io::Error) -> bool {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use baton_proto::admin::{
-    AdminMessage, CommandError, Done, DriveCommand, DriveReport, DriveState as Reported,
+    AdminMessage, CommandError, Done, DriveCommand, DriveReport, DriveState as Reported, WriteOff,
 };
 use baton_proto::{Party, Time};
 use baton_store::drive::{Device, FileDevice, Provisioning};
@@ -41,24 +41,34 @@ pub struct Seen {
     window: (Time, DriveCounts),
 }
 
+#[derive(Default)]
+struct Look {
+    drives: Arc<[Seen]>,
+    write_off: Option<WriteOff>,
+}
+
 /// A handle that never waits for a drive.
 #[derive(Clone)]
 pub struct Keeper {
     orders: SyncSender<Order>,
-    seen: Arc<Mutex<Arc<[Seen]>>>,
+    latest: Arc<Mutex<Look>>,
 }
 
 impl Keeper {
     /// Returns the handle, and what its thread must run.
     pub fn new(drives: Drives) -> (Self, impl FnOnce() + Send) {
         let (orders, inbox) = mpsc::sync_channel(ORDERS_MAX);
-        let keeper = Self { orders, seen: Arc::default() };
+        let keeper = Self { orders, latest: Arc::default() };
         keeper.look(&drives);
         (keeper.clone(), move || keeper.run(drives, &inbox))
     }
 
     pub fn seen(&self) -> Arc<[Seen]> {
-        self.lock().clone()
+        self.lock().drives.clone()
+    }
+
+    pub fn wanted_write_off(&self) -> Option<WriteOff> {
+        self.lock().write_off.clone()
     }
 
     pub fn reports(&self) -> Vec<DriveReport> {
@@ -71,8 +81,8 @@ impl Keeper {
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, Arc<[Seen]>> {
-        self.seen.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> MutexGuard<'_, Look> {
+        self.latest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn run(&self, mut drives: Drives, inbox: &Receiver<Order>) {
@@ -82,7 +92,7 @@ impl Keeper {
                 // A block device that is to be opened afresh must first be closed.
                 let closed = |it: &Seen| Seen { device: None, ..it.clone() };
                 let seen = self.seen().iter().map(closed).collect();
-                *self.lock() = seen;
+                self.lock().drives = seen;
                 (drives.obey(&order.command), order)
             });
             self.look(&drives);
@@ -99,7 +109,8 @@ impl Keeper {
             Seen::new(entry, status, earlier, now)
         };
         let seen = drives.survey().into_iter().map(see).collect();
-        *self.lock() = seen;
+        let write_off = drives.pool().wanted_write_off();
+        *self.lock() = Look { drives: seen, write_off };
     }
 }
 

@@ -3,6 +3,7 @@
 //! Shards share no lock on the path of a request. Each has its own log, port and connections,
 //! and `driver` joins those to the protocol. They take their space from one pool of `drives`.
 
+mod approval;
 mod config;
 mod driver;
 mod drives;
@@ -66,7 +67,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string(), FOLDER_FORMAT)?;
     let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
-    let (drives, stores) = stores::open(&config, owner)?;
+    let (drives, stores) = stores::open(&config, &credentials, owner)?;
     let (keeper, keep) = Keeper::new(drives);
 
     // Every port is taken before any shard dials, which might otherwise borrow one of them.

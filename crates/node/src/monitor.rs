@@ -207,8 +207,8 @@ const DRIVE_COUNTERS: &[Metric<Seen>] = &[
 
 #[rustfmt::skip]
 const DRIVE_GAUGES: &[Metric<Seen>] = &[
-    ("failed", "1 once it has been given up, or if it can't be opened", |d| (d.report.state == DriveState::Failed).into()),
-    ("failing", "1 while its operations all fail, until it is given up", |d| (d.report.state == DriveState::Failing).into()),
+    ("failed", "1 once it has been written off, or if it can't be opened", |d| (d.report.state == DriveState::Failed).into()),
+    ("failing", "1 while its operations all fail, until it is written off", |d| (d.report.state == DriveState::Failing).into()),
     ("draining", "1 while what it holds moves to the others", |d| (d.report.state == DriveState::Draining).into()),
     ("drained", "1 once it can be removed", |d| (d.report.state == DriveState::Drained).into()),
     ("used_bytes", "Volumes' data and their maps", |d| d.report.used_bytes as f64),

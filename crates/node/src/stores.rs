@@ -1,68 +1,117 @@
-//! Opening a store for each shard, and how many shards that is.
+//! Opening a store for each shard.
 //!
 //! A shard that has held data is opened even when `cores` is lowered, or its space would count as
 //! free. It is *retiring*: the controllers move its replicas away, and a later start drops it.
+//!
+//! A start that would give up data waits, and overwrites nothing. It goes on once the write-off is
+//! approved, or the drives are back.
 
-use std::io::{self, ErrorKind};
 use std::panic::resume_unwind;
-use std::path::Path;
-use std::{fs, thread};
+use std::time::Duration;
+use std::{io, thread};
 
 use baton_core::store::Store as _;
-use baton_daemon::write_atomically;
+use baton_net::{Credentials, entropy};
+use baton_proto::admin::WriteOff;
 use baton_store::drive::{FileDevice, FileQueue};
-use baton_store::{Pool, Replayed, ShardStore};
+use baton_store::{DriveId, Lack, Pool, Replayed, ShardStore};
 
-use crate::config::CORES_MAX;
+use crate::approval::Approval;
 use crate::drives::Drives;
 use crate::{Config, Error};
+
+/// How often a start that waits looks for its drives again.
+const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub type Store = ShardStore<FileQueue>;
 
 /// Returns at least `cores` stores, in order.
-pub fn open(config: &Config, owner: u64) -> Result<(Drives, Vec<Store>), Error> {
-    let file = config.data.join("shards");
-    let bad_file = |error| Error::File { path: file.clone(), error };
-    let mut recorded = read_count(&file).map_err(bad_file)?;
-    let mut shards = recorded.max(config.cores);
+pub fn open(
+    config: &Config,
+    credentials: &Credentials,
+    owner: u64,
+) -> Result<(Drives, Vec<Store>), Error> {
+    // The drives with which the node may go on, whatever it then lacks.
+    let mut approved = None;
     loop {
-        if shards != recorded {
-            write_atomically(&file, format!("{shards}\n").as_bytes()).map_err(bad_file)?;
-            recorded = shards;
+        let drives = Drives::open(config, owner)?;
+        let (pool, ids) = (drives.pool(), drive_ids(&drives));
+        let replayed = replay(pool).map_err(Error::Store)?;
+        if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
+            drop((replayed, drives));
+            approved = wait(config, credentials, owner, what, &ids)?.then_some(ids);
+            continue;
         }
-        let drives = Drives::open(config, owner, shards)?;
-        let stores = replay(drives.pool(), shards).map_err(Error::Store)?;
+        let with_queue = |shard| Ok((shard, FileQueue::new()?));
+        let shards = replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?;
+        let stores = Replayed::open_all(shards).map_err(Error::Store)?;
         let is_needed =
             |(store, index): &(&Store, u16)| *index < config.cores || !store.volumes().is_empty();
-        shards = stores.iter().zip(0..shards).rfind(is_needed).map_or(0, |(_, index)| index + 1);
-        if shards == recorded {
+        let needed = stores.iter().zip(0..pool.shards()).rfind(is_needed).map_or(0, |it| it.1 + 1);
+        if needed == pool.shards() {
             return Ok((drives, stores));
         }
-        tracing::info!(from = recorded, to = shards, "dropping the shards that have retired");
+        tracing::info!(from = pool.shards(), to = needed, "dropping the shards that have retired");
         drop(stores);
-        let erase = |shard| Replayed::erase(drives.pool(), shard);
-        (shards..recorded).try_for_each(erase).map_err(Error::Store)?;
+        let erase = |shard| Replayed::erase(pool, shard);
+        (needed..pool.shards()).try_for_each(erase).map_err(Error::Store)?;
     }
 }
 
-fn read_count(file: &Path) -> io::Result<u16> {
-    match fs::read_to_string(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
-        text => (text?.trim().parse().ok().filter(|count| *count <= CORES_MAX))
-            .ok_or_else(|| io::Error::other("it must hold the highest `cores` that was ever set")),
+/// Returns true once the write-off is approved, and false if the drives change before that.
+fn wait(
+    config: &Config,
+    credentials: &Credentials,
+    owner: u64,
+    what: String,
+    ids: &[DriveId],
+) -> Result<bool, Error> {
+    tracing::error!(what, "waiting for the drives to return, or for approval to write this off");
+    baton_daemon::announce_start();
+    let mut approval = Approval::ask(config, credentials, WriteOff { id: entropy(), what })?;
+    while !approval.wait(LOOK_INTERVAL)? {
+        // It would log the same complaints each time.
+        let quiet = tracing::subscriber::NoSubscriber::new();
+        let drives = tracing::subscriber::with_default(quiet, || Drives::open(config, owner));
+        if drives.is_ok_and(|drives| drive_ids(&drives) != ids) {
+            return Ok(false);
+        }
     }
+    Ok(true)
+}
+
+/// Those in the pool, in order.
+fn drive_ids(drives: &Drives) -> Vec<DriveId> {
+    drives.pool().status().drives.iter().filter_map(|drive| drive.id).collect()
+}
+
+/// What opening these would give up, in an operator's words.
+fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
+    let lacking = |lack| {
+        let shards = shards.iter().zip(0..).filter(|(shard, _)| shard.lacks() == Some(lack));
+        shards.map(|(_, index): (_, u16)| index.to_string()).collect::<Vec<_>>().join(", ")
+    };
+    let absent =
+        drives.survey().into_iter().filter(|(_, it)| it.as_ref().is_none_or(|it| it.id.is_none()));
+    let absent: Vec<_> = absent.map(|(entry, _)| entry.name()).collect();
+    let cause = match absent.is_empty() {
+        true => "a drive is empty, old, damaged or no longer listed".into(),
+        false => format!("{} can't be opened", absent.join(" and ")),
+    };
+    let parts = [("all", lacking(Lack::All)), ("part", lacking(Lack::Part))];
+    let parts = parts.iter().filter(|(_, shards)| !shards.is_empty());
+    let parts: Vec<_> = parts.map(|(share, shards)| format!("{share} of shard {shards}")).collect();
+    (!parts.is_empty()).then(|| format!("{} ({cause})", parts.join(" and ")))
 }
 
 /// The shards read their logs side by side.
-fn replay(pool: &Pool<FileDevice>, shards: u16) -> io::Result<Vec<Store>> {
-    let start = baton_net::now();
+fn replay(pool: &Pool<FileDevice>) -> io::Result<Vec<Replayed<FileDevice>>> {
+    let (start, shards) = (baton_net::now(), pool.shards());
     let replayed = thread::scope(|scope| {
-        let replay = |shard| Ok((Replayed::new(pool, shard)?, FileQueue::new()?));
-        let threads: Vec<_> = (0..shards).map(|it| scope.spawn(move || replay(it))).collect();
-        let joined = threads.into_iter().map(|it| it.join().unwrap_or_else(|it| resume_unwind(it)));
-        joined.collect::<io::Result<_>>()
+        let replay = |shard| scope.spawn(move || Replayed::new(pool, shard));
+        let threads: Vec<_> = (0..shards).map(replay).collect();
+        threads.into_iter().map(|it| it.join().unwrap_or_else(|it| resume_unwind(it))).collect()
     });
-    let stores = Replayed::open_all(replayed?)?;
-    tracing::info!(shards, took = ?baton_net::now() - start, "opened the pool");
-    Ok(stores)
+    tracing::info!(shards, took = ?baton_net::now() - start, "read the pool");
+    replayed
 }

@@ -192,6 +192,18 @@ fn a_folder_that_is_not_mounted_stops_the_start_and_is_not_given_up() {
 }
 
 #[test]
+fn a_blank_drive_beside_a_missing_one_is_not_made_a_new_pool() {
+    let fixture = Fixture::new();
+    let drives = vec![fixture.config.data.join("a"), "/dev/no-such-drive".into()];
+    let config = Config { drives, ..fixture.config.clone() };
+    // So that a start which gets past its drives ends too.
+    let _taken = TcpListener::bind((config.address, 7411)).unwrap();
+    assert!(
+        matches!(run(config), Err(Error::Pool(error)) if error.to_string().contains("no-such-drive"))
+    );
+}
+
+#[test]
 fn an_only_drive_that_has_lost_a_file_is_kept_and_the_node_starts_empty() {
     let mut fixture = Fixture::new();
     let (data, rubbish) = (fixture.config.data.clone(), vec![0xA5; 1 << 20]);

@@ -8,3 +8,4 @@ pub mod cluster;
 pub mod moves;
 pub mod placement;
 pub mod salvage;
+pub mod write_off;

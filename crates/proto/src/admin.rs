@@ -55,6 +55,19 @@ pub enum AdminMessage {
     Latencies(Latencies),
     /// From a controller to a shard. It adds to what the shard knows.
     Salvaged(Vec<Salvaged>),
+    /// From a node, as its first shard, every second for as long as it waits for approval.
+    WantsWriteOff(WriteOff),
+}
+
+/// A node's request to give up data that it can't read: a drive's, or a whole shard's. That data may
+/// be intact, and the last copy. So the node overwrites none of it until a controller has found its
+/// volumes whole elsewhere, or an operator approves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteOff {
+    /// Changes with what is at stake, so that a late approval gives up nothing else.
+    pub id: u64,
+    /// For the operator.
+    pub what: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,6 +150,8 @@ pub enum DriveCommand {
     Drain(String),
     Undrain(String),
     Remove(String),
+    /// Approves the [`WriteOff`] with this id, if the node still wants it.
+    WriteOff(u64),
 }
 
 /// How long VMs have waited: times in microseconds, each with how many requests took about that.

@@ -26,7 +26,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
     (16, 0xb04c_6dfa_b578_03bf),
-    (17, 0x1d6d_6fcb_8e04_df3f),
+    (17, 0x778c_74c2_f2d5_65cc),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

@@ -166,6 +166,10 @@ pub struct Ailments {
     pub garbled_reads_percent: u64,
     /// A page that is about to be written takes no writes.
     pub has_dead_sector: bool,
+    /// It fails every operation, and keeps all that it holds.
+    pub is_unplugged: bool,
+    /// It finishes no operation for now. When this ends it does them all, in any order.
+    pub is_hung: bool,
     /// Something else has taken all the free space but this much.
     pub free_bytes: Option<u64>,
 }
@@ -264,11 +268,21 @@ impl Device {
         let free_bytes = ailments.free_bytes.filter(|_| !self.model.is_thick);
         let capacity = free_bytes.map_or(self.model.capacity_bytes, |free| used_bytes + free);
         self.dead_sector = None;
+        if self.ailments.is_hung && !ailments.is_hung {
+            for ((queue, _, number), operation) in std::mem::take(&mut self.under_way) {
+                let done = self.now + self.dice.span(us(80), us(8000));
+                self.under_way.insert((queue, done, number), operation);
+            }
+        }
         (self.ailments, self.page_limit) = (ailments, capacity / PAGE_BYTES as u64);
     }
 
     pub fn die(&mut self) {
         self.is_dead = true;
+    }
+
+    pub fn is_unplugged(&self) -> bool {
+        self.ailments.is_unplugged
     }
 
     pub fn is_dead(&self) -> bool {
@@ -438,7 +452,7 @@ impl Device {
 
     fn next_of(&self, queue: u16) -> Option<(u16, Time, u64)> {
         let next = self.under_way.range((queue, Time(0), 0)..).next();
-        next.map(|(key, _)| *key).filter(|key| key.0 == queue)
+        next.map(|(key, _)| *key).filter(|key| key.0 == queue && !self.ailments.is_hung)
     }
 
     fn start(&mut self, queue: u16, tag: Tag, operation: Operation) {
@@ -479,6 +493,9 @@ impl Device {
 
     fn perform(&mut self, began: Time, operation: &mut Operation, fails: bool) -> io::Result<()> {
         let failure = || Err(io::Error::other("a simulated fault"));
+        if self.ailments.is_unplugged {
+            return failure();
+        }
         let fails = fails || self.is_dead;
         match operation {
             Operation::Read { offset, buffer } => {

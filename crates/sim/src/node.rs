@@ -5,6 +5,7 @@
 use std::cell::RefMut;
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
+use std::io;
 
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
@@ -115,11 +116,18 @@ impl Node {
         }
     }
 
-    /// Returns the shards that have lost some of what they had flushed.
-    pub fn start(&mut self, now: Time, local: Time, dice: &mut Dice) -> Verdict<Vec<u16>> {
+    /// Returns the shards that have lost some of what they had flushed, or `None` if the node stays
+    /// down: its drives are unplugged, or it wants a write-off.
+    pub fn start(
+        &mut self,
+        (now, local): (Time, Time),
+        may_write_off: bool,
+        dice: &mut Dice,
+    ) -> Verdict<Option<Vec<u16>>> {
         let mut gone_back = Vec::new();
         self.drives().for_each(|mut drive| drive.advance(now));
-        for (store, index) in self.open(dice)?.into_iter().map(Recorder::new).zip(0..) {
+        let Some(stores) = self.open(may_write_off, dice)? else { return Ok(None) };
+        for (store, index) in stores.into_iter().map(Recorder::new).zip(0..) {
             let id = self.shard_id(index);
             if self.flushed.get(usize::from(index)).is_some_and(|it| store.flushed() < *it) {
                 require!(Durable, self.has_forgotten, "{id} has lost what it had flushed");
@@ -136,20 +144,33 @@ impl Node {
             self.shards.push(Shard::with_memory(id, store, dice.entropy(), local, self.memory));
             self.check(index)?;
         }
-        Ok(gone_back)
+        Ok(Some(gone_back))
     }
 
     /// A drive that is too damaged to open is replaced with an empty one.
-    fn open(&mut self, dice: &mut Dice) -> Verdict<Vec<ShardStore<SimQueue>>> {
+    fn open(
+        &mut self,
+        may_write_off: bool,
+        dice: &mut Dice,
+    ) -> Verdict<Option<Vec<ShardStore<SimQueue>>>> {
         let mut open = || -> Result<_, Box<dyn Error>> {
             let pool = self.open_pool(&self.drives, dice.entropy())?;
-            Ok((ShardStore::open_all(&pool, (0..self.shard_count).map(SimQueue::new))?, pool))
+            let replay = |index| Ok((Replayed::new(&pool, index)?, SimQueue::new(index)));
+            let shards: Vec<_> = (0..self.shard_count).map(replay).collect::<io::Result<_>>()?;
+            let writes_off = shards.iter().any(|(shard, _)| shard.lacks().is_some());
+            if writes_off && !may_write_off {
+                return Ok(None);
+            }
+            Ok(Some((Replayed::open_all(shards)?, pool, writes_off)))
         };
         match open() {
-            Ok((stores, pool)) => {
+            Ok(Some((stores, pool, writes_off))) => {
                 self.pool = Some(pool);
-                Ok(stores)
+                self.note_write_offs(writes_off.into());
+                Ok(Some(stores))
             }
+            Ok(None) => Ok(None),
+            Err(_) if self.drives().any(|drive| drive.is_unplugged()) => Ok(None),
             Err(error) => {
                 let damaged = self.damaged.pop_first();
                 require!(FreshReads, damaged.is_some(), "{} can't open: {error}", self.id);
@@ -157,7 +178,7 @@ impl Node {
                     .and_then(|bay| self.drive(bay))
                     .into_iter()
                     .for_each(|mut it| it.replace(Image::default()));
-                self.open(dice)
+                self.open(may_write_off, dice)
             }
         }
     }
@@ -341,6 +362,26 @@ impl Node {
     pub fn drive_state(&self, bay: Bay) -> Option<DriveState> {
         let drives = self.status()?.drives;
         drives.iter().find(|drive| drive.name == bay.to_string()).map(|drive| drive.state)
+    }
+
+    pub fn has_failing_drive(&self) -> bool {
+        let drives = self.status().into_iter().flat_map(|status| status.drives);
+        drives.filter(|drive| drive.state != DriveState::Failed).any(|drive| drive.is_suspect)
+    }
+
+    pub fn wants_write_off(&self) -> bool {
+        self.pool.as_ref().is_some_and(|pool| pool.wanted_write_off().is_some())
+    }
+
+    pub fn write_off(&mut self) {
+        let pool = self.pool.as_ref().expect("it runs");
+        pool.write_off(pool.wanted_write_off().expect("it wants one").id);
+        self.note_write_offs(1);
+    }
+
+    fn note_write_offs(&mut self, count: u64) {
+        self.work.write_offs += count;
+        self.has_forgotten |= count > 0;
     }
 
     pub fn add_drive(&mut self) -> Option<Bay> {

@@ -35,5 +35,5 @@ macro_rules! counts {
 counts! {
     of_stores: direct_blocks, written_back_blocks, relogged_blocks, pages_written, checkpoints,
         detours, rescues;
-    of_nodes: torn_write_backs, lost_drives, removed_drives
+    of_nodes: torn_write_backs, lost_drives, write_offs, removed_drives
 }

@@ -10,7 +10,6 @@
 //! every block, and then overwrites at random until the log and the deltas are at their budgets. It
 //! stops just before each shard's next checkpoint is complete, which is the worst time for a restart.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -22,7 +21,7 @@ use baton_proto::{
     Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, NodeId, Payload, RackId,
 };
 use baton_proto::{Record, SessionId, ShardId, Stamp, State, Time, VolumeId, Writer};
-use baton_store::drive::{Completion, Device, FileDevice, Operation, Provisioning, Queue, Tag};
+use baton_store::drive::{Device, FileDevice, Lockstep, Operation, Provisioning};
 use baton_store::{Config, DriveSpec, Pool, Replayed, ShardStore};
 use clap::{Parser, ValueEnum};
 use rand::{RngExt, SeedableRng};
@@ -87,26 +86,8 @@ impl Device for Hollow {
     }
 }
 
-#[derive(Default)]
-struct Blocking(VecDeque<Completion>);
-
-impl Queue for Blocking {
-    type Device = Hollow;
-
-    fn push(&mut self, tag: Tag, device: &Hollow, mut operation: Operation) {
-        let result = device.run(&mut operation);
-        self.0.push_back(Completion { tag, operation, result });
-    }
-
-    fn submit(&mut self) {}
-
-    fn poll(&mut self) -> Option<Completion> {
-        self.0.pop_front()
-    }
-}
-
 struct Load {
-    store: ShardStore<Blocking>,
+    store: ShardStore<Lockstep<Hollow>>,
     volume_blocks: u64,
     zeros: Payload,
     random: Pcg64,
@@ -214,7 +195,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     })?;
     let replay_took = began.elapsed();
     let stores =
-        Replayed::open_all(replayed.into_iter().map(|it| (it, Blocking::default())).collect())?;
+        Replayed::open_all(replayed.into_iter().map(|it| (it, Lockstep::default())).collect())?;
     let replayed_bytes: u64 = stores.iter().map(|store| store.recovery().replayed_bytes).sum();
     println!(
         "opened in {:.2?}, of which {replay_took:.2?} replayed {} MiB",

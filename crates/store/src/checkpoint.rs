@@ -11,7 +11,8 @@ use crate::index::{Change, Image};
 use crate::layout::{Address, blocks};
 use crate::log::Checkpoint;
 
-/// How much of the image goes into each commit: this, and as much as the commit before had besides.
+/// How much of the image goes into each commit: this, and as much again as the commit before had
+/// of other changes, up to eight times this.
 const PIECE_BLOCKS: u64 = 8;
 
 #[derive(Default)]
@@ -88,7 +89,7 @@ impl Checkpointer {
         let is_worth_it = since >= CHECKPOINT_SPACING * engine.image_blocks();
         // Only replay keeps the empty ones. The first may never empty, if it can't be read.
         let mut empty = (first..geometry.segment(log.end())).map(|it| !engine.is_referred_to(it));
-        let must_move = is_inactive(engine, self.start) && !is_inactive(engine, log.end());
+        let must_move = engine.is_leaving(first) && !engine.is_leaving(geometry.segment(log.end()));
         !root.detours.is_empty()
             || must_move
             || (is_worth_it && since >= blocks(engine.config().checkpoint_bytes))
@@ -125,13 +126,8 @@ fn write_piece<Q: Queue>(
 /// Skips the rest of a segment that is on a drive which is being drained, or has failed. The next
 /// has its slab already, and may have to be skipped too.
 fn leave_inactive_drives<Q: Queue>(engine: &mut Engine<Q>) {
-    let (log, geometry) = (engine.log(), engine.lease().geometry());
-    let next = geometry.addresses(geometry.segment(log.end())).end;
-    if (is_inactive(engine, log.end()) || is_inactive(engine, next)) && engine.has_spare_slabs(2) {
+    let head = engine.lease().geometry().segment(engine.log().end());
+    if (engine.is_leaving(head) || engine.is_leaving(head + 1)) && engine.has_spare_slabs(2) {
         engine.log_mut().close_segment();
     }
-}
-
-fn is_inactive<Q: Queue>(engine: &Engine<Q>, address: Address) -> bool {
-    engine.is_leaving(engine.lease().geometry().segment(address))
 }

@@ -27,7 +27,9 @@ pub struct Config {
     pub scrub_bytes_per_s: u64,
     /// The pause between two rounds of the scrub.
     pub scrub_rest: Duration,
-    /// A drive that fails every write for this long is given up, unless it is the last.
+    /// An operation that takes this long counts as failed, unless its drive is the node's only one.
+    pub operation_patience: Duration,
+    /// The node asks to write off a drive that fails every write for this long.
     pub drive_patience: Duration,
 }
 
@@ -43,6 +45,7 @@ impl Default for Config {
             cached_pages: 16 * 1024,
             scrub_bytes_per_s: MIB,
             scrub_rest: Duration::from_secs(60),
+            operation_patience: Duration::from_secs(5),
             drive_patience: Duration::from_secs(10),
         }
     }

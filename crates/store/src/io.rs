@@ -1,4 +1,8 @@
 //! A shard's operations in flight: what each is for, which space they touch, and what they cost.
+//!
+//! A drive that leaves an operation unanswered for too long is *hung*. All that the shard has asked
+//! of it is then *abandoned*: reported as failed, although it may yet be done. So that a late write
+//! overtakes nothing, its space stays busy, and the drive is asked nothing new until it has answered.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::ErrorKind;
@@ -8,20 +12,26 @@ use std::time::Duration;
 use baton_core::store::DriveSample;
 use baton_proto::Time;
 use baton_proto::planted::Bug;
+use bytes::Bytes;
 use slab::Slab;
 
 use crate::DriveCounts;
+use crate::bits::Bits;
 use crate::drive::{Buffer, Completion, Device, Operation, Queue};
-use crate::layout::{DriveNumber, Location, blocks, bytes};
+use crate::layout::{DriveId, DriveNumber, Location, blocks, bytes};
 
 /// The longest read or write in the background. A longer one would keep the drive from commits.
 pub const OPERATION_BLOCKS_MAX: u64 = 64;
+
+/// The most that one turn adds to an operation's wait. So a pause of the process, or a jump of its
+/// clock, makes no drive look hung.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Who waits for an operation, with that module's own number for it.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Commit(usize),
-    Root(u64),
+    Root(DriveId, u64),
     Provision,
     Job(usize),
     WriteBack(usize),
@@ -32,26 +42,59 @@ pub enum Purpose {
 pub struct Finished {
     pub purpose: Purpose,
     pub drive: DriveNumber,
-    pub operation: Operation,
+    /// `None` if it was abandoned, and the drive still has it.
+    operation: Option<Operation>,
     pub result: Result<(), ErrorKind>,
+}
+
+impl Finished {
+    pub fn is_abandoned(&self) -> bool {
+        self.operation.is_none()
+    }
+
+    pub fn into_buffer(self) -> Option<Buffer> {
+        self.operation?.into_buffer()
+    }
+
+    /// What a read has found, if it succeeded.
+    pub fn into_data(self) -> Option<Bytes> {
+        self.result.ok().and(self.into_buffer()).map(Bytes::from)
+    }
 }
 
 struct Pending {
     purpose: Purpose,
     drive: DriveNumber,
+    /// `None` if it was refused.
+    drive_id: Option<DriveId>,
     blocks: Range<u64>,
     is_read: bool,
     started: Option<Time>,
+    /// The same by [`Watchdog::uptime`].
+    started_up: Duration,
+    is_abandoned: bool,
+}
+
+#[derive(Default)]
+struct Watchdog {
+    /// The operations whose failure has yet to be told.
+    abandoned: VecDeque<Finished>,
+    /// How many abandoned operations each hung drive still has.
+    hung: BTreeMap<DriveId, usize>,
+    /// The time that the shard has been taking turns, and as of when it last looked for a hung drive.
+    uptime: Duration,
+    watched: Duration,
 }
 
 pub struct Io<Q: Queue> {
     queue: Q,
-    devices: BTreeMap<DriveNumber, Q::Device>,
+    devices: BTreeMap<DriveNumber, (DriveId, Q::Device)>,
     pending: Slab<Pending>,
     /// Those that are timed from the next submission. Between turns, `now` may be long past.
     unsubmitted: Vec<usize>,
-    /// Operations for drives that have left the pool. They fail at once.
+    /// Operations for drives that are hung, or have left the pool. They fail at once.
     refused: VecDeque<Completion>,
+    watchdog: Watchdog,
     now: Time,
     totals: DriveCounts,
     /// How many reads have finished, and what they took together.
@@ -64,28 +107,51 @@ pub struct Io<Q: Queue> {
 
 impl<Q: Queue> Io<Q> {
     pub fn new(queue: Q) -> Self {
-        let (devices, pending, unsubmitted, refused, now, totals, reads, untold, changed) =
+        let (devices, pending, unsubmitted, refused, watchdog, now, totals, reads, untold, changed) =
             Default::default();
-        Self { queue, devices, pending, unsubmitted, refused, now, totals, reads, untold, changed }
+        Self {
+            queue,
+            devices,
+            pending,
+            unsubmitted,
+            refused,
+            watchdog,
+            now,
+            totals,
+            reads,
+            untold,
+            changed,
+        }
     }
 
-    pub fn set_devices(&mut self, devices: impl Iterator<Item = (DriveNumber, Q::Device)>) {
-        self.devices = devices.collect();
+    pub fn set_devices(
+        &mut self,
+        devices: impl Iterator<Item = (DriveNumber, DriveId, Q::Device)>,
+    ) {
+        self.devices = devices.map(|(number, id, device)| (number, (id, device))).collect();
     }
 
     pub fn set_time(&mut self, now: Time) {
-        self.now = now;
+        self.watchdog.uptime += (now - std::mem::replace(&mut self.now, now)).min(WATCH_INTERVAL);
     }
 
     pub fn start(&mut self, purpose: Purpose, drive: DriveNumber, operation: Operation) {
         let Range { start, end } = operation.range();
-        let (blocks, is_read) =
-            (blocks(start)..blocks(end), matches!(operation, Operation::Read { .. }));
-        let pending = Pending { purpose, drive, blocks, is_read, started: None };
-        let tag = self.pending.insert(pending) as u64;
+        let device =
+            self.devices.get(&drive).filter(|(id, _)| !self.watchdog.hung.contains_key(id));
+        let tag = self.pending.insert(Pending {
+            purpose,
+            drive,
+            drive_id: device.map(|(id, _)| *id),
+            blocks: blocks(start)..blocks(end),
+            is_read: matches!(operation, Operation::Read { .. }),
+            started: None,
+            started_up: self.watchdog.uptime,
+            is_abandoned: false,
+        }) as u64;
         self.unsubmitted.push(tag as usize);
-        match self.devices.get(&drive) {
-            Some(device) => self.queue.push(tag, device, operation),
+        match device {
+            Some((_, device)) => self.queue.push(tag, device, operation),
             None => {
                 let result = Err(ErrorKind::NotFound.into());
                 self.refused.push_back(Completion { tag, operation, result });
@@ -115,10 +181,61 @@ impl<Q: Queue> Io<Q> {
         self.queue.submit();
     }
 
+    /// Returns when to be called again.
+    pub fn watch(&mut self, patience: Duration) -> Option<Time> {
+        if self.watchdog.uptime - self.watchdog.watched >= WATCH_INTERVAL {
+            self.watchdog.watched = self.watchdog.uptime;
+            self.abandon_overdue(patience);
+        }
+        let is_awaiting = self.pending.len() > self.watchdog.hung.values().sum();
+        (is_awaiting && self.devices.len() > 1).then_some(self.now + WATCH_INTERVAL)
+    }
+
+    /// A node's only drive is waited for, since there is nowhere else to go.
+    fn abandon_overdue(&mut self, patience: Duration) {
+        let awaited = self.pending.iter().map(|(_, it)| it).filter(|it| !it.is_abandoned);
+        let overdue = awaited.filter(|it| self.watchdog.uptime - it.started_up >= patience);
+        let has_another = |id: &DriveId| self.devices.values().any(|(other, _)| other != id);
+        let hung: BTreeSet<_> = overdue.filter_map(|it| it.drive_id).filter(has_another).collect();
+        for (_, pending) in self.pending.iter_mut().filter(|(_, it)| !it.is_abandoned) {
+            let Some(id) = pending.drive_id.filter(|id| hung.contains(id)) else { continue };
+            let Pending { purpose, drive, .. } = *pending;
+            tracing::warn!(?purpose, drive, "a drive has left an operation unanswered");
+            pending.is_abandoned = true;
+            *self.watchdog.hung.entry(id).or_default() += 1;
+            let counts = DriveCounts { operations: 1, errors: 1, ..DriveCounts::default() };
+            self.totals += counts;
+            *self.untold.entry(drive).or_default() += counts;
+            let result = Err(ErrorKind::TimedOut);
+            self.watchdog.abandoned.push_back(Finished { purpose, drive, operation: None, result });
+        }
+    }
+
+    /// By their numbers.
+    pub fn hung_drives(&self) -> Bits {
+        let hung = self.devices.iter().filter(|(_, (id, _))| self.watchdog.hung.contains_key(id));
+        hung.map(|(number, _)| number.get()).collect()
+    }
+
     pub fn poll(&mut self) -> Option<Finished> {
-        let Completion { tag, operation, result } =
-            self.refused.pop_front().or_else(|| self.queue.poll())?;
-        let Pending { purpose, drive, is_read, started, .. } = self.pending.remove(tag as usize);
+        if let Some(abandoned) = self.watchdog.abandoned.pop_front() {
+            return Some(abandoned);
+        }
+        loop {
+            let done = self.refused.pop_front().or_else(|| self.queue.poll())?;
+            match self.pending.remove(done.tag as usize) {
+                Pending { is_abandoned: true, drive_id: Some(id), .. } => {
+                    self.watchdog.hung.entry(id).and_modify(|left| *left -= 1);
+                    self.watchdog.hung.retain(|_, left| *left > 0);
+                }
+                pending => return Some(self.finish(pending, done)),
+            }
+        }
+    }
+
+    fn finish(&mut self, pending: Pending, done: Completion) -> Finished {
+        let Pending { purpose, drive, is_read, started, .. } = pending;
+        let Completion { operation, result, .. } = done;
         let took = started.map(|started| self.now - started).unwrap_or_default();
         if is_read {
             self.reads = (self.reads.0 + 1, self.reads.1 + took);
@@ -132,7 +249,7 @@ impl<Q: Queue> Io<Q> {
             Operation::Write { buffer, durable, .. } => (0, buffer.len() as u64, *durable),
             Operation::Flush => (0, 0, true),
             Operation::Allocate { .. } | Operation::Discard { .. } => {
-                return Some(Finished { purpose, drive, operation, result });
+                return Finished { purpose, drive, operation: Some(operation), result };
             }
         };
         let counts = DriveCounts {
@@ -145,20 +262,22 @@ impl<Q: Queue> Io<Q> {
         };
         self.totals += counts;
         *self.untold.entry(drive).or_default() += counts;
-        if is_flush && !matches!(purpose, Purpose::Probe | Purpose::Root(_)) {
+        if is_flush && !matches!(purpose, Purpose::Probe | Purpose::Root(..)) {
             self.changed.insert(drive);
         }
-        Some(Finished { purpose, drive, operation, result })
+        Finished { purpose, drive, operation: Some(operation), result }
     }
 
+    /// Whether there is something to poll that the queue knows nothing of.
     pub fn has_refusals(&self) -> bool {
-        !self.refused.is_empty()
+        !self.refused.is_empty() || !self.watchdog.abandoned.is_empty()
     }
 
     /// Whether an operation in flight touches any of these blocks.
     pub fn is_busy(&self, first: Location, blocks: u64) -> bool {
+        let Some((id, _)) = self.devices.get(&first.drive) else { return false };
         self.pending.iter().any(|(_, pending)| {
-            pending.drive == first.drive
+            pending.drive_id == Some(*id)
                 && pending.blocks.start < first.block + blocks
                 && first.block < pending.blocks.end
         })
@@ -170,7 +289,7 @@ impl<Q: Queue> Io<Q> {
 
     /// All but the time of a flush, which is the log's to say.
     pub fn sample(&self, now: Time) -> DriveSample {
-        let unfinished = self.pending.iter().filter(|(_, pending)| pending.is_read);
+        let unfinished = self.pending.iter().filter(|(_, it)| it.is_read && !it.is_abandoned);
         DriveSample {
             oldest_read: unfinished
                 .filter_map(|(_, read)| Some(now - read.started?))
@@ -196,7 +315,7 @@ impl<Q: Queue> Io<Q> {
     }
 
     fn failed_flushes(&self, drive: DriveNumber) -> Option<u64> {
-        self.devices.get(&drive).map(Device::failed_flushes)
+        self.devices.get(&drive).map(|(_, device)| device.failed_flushes())
     }
 }
 
@@ -229,7 +348,7 @@ impl WriteBatch {
 
     pub fn finish(&mut self, done: &Finished) {
         self.in_flight -= 1;
-        if matches!(done.operation, Operation::Flush) && done.result.is_err() {
+        if self.is_flushed && done.result.is_err() {
             self.drives.insert(done.drive, None);
         }
     }

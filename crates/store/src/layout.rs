@@ -115,6 +115,17 @@ impl Geometry {
     }
 }
 
+/// What each shard's root begins with. Of two copies, the greater is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RootHead {
+    /// Counts the times that the store was opened.
+    pub run: u64,
+    /// Rises with each write. It comes second, since a drive that a later run lacked may have a higher one.
+    pub revision: u64,
+    /// False once the shard has been dropped.
+    pub is_in_use: bool,
+}
+
 /// The blocks at the start of each drive. Each uses one sector, so that none is ever torn. The two
 /// copies lie apart, so that one bad patch of the drive is unlikely to take both.
 pub mod header {

@@ -50,7 +50,7 @@ mod writeback;
 
 pub use config::Config;
 pub use layout::DriveId;
-pub use recovery::{Recovery, Replayed};
+pub use recovery::{Lack, Recovery, Replayed};
 pub use space::{DriveSpec, DriveState, DriveStatus, Pool, PoolError, PoolStatus};
 pub use stats::{DriveCounts, Stats};
 pub use store::ShardStore;

@@ -78,7 +78,7 @@ impl Probes {
         }
         let (root, flushed) = (engine.log().root(), engine.log().flushed());
         let stored =
-            StoredMark { salt: root.salt, mark: Mark { run: root.run, position: flushed } };
+            StoredMark { salt: root.salt, mark: Mark { run: root.head.run, position: flushed } };
         for (number, id) in
             engine.lease().drives().iter().map(|it| (it.number, it.id)).collect::<Vec<_>>()
         {
@@ -101,7 +101,7 @@ impl Probes {
         if done.result.is_err() {
             (probe.is_due, probe.failures) = (true, probe.failures + 1);
             if probe.failures * INTERVAL >= engine.config().drive_patience {
-                engine.lease_mut().report_failed(number);
+                engine.lease_mut().report_lapsed(number);
             }
         } else if engine.index().drives().get(&number).is_some_and(|known| known.id == id) {
             engine.record(Change::Drive { number, known: KnownDrive { id, mark } });

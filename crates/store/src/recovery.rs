@@ -3,6 +3,9 @@
 //! 1. [`Replayed::new`] reads one shard's root, checkpoint and log, and writes nothing. Shards can
 //!    do that side by side.
 //! 2. [`Replayed::open_all`] has each claim from the pool what its index points to. All else is free.
+//!
+//! The second step writes off whatever the first could not find, and there is no way back. So a node
+//! first asks each shard what it [`lacks`](Replayed::lacks), and waits for approval.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -15,7 +18,7 @@ use crate::drive::{Device, Queue, read_now};
 use crate::engine::{Engine, References};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
-    Address, DriveNumber, Location, Slab, UNIT_BLOCKS, bytes, header, unseal_sector,
+    Address, DriveNumber, Location, RootHead, Slab, UNIT_BLOCKS, bytes, header, unseal_sector,
 };
 use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
 use crate::probe::StoredMark;
@@ -25,7 +28,7 @@ use crate::{Config, Pool, ShardStore};
 /// What opening a store found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Recovery {
-    /// There was a store, but its checkpoint is damaged or on a drive that is gone. This is a new one.
+    /// There was a store, but its root or checkpoint is damaged or on a drive that is gone. This is a new one.
     pub is_replaced: bool,
     /// The log is damaged before its end, so changes that were reported flushed are lost. The store
     /// is as it was at some earlier time, and its flushed position says when: an old disk.
@@ -36,6 +39,14 @@ pub struct Recovery {
     /// Drives that are gone, empty or old. What they held must be repaired.
     pub lost_drives: u64,
     pub replayed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// Its root or checkpoint, and so all of its replicas.
+    All,
+    /// The end of its log, or what it has on a drive that is gone, empty or old.
+    Part,
 }
 
 /// One shard's store, read but not yet open.
@@ -53,6 +64,8 @@ pub struct Replayed<D> {
     loss: Loss,
     /// A mark is damaged, so its drive may be old.
     is_in_doubt: bool,
+    /// The log is cut short, or the index points to a drive that is lost. No earlier opening knew that.
+    has_lost_data: bool,
     recovery: Recovery,
 }
 
@@ -76,7 +89,7 @@ impl<D: Device> Replayed<D> {
         let (found, start) = (Root::read(&lease)?, lease.geometry().addresses(1).start);
         let mut replayed = Self {
             config: pool.config().clone(),
-            root: Root::new(found.as_ref().map_or(0, |root| root.run), pool.random(), start),
+            root: Root::new(found.as_ref().map_or(0, |root| root.head.run), pool.random(), start),
             lease,
             index: Index::default(),
             slabs: Vec::new(),
@@ -85,6 +98,7 @@ impl<D: Device> Replayed<D> {
             references: References::default(),
             loss: Loss::default(),
             is_in_doubt: false,
+            has_lost_data: false,
             recovery: Recovery::default(),
         };
         if let Some(root) = found {
@@ -93,20 +107,27 @@ impl<D: Device> Replayed<D> {
             replayed.load_entries()?;
             replayed.survey();
             replayed.footprint.close();
+        } else {
+            replayed.recovery.is_replaced = Root::has_remains(&replayed.lease);
         }
-        replayed.root.revision += 1;
-        replayed.root.run += 1;
+        let RootHead { run, revision, .. } = replayed.root.head;
+        replayed.root.head = RootHead { run: run + 1, revision: revision + 1, is_in_use: true };
         replayed.root.has_lost_writes |=
             replayed.recovery.cut_short || replayed.recovery.damaged_entries > 0;
         Ok(replayed)
     }
 
-    /// Leaves the shard with a new store. It must be done before the pool is opened without that
-    /// shard: its root would go on naming space that others use, and claim it if the shard came back.
+    /// What opening the store would give up, although it may be intact on some drive.
+    pub fn lacks(&self) -> Option<Lack> {
+        self.recovery.is_replaced.then_some(Lack::All).or(self.has_lost_data.then_some(Lack::Part))
+    }
+
+    /// Drops the shard's store, so that the pool can be opened without it.
     pub fn erase(pool: &Pool<D>, shard: u16) -> io::Result<()> {
         let lease = pool.lease(shard);
-        let run = Root::read(&lease)?.map_or(0, |root| root.run) + 1;
-        let root = Root::new(run, pool.random(), lease.geometry().addresses(1).start);
+        let run = Root::read(&lease)?.map_or(0, |root| root.head.run) + 1;
+        let mut root = Root::new(run, pool.random(), lease.geometry().addresses(1).start);
+        root.head = RootHead { run, revision: 1, is_in_use: false };
         RootWriter::open(root, &lease).map(drop)
     }
 
@@ -169,6 +190,7 @@ impl<D: Device> Replayed<D> {
             }
             self.recovery.cut_short =
                 is_cut_short || (root.has_lost_writes && replay.noted <= root.inherited);
+            self.has_lost_data = is_cut_short;
             self.recovery.replayed_bytes = bytes(end - checkpoint.start);
             (root.checkpoint, root.inherited, root.has_lost_writes) = (checkpoint, last, false);
             root.detours.retain(|(from, _)| (checkpoint.start..=end).contains(from));
@@ -180,21 +202,21 @@ impl<D: Device> Replayed<D> {
                 (root, replay.index, replay.earlier_slabs, end);
             return Ok(());
         }
-        tracing::error!(
-            shard = self.lease.shard(),
-            "the checkpoint is damaged or gone; starting empty"
-        );
+        tracing::error!(shard = self.lease.shard(), "the checkpoint is damaged or gone");
         self.recovery.is_replaced = true;
         Ok(())
     }
 
     fn check_marks(&mut self) {
-        let reached = Mark { run: self.root.run, position: self.root.inherited };
+        let reached = Mark { run: self.root.head.run, position: self.root.inherited };
         for (&number, known) in self.index.drives() {
             match Standing::of(&self.lease, self.root.salt, number, known) {
                 Standing::Lost => self.loss.drives.push(number),
                 Standing::InDoubt => self.is_in_doubt = true,
-                Standing::Marked(mark) => self.recovery.cut_short |= mark > reached,
+                Standing::Marked(mark) if mark > reached => {
+                    (self.recovery.cut_short, self.has_lost_data) = (true, true)
+                }
+                Standing::Marked(_) => {}
             }
         }
         self.recovery.lost_drives = self.loss.drives.len() as u64;
@@ -235,12 +257,11 @@ impl<D: Device> Replayed<D> {
 
     /// The one pass over the whole index.
     fn survey(&mut self) {
-        let Self { index, footprint, references, loss, lease, .. } = self;
+        let Self { index, footprint, references, loss, lease, slabs, has_lost_data, .. } = self;
         let geometry = lease.geometry();
-        let mut add_unit = |unit| {
-            if !loss.has_unit(unit) {
-                footprint.add(geometry, unit);
-            }
+        let mut add_unit = |unit| match loss.has_unit(unit) {
+            true => *has_lost_data = true,
+            false => footprint.add(geometry, unit),
         };
         let add_place = |references: &mut References, key, place| {
             if let Place::Log(address) = place {
@@ -268,6 +289,10 @@ impl<D: Device> Replayed<D> {
                     .for_each(|(_, place)| add_place(references, (id, blocks.extent()), place));
             }
         }
+        let needed: BTreeSet<_> = references.segments().collect();
+        *has_lost_data |= slabs.iter().any(|(from, slab)| {
+            needed.contains(&geometry.segment(*from)) && loss.drives.contains(&slab.drive)
+        });
     }
 
     /// A slab that it can't have counts as one on a drive that is gone.

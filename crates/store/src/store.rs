@@ -46,14 +46,15 @@ pub struct ShardStore<Q: Queue> {
 }
 
 impl<Q: Queue> ShardStore<Q> {
-    /// Opens a store for each of the pool's shards, one after another. See [`Replayed`].
+    /// Opens a store for each of the pool's shards, one after another, and writes off whatever they
+    /// lack. See [`Replayed`].
     pub fn open_all(
         pool: &Pool<Q::Device>,
         queues: impl IntoIterator<Item = Q>,
     ) -> io::Result<Vec<Self>> {
         let replayed = queues
             .into_iter()
-            .zip(0..)
+            .zip(0..pool.shards())
             .map(|(queue, shard)| Ok((Replayed::new(pool, shard)?, queue)));
         Replayed::open_all(replayed.collect::<io::Result<_>>()?)
     }
@@ -102,8 +103,10 @@ impl<Q: Queue> ShardStore<Q> {
         let Self { engine, .. } = self;
         match done.purpose {
             Purpose::Commit(number) => engine.finish_commit_write(number, done, now),
-            Purpose::Root(revision) => engine.log_mut().finish_root(revision, &done, now),
-            Purpose::Provision => engine.lease_mut().finish_provision(done.result.is_ok()),
+            Purpose::Root(drive, revision) => {
+                engine.log_mut().finish_root(drive, revision, &done, now)
+            }
+            Purpose::Provision => engine.lease_mut().finish_provision(&done),
             Purpose::Job(number) => self.jobs.finish(engine, number, done),
             Purpose::WriteBack(number) => self.write_back.finish(number, done),
             Purpose::Fold(number) => self.fold.finish(number, &done),

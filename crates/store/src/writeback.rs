@@ -323,9 +323,7 @@ impl Batch {
             return self.writes.finish(&done);
         }
         self.reads -= 1;
-        let Some(data) =
-            done.operation.into_buffer().filter(|_| done.result.is_ok()).map(Bytes::from)
-        else {
+        let Some(data) = done.into_data() else {
             // One bad sector fails a whole read, so each is tried alone.
             let which = self.operations[number].clone();
             return self.rereads.extend(which.clone().filter(|_| which.len() > 1));

@@ -16,6 +16,7 @@ use crate::harness::{
 };
 
 const BLOCK: u64 = 4096;
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
 
 /// Volumes with known contents, and one more that a load keeps busy.
 struct Tenants<'a> {
@@ -249,6 +250,12 @@ fn wait_until_all_is_well(cluster: &TestCluster) {
     wait_until("all was well", || cluster.api.get("status").ok::<Status>().health == Severity::Ok);
 }
 
+/// Until the node restarts.
+fn fail_first_drive(cluster: &TestCluster, node: &str) {
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    agent.post(cluster.process(node).url("/fault/drive?index=0")).send_empty().unwrap();
+}
+
 fn empty(folder: &Path) {
     fs::remove_dir_all(folder).and_then(|()| fs::create_dir(folder)).unwrap();
 }
@@ -386,8 +393,7 @@ fn a_drive_that_fails_under_load_is_given_up_shown_and_replaced() {
     let cluster = cluster_with(2, 2);
     let tenants = Tenants::fill(&cluster, 4, 24 * MIB).busy();
     let (failing, pid) = (folder(&cluster, 0), cluster.process("n1").entry().pid);
-    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-    agent.post(cluster.process("n1").url("/fault/drive?index=0")).send_empty().unwrap();
+    fail_first_drive(&cluster, "n1");
     tenants.assert_intact();
     wait_for_problem(
         &cluster,
@@ -431,6 +437,56 @@ fn drives_that_cannot_be_opened_are_shown_and_stop_no_node_that_has_another() {
     wait_until_all_is_well(&cluster);
     restart(&cluster, || ());
     assert_eq!(states(&cluster), [DriveState::Active]);
+    tenants.assert_all_on_n1();
+}
+
+/// Restarts all three nodes at once, and does something to each one's second drive meanwhile.
+fn restart_all(cluster: &TestCluster, meanwhile: impl Fn(&Path)) {
+    NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    NODES.iter().for_each(|node| meanwhile(&cluster.process(node).entry().data.join("d1")));
+    NODES.iter().for_each(|node| cluster.process(node).start().unwrap());
+    for node in NODES {
+        wait_for_problem(cluster, Severity::Warning, &format!("node {node} waits to write off"));
+    }
+}
+
+#[test]
+fn a_drive_that_is_missing_on_every_node_is_waited_for_and_nothing_is_lost() {
+    let cluster = cluster_with(2, 2);
+    let tenants = Tenants::fill(&cluster, 4, 8 * MIB);
+    restart_all(&cluster, |drive| fs::rename(drive, drive.with_extension("away")).unwrap());
+    for drive in NODES.map(|node| cluster.process(node).entry().data.join("d1")) {
+        let files = fs::read_dir(drive.with_extension("away")).unwrap().map(Result::unwrap);
+        files.for_each(|file| fs::rename(file.path(), drive.join(file.file_name())).unwrap());
+    }
+    wait_until_all_is_well(&cluster);
+    tenants.assert_intact();
+    assert_eq!(repaired_bytes(&cluster), 0);
+}
+
+#[test]
+fn what_is_whole_nowhere_is_written_off_only_on_an_operators_word() {
+    let cluster = cluster_with(2, 2);
+    Tenants::fill(&cluster, 4, 8 * MIB);
+    restart_all(&cluster, empty);
+    cluster.baton("node drive write-off n1").failed(2, "--accept-data-loss");
+    cluster.baton("node drive write-off n1 --accept-data-loss").ok();
+    wait_until("n1 was up", || n1(&cluster).up);
+    wait_for_problem(&cluster, Severity::Warning, "node n2 waits to write off");
+}
+
+#[test]
+fn a_drive_that_fails_on_every_node_at_once_is_kept_and_nothing_is_lost() {
+    let cluster = cluster_with(2, 1);
+    let tenants = Tenants::fill(&cluster, 2, 8 * MIB).busy();
+    NODES.iter().for_each(|node| fail_first_drive(&cluster, node));
+    for node in NODES {
+        wait_for_problem(&cluster, Severity::Warning, &format!("node {node} waits to write off"));
+    }
+    // A restart ends the fault.
+    NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    NODES.iter().for_each(|node| cluster.revive(node));
+    wait_until_all_is_well(&cluster);
     tenants.assert_all_on_n1();
 }
 

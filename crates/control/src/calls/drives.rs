@@ -8,12 +8,13 @@ use super::status::or_else;
 use crate::catalog::rows::Node;
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
+use crate::members::Wanted;
 
 impl Controller {
     /// As they are now, or as last reported if the node does not answer.
     pub async fn drives(&self, name: &str) -> Result<Page<api::Drive>> {
         let node = self.row("node", name).await?;
-        let asked = async { self.command_drives(&node, DriveCommand::List, "").await.ok() };
+        let asked = async { self.list_drives(&node).await.ok() };
         let items = or_else(asked, || None).await.unwrap_or_else(|| self.reported_drives(&node));
         Ok(Page { items, next: None })
     }
@@ -25,8 +26,36 @@ impl Controller {
         change: fn(String) -> DriveCommand,
     ) -> Result<Page<api::Drive>> {
         let node = self.row("node", name).await?;
-        let items = self.command_drives(&node, change(path.into()), path).await?;
+        let items =
+            self.command_drives(&node, first_shard(&node), change(path.into()), path).await?;
         Ok(Page { items, next: None })
+    }
+
+    /// On an operator's word, whatever is lost by it. A node that wants none is left as it is.
+    pub async fn write_off(&self, name: &str) -> Result<Page<api::Drive>> {
+        let node: Node = self.row("node", name).await?;
+        let items = match self.write_offs.of(node.id()) {
+            Some(wanted) => self.approve(&node, &wanted).await?,
+            None => self.list_drives(&node).await?,
+        };
+        Ok(Page { items, next: None })
+    }
+
+    pub async fn approve(&self, node: &Node, wanted: &Wanted) -> Result<Vec<api::Drive>> {
+        let command = DriveCommand::WriteOff(wanted.write_off.id);
+        let drives = self.command_drives(node, wanted.from, command, "").await?;
+        self.write_offs.forget(node.id());
+        Ok(drives)
+    }
+
+    /// As of now, by the node's own word.
+    pub async fn do_drives_work(&self, node: &Node) -> bool {
+        let drives = self.list_drives(node).await;
+        drives.is_ok_and(|drives| drives.iter().all(|it| it.state != api::DriveState::Failing))
+    }
+
+    async fn list_drives(&self, node: &Node) -> Result<Vec<api::Drive>> {
+        self.command_drives(node, first_shard(node), DriveCommand::List, "").await
     }
 
     pub(super) fn reported_drives(&self, node: &Node) -> Vec<api::Drive> {
@@ -37,10 +66,11 @@ impl Controller {
     async fn command_drives(
         &self,
         node: &Node,
+        through: ShardId,
         command: DriveCommand,
         path: &str,
     ) -> Result<Vec<api::Drive>> {
-        let (party, name) = (Party::Shard(first_shard(node)), node.name.clone());
+        let (party, name) = (Party::Shard(through), node.name.clone());
         match self.links.command_if_alive(party, Command::Drive(command)).await {
             Some(Ok(Done::Drives(drives))) => Ok(drives.into_iter().map(shown).collect()),
             Some(Err(CommandError::NoDrive)) => Err(Failure::NoDrive(name, path.into())),

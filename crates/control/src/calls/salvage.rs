@@ -152,7 +152,7 @@ impl Controller {
         Ok(survey)
     }
 
-    async fn copies_on(&self, shard: ShardId, volume: VolumeId) -> Option<Vec<VolumeCopy>> {
+    pub async fn copies_on(&self, shard: ShardId, volume: VolumeId) -> Option<Vec<VolumeCopy>> {
         match self.order(shard, Command::Copies { volume }).await {
             Ok(Done::Copies(copies)) => Some(copies),
             _ => None,

@@ -193,6 +193,16 @@ impl Controller {
                 problems.push(warning(format!("node {name} is drained"), advice));
             }
         }
+        for wanted in self.write_offs.all() {
+            let (name, what) = (roster.node_name(wanted.from), wanted.write_off.what);
+            problems.push(warning(
+                format!("node {name} waits to write off {what}, which may hold the last copy of something"),
+                format!(
+                    "Bring back its drives, or the other replicas' nodes, and it goes on by itself. \
+                     To go on without that data: `baton node drive write-off {name} --accept-data-loss`."
+                ),
+            ));
+        }
         for node in in_use.iter().filter(|node| node.up) {
             let (name, more_room) = (&node.name, "Add drives or nodes, or delete or trim volumes.");
             if cramped.contains(name) {
@@ -285,7 +295,8 @@ fn drive_problem(node: &str, drive: &api::Drive) -> Option<Problem> {
         ),
         DriveState::Failing => (
             "is failing every operation".into(),
-            "Check it. If this lasts it is given up, unless it is the node's last.".into(),
+            "Check it. If this lasts it is written off, once its volumes are whole elsewhere."
+                .into(),
         ),
         DriveState::Drained => (
             "is drained".into(),

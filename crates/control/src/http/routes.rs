@@ -53,6 +53,7 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(drain_drive))
             .routes(routes!(undrain_drive))
             .routes(routes!(remove_drive))
+            .routes(routes!(write_off))
             .routes(routes!(hosts))
             .routes(routes!(host))
             .routes(routes!(revoke, revocations))
@@ -360,6 +361,13 @@ async fn undrain_drive(
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
     repeat(|| control.change_drive(&name, &drive.path, DriveCommand::Undrain)).await.map(Json)
+}
+
+/// Approves the write-off that a node waits for. **What it gives up may be the last copy.**
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/write-off", params(("name" = String, Path)),
+    responses((status = OK, body = Page<Drive>)))]
+async fn write_off(State(control): Control, Names([name]): Names<1>) -> Result<Json<Page<Drive>>> {
+    repeat(|| control.write_off(&name)).await.map(Json)
 }
 
 /// Forgets a drive that is drained or has failed.

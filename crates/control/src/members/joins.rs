@@ -62,6 +62,9 @@ impl Controller {
                 Notice::Said(Party::Host(host), _, AdminMessage::Latencies(report)) => {
                     self.waits.note(host, report);
                 }
+                Notice::Said(Party::Shard(shard), _, AdminMessage::WantsWriteOff(wanted)) => {
+                    self.write_offs.note(shard, wanted);
+                }
                 Notice::Said(_, member, _) => tracing::warn!(%member, "a message out of place"),
                 Notice::Left(Party::Shard(shard)) => self.fleet.note_gone(shard),
                 Notice::Left(_) => {}

@@ -8,6 +8,7 @@ mod links;
 mod marks;
 mod roster;
 mod targets;
+mod write_offs;
 
 pub use fleet::Fleet;
 pub use latency::Waits;
@@ -15,3 +16,4 @@ pub use links::{Links, Notice};
 pub use marks::Marks;
 pub use roster::Roster;
 pub use targets::{Described, Targets};
+pub use write_offs::{Wanted, WriteOffs};

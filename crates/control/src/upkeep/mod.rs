@@ -8,5 +8,6 @@ mod drain;
 mod moves;
 mod steward;
 mod sweep;
+mod write_offs;
 
 pub use sweep::Stuck;

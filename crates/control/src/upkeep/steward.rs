@@ -22,6 +22,7 @@ impl Controller {
             self.keep_completing_removals(),
             self.keep_draining(),
             self.keep_auditing(),
+            self.keep_approving_write_offs(),
             self.keep_balancing_targets()
         );
     }

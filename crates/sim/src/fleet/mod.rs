@@ -69,7 +69,7 @@ impl Fleet {
                 let id = NodeId(pid as u64);
                 let mut node =
                     Node::new(id, (1, Drives::ONE), &mut dice, Memory::DEFAULT, Config::default());
-                node.start(now, local, &mut dice)?;
+                node.start((now, local), false, &mut dice)?;
                 node.handle(0, local, CONTROL, Input::Link(Link::Up));
                 fleet.nodes.push(node);
             } else {

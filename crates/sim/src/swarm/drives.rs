@@ -32,6 +32,8 @@ pub struct DriveActs {
     pub drives: Drives,
     acts: Vec<Act>,
     backups: Vec<Backup>,
+    /// In the runs that have outages. They came later still, so they too have dice of their own.
+    outages: Option<Dice>,
 }
 
 impl DriveActs {
@@ -41,11 +43,18 @@ impl DriveActs {
         let (drives, share) =
             if is_flat { (Drives::ONE, 0) } else { (drives, dice.pick(&[0, 30, 60])) };
         let acts = Act::VARIANTS.iter().copied().filter(|_| dice.percent(share)).collect();
-        Self { dice, drives, acts, backups: Vec::new() }
+        let mut outages = Dice::new(!seed.rotate_left(32));
+        let outages = (drives.count > 1 && outages.percent(25)).then_some(outages);
+        Self { dice, drives, acts, backups: Vec::new(), outages }
     }
 
     pub fn maybe_act(&mut self, world: &mut World, longest: Duration) -> Verdict {
-        let Self { dice, acts, backups, .. } = self;
+        let Self { dice, acts, backups, outages, .. } = self;
+        if let Some(dice) = outages
+            && dice.percent(15)
+        {
+            outage(world, dice, longest)?;
+        }
         let Some(&act) = dice.choose(acts.iter()).filter(|_| dice.percent(30)) else {
             return Ok(());
         };
@@ -102,6 +111,25 @@ impl DriveActs {
         }
         Ok(())
     }
+}
+
+/// A drive is unplugged or hangs, on one of a volume's nodes or on all, and then is back intact.
+fn outage(world: &mut World, dice: &mut Dice, longest: Duration) -> Verdict {
+    let placement = world.placement(dice.pick(&world.volumes()));
+    let struck = if dice.percent(50) { placement.to_vec() } else { vec![dice.pick(&placement)] };
+    let (is_hung, is_long) = (dice.percent(50), dice.percent(40));
+    let span = if is_long { dice.span(ms(5000), ms(18_000)) } else { dice.span(ms(1), longest) };
+    if dice.percent(50) && world.may_harm(struck[0]) {
+        world.allow_write_off(struck[0]);
+    }
+    for &node in &struck {
+        let ailments = Ailments { is_hung, is_unplugged: !is_hung, ..Ailments::default() };
+        world.inflict(Fault::Drive(node, dice.pick(&world.bays(node)), ailments), span);
+        if dice.percent(30) && world.may_crash(node) {
+            world.inflict(Fault::PowerOff(node), dice.span(ms(1), longest));
+        }
+    }
+    world.run_for(if dice.percent(60) { span } else { Duration::ZERO })
 }
 
 fn tear(world: &mut World, dice: &mut Dice, node: Pid, span: Duration) -> Verdict {

@@ -12,7 +12,10 @@ use crate::clock::Clock;
 use crate::dice::ms;
 use crate::disk::Ailments;
 use crate::network::{Pid, Presence};
-use crate::node::Bay;
+use crate::node::{Bay, Node};
+
+/// How soon a node that could not start tries again.
+const RESTART_PAUSE: Duration = ms(100);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -158,16 +161,19 @@ impl World {
         let (now, controller) = (self.now, self.controller_pid());
         // After a reboot, a monotonic clock may show anything.
         let local = Time(0) + self.dice.span(ms(1000), ms(100_000));
+        if let Role::Shard(node, _) = self.role(machine)
+            && !self.start_node(node, local)?
+        {
+            self.inflict(Fault::Kill(node), RESTART_PAUSE);
+            return Ok(());
+        }
         for pid in self.layout.siblings(machine) {
             self.processes[pid].clock = Clock::new(now, local);
             self.processes[pid].wake_at = now;
             self.network.set_presence(now, pid, Presence::Running);
         }
         match self.role(machine) {
-            Role::Shard(node, _) => {
-                let gone_back = self.nodes[node].start(now, local, &mut self.dice)?;
-                self.note_start(node, &gone_back);
-            }
+            Role::Shard(..) => {}
             Role::Host(host) => self.hosts[host].start(now, local),
             Role::Controller => {
                 self.controller.restart(now);
@@ -250,6 +256,7 @@ impl World {
     }
 
     fn afflict(&mut self, fault: Fault, ailments: Ailments) {
+        self.nodes.iter().flat_map(Node::drives).for_each(|mut drive| drive.advance(self.now));
         match fault {
             Fault::Disk(node, _) => {
                 self.node(node).drives().for_each(|mut it| it.afflict(ailments))

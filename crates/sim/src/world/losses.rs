@@ -29,6 +29,8 @@ use crate::node::{Bay, Images, Node, SimStore};
 pub struct Losses {
     /// The last node to be harmed.
     harmed: Option<Pid>,
+    /// Write-offs are approved by the steward's rule alone, and not just within the envelope.
+    are_write_offs_free: bool,
     /// The shards whose old disks have been put back and not yet found out, with their identities.
     impostors: BTreeMap<Pid, DiskId>,
     /// The node that has one old drive, until it starts. Only some of its shards will have gone back.
@@ -86,6 +88,26 @@ impl World {
         let node = self.layout.machine_of(node);
         let others_are_sound = self.node_pids().all(|n| !self.nodes[n].is_damaged() || n == node);
         others_are_sound && (self.losses.harmed == Some(node) || self.has_recovered())
+    }
+
+    /// A write-off harms its node.
+    pub(super) fn is_write_off_within_envelope(&self, node: Pid) -> bool {
+        self.losses.are_write_offs_free || (self.losses.harmed == Some(node) && self.may_harm(node))
+    }
+
+    pub(super) fn note_write_off(&mut self, node: Pid) {
+        self.trace.note(self.now, format_args!("WRITE-OFF on {node}"));
+        self.losses.harmed = Some(node);
+    }
+
+    /// For a story in which several nodes' drives are away at once.
+    pub fn leave_write_offs_to_the_steward(&mut self) {
+        self.losses.are_write_offs_free = true;
+    }
+
+    /// The node's drives may be written off, though nothing has been destroyed.
+    pub fn allow_write_off(&mut self, node: Pid) {
+        self.losses.harmed = Some(self.layout.machine_of(node));
     }
 
     pub fn may_wipe_a_rack(&self) -> bool {

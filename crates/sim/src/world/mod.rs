@@ -7,6 +7,7 @@ mod finish;
 mod losses;
 mod operate;
 mod salvage;
+mod write_offs;
 
 use std::time::Duration;
 
@@ -153,6 +154,7 @@ impl World {
                 self.turn(pid)?;
             } else {
                 self.network.tick(self.now);
+                self.approve_write_offs();
                 self.next_tick = self.now + TICK;
             }
         }

@@ -3,7 +3,7 @@
 use baton_core::store::Store;
 use baton_proto::DiskId;
 use baton_proto::planted::Bug;
-use baton_sim::{Bay, Fault, Verb};
+use baton_sim::{Ailments, Bay, Fault, Verb};
 use baton_store::DriveState;
 
 use super::disks::fill;
@@ -149,6 +149,53 @@ fn a_drive_that_dies_is_given_up_and_replaced_while_its_node_serves() {
         wait(world, ms(5000), "the replicas are whole", is_current)?;
         assert_stall(world, STALL_MAX);
         assert_nothing_lost(world, before)
+    });
+}
+
+/// Drive 0 of every node, which has its first shard's log and homes.
+fn strike_everywhere(world: &mut World, ailments: Ailments, restart: bool) -> Verdict {
+    let before = disks(world);
+    world.leave_write_offs_to_the_steward();
+    for node in 0..3 {
+        world.inflict(Fault::Drive(node, 0, ailments), ms(25_000));
+        if restart {
+            world.inflict(Fault::PowerOff(node), ms(50));
+        }
+    }
+    world.run_for(ms(25_000))?;
+    drain(world, STALL_MAX)?;
+    wait(world, ms(10_000), "the replicas are whole", is_current)?;
+    assert_eq!((world.work().write_offs, disks(world)), (0, before));
+    Ok(())
+}
+
+#[test]
+fn a_drive_that_is_away_on_every_node_at_once_loses_nothing() {
+    for restart in [false, true] {
+        let unplugged = Ailments { is_unplugged: true, ..Ailments::default() };
+        tell_of_drives(2, |world| strike_everywhere(world, unplugged, restart));
+    }
+}
+
+#[test]
+fn a_drive_that_hangs_on_every_node_at_once_loses_nothing() {
+    let hung = Ailments { is_hung: true, ..Ailments::default() };
+    tell_of_drives(2, |world| strike_everywhere(world, hung, false));
+}
+
+/// With another node down, every write needs this one.
+#[test]
+fn a_hung_drive_is_left_behind_in_time_and_written_off_and_its_late_writes_harm_nothing() {
+    tell_of_drives(2, |world| {
+        let hung = Ailments { is_hung: true, ..Ailments::default() };
+        world.leave_write_offs_to_the_steward();
+        world.inflict(Fault::PowerOff(2), ms(20_000));
+        world.inflict(Fault::Drive(NODE, 0, hung), ms(20_000));
+        world.run_for(ms(19_000))?;
+        assert_eq!(world.drive_state(NODE, 0), Some(DriveState::Failed));
+        assert_stall(world, ms(6000));
+        world.run_for(ms(1000))?;
+        wait(world, ms(10_000), "the replicas are whole", is_current)
     });
 }
 

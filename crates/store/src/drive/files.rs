@@ -6,8 +6,8 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use baton_proto::planted::Bug;
@@ -28,6 +28,18 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// A handle, which can be cloned.
 #[derive(Clone)]
 pub struct FileDevice(Arc<Files>);
+
+pub(super) struct WeakDevice(Weak<Files>);
+
+impl WeakDevice {
+    pub fn is(&self, device: &FileDevice) -> bool {
+        std::ptr::eq(self.0.as_ptr(), Arc::as_ptr(&device.0))
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
 
 struct Files {
     files: Vec<Part>,
@@ -130,6 +142,10 @@ impl FileDevice {
 
     pub fn faults(&self) -> &Faults {
         &self.0.faults
+    }
+
+    pub(super) fn downgrade(&self) -> WeakDevice {
+        WeakDevice(Arc::downgrade(&self.0))
     }
 
     pub(super) fn is_direct(&self) -> bool {

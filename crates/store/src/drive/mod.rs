@@ -2,6 +2,7 @@
 
 mod buffer;
 mod files;
+mod lockstep;
 mod queue;
 mod ring;
 mod workers;
@@ -12,6 +13,7 @@ use std::ops::Range;
 use baton_proto::limits::BLOCK_BYTES;
 pub use buffer::Buffer;
 pub use files::{Faults, FileDevice, Slowdown};
+pub use lockstep::Lockstep;
 pub use queue::FileQueue;
 use serde::Serialize;
 

@@ -1,4 +1,6 @@
 //! A shard's queue to the real drives: io_uring, with threads for what that can't do.
+//!
+//! Each drive has a ring and threads of its own, so that one which hangs takes up nothing of another's.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, eventfd};
 
+use super::files::WeakDevice;
 use super::ring::Ring;
 use super::workers::Workers;
 use super::{Completion, FileDevice, Operation, Queue, Tag};
@@ -18,26 +21,45 @@ const RESUBMIT_PAUSE: Duration = Duration::from_millis(1);
 /// edge-triggered; it need never be read.
 pub struct FileQueue {
     signal: Arc<OwnedFd>,
-    ring: Option<Ring>,
-    workers: Workers,
+    has_rings: bool,
+    lanes: Vec<Lane>,
     /// The operations under way on drives that a test has slowed, and those that are sitting that out.
     delays: BTreeMap<Tag, Duration>,
     delayed: BTreeMap<(Instant, Tag), Completion>,
 }
 
+struct Lane {
+    /// It must not keep a drive open, and locked, that has left the pool.
+    device: WeakDevice,
+    ring: Option<Ring>,
+    workers: Workers,
+    under_way: usize,
+}
+
 impl FileQueue {
     pub fn new() -> io::Result<Self> {
-        let mut queue = Self::with_threads()?;
-        let warn = |error: &_| tracing::warn!(%error, "no io_uring, so threads do the disk I/O");
-        queue.ring = Ring::new(queue.signal.as_fd()).inspect_err(warn).ok();
-        Ok(queue)
+        Ok(Self { has_rings: true, ..Self::with_threads()? })
     }
 
     /// What [`new`](Self::new) falls back to where io_uring is forbidden.
     pub fn with_threads() -> io::Result<Self> {
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        let (workers, (delays, delayed)) = (Workers::new(signal.clone()), Default::default());
-        Ok(Self { signal, ring: None, workers, delays, delayed })
+        let (lanes, delays, delayed) = Default::default();
+        Ok(Self { signal, has_rings: false, lanes, delays, delayed })
+    }
+
+    fn lane(&mut self, device: &FileDevice) -> &mut Lane {
+        let at = self.lanes.iter().position(|lane| lane.device.is(device)).unwrap_or_else(|| {
+            self.lanes.retain(|lane| lane.under_way > 0 || lane.device.is_open());
+            let warn =
+                |error: &_| tracing::warn!(%error, "no io_uring, so threads do the disk I/O");
+            let ring =
+                self.has_rings.then(|| Ring::new(self.signal.as_fd()).inspect_err(warn).ok());
+            let (device, workers) = (device.downgrade(), Workers::new(self.signal.clone()));
+            self.lanes.push(Lane { device, ring: ring.flatten(), workers, under_way: 0 });
+            self.lanes.len() - 1
+        });
+        &mut self.lanes[at]
     }
 }
 
@@ -51,27 +73,32 @@ impl Queue for FileQueue {
         let suits_ring = matches!(operation, Operation::Read { .. } | Operation::Write { .. })
             && device.is_direct()
             && !device.faults().is_failing();
-        match &mut self.ring {
+        let lane = self.lane(device);
+        lane.under_way += 1;
+        match &mut lane.ring {
             Some(ring) if suits_ring => ring.push(tag, device.clone(), operation),
-            _ => self.workers.push(tag, device.clone(), operation),
+            _ => lane.workers.push(tag, device.clone(), operation),
         }
     }
 
     fn submit(&mut self) {
-        if let Some(Err(error)) = self.ring.as_mut().map(Ring::submit) {
-            tracing::debug!(%error, "the kernel took no more operations");
-            self.workers.set_alarm(Instant::now() + RESUBMIT_PAUSE);
+        for lane in &mut self.lanes {
+            if let Some(Err(error)) = lane.ring.as_mut().map(Ring::submit) {
+                tracing::debug!(%error, "the kernel took no more operations");
+                lane.workers.set_alarm(Instant::now() + RESUBMIT_PAUSE);
+            }
         }
     }
 
     fn poll(&mut self) -> Option<Completion> {
-        while let Some(done) =
-            self.ring.as_mut().and_then(Ring::poll).or_else(|| self.workers.poll())
-        {
-            let Some(delay) = self.delays.remove(&done.tag) else { return Some(done) };
-            let due = Instant::now() + delay;
-            self.workers.set_alarm(due);
-            self.delayed.insert((due, done.tag), done);
+        for Lane { ring, workers, under_way, .. } in &mut self.lanes {
+            while let Some(done) = ring.as_mut().and_then(Ring::poll).or_else(|| workers.poll()) {
+                *under_way -= 1;
+                let Some(delay) = self.delays.remove(&done.tag) else { return Some(done) };
+                let due = Instant::now() + delay;
+                workers.set_alarm(due);
+                self.delayed.insert((due, done.tag), done);
+            }
         }
         self.delayed
             .first_entry()

@@ -282,7 +282,9 @@ impl<Q: Queue> Engine<Q> {
     /// Brings the index in line with the pool's drives. `loss` has what else is known to be gone.
     /// Returns whether anything is.
     pub fn reconcile_drives(&mut self, mut loss: Loss) -> bool {
-        self.io.set_devices(self.lease.drives().iter().map(|it| (it.number, it.device.clone())));
+        self.io.set_devices(
+            self.lease.drives().iter().map(|it| (it.number, it.id, it.device.clone())),
+        );
         let is_gone = |(number, known): &(&DriveNumber, &KnownDrive)| {
             self.lease.drive(**number).is_none_or(|it| it.id != known.id)
         };
@@ -475,8 +477,9 @@ impl<Q: Queue> Engine<Q> {
         self.log.step(now, &mut self.io, &mut self.lease);
         self.lease.exchange(now, self.demand(), &mut self.io);
         self.io.submit();
+        let watch_at = self.io.watch(self.config.operation_patience);
         let at_once = (self.io.has_refusals() || self.lease.have_drives_changed()).then_some(now);
-        [collect_at, at_once, self.log.timeout()].into_iter().flatten().min()
+        [collect_at, watch_at, at_once, self.log.timeout()].into_iter().flatten().min()
     }
 
     fn record_with(
@@ -522,7 +525,8 @@ impl<Q: Queue> Engine<Q> {
         Demand {
             owed_units: self.index.tally().owed_units,
             log_floor_slabs: LOG_FLOOR_SLABS + replayed,
-            is_root_stale: self.log.is_root_stale(),
+            is_root_stale: self.log.is_root_stale(&self.lease),
+            hung_drives: self.io.hung_drives(),
         }
     }
 

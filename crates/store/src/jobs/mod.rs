@@ -141,7 +141,7 @@ impl Jobs {
     }
 
     pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, number: usize, done: Finished) {
-        let data = done.operation.into_buffer().filter(|_| done.result.is_ok()).map(Bytes::from);
+        let data = done.into_data();
         match self.fetches.remove(number) {
             Fetch::Page { pointer, is_read_again } => {
                 self.take_page(engine, pointer, data, is_read_again)

@@ -167,8 +167,8 @@ impl<'a, D: Device> Reader<'a, D> {
     }
 
     fn frame_at(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {
-        let Root { salt, run, inherited, .. } = *self.root;
-        let least_run = if address > inherited.0 { run } else { self.run };
+        let Root { head, salt, inherited, .. } = *self.root;
+        let least_run = if address > inherited.0 { head.run } else { self.run };
         let slab_blocks = self.geometry.slab_blocks;
         let Some(block) = self.block(address)? else { return Ok(None) };
         Ok(unseal::<Header>(block).and_then(|(header, rest)| {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::RETRY_PAUSE;
 use crate::drive::{Device, Operation, Queue, read_now};
 use crate::io::{Finished, Io, Purpose};
-use crate::layout::{Address, DriveId, DriveNumber, Slab, header, unseal_sector};
+use crate::layout::{Address, DriveId, RootHead, Slab, header, unseal_sector};
 use crate::space::Lease;
 
 /// So that the root fits in a sector. A checkpoint follows each detour, and clears the list.
@@ -17,12 +17,9 @@ const DETOURS_MAX: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
-    /// Rises with each write. It tells the newest copy of a run: a drive that a later run lacked may
-    /// have a higher one.
-    pub revision: u64,
+    /// It must come first: the pool reads this much of every root.
+    pub head: RootHead,
     pub salt: u64,
-    /// Counts the times that the store was opened.
-    pub run: u64,
     /// The end of the log as this run found it. What earlier runs left beyond it is void.
     pub inherited: Position,
     pub checkpoint: Checkpoint,
@@ -48,17 +45,9 @@ pub struct Checkpoint {
 impl Root {
     pub fn new(run: u64, salt: u64, start: Address) -> Self {
         let checkpoint = Checkpoint { start, slab: None, last: Position(0) };
-        let (revision, inherited, has_lost_writes, detours) = Default::default();
-        Self {
-            revision,
-            salt,
-            run,
-            inherited,
-            checkpoint,
-            previous: checkpoint,
-            has_lost_writes,
-            detours,
-        }
+        let head = RootHead { run, revision: 0, is_in_use: true };
+        let (inherited, has_lost_writes, detours) = Default::default();
+        Self { head, salt, inherited, checkpoint, previous: checkpoint, has_lost_writes, detours }
     }
 
     /// The newest copy. It fails if there may be one, but none can be read.
@@ -71,13 +60,24 @@ impl Root {
                         newest = newest
                             .into_iter()
                             .chain(unseal_sector(&block))
-                            .max_by_key(|root| (root.run, root.revision))
+                            .max_by_key(|root| root.head)
                     }
                     Err(error) => failure = Some(error),
                 }
             }
         }
         failure.filter(|_| newest.is_none()).map_or(Ok(newest), Err)
+    }
+
+    /// For a shard that has no root to be read: whether it once had one. A root is never torn, and
+    /// damage that makes both copies of a blank one look written is far less likely.
+    pub fn has_remains<D: Device>(lease: &Lease<D>) -> bool {
+        lease.drives().iter().any(|drive| {
+            let is_written = |copy| {
+                read_now(&drive.device, copy, 1).is_ok_and(|it| it.iter().any(|byte| *byte != 0))
+            };
+            header::roots(lease.shard()).into_iter().all(is_written)
+        })
     }
 
     pub fn has_room_for_detour(&self) -> bool {
@@ -89,13 +89,13 @@ impl Root {
 /// that has failed may be the very reason for it.
 pub struct RootWriter {
     root: Root,
-    durable: u64,
-    is_stale: bool,
-    copies: BTreeMap<DriveNumber, Copies>,
+    copies: BTreeMap<DriveId, Copies>,
 }
 
+#[derive(Default)]
 struct Copies {
-    drive: DriveId,
+    /// The latest that either copy has taken, and the same once both writes have ended.
+    written: u64,
     revision: u64,
     in_flight: usize,
     retry_at: Time,
@@ -109,22 +109,17 @@ impl RootWriter {
             for copy in header::roots(lease.shard()) {
                 match drive.device.run(&mut Operation::write_sector(copy, &root)) {
                     Ok(()) => {
-                        copies.insert(drive.number, Copies::new(drive.id, root.revision));
+                        let revision = root.head.revision;
+                        copies.insert(
+                            drive.id,
+                            Copies { written: revision, revision, ..Copies::default() },
+                        );
                     }
                     Err(error) => failure = error,
                 }
             }
         }
-        if copies.is_empty() {
-            Err(failure)
-        } else {
-            Ok(Self {
-                durable: root.revision,
-                is_stale: copies.len() < lease.drives().len(),
-                root,
-                copies,
-            })
-        }
+        if copies.is_empty() { Err(failure) } else { Ok(Self { root, copies }) }
     }
 
     pub fn get(&self) -> &Root {
@@ -133,17 +128,20 @@ impl RootWriter {
 
     pub fn update(&mut self, change: impl FnOnce(&mut Root)) -> u64 {
         change(&mut self.root);
-        self.root.revision += 1;
-        self.root.revision
+        self.root.head.revision += 1;
+        self.root.head.revision
     }
 
     pub fn is_durable(&self, revision: u64) -> bool {
-        self.durable >= revision
+        self.copies.values().any(|copies| copies.revision >= revision)
     }
 
     /// Whether some drive lacks the latest revision. Until it has it, no other may be removed.
-    pub fn is_stale(&self) -> bool {
-        self.is_stale
+    pub fn is_stale<D: Device>(&self, lease: &Lease<D>) -> bool {
+        lease.drives().iter().any(|drive| {
+            let copies = self.copies.get(&drive.id);
+            copies.is_none_or(|copies| copies.revision < self.root.head.revision)
+        })
     }
 
     /// Returns when to be called again, if a write has failed.
@@ -153,43 +151,34 @@ impl RootWriter {
         io: &mut Io<Q>,
         lease: &Lease<Q::Device>,
     ) -> Option<Time> {
-        let mut retry_at = None;
-        self.is_stale = false;
+        let (revision, mut retry_at) = (self.root.head.revision, None);
         for drive in lease.drives() {
-            let copies = self.copies.entry(drive.number).or_insert(Copies::new(drive.id, 0));
-            self.is_stale |= copies.drive != drive.id || copies.revision < self.root.revision;
-            if copies.in_flight > 0 {
+            let copies = self.copies.entry(drive.id).or_default();
+            if copies.in_flight > 0 || copies.revision == revision {
                 continue;
             }
-            if copies.drive != drive.id {
-                *copies = Copies::new(drive.id, 0);
-            }
-            self.durable = self.durable.max(copies.revision);
-            if copies.revision < self.root.revision && now < copies.retry_at {
+            if now < copies.retry_at {
                 retry_at = Some(copies.retry_at);
-            } else if copies.revision < self.root.revision {
-                (copies.in_flight, copies.retry_at) = (header::LABELS.len(), Time(0));
-                for copy in header::roots(lease.shard()) {
-                    let write = Operation::write_sector(copy, &self.root);
-                    io.start(Purpose::Root(self.root.revision), drive.number, write);
-                }
+                continue;
+            }
+            (copies.in_flight, copies.retry_at) = (header::LABELS.len(), Time(0));
+            for copy in header::roots(lease.shard()) {
+                let write = Operation::write_sector(copy, &self.root);
+                io.start(Purpose::Root(drive.id, revision), drive.number, write);
             }
         }
         retry_at
     }
 
-    pub fn finish(&mut self, revision: u64, done: &Finished, now: Time) {
-        let copies = self.copies.get_mut(&done.drive).expect("it was written to");
+    pub fn finish(&mut self, drive: DriveId, revision: u64, done: &Finished, now: Time) {
+        let copies = self.copies.get_mut(&drive).expect("it was written to");
         copies.in_flight -= 1;
         match done.result {
-            Ok(()) => copies.revision = revision,
+            Ok(()) => copies.written = revision,
             Err(_) => copies.retry_at = now + RETRY_PAUSE,
         }
-    }
-}
-
-impl Copies {
-    fn new(drive: DriveId, revision: u64) -> Self {
-        Self { drive, revision, in_flight: 0, retry_at: Time(0) }
+        if copies.in_flight == 0 {
+            copies.revision = copies.written;
+        }
     }
 }

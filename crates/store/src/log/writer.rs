@@ -20,7 +20,7 @@ use super::segments::Segments;
 use crate::drive::{Buffer, Device, Queue};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{
-    Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit, blocks, bytes,
+    Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit, blocks, bytes,
 };
 use crate::space::Lease;
 
@@ -310,8 +310,8 @@ impl Log {
         self.root.is_durable(revision)
     }
 
-    pub fn is_root_stale(&self) -> bool {
-        self.root.is_stale()
+    pub fn is_root_stale<D: Device>(&self, lease: &Lease<D>) -> bool {
+        self.root.is_stale(lease)
     }
 
     /// The slab that it goes on in, after the present segment.
@@ -349,32 +349,37 @@ impl Log {
             self.due_since.get_or_insert(now);
             self.begin_commit(now, io, lease);
         }
-        self.root.step(now, io, lease);
         self.start_frame_writes(now, io, lease);
-        // A detour may have changed it again.
         self.root.step(now, io, lease).into_iter().for_each(|at| self.wake_by(at));
     }
 
-    pub fn finish_root(&mut self, revision: u64, done: &Finished, now: Time) {
-        self.root.finish(revision, done, now);
+    pub fn finish_root(&mut self, drive: DriveId, revision: u64, done: &Finished, now: Time) {
+        self.root.finish(drive, revision, done, now);
     }
 
     /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.
     pub fn finish_write(&mut self, number: usize, done: Finished, now: Time) -> Vec<DirectWrite> {
-        let commit = self.commit.as_mut().expect("a write belongs to a commit");
-        let buffer = done.operation.into_buffer().expect("a write has a buffer");
-        match (commit.writes[number].take().expect("it ends once"), done.result) {
-            (Write::Frames { address, .. }, Ok(())) => self.cache.add(address, buffer.into()),
+        let mut commit = self.commit.take().expect("a write belongs to a commit");
+        let (result, buffer) = (done.result, done.into_buffer());
+        match (commit.writes[number].take().expect("it ends once"), result) {
+            (Write::Frames { address, .. }, Ok(())) => {
+                self.cache.add(address, buffer.expect("a write has a buffer").into())
+            }
             (Write::Direct(_), Ok(())) => {}
             // After a failed flush nothing is known of what the drive holds, so all is written again.
             (Write::Frames { address, tries, .. }, Err(_)) => {
+                // A drive that hangs keeps the buffer.
+                let buffer =
+                    buffer.unwrap_or_else(|| self.encode(commit.frames).swap_remove(number).1);
                 let waiting = Some((buffer, now + RETRY_PAUSE));
                 commit.writes[number] = Some(Write::Frames { address, tries: tries + 1, waiting });
             }
             (Write::Direct(writes), Err(_)) => commit.failed.extend(writes),
         }
-        let has_ended = |commit: &mut Commit| commit.writes.iter().all(Option::is_none);
-        let Some(commit) = self.commit.take_if(has_ended) else { return Vec::new() };
+        if commit.writes.iter().any(Option::is_some) {
+            self.commit = Some(commit);
+            return Vec::new();
+        }
 
         let written = Position(self.frames[commit.frames - 1].address);
         for frame in self.frames.drain(..commit.frames) {
@@ -429,7 +434,12 @@ impl Log {
             return self.wake_by(now + SLAB_POLL);
         }
         self.is_open &= frames < self.frames.len();
-        let mut writes = self.frame_writes(frames, now);
+        self.logged_blocks +=
+            self.frames.range(..frames).map(|it| 1 + it.payload_blocks).sum::<u64>();
+        let write = |(address, buffer)| {
+            Some(Write::Frames { address, tries: 0, waiting: Some((buffer, now)) })
+        };
+        let mut writes: Vec<_> = self.encode(frames).into_iter().map(write).collect();
         let direct: Vec<_> =
             self.frames.range(..frames).flat_map(|frame| &frame.direct).cloned().collect();
         let are_neighbours = |a: &DirectWrite, b: &DirectWrite| {
@@ -470,9 +480,9 @@ impl Log {
         true
     }
 
-    /// One write for each segment that the first `count` frames touch, which is nearly always one.
-    fn frame_writes(&mut self, count: usize, now: Time) -> Vec<Option<Write>> {
-        let Root { salt, run, .. } = *self.root.get();
+    /// One buffer for each segment that the first `count` frames touch, which is nearly always one.
+    fn encode(&self, count: usize) -> Vec<(Address, Buffer)> {
+        let (salt, run) = (self.root.get().salt, self.root.get().head.run);
         let (stamp, geometry) = (Stamp { salt, run, attested: self.attested }, self.geometry);
         let mut runs = Vec::<(Address, Buffer)>::new();
         for frame in self.frames.range(..count) {
@@ -487,16 +497,12 @@ impl Log {
             }
             let (start, buffer) = runs.last_mut().expect("there is one");
             frame.write_to(buffer, stamp, self.segments.slab(segment.end).expect("it is placed"));
-            self.logged_blocks += 1 + frame.payload_blocks;
             if frame.end() > segment.end {
                 let overflow = buffer.split_off(bytes(segment.end - *start) as usize);
                 runs.push((segment.end, overflow));
             }
         }
-        let write = |(address, buffer)| {
-            Some(Write::Frames { address, tries: 0, waiting: Some((buffer, now)) })
-        };
-        runs.into_iter().map(write).collect()
+        runs
     }
 
     fn start_frame_writes<Q: Queue>(

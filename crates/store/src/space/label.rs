@@ -1,4 +1,4 @@
-//! The label that says whose a drive is.
+//! The label that says whose a drive is, and the roots' word on how many shards it serves.
 
 use std::io;
 
@@ -6,7 +6,9 @@ use baton_proto::limits::BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::drive::{Device, Operation, Provisioning, read_now};
-use crate::layout::{DriveId, DriveNumber, Geometry, blocks, bytes, header, unseal_sector};
+use crate::layout::{
+    DriveId, DriveNumber, Geometry, RootHead, blocks, bytes, header, unseal_sector,
+};
 
 /// The start of the label, in every version to come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +18,7 @@ pub struct Format {
 }
 
 impl Format {
-    pub const CURRENT: Self = Self { magic: *b"BatonLog", version: 4 };
+    pub const CURRENT: Self = Self { magic: *b"BatonLog", version: 5 };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,4 +89,20 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
         }
     }
     Ok(Contents::Blank)
+}
+
+/// One more than the highest shard whose latest root is in use.
+pub fn shards_in_use<'a, D: Device + 'a>(devices: impl Iterator<Item = &'a D>) -> u16 {
+    let mut latest = [RootHead::default(); header::SHARDS_MAX as usize];
+    for (device, first) in devices.flat_map(|it| header::roots(0).map(|first| (it, first))) {
+        let all = read_now(device, first, header::SHARDS_MAX);
+        for (latest, shard) in latest.iter_mut().zip(0..) {
+            let head: Option<RootHead> = match &all {
+                Ok(all) => unseal_sector(&all[bytes(shard) as usize..]),
+                Err(_) => read_now(device, first + shard, 1).ok().and_then(|it| unseal_sector(&it)),
+            };
+            *latest = head.unwrap_or_default().max(*latest);
+        }
+    }
+    latest.iter().rposition(|head| head.is_in_use).map_or(0, |shard| shard as u16 + 1)
 }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::ledger::{Demand, DriveState, Ledger, Outlook, Provision};
 use crate::bits::Bits;
 use crate::drive::{Device, Queue};
-use crate::io::{Io, Purpose};
+use crate::io::{Finished, Io, Purpose};
 use crate::layout::{DriveId, DriveNumber, Geometry, Slab, Unit};
 
 /// How stale a shard's outlook may be, unless it has taken or returned space since.
@@ -164,9 +164,12 @@ impl<D: Device> Lease<D> {
         self.suspects.extend(ledger.drives().filter(|it| it.is_suspect).map(|it| it.label.number));
     }
 
-    pub fn finish_provision(&mut self, is_done: bool) {
+    pub fn finish_provision(&mut self, done: &Finished) {
         let provision = self.provision.take().expect("one was started");
-        self.change(|ledger, _| ledger.finish_provision(provision, is_done));
+        // A discard that may yet happen must not meet new data, so its slab stays out of use.
+        if !(done.is_abandoned() && provision.is_discard()) {
+            self.change(|ledger, _| ledger.finish_provision(provision, done.result.is_ok()));
+        }
     }
 
     /// Fills the stock, and waits for that. It is for start-up, when no shard runs yet.
@@ -182,9 +185,9 @@ impl<D: Device> Lease<D> {
         self.outlook = ledger.outlook(self.shard);
     }
 
-    /// Gives up a drive that has long failed every operation.
-    pub fn report_failed(&mut self, drive: DriveNumber) {
-        self.change(|ledger, _| ledger.fail(drive));
+    /// The drive has long failed every write.
+    pub fn report_lapsed(&mut self, drive: DriveNumber) {
+        self.change(|ledger, _| ledger.lapse(drive));
     }
 
     pub fn take_slab(&mut self) -> Option<Slab> {

@@ -17,6 +17,7 @@ use baton_proto::peer::Space;
 use super::allocator::{Allocator, Half};
 use super::label::Label;
 use crate::DriveCounts;
+use crate::bits::Bits;
 use crate::drive::{Device, Operation};
 use crate::layout::{DriveNumber, Geometry, Slab, Unit};
 
@@ -43,7 +44,7 @@ pub enum DriveState {
     Draining,
     /// It holds nothing, and can be removed.
     Drained,
-    /// It is no longer used, and its contents count as lost.
+    /// It has been written off, or could not be opened.
     Failed,
 }
 
@@ -54,6 +55,8 @@ pub struct Drive<D> {
     pub has_failed: bool,
     /// It has failed operations, and made nothing durable since, so new data goes elsewhere.
     pub is_suspect: bool,
+    /// It has been suspect for so long that the node would rather do without it.
+    is_lapsed: bool,
     pub counts: DriveCounts,
     pub allocator: Allocator,
     /// The ledger's revision when it joined.
@@ -77,6 +80,8 @@ pub struct Demand {
     pub log_floor_slabs: u64,
     /// Some drive lacks its latest root, so it may need the copy on a drive that is otherwise empty.
     pub is_root_stale: bool,
+    /// The drives that it can't use, whatever they do for other shards, by their numbers.
+    pub hung_drives: Bits,
 }
 
 struct Account {
@@ -109,6 +114,10 @@ pub struct Provision {
 }
 
 impl Provision {
+    pub fn is_discard(self) -> bool {
+        self.is_discard
+    }
+
     pub fn operation(self, geometry: Geometry) -> Operation {
         let bytes = geometry.slab_bytes();
         let offset = u64::from(self.slab.number) * bytes;
@@ -127,6 +136,10 @@ pub struct Ledger<D> {
     revision: u64,
     /// The numbers of removed drives, with the revision at which each went.
     vacated: BTreeMap<DriveNumber, u64>,
+    /// Counts the drives that have lapsed, or have recovered from that.
+    lapses: u64,
+    /// The revision of the latest write-off.
+    written_off: u64,
     measured_at: Time,
     period_began: Time,
 }
@@ -154,13 +167,28 @@ impl<D> Drive<D> {
 
 impl<D: Device> Ledger<D> {
     pub fn new(geometry: Geometry, shards: u16) -> Self {
-        let demand =
-            Demand { owed_units: 0, log_floor_slabs: LOG_FLOOR_SLABS, is_root_stale: false };
+        let demand = Demand {
+            owed_units: 0,
+            log_floor_slabs: LOG_FLOOR_SLABS,
+            is_root_stale: false,
+            hung_drives: Bits::NONE,
+        };
         let accounts = (0..shards)
             .map(|_| Account { demand, log_slabs: BTreeMap::new(), revision: 0 })
             .collect();
-        let (drives, revision, vacated, measured_at, period_began) = Default::default();
-        Self { geometry, drives, accounts, revision, vacated, measured_at, period_began }
+        let (drives, revision, vacated, lapses, written_off, measured_at, period_began) =
+            Default::default();
+        Self {
+            geometry,
+            drives,
+            accounts,
+            revision,
+            vacated,
+            lapses,
+            written_off,
+            measured_at,
+            period_began,
+        }
     }
 
     // The drives.
@@ -173,27 +201,32 @@ impl<D: Device> Ledger<D> {
         self.drives.values().filter(|drive| drive.is_active())
     }
 
-    /// A drive is not drained while it may have the only copy of a shard's latest root.
+    /// A drive is not drained while it may have the only copy of a shard's latest root. It has not
+    /// failed until every shard knows what it has lost, or this node would pass for a whole one.
     pub fn state_of(&self, drive: &Drive<D>) -> DriveState {
         let is_needed = self.accounts.iter().any(|account| account.demand.is_root_stale);
+        let is_news = self.accounts.iter().any(|account| account.revision < self.written_off);
         match drive.state() {
             DriveState::Drained if is_needed => DriveState::Draining,
+            DriveState::Failed if is_news => DriveState::Active,
             state => state,
         }
     }
 
-    /// A number that no drive has, and that no running shard takes for another drive's.
-    pub fn unused_number(&self) -> Option<DriveNumber> {
+    /// A number that no drive has, and that no running shard takes for another drive's. Numbers go
+    /// round with the count of `joins`, so that a new drive does not take that of an absent one.
+    pub fn unused_number(&self, joins: u64) -> Option<DriveNumber> {
         let is_forgotten = |gone: &u64| self.accounts.iter().all(|it| it.revision >= *gone);
         let is_unused = |number: &DriveNumber| {
             !self.drives.contains_key(number) && self.vacated.get(number).is_none_or(is_forgotten)
         };
-        (1..=u8::MAX).filter_map(DriveNumber::new).find(is_unused)
+        let numbers = (joins..).take(u8::MAX.into()).map(|it| (it % u64::from(u8::MAX)) as u8 + 1);
+        numbers.filter_map(DriveNumber::new).find(is_unused)
     }
 
     pub fn add(&mut self, name: String, device: D, label: Label, allocator: Allocator) {
         self.revision += 1;
-        let (has_failed, is_suspect, counts, stock, is_paused) = Default::default();
+        let (has_failed, is_suspect, is_lapsed, counts, stock, is_paused) = Default::default();
         let joined = self.revision;
         let drive = Drive {
             name,
@@ -201,6 +234,7 @@ impl<D: Device> Ledger<D> {
             label,
             has_failed,
             is_suspect,
+            is_lapsed,
             counts,
             allocator,
             joined,
@@ -219,21 +253,34 @@ impl<D: Device> Ledger<D> {
         self.drives.entry(number).and_modify(|drive| drive.label.is_draining = is_draining);
     }
 
-    /// The last drive that works is never given up: the node has nowhere else to go.
-    pub fn fail(&mut self, number: DriveNumber) {
-        let has_another =
-            self.active().any(|drive| drive.label.number != number && !drive.is_suspect);
+    pub fn lapse(&mut self, number: DriveNumber) {
         if let Some(drive) =
-            self.drives.get_mut(&number).filter(|it| it.is_suspect && !it.has_failed && has_another)
+            self.drives.get_mut(&number).filter(|it| it.is_suspect && !it.is_lapsed)
         {
-            tracing::error!(
-                drive = drive.name,
-                "the drive has failed; its contents will be rebuilt"
-            );
-            drive.has_failed = true;
-            self.accounts.iter_mut().for_each(|account| _ = account.log_slabs.remove(&number));
-            self.revision += 1;
+            tracing::error!(drive = drive.name, "the drive keeps failing");
+            drive.is_lapsed = true;
+            self.lapses += 1;
         }
+    }
+
+    /// The drives that the node wants to write off, with a number that changes whenever they do.
+    /// It wants nothing unless another drive works, since it has nowhere else to go.
+    pub fn lapsed(&self) -> Option<(u64, Vec<&Drive<D>>)> {
+        let lapsed: Vec<_> = self.drives().filter(|it| it.is_lapsed && !it.has_failed).collect();
+        let has_another = self.active().any(|drive| !drive.is_suspect);
+        (has_another && !lapsed.is_empty()).then_some((self.lapses, lapsed))
+    }
+
+    pub fn write_off_lapsed(&mut self) {
+        for (number, drive) in
+            self.drives.iter_mut().filter(|(_, it)| it.is_lapsed && !it.has_failed)
+        {
+            tracing::error!(drive = drive.name, "written off; its contents will be rebuilt");
+            drive.has_failed = true;
+            self.accounts.iter_mut().for_each(|account| _ = account.log_slabs.remove(number));
+        }
+        self.revision += 1;
+        self.written_off = self.revision;
     }
 
     pub fn remove(&mut self, number: DriveNumber) {
@@ -243,17 +290,26 @@ impl<D: Device> Ledger<D> {
     }
 
     pub fn count(&mut self, number: DriveNumber, counts: DriveCounts) {
-        if let Some(drive) = self.drives.get_mut(&number) {
+        let is_hung = self.accounts.iter().any(|it| it.demand.hung_drives.contains(number.get()));
+        if let Some(drive) = self.drives.get_mut(&number).filter(|drive| !drive.has_failed) {
             drive.counts += counts;
             // Reads don't clear a drive: a worn-out one still serves them.
             drive.is_suspect = match counts.flushes {
                 0 => drive.is_suspect || counts.errors == counts.operations,
                 flushes => counts.errors >= flushes,
-            };
+            } || is_hung;
+            if drive.is_lapsed && !drive.is_suspect {
+                drive.is_lapsed = false;
+                self.lapses += 1;
+            }
         }
     }
 
     // The shards' accounts.
+
+    pub fn shards(&self) -> u16 {
+        self.accounts.len() as u16
+    }
 
     pub fn set_demand(&mut self, shard: u16, demand: Demand) {
         self.accounts[usize::from(shard)].demand = demand;

@@ -4,13 +4,14 @@ use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 
+use baton_proto::admin::WriteOff;
 use baton_proto::peer::Space;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 use super::allocator::Allocator;
-use super::label::{Contents, Format, Label, PoolIdentity, examine};
+use super::label::{Contents, Format, Label, PoolIdentity, examine, shards_in_use};
 use super::lease::Lease;
 use super::ledger::{Drive, DriveState, Ledger};
 use crate::drive::{Device, Operation, Provisioning};
@@ -49,6 +50,10 @@ pub enum PoolError {
     Duplicate(String),
     #[error("none of the node's drives works")]
     NoDrive,
+    #[error(
+        "drive {0} can't be read, and the others are blank, so it may hold all of this node's data; bring it back, or take it off the list of drives"
+    )]
+    MayHoldPool(String),
     #[error("a node can have at most 255 drives")]
     TooManyDrives,
     #[error("the node has no drive {0}")]
@@ -92,6 +97,8 @@ pub struct DriveStatus {
 pub struct Pool<D> {
     config: Config,
     identity: PoolIdentity,
+    /// Tells this opening's write-offs from those of any other.
+    boot: u64,
     ledger: Arc<Mutex<Ledger<D>>>,
     /// Held through each change to the set of drives.
     admin: Arc<Mutex<Admin>>,
@@ -105,8 +112,9 @@ struct Admin {
 
 impl<D: Device> Pool<D> {
     /// Opens the drives that are labelled, and labels those that are blank. If any is refused,
-    /// none is written to. One that fails is left out, and what it held counts as lost.
+    /// none is written to. One that fails is left out.
     ///
+    /// The pool has at least `shards`, and more if the drives hold more. See [`Self::shards`].
     /// `owner` names the node and its cluster. `seed` must be one that tenants cannot guess.
     pub fn open(
         drives: Vec<DriveSpec<D>>,
@@ -126,6 +134,9 @@ impl<D: Device> Pool<D> {
         }
         found.sort_by_key(|(label, _)| Reverse(label.map(|label| label.joins)));
         let identity = found.first().ok_or(PoolError::NoDrive)?.0.map(|label| label.pool);
+        if let Some(name) = admin.unopened.first().filter(|_| identity.is_none()) {
+            return Err(PoolError::MayHoldPool(name.clone()));
+        }
         let identity = identity.unwrap_or_else(|| {
             let capacity: u64 = found.iter().map(|(_, spec)| spec.size_bytes()).sum();
             let geometry = Geometry::at_most(config.slab_bytes.min(capacity / SLABS_MIN));
@@ -135,8 +146,11 @@ impl<D: Device> Pool<D> {
             let earlier = found[..at].iter().filter_map(|(label, _)| label.as_ref());
             check_belongs(&spec.name, label.as_ref(), identity, earlier)?;
         }
+        let labelled = found.iter().filter(|(label, _)| label.is_some());
+        let shards = shards.max(shards_in_use(labelled.map(|(_, spec)| &spec.device)));
         let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
-        let pool = Self { config, identity, ledger, admin: Arc::new(Mutex::new(admin)) };
+        let boot = Pcg64::seed_from_u64(!seed).random();
+        let pool = Self { config, identity, boot, ledger, admin: Arc::new(Mutex::new(admin)) };
         // Those that keep their numbers go first, or another might take one.
         let mut numbers = std::collections::BTreeSet::new();
         for (label, _) in &mut found {
@@ -196,6 +210,23 @@ impl<D: Device> Pool<D> {
         Ok(())
     }
 
+    /// The drives that keep failing stay in the pool, and are used again if they recover, until this
+    /// is approved.
+    pub fn wanted_write_off(&self) -> Option<WriteOff> {
+        let ledger = self.ledger.lock();
+        let (lapses, drives) = ledger.lapsed()?;
+        let names: Vec<_> = drives.iter().map(|drive| format!("drive {}", drive.name)).collect();
+        Some(WriteOff { id: self.boot.wrapping_add(lapses), what: names.join(" and ") })
+    }
+
+    /// Gives up those drives, and all that they hold, if that is still what is wanted.
+    pub fn write_off(&self, id: u64) {
+        let ledger = &mut *self.ledger.lock();
+        if ledger.lapsed().is_some_and(|(lapses, _)| self.boot.wrapping_add(lapses) == id) {
+            ledger.write_off_lapsed();
+        }
+    }
+
     /// Forgets a drive that is drained or has failed.
     pub fn remove(&self, name: &str) -> Result<(), PoolError> {
         let unopened = &mut self.admin.lock().unopened;
@@ -251,6 +282,11 @@ impl<D: Device> Pool<D> {
         }
     }
 
+    /// How many stores must be opened. One that was left out would see its space reused.
+    pub fn shards(&self) -> u16 {
+        self.ledger.lock().shards()
+    }
+
     pub(crate) fn config(&self) -> &Config {
         &self.config
     }
@@ -276,12 +312,13 @@ impl<D: Device> Pool<D> {
             Some(label) => label,
             None => {
                 let mut ledger = self.ledger.lock();
+                let joins = ledger.drives().map(|drive| drive.label.joins + 1).max().unwrap_or(0);
                 let label = Label {
                     format: Format::CURRENT,
                     pool: self.identity,
                     id: DriveId(admin.random.random()),
-                    number: ledger.unused_number().ok_or(PoolError::TooManyDrives)?,
-                    joins: ledger.drives().map(|drive| drive.label.joins + 1).max().unwrap_or(0),
+                    number: ledger.unused_number(joins).ok_or(PoolError::TooManyDrives)?,
+                    joins,
                     is_draining: false,
                 };
                 ledger.set_joins(label.joins);
@@ -309,6 +346,10 @@ impl<D: Device> Pool<D> {
 }
 
 impl<D: Device> DriveSpec<D> {
+    pub fn is_blank(&self) -> bool {
+        matches!(examine(&self.device), Ok(Contents::Blank))
+    }
+
     fn size_bytes(&self) -> u64 {
         let (Provisioning::Thick { size_bytes: room } | Provisioning::Thin { free_bytes: room }) =
             self.device.provisioning();
@@ -318,7 +359,7 @@ impl<D: Device> DriveSpec<D> {
 
 impl Admin {
     fn leave_out(&mut self, name: String, error: &PoolError) {
-        tracing::error!(%error, "going on without a drive; its contents will be rebuilt");
+        tracing::error!(%error, "a drive is left out");
         self.unopened.push(name);
     }
 }

@@ -4,7 +4,7 @@
 //! little memory, and still checks every block and page that it reads.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -14,7 +14,7 @@ use baton_core::store::Store;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX};
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, Payload, Record, VolumeId};
-use baton_store::drive::{Completion, Device, Operation, Provisioning, Queue, Tag};
+use baton_store::drive::{Device, Lockstep, Operation, Provisioning};
 use baton_store::{Config, Stats};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -30,10 +30,6 @@ struct CountingDisk {
     size_bytes: u64,
     blocks: Rc<RefCell<HashMap<u64, Vec<u8>>>>,
 }
-
-/// Each operation finishes by the next turn.
-#[derive(Default)]
-struct Lockstep(VecDeque<Completion>);
 
 impl Device for CountingDisk {
     fn run(&self, operation: &mut Operation) -> io::Result<()> {
@@ -71,23 +67,8 @@ impl Device for CountingDisk {
     }
 }
 
-impl Queue for Lockstep {
-    type Device = CountingDisk;
-
-    fn push(&mut self, tag: Tag, disk: &CountingDisk, mut operation: Operation) {
-        let result = disk.run(&mut operation);
-        self.0.push_back(Completion { tag, operation, result });
-    }
-
-    fn submit(&mut self) {}
-
-    fn poll(&mut self) -> Option<Completion> {
-        self.0.pop_front()
-    }
-}
-
 struct Trial {
-    rig: Rig<Lockstep>,
+    rig: Rig<Lockstep<CountingDisk>>,
     data_blocks: u64,
     zeros: Payload,
     random: Pcg64,

@@ -15,3 +15,4 @@ mod rig;
 mod space;
 mod unreadable;
 mod unwritable;
+mod write_offs;

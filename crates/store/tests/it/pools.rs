@@ -14,13 +14,13 @@ use crate::memory_disk::{HOMES, LOGS, MemoryDisk, MemoryQueue};
 use crate::rig::{Rig, Setup, block, payload, spec, write_entry};
 use crate::space::EMPTY_BYTES;
 
-const VOLUME: VolumeId = VolumeId(1);
+pub const VOLUME: VolumeId = VolumeId(1);
 const MIB: u64 = 1 << 20;
 const DRIVE_BYTES: u64 = 64 * MIB;
 /// Enough that a shard's data spills from its own drive.
-const RUNS: u32 = 96;
+pub const RUNS: u32 = 96;
 
-fn disk(seed: u64, is_thick: bool) -> MemoryDisk {
+pub fn disk(seed: u64, is_thick: bool) -> MemoryDisk {
     let disk = MemoryDisk::new(seed);
     disk.drive().size_bytes = DRIVE_BYTES;
     disk.drive().is_thick = is_thick;
@@ -28,7 +28,7 @@ fn disk(seed: u64, is_thick: bool) -> MemoryDisk {
 }
 
 /// Each shard has a volume. Shard `n` keeps its log on drive `n`.
-fn node(shards: u16, drives: u64, is_thick: bool) -> Rig {
+pub fn node(shards: u16, drives: u64, is_thick: bool) -> Rig {
     let disks = (0..drives).map(|seed| disk(seed, is_thick)).collect();
     let setup = Setup { shards, ..Setup::default() };
     let mut rig = Rig::open_with(disks, MemoryQueue::default, setup).unwrap();
@@ -40,7 +40,7 @@ fn node(shards: u16, drives: u64, is_thick: bool) -> Rig {
 }
 
 /// Three whole units, and most of a fourth.
-fn run(number: u32) -> Blocks {
+pub fn run(number: u32) -> Blocks {
     Blocks { first: 64 * number, count: 60 }
 }
 
@@ -48,11 +48,11 @@ fn fill_of(number: u32) -> u64 {
     1000 * u64::from(1 + number)
 }
 
-fn fill(rig: &mut Rig, runs: Range<u32>) {
+pub fn fill(rig: &mut Rig, runs: Range<u32>) {
     runs.for_each(|number| rig.commit(VOLUME, run(number), fill_of(number)));
 }
 
-fn filled(shards: u16, drives: u64, is_thick: bool) -> Rig {
+pub fn filled(shards: u16, drives: u64, is_thick: bool) -> Rig {
     let mut rig = node(shards, drives, is_thick);
     (0..shards.into()).rev().for_each(|shard| fill(rig.select(shard), 0..RUNS));
     rig
@@ -60,7 +60,7 @@ fn filled(shards: u16, drives: u64, is_thick: bool) -> Rig {
 
 /// How many runs are refused. All others must be right.
 #[track_caller]
-fn refused(rig: &mut Rig, runs: Range<u32>) -> usize {
+pub fn refused(rig: &mut Rig, runs: Range<u32>) -> usize {
     let is_refused = |number: &u32| match rig.read(VOLUME, run(*number)) {
         Ok(read) if read == payload(fill_of(*number), 60) => false,
         Ok(_) => panic!("run {number} is wrong"),
@@ -83,8 +83,13 @@ fn repair(rig: &mut Rig, runs: u32) {
     assert_eq!(refused(rig, 0..runs), 0);
 }
 
-fn state(rig: &Rig, drive: usize) -> DriveState {
+pub fn state(rig: &Rig, drive: usize) -> DriveState {
     rig.pool.status().drives.iter().find(|it| it.name == drive.to_string()).unwrap().state
+}
+
+/// As a controller does, once all is whole elsewhere.
+fn approve(rig: &Rig) {
+    rig.pool.wanted_write_off().into_iter().for_each(|wanted| rig.pool.write_off(wanted.id));
 }
 
 #[track_caller]
@@ -192,6 +197,7 @@ fn a_drive_that_fails_is_given_up_while_writes_go_on_and_can_be_replaced() {
             fill(&mut rig, runs..runs + 1);
             assert!(rig.now - began < Duration::from_secs(1) && runs < RUNS + 30);
             runs += 1;
+            approve(&rig);
             rig.rest(1);
         }
         rig.rest(1);
@@ -219,6 +225,7 @@ fn a_drive_that_turns_read_only_is_given_up_though_its_reads_succeed() {
             (position, flushed_at) = (rig.store.sync(), rig.now);
         }
         rig.store.read(0, VOLUME, run(0));
+        approve(&rig);
         rig.turn(Duration::from_millis(5));
         rig.events.clear();
         assert!(rig.now - flushed_at < Duration::from_secs(1), "a commit is stuck");
@@ -232,6 +239,7 @@ fn a_nodes_last_drive_is_never_given_up() {
     rig.disks.iter().for_each(|disk| disk.drive().is_dead = true);
     rig.write(VOLUME, run(RUNS), fill_of(RUNS));
     rig.rest(30);
+    assert_eq!(rig.pool.wanted_write_off(), None);
     rig.disks.iter().for_each(|disk| disk.drive().is_dead = false);
     rig.flush();
     assert_eq!(refused(&mut rig, 0..RUNS + 1), 0);

@@ -148,7 +148,7 @@ impl<Q: Queue> Rig<Q> {
             .enumerate()
             .map(|(number, disk)| DriveSpec { capacity_bytes, ..spec(number, disk) });
         let pool = Pool::open(specs.collect(), 1, shards, config, seed)?;
-        let queues = std::iter::repeat_with(queue).take(shards.into());
+        let queues = std::iter::repeat_with(queue);
         let mut others: BTreeMap<_, _> = (0..).zip(ShardStore::open_all(&pool, queues)?).collect();
         let store = others.remove(&0).unwrap();
         Ok(Self {

@@ -1,0 +1,82 @@
+//! Asking the controllers to approve a write-off, for a node that has yet to start its shards.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use baton_net::{Credentials, Directory, Endpoint, Event, Place, now, until};
+use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, WriteOff};
+use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::{Link, Message, Party, Time};
+use mio::{Events, Poll};
+
+use crate::Config;
+
+/// The node speaks as a shard that no node has, so that nothing meant for a real one waits for it.
+const NO_SHARD: u16 = u16::MAX;
+
+pub struct Approval {
+    wanted: WriteOff,
+    poll: Poll,
+    endpoint: Endpoint,
+    ask_at: Time,
+}
+
+impl Approval {
+    pub fn ask(config: &Config, credentials: &Credentials, wanted: WriteOff) -> io::Result<Self> {
+        let (poll, place) =
+            (Poll::new()?, Place { address: config.address, listen: None, shard: NO_SHARD });
+        let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.join(Directory::open(config.data.join("directory")), &config.controllers);
+        Ok(Self { wanted, poll, endpoint, ask_at: now() })
+    }
+
+    /// Returns whether it is given within `limit`.
+    pub fn wait(&mut self, limit: Duration) -> io::Result<bool> {
+        let (deadline, mut events) = (now() + limit, Events::with_capacity(16));
+        while now() < deadline {
+            let wake_at = deadline.min(self.ask_at).min(self.endpoint.poll_timeout());
+            match self.poll.poll(&mut events, until(wake_at)) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                _ => events.iter().for_each(|event| _ = self.endpoint.handle_ready(event)),
+            }
+            if self.turn(now()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn turn(&mut self, now: Time) -> bool {
+        let mut is_given = false;
+        self.endpoint.receive(now);
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                Event::Link(Party::Control(_), Link::Up) => self.ask_at = now,
+                Event::Message(
+                    from @ Party::Control(_),
+                    Message::Admin(AdminMessage::Command { tag, command }),
+                ) => {
+                    let approves =
+                        command == Command::Drive(DriveCommand::WriteOff(self.wanted.id));
+                    let result = if approves {
+                        Ok(Done::Drives(Vec::new()))
+                    } else {
+                        Err(CommandError::Late)
+                    };
+                    self.endpoint.send(from, Message::Admin(AdminMessage::Done { tag, result }));
+                    is_given |= approves;
+                }
+                _ => {}
+            }
+        }
+        if now >= self.ask_at {
+            self.ask_at = now + REPORT_INTERVAL;
+            for controller in self.endpoint.parties().collect::<Vec<_>>() {
+                let wish = AdminMessage::WantsWriteOff(self.wanted.clone());
+                self.endpoint.send(controller, Message::Admin(wish));
+            }
+        }
+        self.endpoint.flush(now);
+        is_given
+    }
+}
