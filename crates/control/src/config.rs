@@ -18,7 +18,7 @@ pub struct Config {
     pub credentials: PathBuf,
     /// The folder of the embedded catalog.
     pub data: PathBuf,
-    /// The port that nodes and hosts dial.
+    /// The port that nodes, hosts and the other controllers dial.
     pub port: u16,
     pub api_port: u16,
     pub metrics_port: u16,

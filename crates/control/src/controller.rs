@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::Upkeep;
 use crate::catalog::{Catalog, Counter};
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::members::{Fleet, Links, Marks, Targets, Waits, WriteOffs};
+use crate::members::{Fleet, Links, Marks, Registrar, Targets, Waits, WriteOffs};
 use crate::metrics::Metrics;
 use crate::upkeep::Stuck;
 
@@ -25,13 +25,13 @@ pub struct Controller {
     pub generations: Counter,
     pub links: Arc<Links>,
     pub targets: Targets,
-    pub fleet: Fleet,
+    pub fleet: Arc<Fleet>,
+    pub registrar: Registrar,
     pub marks: Marks,
     pub waits: Waits,
     pub write_offs: WriteOffs,
     pub stuck: Stuck,
     pub metrics: Metrics,
-    pub reading_roster: tokio::sync::Mutex<()>,
 }
 
 impl Controller {
@@ -42,18 +42,19 @@ impl Controller {
         links: Arc<Links>,
         metrics: Metrics,
     ) -> Self {
+        let fleet = Arc::new(Fleet::new());
         Self {
             name,
             upkeep,
             volume_ids: Counter::new(catalog.clone(), "volumes"),
             generations: Counter::new(catalog.clone(), "generations"),
             targets: Targets::new(links.clone()),
-            fleet: Fleet::new(),
+            registrar: Registrar::new(catalog.clone(), links.clone(), fleet.clone()),
+            fleet,
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),
             write_offs: WriteOffs::default(),
             stuck: Stuck::default(),
-            reading_roster: tokio::sync::Mutex::default(),
             catalog,
             links,
             metrics,

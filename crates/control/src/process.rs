@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::catalog::rows::Format;
 use crate::catalog::{Catalog, CatalogError};
 use crate::controller::Controller;
-use crate::members::Links;
+use crate::members::{self, Links, Peers, Reception};
 use crate::metrics::Metrics;
 use crate::tls::{self, TlsError};
 use crate::{Config, ConfigError, http};
@@ -95,14 +95,18 @@ async fn serve(config: Config) -> Result<(), Error> {
         Controller::new(config.name.clone(), config.upkeep.clone(), catalog, links, metrics);
     let controller = Arc::new(controller);
     // Until then, it would not know whom to shut out.
-    while let Err(failure) = controller.refresh_roster().await {
+    while let Err(failure) = controller.registrar.refresh().await {
         tracing::warn!(%failure, "waiting for the catalog");
         tokio::time::sleep(CATALOG_RETRY).await;
     }
 
     let mut parts = JoinSet::new();
-    parts.spawn(controller.clone().hear_members(notices));
-    parts.spawn(controller.clone().digest_reports());
+    let Controller { catalog, links, fleet, .. } = &*controller;
+    let (name, address) = (config.name.clone(), at(config.port));
+    parts.spawn(Peers::new(name, address, catalog.clone(), links.clone(), fleet.clone()).run());
+    parts.spawn(Reception::new(controller.clone()).run(notices));
+    parts.spawn(members::digest_reports(controller.clone()));
+    parts.spawn(members::save_marks(controller.clone()));
     parts.spawn(controller.clone().sweep());
     match config.etcd.is_empty() {
         true => parts.spawn(controller.clone().act_as_steward()),
@@ -112,7 +116,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
     tokio::select! {
         biased;
-        () = controller.follow_roster() => Err(Error::Revoked(identity.clone())),
+        () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
         served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
             served.map_err(listening(config.api_port))
         }

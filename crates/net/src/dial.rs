@@ -31,6 +31,8 @@ const CONNECT_PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// The wait doubles from nothing, since a dying process may still accept the first dial.
 const BACKOFF_MIN: Duration = Duration::from_millis(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(128);
+/// No I/O waits for a controller, and thousands of machines dial one that is down.
+const CONTROLLER_BACKOFF_MAX: Duration = Duration::from_millis(512);
 /// After a refusal that only an operator can mend.
 const MISCONDUCT_BACKOFF: Duration = Duration::from_secs(1);
 /// A connection that ends sooner than this after it opened counts as a failure.
@@ -227,7 +229,11 @@ impl Dials {
 
     fn back_off(&mut self, now: Time, goal: Goal, at_least: Duration) {
         let Some(dial) = self.dials.get_mut(&goal) else { return };
-        let wait = (BACKOFF_MIN * ((1 << dial.failures.min(16)) / 2)).min(BACKOFF_MAX);
+        let longest = match goal {
+            Goal::Shard(_) => BACKOFF_MAX,
+            Goal::Controller(_) => CONTROLLER_BACKOFF_MAX,
+        };
+        let wait = (BACKOFF_MIN * ((1 << dial.failures.min(16)) / 2)).min(longest);
         dial.failures = dial.failures.saturating_add(1);
         let until = now + self.jitter(wait.max(at_least));
         self.set(goal, State::Waiting { until });

@@ -26,10 +26,12 @@ struct Shared {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Contents {
-    addresses: BTreeMap<ShardId, SocketAddr>,
-    names: BTreeMap<NodeId, String>,
+    nodes: BTreeMap<NodeId, Listing>,
     machines: BTreeSet<IpAddr>,
     revoked: BTreeSet<Identity>,
+    /// Rises with each change.
+    #[serde(skip)]
+    revision: u64,
     #[serde(skip)]
     unsaved: bool,
     /// A thread has been started to save, and has yet to look at the contents.
@@ -52,11 +54,17 @@ impl Directory {
     }
 
     pub fn address(&self, shard: ShardId) -> Option<SocketAddr> {
-        self.contents().addresses.get(&shard).copied()
+        let first = self.contents().nodes.get(&shard.node)?.address;
+        Some(SocketAddr::new(first.ip(), first.port().checked_add(shard.index)?))
     }
 
     pub fn node_name(&self, node: NodeId) -> Option<String> {
-        self.contents().names.get(&node).cloned()
+        self.contents().nodes.get(&node).map(|listing| listing.node_name.clone())
+    }
+
+    /// It changes whenever the contents do.
+    pub fn revision(&self) -> u64 {
+        self.contents().revision
     }
 
     /// Whether some node has been listed at this address.
@@ -71,10 +79,12 @@ impl Directory {
     /// Takes in listings, and saves them in the background.
     pub fn list(&self, listings: Vec<Listing>) {
         let mut contents = self.contents();
-        for Listing { shard, node_name, address } in listings {
-            contents.unsaved |= contents.addresses.insert(shard, address) != Some(address);
-            contents.names.insert(shard.node, node_name);
-            contents.machines.insert(address.ip());
+        for listing in listings {
+            if contents.nodes.get(&listing.node) != Some(&listing) {
+                contents.machines.insert(listing.address.ip());
+                contents.nodes.insert(listing.node, listing);
+                contents.note_change();
+            }
         }
         self.save_soon(contents);
     }
@@ -82,7 +92,9 @@ impl Directory {
     pub(crate) fn revoke(&self, members: &[Identity]) {
         let mut contents = self.contents();
         for member in members {
-            contents.unsaved |= contents.revoked.insert(member.clone());
+            if contents.revoked.insert(member.clone()) {
+                contents.note_change();
+            }
         }
         self.save_soon(contents);
     }
@@ -121,6 +133,10 @@ impl Directory {
 }
 
 impl Contents {
+    fn note_change(&mut self) {
+        (self.unsaved, self.revision) = (true, self.revision + 1);
+    }
+
     fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(self).expect("the directory is plain data");
         bytes.extend(checksum(&bytes).to_le_bytes());

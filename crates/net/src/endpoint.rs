@@ -24,6 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::connection::{BATCH_BYTES, Connection, Scratch};
 use crate::dial::{Dials, Goal};
 use crate::fault::Fault;
+use crate::gateways::{Change, Gateways};
 use crate::greeting::{Hello, Refusal};
 use crate::{Credentials, Directory, NEVER, entropy, socket};
 
@@ -124,6 +125,7 @@ pub struct Endpoint {
     /// When to accept again: never, until an event says that someone is waiting.
     accept_at: Time,
     dials: Dials,
+    gateways: Gateways,
     /// Sockets that have finished connecting, one way or the other.
     connected: Vec<Token>,
     directory: Option<Directory>,
@@ -165,6 +167,7 @@ impl Endpoint {
             listener,
             accept_at: NEVER,
             dials: Dials::new(),
+            gateways: Gateways::new(credentials.identity(), &[]),
             connected: Vec::new(),
             directory: None,
             revoked: FxHashSet::default(),
@@ -184,15 +187,32 @@ impl Endpoint {
         })
     }
 
-    /// Makes this a member's endpoint: it stays connected to every controller, keeps their
-    /// listings and revocations in `directory`, and finds shards there.
+    /// Makes this a member's endpoint. It finds shards in `directory`. It stays connected to one of
+    /// the `controllers`, if any are given, and adds that one's listings and revocations.
     pub fn join(&mut self, directory: Directory, controllers: &[SocketAddr]) {
-        self.revoked.extend(directory.revoked());
         self.directory = Some(directory);
-        for address in controllers {
-            self.dials.add(Goal::Controller(*address));
-        }
+        self.gateways = Gateways::new(self.credentials.identity(), controllers);
+        self.reread_directory();
+    }
+
+    /// Acts on what another thread has added to the directory.
+    pub fn reread_directory(&mut self) {
+        let revoked = self.directory.as_ref().map(Directory::revoked).unwrap_or_default();
+        revoked.into_iter().for_each(|member| self.revoke(member));
         self.dials.wake();
+    }
+
+    /// Keeps a connection to the controller at this address from now on.
+    pub fn dial_controller(&mut self, address: SocketAddr) {
+        self.dials.add(Goal::Controller(address));
+    }
+
+    pub fn forget_controller(&mut self, address: SocketAddr) {
+        let connection = self.dials.connection(Goal::Controller(address));
+        self.dials.remove(Goal::Controller(address));
+        if let Some(token) = connection {
+            self.close(token, Fault::Unwanted);
+        }
     }
 
     /// When the next turn is due even if no descriptor is ready. It may be past, or [`NEVER`].
@@ -204,7 +224,8 @@ impl Endpoint {
             && self.writable.is_empty()
             && self.events.is_empty();
         match is_idle {
-            true => self.dials.poll_timeout().min(self.sweep_at).min(self.accept_at),
+            true => (self.dials.poll_timeout().min(self.gateways.poll_timeout()))
+                .min(self.sweep_at.min(self.accept_at)),
             false => Time(0),
         }
     }
@@ -241,6 +262,7 @@ impl Endpoint {
         {
             budget = budget.saturating_sub(self.read(token) + READ_COST_BYTES);
         }
+        self.review_gateways();
         self.admit((self.stats.bytes_received - received_before) as usize);
         self.sweep();
     }
@@ -305,8 +327,7 @@ impl Endpoint {
     }
 
     /// Closes the connection, which whoever wants it will dial again.
-    #[cfg(test)]
-    pub(crate) fn disconnect(&mut self, party: Party) {
+    pub fn disconnect(&mut self, party: Party) {
         if let Some(&token) = self.parties.get(&party) {
             self.close(token, Fault::Unwanted);
         }
@@ -360,6 +381,15 @@ impl Endpoint {
         }
     }
 
+    fn review_gateways(&mut self) {
+        for change in self.gateways.review(self.now) {
+            match change {
+                Change::Dial(address) => self.dial_controller(address),
+                Change::Drop(address) => self.forget_controller(address),
+            }
+        }
+    }
+
     /// Reads a line once, and returns how many bytes came.
     fn read(&mut self, token: Token) -> usize {
         let Some(line) = self.lines.get_mut(&token) else { return 0 };
@@ -393,7 +423,7 @@ impl Endpoint {
     }
 
     fn deliver(&mut self, from: Party, message: Message) {
-        use AdminMessage::{Directory, Revoked};
+        use AdminMessage::{Directory, Heartbeat, Revoked};
         match (from, message, &self.directory) {
             (Party::Control(_), Message::Admin(Directory(listings)), Some(directory)) => {
                 directory.list(listings);
@@ -403,7 +433,13 @@ impl Endpoint {
                 directory.revoke(&members);
                 members.into_iter().for_each(|member| self.revoke(member));
             }
-            (_, Message::Admin(Directory(_) | Revoked(_)), _) => {}
+            (Party::Control(_), Message::Admin(Heartbeat), _) => {
+                let goal = self.parties.get(&from).and_then(|token| self.lines[token].goal);
+                if let Some(Goal::Controller(address)) = goal {
+                    self.gateways.handle_heartbeat(self.now, address);
+                }
+            }
+            (_, Message::Admin(Directory(_) | Revoked(_) | Heartbeat), _) => {}
             // It may just have revoked itself.
             (Party::Control(_), ..) if !self.is_up(from) => {}
             (_, message, _) => self.events.push_back(Event::Message(from, message)),

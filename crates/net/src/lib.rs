@@ -14,6 +14,7 @@ mod directory;
 mod endpoint;
 mod fault;
 mod frame;
+mod gateways;
 mod greeting;
 mod socket;
 mod tls;

@@ -107,7 +107,8 @@ impl Member {
     }
 
     fn dial_at(&mut self, shard: ShardId, address: SocketAddr) {
-        self.directory.list(vec![Listing { shard, node_name: "n".into(), address }]);
+        let address = SocketAddr::new(address.ip(), address.port() - shard.index);
+        self.directory.list(vec![Listing { node: shard.node, node_name: "n".into(), address }]);
         self.endpoint.handle_output(Output::Connect(shard));
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, now, until};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, WriteOff};
+use baton_proto::gateway::{ControlMessage, Forwarded};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Link, Message, Party, Time};
 use mio::{Events, Poll};
@@ -15,6 +16,7 @@ use crate::Config;
 const NO_SHARD: u16 = u16::MAX;
 
 pub struct Approval {
+    me: Party,
     wanted: WriteOff,
     poll: Poll,
     endpoint: Endpoint,
@@ -24,10 +26,16 @@ pub struct Approval {
 impl Approval {
     pub fn ask(config: &Config, credentials: &Credentials, wanted: WriteOff) -> io::Result<Self> {
         let (poll, place) =
-            (Poll::new()?, Place { address: config.address, listen: None, shard: NO_SHARD });
+            (Poll::new()?, Place { address: config.address, listen: None, shard: 0 });
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
         endpoint.join(Directory::open(config.data.join("directory")), &config.controllers);
-        Ok(Self { wanted, poll, endpoint, ask_at: now() })
+        Ok(Self {
+            me: credentials.identity().party(NO_SHARD),
+            wanted,
+            poll,
+            endpoint,
+            ask_at: now(),
+        })
     }
 
     /// Returns whether it is given within `limit`.
@@ -52,10 +60,12 @@ impl Approval {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 Event::Link(Party::Control(_), Link::Up) => self.ask_at = now,
-                Event::Message(
-                    from @ Party::Control(_),
-                    Message::Admin(AdminMessage::Command { tag, command }),
-                ) => {
+                Event::Message(from @ Party::Control(_), Message::Forwarded(forwarded)) => {
+                    let ControlMessage::Admin(AdminMessage::Command { tag, command }) =
+                        forwarded.message
+                    else {
+                        continue;
+                    };
                     let approves =
                         command == Command::Drive(DriveCommand::WriteOff(self.wanted.id));
                     let result = if approves {
@@ -63,7 +73,7 @@ impl Approval {
                     } else {
                         Err(CommandError::Late)
                     };
-                    self.endpoint.send(from, Message::Admin(AdminMessage::Done { tag, result }));
+                    self.send(from, AdminMessage::Done { tag, result });
                     is_given |= approves;
                 }
                 _ => {}
@@ -73,10 +83,14 @@ impl Approval {
             self.ask_at = now + REPORT_INTERVAL;
             for controller in self.endpoint.parties().collect::<Vec<_>>() {
                 let wish = AdminMessage::WantsWriteOff(self.wanted.clone());
-                self.endpoint.send(controller, Message::Admin(wish));
+                self.send(controller, wish);
             }
         }
         self.endpoint.flush(now);
         is_given
+    }
+
+    fn send(&mut self, controller: Party, message: AdminMessage) {
+        self.endpoint.send(controller, Forwarded::wrap(self.me, ControlMessage::Admin(message)));
     }
 }

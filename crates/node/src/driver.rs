@@ -1,5 +1,6 @@
 //! One shard's thread: it waits for the network and the disk, and gives the protocol its turns.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -17,20 +18,24 @@ use tracing::{info, info_span};
 use crate::keeper::{Answer, Keeper, Order};
 use crate::monitor::{Gauge, Reading};
 use crate::stores::Store;
+use crate::uplink::{News, Tap, Uplink};
 use crate::{Config, ConfigError, Error};
 
 type Shard = baton_core::shard::Shard<Store>;
 
 const DISK: Token = Token(0);
+const UPLINK: Token = Token(1);
 const EVENTS_PER_TURN: usize = 1024;
 
 pub struct Driver {
     id: ShardId,
     cpu: Option<usize>,
-    /// The first message to each controller.
-    joins: AdminMessage,
     poll: Poll,
     endpoint: Endpoint,
+    uplink: Tap,
+    /// What the uplink has passed on since the last turn.
+    news: Vec<News>,
+    controllers: BTreeSet<Party>,
     gauge: Gauge,
     keeper: Keeper,
     /// The keeper's answers to the commands that came by this shard. Any turn will do for them.
@@ -44,10 +49,10 @@ impl Driver {
     pub fn bind(
         config: &Config,
         index: u16,
-        shards: u16,
         credentials: &Credentials,
         directory: &Directory,
         keeper: &Keeper,
+        uplink: &mut Uplink,
     ) -> Result<Self, Error> {
         let port = config.port.checked_add(index).ok_or(ConfigError::Ports)?;
         let address = SocketAddr::new(config.address, port);
@@ -55,16 +60,13 @@ impl Driver {
         let poll = Poll::new()?;
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)
             .map_err(|error| Error::Listen { address, error })?;
-        endpoint.join(directory.clone(), &config.controllers);
+        endpoint.join(directory.clone(), &[]);
         Ok(Self {
             id: ShardId { node: NodeId::named(&config.name), index },
             cpu: config.cpus.get(usize::from(index % config.cores)).copied(),
-            joins: AdminMessage::NodeJoins {
-                rack: config.rack.clone(),
-                shards,
-                retiring: shards - config.cores,
-                address,
-            },
+            uplink: uplink.tap(poll.registry(), UPLINK)?,
+            news: Vec::new(),
+            controllers: BTreeSet::new(),
             poll,
             endpoint,
             gauge: Gauge::default(),
@@ -119,48 +121,71 @@ impl Driver {
             }
         }
         for event in &*events {
-            self.endpoint.handle_ready(event);
+            if event.token() == UPLINK {
+                self.news.extend(self.uplink.take_news());
+            } else {
+                self.endpoint.handle_ready(event);
+            }
         }
         Ok(())
     }
 
     fn turn(&mut self, shard: &mut Shard, now: Time) {
         self.endpoint.receive(now);
+        for news in std::mem::take(&mut self.news) {
+            match news {
+                News::Event(event) => self.handle(shard, now, event),
+                News::Directory => self.endpoint.reread_directory(),
+            }
+        }
         while let Some(event) = self.endpoint.poll_event() {
             match event {
-                Event::Message(
-                    from @ Party::Control(_),
-                    Message::Admin(AdminMessage::Command { tag, command: Command::Drive(command) }),
-                ) => {
-                    self.keeper.order(Order { from, tag, command, answers: self.answers.0.clone() })
-                }
-                Event::Message(from, message) => shard.handle_message(now, from, message),
-                Event::Sample(peer, sample) => shard.handle_tcp_sample(peer, sample),
-                Event::Link(party, link) => {
-                    if let (Party::Control(_), Link::Up) = (party, link) {
-                        self.endpoint.send(party, Message::Admin(self.joins.clone()));
-                    }
-                    shard.handle_link(now, party, link);
-                }
+                // Controllers speak through the uplink alone.
+                Event::Link(Party::Control(_), _) | Event::Message(Party::Control(_), _) => {}
+                event => self.handle(shard, now, event),
             }
         }
         shard.turn(now);
-        while let Some(mut output) = shard.poll_output() {
-            if let Output::Send(to, Message::Admin(AdminMessage::Report(report))) = &mut output
-                && self.id.index == 0
-            {
-                report.drives = self.keeper.reports();
-                if let Some(wanted) = self.keeper.wanted_write_off() {
-                    self.endpoint.send(*to, Message::Admin(AdminMessage::WantsWriteOff(wanted)));
+        while let Some(output) = shard.poll_output() {
+            match output {
+                Output::Send(controller @ Party::Control(_), mut message) => {
+                    if let Message::Admin(AdminMessage::Report(report)) = &mut message
+                        && self.id.index == 0
+                    {
+                        report.drives = self.keeper.reports();
+                        if let Some(wanted) = self.keeper.wanted_write_off() {
+                            let wish = AdminMessage::WantsWriteOff(wanted);
+                            self.uplink.send(controller, Message::Admin(wish));
+                        }
+                    }
+                    self.uplink.send(controller, message);
                 }
+                output => self.endpoint.handle_output(output),
             }
-            self.endpoint.handle_output(output);
         }
         for (controller, answer) in self.answers.1.try_iter() {
-            self.endpoint.send(controller, Message::Admin(answer));
+            self.uplink.send(controller, Message::Admin(answer));
         }
         self.endpoint.flush(now);
         self.endpoint.pause_hosts(!shard.accepts_host_input());
+    }
+
+    fn handle(&mut self, shard: &mut Shard, now: Time, event: Event) {
+        match event {
+            Event::Message(
+                from @ Party::Control(_),
+                Message::Admin(AdminMessage::Command { tag, command: Command::Drive(command) }),
+            ) => self.keeper.order(Order { from, tag, command, answers: self.answers.0.clone() }),
+            Event::Message(from, message) => shard.handle_message(now, from, message),
+            Event::Sample(peer, sample) => shard.handle_tcp_sample(peer, sample),
+            Event::Link(party, link) => {
+                match (party, link) {
+                    (Party::Control(_), Link::Up) => _ = self.controllers.insert(party),
+                    _ => _ = self.controllers.remove(&party),
+                }
+                shard.handle_link(now, party, link);
+            }
+        }
     }
 
     fn publish(&mut self, shard: &Shard, start: Time) {
@@ -169,7 +194,7 @@ impl Driver {
         let report = shard.report();
         self.gauge.set(Reading {
             at: start,
-            has_controller: self.endpoint.has_controller(),
+            has_controller: !self.controllers.is_empty(),
             connections: self.endpoint.parties().len(),
             pushes_back: !shard.accepts_host_input(),
             jammed_lanes: shard.jammed_lanes(),

@@ -1,7 +1,8 @@
 //! The storage node: a process with one thread for each shard.
 //!
 //! Shards share no lock on the path of a request. Each has its own log, port and connections,
-//! and `driver` joins those to the protocol. They take their space from one pool of `drives`.
+//! and `driver` joins those to the protocol. They take their space from one pool of `drives`, and
+//! share one `uplink` to the controllers.
 
 mod approval;
 mod config;
@@ -10,6 +11,7 @@ mod drives;
 mod keeper;
 mod monitor;
 mod stores;
+mod uplink;
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -25,6 +27,7 @@ use baton_store::PoolError;
 pub use self::config::{Config, ConfigError};
 use self::driver::Driver;
 use self::keeper::Keeper;
+use self::uplink::Uplink;
 
 /// The version of the data folder's layout. Each drive has a version of its own.
 const FOLDER_FORMAT: u32 = 5;
@@ -73,7 +76,8 @@ pub fn run(config: Config) -> Result<(), Error> {
     // Every port is taken before any shard dials, which might otherwise borrow one of them.
     let (directory, shards) =
         (Directory::open(folder.path().join("directory")), stores.len() as u16);
-    let bind = |index| Driver::bind(&config, index, shards, &credentials, &directory, &keeper);
+    let mut uplink = Uplink::new(&config, shards, &credentials, &directory)?;
+    let bind = |index| Driver::bind(&config, index, &credentials, &directory, &keeper, &mut uplink);
     let drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
     monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), keeper)?;
     baton_daemon::announce_start();
@@ -83,6 +87,7 @@ pub fn run(config: Config) -> Result<(), Error> {
         keep();
         Ok(())
     })?;
+    spawn("uplink".into(), &failures, || Ok(uplink.run().map(drop)?))?;
     for (index, (driver, store)) in drivers.into_iter().zip(stores).enumerate() {
         spawn(format!("shard-{index}"), &failures, || driver.run(store).map(drop))?;
     }

@@ -10,6 +10,7 @@ use baton_daemon::Problem;
 use baton_net::{Authority, Credentials, Endpoint, Event, Place, entropy, now};
 use baton_node::{Config, ConfigError, Error, run};
 use baton_proto::admin::AdminMessage;
+use baton_proto::gateway::ControlMessage;
 use baton_proto::{Identity, Message, Party, Role};
 use mio::{Events, Poll};
 use tempfile::TempDir;
@@ -58,8 +59,14 @@ impl Fixture {
             assert!(events.iter().all(|event| self.controller.handle_ready(event)));
             self.controller.receive(now());
             while let Some(event) = self.controller.poll_event() {
-                if let Event::Message(from, Message::Admin(message)) = event {
-                    self.heard.push((from, message));
+                match event {
+                    Event::Message(from, Message::Admin(said)) => self.heard.push((from, said)),
+                    Event::Message(_, Message::Forwarded(forwarded)) => {
+                        if let ControlMessage::Admin(said) = forwarded.message {
+                            self.heard.push((forwarded.member, said));
+                        }
+                    }
+                    _ => {}
                 }
             }
             self.controller.flush(now());
@@ -81,25 +88,20 @@ impl Fixture {
 }
 
 #[test]
-fn each_shard_joins_before_it_reports_and_the_node_is_then_ready() {
+fn a_node_joins_before_its_shards_report_over_its_one_connection_and_is_then_ready() {
     let mut fixture = Fixture::new();
     fixture.start();
     fixture.control_until(|f| f.answers("GET /ready", 200));
-    for index in 0..2 {
-        let shard = Identity::new(Role::Node, "n1").party(index);
-        let said = |f: &Fixture| -> Vec<_> {
-            f.heard
-                .iter()
-                .filter(|(from, _)| *from == shard)
-                .map(|(_, said)| said.clone())
-                .collect()
+    for shard in [0, 1].map(|index| Identity::new(Role::Node, "n1").party(index)) {
+        let is_report = |(from, said): &(Party, AdminMessage)| {
+            *from == shard && matches!(said, AdminMessage::Report(_))
         };
-        fixture.control_until(|f| said(f).len() >= 2);
-        let address = SocketAddr::new(fixture.config.address, 7410 + index);
-        let joins = AdminMessage::NodeJoins { rack: "r1".into(), shards: 2, retiring: 0, address };
-        assert_eq!(said(&fixture)[0], joins);
-        assert!(matches!(said(&fixture)[1], AdminMessage::Report(_)));
+        fixture.control_until(|f| f.heard.iter().any(is_report));
     }
+    let address = SocketAddr::new(fixture.config.address, 7410);
+    let joins = AdminMessage::NodeJoins { rack: "r1".into(), shards: 2, retiring: 0, address };
+    assert_eq!(fixture.heard[0].1, joins);
+    assert_eq!(fixture.controller.stats().opened, 1);
     assert!(fixture.ask("GET /metrics").contains("baton_node_requests_total{shard=\"1\"} 0\n"));
     assert!(fixture.answers("POST /faults/disk-delay?ms=1", 404), "faults must be asked for");
 }

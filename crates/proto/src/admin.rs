@@ -1,6 +1,6 @@
 //! What controllers and members say to each other. No I/O ever waits for any of it.
 //!
-//! Every shard and every host agent dials every controller. Commands are safe to repeat.
+//! Commands are safe to repeat. [`gateway`](crate::gateway) says how they get there.
 
 use std::net::SocketAddr;
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ReplicaId, Salvage, Salvaged,
+    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage, Salvaged,
     ShardId, State, Time, VolumeCopy, VolumeId,
 };
 
@@ -18,12 +18,13 @@ pub const DELETED: u64 = u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
-    /// From a shard's driver, first on each connection to a controller.
+    /// From a node, first on each connection to a controller.
     NodeJoins {
         rack: String,
         shards: u16,
         /// How many of them, counted from the last, are to be emptied, since `cores` was lowered.
         retiring: u16,
+        /// As in [`Listing`].
         address: SocketAddr,
     },
     /// From a host agent, first on each connection to a controller: all that it exports.
@@ -57,6 +58,8 @@ pub enum AdminMessage {
     Salvaged(Vec<Salvaged>),
     /// From a node, as its first shard, every second for as long as it waits for approval.
     WantsWriteOff(WriteOff),
+    /// From a controller, for as long as it is fit to be a gateway.
+    Heartbeat,
 }
 
 /// A node's request to give up data that it can't read: a drive's, or a whole shard's. That data may
@@ -72,8 +75,9 @@ pub struct WriteOff {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
-    pub shard: ShardId,
+    pub node: NodeId,
     pub node_name: String,
+    /// Where its first shard listens. The others have the ports that follow.
     pub address: SocketAddr,
 }
 

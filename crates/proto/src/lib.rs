@@ -3,6 +3,7 @@
 
 pub mod admin;
 mod blocks;
+pub mod gateway;
 pub mod health;
 mod identity;
 mod ids;

@@ -39,6 +39,10 @@ pub const SILENCE: Duration = Duration::from_millis(400);
 pub const HICCUP: Duration = Duration::from_millis(250);
 /// How often members report to the controllers.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a controller sends heartbeats to its machines, and to the other controllers.
+pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// After this long without one, they do without that controller.
+pub const GATEWAY_SILENCE: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(3);
 
 const _: () = {
     assert!(IO_BLOCKS_MAX <= EXTENT_BLOCKS);

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::admin::AdminMessage;
+use crate::gateway::{Forwarded, Gossip};
 use crate::peer::PeerMessage;
 use crate::{Epoch, Party, Reply, Request, ShardId, VolumeId};
 
@@ -21,6 +22,8 @@ pub enum Message {
     Pong,
     Peer(PeerMessage),
     Admin(AdminMessage),
+    Forwarded(Box<Forwarded>),
+    Gossip(Box<Gossip>),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use baton_proto::admin::{
     AdminMessage, Cause, Command, CommandError, Done, DriveCommand, DriveState,
 };
+use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::health::{Symptom, Verdict};
 use baton_proto::limits::PROTOCOL_VERSION;
 use baton_proto::peer::{Body, Content, PeerMessage, Round, Snapshot, Space};
@@ -26,7 +27,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
     (16, 0xb04c_6dfa_b578_03bf),
-    (17, 0x778c_74c2_f2d5_65cc),
+    (17, 0x9dd8_3acd_2195_ec67),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.
@@ -45,7 +46,7 @@ fn layout() -> Result<Registry> {
     trace!(Space, Round, Content, Body, PeerMessage);
     trace!(DriveState, DriveCommand);
     trace!(SocketAddr, Cause, Command, Done, CommandError, std::result::Result<Done, CommandError>);
-    trace!(AdminMessage, Message);
+    trace!(AdminMessage, ControlMessage, Gossip, Message);
     tracer.registry()
 }
 

@@ -175,6 +175,54 @@ fn a_client_turns_from_a_controller_that_is_frozen_or_dies_to_one_that_works() {
     assert!(audit("c2").contains("first") && audit("c3").contains("second"));
 }
 
+/// How many machines are connected to each of these controllers.
+fn machines_of<const N: usize>(cluster: &TestCluster, names: [&str; N]) -> [usize; N] {
+    names.map(|name| {
+        let page = fetch(&cluster.process(name).url("/metrics")).unwrap();
+        let gauge = page.lines().find_map(|line| line.strip_prefix("baton_control_machines "));
+        gauge.unwrap().parse().unwrap()
+    })
+}
+
+#[test]
+fn each_machine_keeps_one_connection_and_any_controller_reaches_it_whichever_others_fail() {
+    const ALL: [&str; 3] = ["c1", "c2", "c3"];
+    const MACHINES: usize = 9;
+    let etcd = Etcd::start();
+    let (cluster, apis) =
+        cluster_of(Shape { hosts: 6, cores_per_node: 2, ..Shape::default() }, &etcd);
+    let one_each = || machines_of(&cluster, ALL).iter().sum::<usize>() == MACHINES;
+    wait_until("each machine had one connection", one_each);
+    // It needs every node and every host.
+    let mut rounds = 0..;
+    let mut start_vms = |api: &Api| {
+        let round = rounds.next().unwrap();
+        for host in 1..=6 {
+            let name = format!("vm{round}-{host}");
+            api.vm(&name, &format!("h{host}"), &[&name], GIB);
+        }
+    };
+    apis.iter().for_each(&mut start_vms);
+
+    let shares = machines_of(&cluster, ALL);
+    let busiest = (0..3).max_by_key(|&index| shares[index]).unwrap();
+    let [busiest, next, last] = [0, 1, 2].map(|step| (busiest + step) % 3);
+    cluster.process(ALL[busiest]).pause().unwrap();
+    start_vms(&apis[next]);
+    cluster.process(ALL[next]).kill().unwrap();
+    start_vms(&apis[last]);
+    assert_eq!(machines_of(&cluster, [ALL[last]]), [MACHINES]);
+
+    cluster.process(ALL[busiest]).resume().unwrap();
+    cluster.revive(ALL[next]);
+    wait_until("they had their old shares", || machines_of(&cluster, ALL) == shares);
+    apis.iter().for_each(&mut start_vms);
+
+    // A controller that has no catalog can't admit or witness, so none is relied on alone.
+    drop(etcd);
+    wait_until("each machine had all three", || machines_of(&cluster, ALL) == [MACHINES; 3]);
+}
+
 #[test]
 fn with_every_controller_and_etcd_down_io_failover_and_a_begun_switch_go_on() {
     let etcd = Etcd::start();
@@ -199,12 +247,13 @@ fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() 
     let etcd = Etcd::start();
     let (cluster, apis) = cluster_on(&etcd);
     let steward = steward_of(&cluster);
-    let aloof = (steward + 1) % 3;
+    let gateway = (steward + 1) % 3;
     reconfigure(&cluster, "n3", |config| {
         let mut config: baton_node::Config = toml::from_str(&config).unwrap();
-        config.controllers.remove(aloof);
+        config.controllers = vec![config.controllers[gateway]];
         toml::to_string(&config).unwrap()
     });
+    let gateway = format!("c{}", gateway + 1);
     let all_hold = |replicas| {
         let nodes = apis[steward].get("nodes").ok::<Page<Node>>().items;
         nodes.iter().all(|node| node.up && node.replicas == replicas)
@@ -214,7 +263,11 @@ fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() 
     for _ in 0..2 {
         apis[steward].post("volumes", json!({ "name": "v", "size_bytes": GIB })).ok::<Value>();
         wait_until("each node had a replica", || all_hold(1));
-        assert_eq!(apis[aloof].delete("volumes/v").status, 204);
+        // The order to n3 dies with its gateway, which is back before n3 counts as down.
+        cluster.process(&gateway).pause().unwrap();
+        assert_eq!(apis[steward].delete("volumes/v").status, 204);
+        cluster.process(&gateway).kill().unwrap();
+        cluster.revive(&gateway);
         // An idle replica notices nothing until its peers restart, as for maintenance.
         for node in ["n1", "n2"] {
             cluster.process(node).kill().unwrap();

@@ -45,7 +45,7 @@ pub async fn volumes_of(transaction: &mut Transaction, disks: &[Disk]) -> Result
 impl Controller {
     /// The id of a host that can be given an export now.
     pub(super) async fn ready_host(&self, name: &str) -> Result<HostId> {
-        let host = self.known_host(name).await?;
+        let host = self.registrar.known_host(name).await?;
         let is_up = self.links.is_up(Party::Host(host));
         if is_up { Ok(host) } else { Err(Failure::Silent(format!("host {name}"))) }
     }

@@ -103,7 +103,7 @@ impl Controller {
     ) -> Result<Migration> {
         let name = &new.attachment;
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
-        self.known_host(&new.to).await?;
+        self.registrar.known_host(&new.to).await?;
         if attachment.migration.as_ref() == Some(&new.id) {
             return Err(CONTENDED);
         }

@@ -54,7 +54,7 @@ impl Controller {
         api::Node {
             name: node.name.clone(),
             rack: node.rack.clone(),
-            address: node.shards.values().next().map(|s| s.address.to_string()).unwrap_or_default(),
+            address: node.address.to_string(),
             shards: node.shard_count,
             retiring_shards: node.retiring,
             up: live().count() >= node.shard_count.into(),
@@ -116,7 +116,7 @@ impl Controller {
         // Two nodes that may each go, but not both, must not be let go at once.
         transaction.get::<RosterVersion>("").await?;
         let mut node: Node = known(transaction.get(name).await?, "node", name)?;
-        let roster = self.refresh_roster().await?;
+        let roster = self.registrar.refresh().await?;
         match (node.mode, mode) {
             (NodeMode::Removing | NodeMode::Removed, NodeMode::Draining | NodeMode::Removing) => {
                 return Ok(self.show_node(node).await);
@@ -128,7 +128,7 @@ impl Controller {
         node.mode = mode;
         node.needed_by.clear();
         transaction.put(&node);
-        self.commit_roster(transaction).await?;
+        self.registrar.commit(transaction).await?;
         if mode != NodeMode::Removing {
             self.await_reports().await;
         }
@@ -161,7 +161,7 @@ impl Controller {
         if transaction.get_each::<Node>(&names).await?.iter().flatten().all(Node::is_staying) {
             return Ok(());
         }
-        self.refresh_roster().await?;
+        self.registrar.refresh().await?;
         Err(CONTENDED)
     }
 
@@ -241,7 +241,7 @@ impl Controller {
         // Or a late copy of this commit would put back an old version of the roster.
         transaction.get::<Identity>(&member.key()).await?;
         transaction.put(&member);
-        self.commit_roster(transaction).await?;
+        self.registrar.commit(transaction).await?;
         Ok(revocation.clone())
     }
 

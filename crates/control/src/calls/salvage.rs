@@ -236,7 +236,7 @@ impl Controller {
         let salvaged = event(Change::Target, node.as_deref(), described.epoch.0, reason);
         transaction.put(&Happening::new(volume.id, described.epoch.0, salvaged));
         transaction.put(&news);
-        self.commit_roster(transaction).await.map(drop)
+        self.registrar.commit(transaction).await.map(drop)
     }
 
     async fn order(&self, shard: ShardId, command: Command) -> Result<Done> {

@@ -269,8 +269,14 @@ impl Controller {
             let advice = "Check etcd, or the controller's disk. I/O and failover go on without it.";
             problems.push(warning(failure.to_string(), advice));
         }
-        for failure in self.fleet.turned_away().iter().take(NAMED_MAX) {
-            problems.push(warning(failure.to_string(), "It is not used until then."));
+        for peer in self.fleet.cut_off() {
+            problems.push(warning(
+                format!("controllers {} and {peer} can't reach each other", self.name),
+                "Open their `port` to each other. Until then, nodes and hosts connect to both.",
+            ));
+        }
+        for reason in self.fleet.turned_away().into_iter().take(NAMED_MAX) {
+            problems.push(warning(reason, "It is not used until then."));
         }
         for (Unfinished { work, name }, failure) in self.stuck.list().iter().take(NAMED_MAX) {
             let message = format!("{} {name} is held up: {failure}", describe(*work));

@@ -209,7 +209,7 @@ impl Controller {
     pub async fn republish(&self, name: &str, report: &api::Republish) -> Result<api::Route> {
         check_name(&report.host)?;
         let volume = self.row("volume", name).await?;
-        self.known_host(&report.host).await?;
+        self.registrar.known_host(&report.host).await?;
         let (target, epoch) = self.targets.locate(&volume, Epoch(report.epoch)).await?;
         Ok(api::Route { target: self.fleet.roster().node_name(target), epoch: epoch.0 })
     }

@@ -7,8 +7,10 @@ use baton_api::{Change, Event, NodeMode};
 pub use baton_proto::admin::DELETED;
 use baton_proto::admin::Limits;
 use baton_proto::limits::REPLICAS;
-use baton_proto::{DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId};
-use baton_proto::{Salvaged, ShardId, VolumeId};
+use baton_proto::{
+    BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
+};
+use baton_proto::{Position, Salvaged, ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -50,7 +52,8 @@ tables! {
     Identity: "revoked", |member| format!("{}.{}", member.role, member.name);
     Salvaged: "salvaged", |row| row.volume.to_string();
     RosterVersion: "roster", |_| String::new();
-    Witnessed: "marks", |row| row.disk.to_string();
+    Witnessed: "marks", |row| row.node.to_string();
+    Presence: "controllers", |row| row.controller.clone();
     Steward: "steward", |_| String::new();
     Format: "format", |_| String::new();
 }
@@ -228,6 +231,8 @@ impl Work {
 pub struct Node {
     pub name: String,
     pub rack: String,
+    /// Where its first shard listens.
+    pub address: SocketAddr,
     pub joined_ms: u64,
     pub mode: NodeMode,
     /// How many shards it runs.
@@ -245,7 +250,6 @@ pub struct Node {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shard {
-    pub address: SocketAddr,
     pub disk: DiskId,
 }
 
@@ -290,11 +294,46 @@ impl Host {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterVersion(pub u64);
 
-/// The highest mark that any controller has seen on a disk.
+/// The highest mark that any controller has seen on each of a node's disks, past ones included. Every
+/// mark rises every second, so a node's share one row, in few bytes.
 #[derive(Serialize, Deserialize)]
 pub struct Witnessed {
-    pub disk: DiskId,
-    pub mark: Mark,
+    node: NodeId,
+    /// The one that rose last comes last.
+    marks: Vec<(DiskId, u64, BootId, Position)>,
+}
+
+impl Witnessed {
+    /// Only a node that makes up disks comes near this.
+    const DISKS_MAX: usize = 1024;
+
+    pub fn new(node: NodeId) -> Self {
+        Self { node, marks: Vec::new() }
+    }
+
+    pub fn mark(&self, disk: DiskId) -> Option<Mark> {
+        let &(_, run, boot, position) = self.marks.iter().find(|mark| mark.0 == disk)?;
+        Some(Mark { run, boot, position })
+    }
+
+    /// Returns whether the mark is the disk's highest yet.
+    pub fn raise(&mut self, disk: DiskId, mark: Mark) -> bool {
+        let is_higher = self.mark(disk).is_none_or(|saved| saved.height() < mark.height());
+        if is_higher {
+            self.marks.retain(|saved| saved.0 != disk);
+            self.marks.push((disk, mark.run, mark.boot, mark.position));
+            self.marks.drain(..self.marks.len().saturating_sub(Self::DISKS_MAX));
+        }
+        is_higher
+    }
+}
+
+/// Where the other controllers find this one. It shows that it lives by changing `heartbeat`.
+#[derive(Serialize, Deserialize)]
+pub struct Presence {
+    pub controller: String,
+    pub address: SocketAddr,
+    pub heartbeat: u64,
 }
 
 /// The controller that repairs and balances. It shows that it lives by raising `beat`.
@@ -309,5 +348,5 @@ pub struct Steward {
 pub struct Format(pub u32);
 
 impl Format {
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
 }

@@ -257,14 +257,14 @@ async fn counters_never_repeat_and_always_clear_their_floor(a: &Catalog, b: &Cat
 
 async fn a_saved_mark_is_never_lowered(a: &Catalog, b: &Catalog) {
     let mark = |run, position| Mark { run, boot: BootId(run), position: Position(position) };
-    let (disk, high) = (DiskId(9), mark(2, 10));
+    let (node, disk, high) = (baton_proto::NodeId(1), DiskId(9), mark(2, 10));
     for (catalog, mark) in [(a, high), (b, mark(1, 500)), (b, mark(2, 9))] {
         let marks = Marks::new(catalog.clone());
-        marks.note(disk, mark);
-        assert_eq!(marks.highest(disk).await, Ok(Some(high)));
-        marks.save().await;
+        marks.note(node, disk, mark);
+        assert_eq!(marks.highest(node, disk).await, Ok(Some(high)));
+        marks.save(std::time::Instant::now()).await;
     }
-    assert_eq!(Marks::new(b.clone()).highest(disk).await, Ok(Some(high)));
+    assert_eq!(Marks::new(b.clone()).highest(node, disk).await, Ok(Some(high)));
 }
 
 #[tokio::test]

@@ -1,27 +1,29 @@
 //! What this controller has heard of the members, and the placer that goes by it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::NodeMode;
 use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::placement::{Load, Placer, Site};
-use baton_proto::admin::{Cause, Report, Takeover};
+use baton_proto::admin::{Cause, Report};
 use baton_proto::health::Verdict;
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
-use baton_proto::{Generation, Identity, ShardId, VolumeId};
+use baton_proto::{ControlId, Generation, Identity, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::Roster;
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
 
-/// A shard that has missed this many reports counts as down.
-const REPORTS_MISSED_MAX: u32 = 3;
+/// A shard that has missed this many reports counts as down. It takes fewer to give up a silent
+/// gateway, and to report through another.
+const REPORTS_MISSED_MAX: u32 = 4;
 /// How many reports a shard's load is averaged over, roughly.
 const SMOOTHING: f64 = 10.0;
+const TURNED_AWAY_MAX: usize = 64;
 
 pub struct Fleet {
     inner: Mutex<Inner>,
@@ -36,6 +38,10 @@ struct Inner {
     /// When a shard last came or went, or a target last failed.
     unsettled: Instant,
     turned_away: BTreeMap<Identity, Failure>,
+    /// By each peer, as of its latest digest.
+    turned_away_elsewhere: BTreeMap<ControlId, (Instant, Vec<String>)>,
+    /// The controllers that are alive, and that this one does not hear.
+    cut_off: Vec<String>,
     catalog_failure: Option<Failure>,
     last_generation: Generation,
 }
@@ -77,6 +83,8 @@ impl Fleet {
             started: Instant::now(),
             unsettled: Instant::now(),
             turned_away: BTreeMap::new(),
+            turned_away_elsewhere: BTreeMap::new(),
+            cut_off: Vec::new(),
             catalog_failure: None,
             last_generation: Generation::default(),
         };
@@ -87,8 +95,8 @@ impl Fleet {
         self.inner.lock().roster.clone()
     }
 
-    /// `announce` runs before anyone can see the new roster, so that no member is asked to reach
-    /// a shard that it has not been told of.
+    /// `announce` runs before anyone can see the new roster, so that none of this controller's
+    /// machines is asked to reach a shard that it has not been told of.
     pub fn set_roster(&self, roster: Arc<Roster>, announce: impl FnOnce()) {
         let mut inner = self.inner.lock();
         announce();
@@ -107,22 +115,22 @@ impl Fleet {
     pub fn note_report(&self, shard: ShardId, report: Arc<Report>) {
         let (mut inner, now) = (self.inner.lock(), Instant::now());
         let last = inner.sightings.get(&shard).filter(|last| last.up);
+        // A node that is changing its gateway reports through both.
+        if last.is_some_and(|it| it.report.boot == report.boot && it.report.sent >= report.sent) {
+            return;
+        }
         let (since, smoothed) =
             last.map_or((now, 0.0), |last| (last.since, last.smoothed_requests));
         let smoothed_requests = smoothed + (report.requests as f64 - smoothed) / SMOOTHING;
-        inner.unsettled = inner.unsettled.max(since);
+        // A failover is a sign of a fault, even one that this controller can't see.
+        let is_planned = |cause| matches!(cause, Cause::Founded | Cause::HandedOver);
+        let has_failed_over = report.takeovers.iter().any(|takeover| !is_planned(takeover.cause));
+        inner.unsettled = inner.unsettled.max(if has_failed_over { now } else { since });
         inner.last_generation = inner.last_generation.max(report.last_generation);
         inner
             .sightings
             .insert(shard, Sighting { report, up: true, at: now, since, smoothed_requests });
         inner.update_placer(shard);
-    }
-
-    /// A failover is a sign of a fault, even one that this controller can't see.
-    pub fn note_takeovers(&self, takeovers: &[Takeover]) {
-        if takeovers.iter().any(|t| !matches!(t.cause, Cause::Founded | Cause::HandedOver)) {
-            self.inner.lock().unsettled = Instant::now();
-        }
     }
 
     pub fn note_gone(&self, shard: ShardId) {
@@ -131,8 +139,7 @@ impl Fleet {
 
     pub fn note_silences(&self) {
         let mut inner = self.inner.lock();
-        let is_silent =
-            |s: &Sighting| s.up && s.at.elapsed() > REPORTS_MISSED_MAX * REPORT_INTERVAL;
+        let is_silent = |sighting: &Sighting| sighting.up && is_overdue(sighting.at);
         let silent: Vec<_> =
             inner.sightings.iter().filter(|(_, s)| is_silent(s)).map(|(&shard, _)| shard).collect();
         silent.into_iter().for_each(|shard| inner.mark_down(shard));
@@ -151,8 +158,29 @@ impl Fleet {
         }
     }
 
-    pub fn turned_away(&self) -> Vec<Failure> {
-        self.inner.lock().turned_away.values().cloned().collect()
+    /// Why, for the first few.
+    pub fn turned_away_here(&self) -> Vec<String> {
+        let inner = self.inner.lock();
+        inner.turned_away.values().take(TURNED_AWAY_MAX).map(Failure::to_string).collect()
+    }
+
+    pub fn note_turned_away_by(&self, peer: ControlId, reasons: Vec<String>) {
+        self.inner.lock().turned_away_elsewhere.insert(peer, (Instant::now(), reasons));
+    }
+
+    /// By any controller.
+    pub fn turned_away(&self) -> BTreeSet<String> {
+        let (here, inner) = (self.turned_away_here(), self.inner.lock());
+        let fresh = inner.turned_away_elsewhere.values().filter(|(at, _)| !is_overdue(*at));
+        fresh.flat_map(|(_, reasons)| reasons.clone()).chain(here).collect()
+    }
+
+    pub fn note_cut_off(&self, controllers: Vec<String>) {
+        self.inner.lock().cut_off = controllers;
+    }
+
+    pub fn cut_off(&self) -> Vec<String> {
+        self.inner.lock().cut_off.clone()
     }
 
     pub fn note_catalog(&self, failure: Option<Failure>) {
@@ -263,6 +291,10 @@ impl Inner {
         load.up &= self.roster.is_active(shard);
         self.placer.set_load(shard, load);
     }
+}
+
+fn is_overdue(last_report: Instant) -> bool {
+    last_report.elapsed() > REPORTS_MISSED_MAX * REPORT_INTERVAL
 }
 
 /// The nodes that are here to stay, and whose shards have all joined.

@@ -12,44 +12,52 @@ use crate::catalog::rows::{Happening, Placed, WRITES_MAX, event};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 
-impl Controller {
-    /// One transaction at a time, since a failover is no moment to keep a disk busy. History is
-    /// not worth a queue: what the catalog can't take now is dropped.
-    pub(super) async fn record_takeovers(self: Arc<Self>, shard: ShardId, report: Arc<Report>) {
-        let mut takeovers = report.takeovers.clone();
-        // The call that creates a volume records its first target.
-        takeovers.retain(|takeover| takeover.cause != Cause::Founded);
+/// One transaction at a time, since a failover is no moment to keep a disk busy. History is not
+/// worth a queue: what the catalog can't take now is dropped.
+pub fn record_takeovers(controller: &Arc<Controller>, shard: ShardId, report: &Report) {
+    let mut takeovers = report.takeovers.clone();
+    // The call that creates a volume records its first target.
+    takeovers.retain(|takeover| takeover.cause != Cause::Founded);
+    if takeovers.is_empty() {
+        return;
+    }
+    let controller = controller.clone();
+    tokio::spawn(async move {
         for some in takeovers.chunks(WRITES_MAX / 2) {
-            if repeat(|| self.record_together(shard, some)).await.is_err() {
+            if repeat(|| record_together(&controller, shard, some)).await.is_err() {
                 return;
             }
         }
-    }
+    });
+}
 
-    async fn record_together(&self, shard: ShardId, takeovers: &[Takeover]) -> Result<()> {
-        let roster = self.fleet.roster();
-        let mut transaction = self.catalog.transaction();
-        let keys: Vec<_> = takeovers.iter().map(|it| format!("{shard}/{}", it.volume)).collect();
-        let placed = transaction.get_each::<Placed>(&keys).await?;
-        let mut happenings = Vec::new();
-        for (takeover, placed) in takeovers.iter().zip(placed) {
-            // There is no row if the volume has been deleted, or this replica is on its way out.
-            let Some(placed) = placed else { continue };
-            let (node, Epoch(epoch)) = (roster.node_name(shard), takeover.epoch);
-            let event =
-                event(Change::Target, Some(&node), epoch, reason(takeover.cause, &placed, &roster));
-            happenings.push(Happening::new(placed.id, epoch, event));
-        }
-        let slots: Vec<_> = happenings.iter().map(Row::key).collect();
-        for (new, old) in happenings.iter().zip(transaction.get_each::<Happening>(&slots).await?) {
-            // Every controller hears of it, and the first to record it is enough.
-            if old.is_none_or(|old| old.event.number < new.event.number) {
-                self.targets.note(new.id, shard);
-                transaction.put(new);
-            }
-        }
-        Ok(transaction.commit().await?)
+async fn record_together(
+    controller: &Controller,
+    shard: ShardId,
+    takeovers: &[Takeover],
+) -> Result<()> {
+    let roster = controller.fleet.roster();
+    let mut transaction = controller.catalog.transaction();
+    let keys: Vec<_> = takeovers.iter().map(|it| format!("{shard}/{}", it.volume)).collect();
+    let placed = transaction.get_each::<Placed>(&keys).await?;
+    let mut happenings = Vec::new();
+    for (takeover, placed) in takeovers.iter().zip(placed) {
+        // There is no row if the volume has been deleted, or this replica is on its way out.
+        let Some(placed) = placed else { continue };
+        let (node, Epoch(epoch)) = (roster.node_name(shard), takeover.epoch);
+        let event =
+            event(Change::Target, Some(&node), epoch, reason(takeover.cause, &placed, &roster));
+        happenings.push(Happening::new(placed.id, epoch, event));
     }
+    let slots: Vec<_> = happenings.iter().map(Row::key).collect();
+    for (new, old) in happenings.iter().zip(transaction.get_each::<Happening>(&slots).await?) {
+        // A node that is changing its gateway reports it to both.
+        if old.is_none_or(|old| old.event.number < new.event.number) {
+            controller.targets.note(new.id, shard);
+            transaction.put(new);
+        }
+    }
+    Ok(transaction.commit().await?)
 }
 
 fn reason(cause: Cause, placed: &Placed, roster: &Roster) -> String {

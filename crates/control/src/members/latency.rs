@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use baton_api::{Latency, Percentiles};
-use baton_proto::HostId;
+use baton_proto::Party;
 use baton_proto::admin::Latencies;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
@@ -13,35 +13,55 @@ use parking_lot::Mutex;
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// An honest agent's histogram has fewer buckets than this.
 const TIMES_MAX: usize = 1024;
+const SUMMED_TIMES_MAX: usize = 64 * TIMES_MAX;
 const DIGITS: u8 = 2;
 
 #[derive(Default)]
 pub struct Waits {
-    latest: Mutex<HashMap<HostId, (Instant, Latencies)>>,
+    /// From the hosts whose gateway this is, and from each peer for all of its own.
+    latest: Mutex<HashMap<Party, (Instant, Latencies)>>,
     summary: Mutex<Latency>,
 }
 
 impl Waits {
-    pub fn note(&self, host: HostId, report: Latencies) {
-        if report.reads.len().max(report.writes.len()) <= TIMES_MAX {
-            self.latest.lock().insert(host, (Instant::now(), report));
+    pub fn note(&self, from: Party, report: Latencies) {
+        let is_short = report.reads.len().max(report.writes.len()) <= TIMES_MAX;
+        if is_short || matches!(from, Party::Control(_)) {
+            self.latest.lock().insert(from, (Instant::now(), report));
         }
     }
 
-    /// Works out the summary, once for however many will ask for it.
-    pub fn digest(&self) {
+    /// Works out the summary, once for however many will ask for it. Returns the sum of this
+    /// controller's own hosts, for its peers.
+    pub fn digest(&self) -> Latencies {
         let mut latest = self.latest.lock();
         latest.retain(|_, (at, _)| at.elapsed() < FRESH_FOR);
-        let reports = || latest.values().map(|(_, report)| report);
+        let (peers, hosts): (Vec<_>, Vec<_>) =
+            latest.iter().partition(|(from, _)| matches!(from, Party::Control(_)));
+        let own = Latencies {
+            reads: sum(hosts.iter().flat_map(|(_, (_, report))| &report.reads)),
+            writes: sum(hosts.iter().flat_map(|(_, (_, report))| &report.writes)),
+        };
+        let reports = || peers.iter().map(|(_, (_, report))| report).chain([&own]);
         *self.summary.lock() = Latency {
             reads: percentiles(reports().flat_map(|report| &report.reads)),
             writes: percentiles(reports().flat_map(|report| &report.writes)),
         };
+        own
     }
 
     pub fn summary(&self) -> Latency {
         *self.summary.lock()
     }
+}
+
+fn sum<'a>(counts: impl Iterator<Item = &'a (u32, u32)>) -> Vec<(u32, u32)> {
+    let mut sums = HashMap::<u32, u32>::new();
+    for &(time_us, count) in counts {
+        sums.entry(time_us).and_modify(|sum| *sum = sum.saturating_add(count)).or_insert(count);
+    }
+    // Only dishonest hosts can make it longer than a frame.
+    sums.into_iter().take(SUMMED_TIMES_MAX).collect()
 }
 
 fn percentiles<'a>(counts: impl Iterator<Item = &'a (u32, u32)>) -> Option<Percentiles> {
@@ -53,19 +73,29 @@ fn percentiles<'a>(counts: impl Iterator<Item = &'a (u32, u32)>) -> Option<Perce
 
 #[cfg(test)]
 mod tests {
+    use baton_proto::{ControlId, HostId};
+
     use super::*;
 
     #[test]
     fn each_request_counts_alike_and_only_in_its_hosts_latest_report() {
         let waits = Waits::default();
         let note = |host, writes: &[_]| {
-            waits.note(HostId::named(host), Latencies { reads: vec![], writes: writes.into() });
+            waits.note(
+                Party::Host(HostId::named(host)),
+                Latencies { reads: vec![], writes: writes.into() },
+            );
         };
         note("busy", &[(250, 1000)]);
         note("busy", &[(10, 980), (50, 15)]);
         note("quiet", &[(200, 5)]);
-        waits.digest();
+        let own = waits.digest();
         let writes = Some(Percentiles { p50_us: 10, p99_us: 50, max_us: 200 });
         assert_eq!(waits.summary(), Latency { reads: None, writes });
+
+        let peer = Waits::default();
+        peer.note(Party::Control(ControlId(1)), own);
+        assert_eq!(peer.digest(), Latencies::default());
+        assert_eq!(peer.summary(), waits.summary());
     }
 }

@@ -1,56 +1,34 @@
-//! Calls to members, over the connections that they make. One thread owns the sockets.
+//! Calls to members, whichever controller they are connected to. One thread owns the sockets.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use baton_net::{Credentials, Endpoint, Event, Place};
+use baton_net::{Credentials, Endpoint, Event, Place, now};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done};
-use baton_proto::{Identity, Link, Message, Op, Party, Reply, Request, ShardId, Stamp, VolumeId};
+use baton_proto::gateway::{ControlMessage, Gossip};
+use baton_proto::{ControlId, Identity, Link, Op, Party, Reply, Request, ShardId, Stamp, VolumeId};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
-/// A member that owes an answer, and has said nothing at all for this long, is not waited for.
-const SILENCE: Duration = Duration::from_millis(300);
-/// How often a call that is waiting looks whether it should go on.
-const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+use super::switchboard::{Action, Machine, Notice, PROBE_INTERVAL, Switchboard};
+
 /// A request can be lost, in a failover or a relay, by a shard that goes on answering others.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const NOTICES_MAX: usize = 16 * 1024;
 
-/// What a member has done unasked.
-pub enum Notice {
-    Came(Party),
-    Said(Party, Identity, AdminMessage),
-    Left(Party),
-}
-
+/// A change to whom the endpoint has connections with.
 enum Order {
-    Send(Party, Message),
     Revoke(Identity),
+    DialPeers(BTreeSet<SocketAddr>),
 }
 
 pub struct Links {
     waker: mio::Waker,
-    /// Each order stems from an admitted call or from a notice, and those are bounded.
+    switchboard: Mutex<Switchboard>,
     orders: Mutex<Vec<Order>>,
-    up: Mutex<HashMap<Party, Calls>>,
-    next_tag: AtomicU64,
-}
-
-struct Calls {
-    waiting: HashMap<u64, oneshot::Sender<Message>>,
-    /// When the first call was made since the member last said anything.
-    unheard_since: Option<Instant>,
-    pinged: Instant,
-}
-
-impl Calls {
-    fn new() -> Self {
-        Self { waiting: HashMap::new(), unheard_since: None, pinged: Instant::now() }
-    }
 }
 
 impl Links {
@@ -62,40 +40,63 @@ impl Links {
         let endpoint = Endpoint::new(poll.registry(), credentials, place)?;
         let links = Arc::new(Self {
             waker: mio::Waker::new(poll.registry(), mio::Token(0))?,
+            switchboard: Mutex::new(Switchboard::new(rand::random())),
             orders: Mutex::default(),
-            up: Mutex::default(),
-            // A member may still answer a call from this controller's previous run.
-            next_tag: AtomicU64::new(rand::random()),
         });
         let (notices, receiver) = mpsc::channel(NOTICES_MAX);
-        let driver = links.clone();
+        let driver = Driver { links: links.clone(), poll, endpoint, peers: BTreeSet::new() };
         std::thread::Builder::new().name("links".into()).spawn(move || {
-            if let Err(error) = driver.drive(poll, endpoint, &notices) {
+            if let Err(error) = driver.run(&notices) {
                 tracing::error!(%error, "can't wait for members");
             }
         })?;
         Ok((links, receiver))
     }
 
-    pub fn is_up(&self, party: Party) -> bool {
-        self.up.lock().contains_key(&party)
+    /// It has a gateway, or has only just lost it and is expected back.
+    pub fn is_up(&self, member: Party) -> bool {
+        self.switchboard.lock().is_up(member)
     }
 
-    pub fn is_responsive(&self, party: Party) -> bool {
-        let is_silent = |calls: &Calls| calls.unheard_since.is_some_and(|t| t.elapsed() > SILENCE);
-        self.up.lock().get(&party).is_some_and(|calls| !is_silent(calls))
+    pub fn is_responsive(&self, member: Party) -> bool {
+        self.switchboard.lock().is_responsive(now(), member)
     }
 
-    pub fn parties(&self) -> Vec<Party> {
-        self.up.lock().keys().copied().collect()
+    pub fn hears(&self, peer: ControlId) -> bool {
+        self.switchboard.lock().hears(peer)
     }
 
-    pub fn tell(&self, party: Party, message: AdminMessage) {
-        self.order(Order::Send(party, Message::Admin(message)));
+    /// Those whose gateway this controller is.
+    pub fn machines(&self) -> Vec<Machine> {
+        self.switchboard.lock().machines().collect()
+    }
+
+    pub fn tell(&self, member: Party, message: AdminMessage) {
+        self.act(|board| board.send(member, ControlMessage::Admin(message)));
+    }
+
+    /// Only its gateway can. A node passes the message to all of its shards.
+    pub fn tell_machine(&self, machine: Machine, message: AdminMessage) {
+        self.act(|board| board.tell(machine, message));
+    }
+
+    pub fn gossip(&self, gossip: &Gossip) {
+        self.act(|board| board.gossip(gossip));
+    }
+
+    /// Machines look for another gateway unless this is called again within `span`.
+    pub fn stay_fit(&self, span: Duration) {
+        self.switchboard.lock().stay_fit(now(), now() + span);
+        self.wake();
     }
 
     pub fn revoke(&self, member: Identity) {
         self.order(Order::Revoke(member));
+    }
+
+    /// Keeps a connection to each of these controllers, and dials no other.
+    pub fn dial_peers(&self, addresses: BTreeSet<SocketAddr>) {
+        self.order(Order::DialPeers(addresses));
     }
 
     /// One try at a request. `None` if the shard is down or silent, or has lost it.
@@ -106,25 +107,26 @@ impl Links {
         op: Op,
         relay: bool,
     ) -> Option<Reply> {
-        let party = Party::Shard(shard);
-        let request =
-            |tag| Message::Request(Request { tag, volume, seen: Stamp::default(), relay, op });
-        let answer = self.while_responsive(party, self.call(party, request));
+        let member = Party::Shard(shard);
+        let request = |tag| {
+            ControlMessage::Request(Request { tag, volume, seen: Stamp::default(), relay, op })
+        };
+        let answer = self.while_responsive(member, self.call(member, request));
         match tokio::time::timeout(REQUEST_TIMEOUT, answer).await.ok()??? {
-            Message::Reply(reply) if reply.volume == volume => Some(reply),
+            ControlMessage::Reply(reply) if reply.volume == volume => Some(reply),
             _ => None,
         }
     }
 
-    /// Waits for the answer as long as the connection lasts.
+    /// Waits for the answer as long as the member is up.
     pub async fn command(
         &self,
-        party: Party,
+        member: Party,
         command: Command,
     ) -> Option<Result<Done, CommandError>> {
-        match self.call(party, |tag| Message::Admin(AdminMessage::Command { tag, command })).await?
-        {
-            Message::Admin(AdminMessage::Done { result, .. }) => Some(result),
+        let command = |tag| ControlMessage::Admin(AdminMessage::Command { tag, command });
+        match self.call(member, command).await? {
+            ControlMessage::Admin(AdminMessage::Done { result, .. }) => Some(result),
             _ => None,
         }
     }
@@ -132,17 +134,17 @@ impl Links {
     /// Sends the command in any case, but waits for the answer only while the member shows life.
     pub async fn command_if_alive(
         &self,
-        party: Party,
+        member: Party,
         command: Command,
     ) -> Option<Result<Done, CommandError>> {
-        self.while_responsive(party, self.command(party, command)).await?
+        self.while_responsive(member, self.command(member, command)).await?
     }
 
-    async fn while_responsive<T>(&self, party: Party, call: impl Future<Output = T>) -> Option<T> {
+    async fn while_responsive<T>(&self, member: Party, call: impl Future<Output = T>) -> Option<T> {
         let silence = async {
-            while self.is_responsive(party) {
-                tokio::time::sleep(CHECK_INTERVAL).await;
-                self.probe(party);
+            while self.is_responsive(member) {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                self.act(|board| board.probe(now(), member));
             }
         };
         tokio::select! {
@@ -152,101 +154,109 @@ impl Links {
         }
     }
 
-    /// Pings a shard that owes an answer, to tell one that is slow from one that is gone.
-    fn probe(&self, party: Party) {
-        if let Some(calls) = self.up.lock().get_mut(&party)
-            && matches!(party, Party::Shard(_))
-        {
-            let since = *calls.unheard_since.get_or_insert_with(Instant::now);
-            if since.elapsed() < SILENCE && calls.pinged.elapsed() >= CHECK_INTERVAL {
-                calls.pinged = Instant::now();
-                self.order(Order::Send(party, Message::Ping));
-            }
-        }
-    }
-
-    async fn call(&self, party: Party, message: impl FnOnce(u64) -> Message) -> Option<Message> {
-        let tag = self.next_tag.fetch_add(1, Ordering::Relaxed);
-        let (answer, answered) = oneshot::channel();
-        {
-            let mut up = self.up.lock();
-            let calls = up.get_mut(&party)?;
-            calls.waiting.insert(tag, answer);
-            calls.unheard_since.get_or_insert_with(Instant::now);
-        }
-        let _forget = scopeguard::guard((), |()| {
-            self.up.lock().get_mut(&party).map(|calls| calls.waiting.remove(&tag));
-        });
-        self.order(Order::Send(party, message(tag)));
+    async fn call(
+        &self,
+        member: Party,
+        message: impl FnOnce(u64) -> ControlMessage,
+    ) -> Option<ControlMessage> {
+        let (tag, answered) = self.act(|board| board.call(now(), member, message))?;
+        let _hang_up = scopeguard::guard((), |()| self.switchboard.lock().hang_up(member, tag));
         answered.await.ok()
     }
 
-    fn order(&self, order: Order) {
-        let mut orders = self.orders.lock();
-        orders.push(order);
-        if orders.len() == 1 {
-            self.waker.wake().expect("the poll outlives its waker");
+    /// Wakes the thread if `change` gives it something to send.
+    fn act<T>(&self, change: impl FnOnce(&mut Switchboard) -> T) -> T {
+        let mut board = self.switchboard.lock();
+        let was_idle = !board.has_actions();
+        let result = change(&mut board);
+        if was_idle && board.has_actions() {
+            drop(board);
+            self.wake();
         }
+        result
     }
 
-    fn drive(
-        &self,
-        mut poll: mio::Poll,
-        mut endpoint: Endpoint,
-        notices: &mpsc::Sender<Notice>,
-    ) -> io::Result<()> {
+    fn order(&self, order: Order) {
+        self.orders.lock().push(order);
+        self.wake();
+    }
+
+    fn wake(&self) {
+        self.waker.wake().expect("the poll outlives its waker");
+    }
+}
+
+/// The thread's own state.
+struct Driver {
+    links: Arc<Links>,
+    poll: mio::Poll,
+    endpoint: Endpoint,
+    /// Those that it dials.
+    peers: BTreeSet<SocketAddr>,
+}
+
+impl Driver {
+    fn run(mut self, notices: &mpsc::Sender<Notice>) -> io::Result<()> {
         let mut events = mio::Events::with_capacity(1024);
         loop {
-            match poll.poll(&mut events, baton_net::until(endpoint.poll_timeout())) {
+            let deadline = self.links.switchboard.lock().poll_timeout();
+            let timeout = baton_net::until(deadline.min(self.endpoint.poll_timeout()));
+            match self.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
             for event in &events {
-                endpoint.handle_ready(event);
+                self.endpoint.handle_ready(event);
             }
-            endpoint.receive(baton_net::now());
-            while let Some(event) = endpoint.poll_event() {
-                if let Some(notice) = self.handle(event, &endpoint)
-                    && notices.blocking_send(notice).is_err()
-                {
+            for notice in self.turn() {
+                if notices.blocking_send(notice).is_err() {
                     return Ok(());
                 }
             }
-            let orders = std::mem::take(&mut *self.orders.lock());
-            for order in orders {
-                match order {
-                    Order::Send(party, message) => endpoint.send(party, message),
-                    Order::Revoke(member) => endpoint.revoke(member),
-                }
-            }
-            endpoint.flush(baton_net::now());
         }
     }
 
-    fn handle(&self, event: Event, endpoint: &Endpoint) -> Option<Notice> {
-        let mut up = self.up.lock();
-        match event {
-            Event::Link(party, Link::Up) => {
-                up.insert(party, Calls::new());
-                Some(Notice::Came(party))
-            }
-            Event::Link(party, _) => up.remove(&party).map(|_| Notice::Left(party)),
-            Event::Sample(..) => None,
-            Event::Message(party, message) => {
-                let calls = up.get_mut(&party)?;
-                calls.unheard_since = None;
-                match message {
-                    Message::Reply(Reply { tag, .. })
-                    | Message::Admin(AdminMessage::Done { tag, .. }) => {
-                        // Its caller may have given up a moment ago.
-                        calls.waiting.remove(&tag)?.send(message).ok();
-                        None
+    fn turn(&mut self) -> Vec<Notice> {
+        let now = now();
+        self.endpoint.receive(now);
+        let orders = std::mem::take(&mut *self.links.orders.lock());
+        orders.into_iter().for_each(|order| self.obey(order));
+
+        let mut board = self.links.switchboard.lock();
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                Event::Link(party, Link::Up) => {
+                    // Otherwise it has closed again already.
+                    if let Some(identity) = self.endpoint.identity(party) {
+                        board.handle_up(now, party, identity.clone());
                     }
-                    Message::Admin(said) => {
-                        Some(Notice::Said(party, endpoint.identity(party)?.clone(), said))
-                    }
-                    _ => None,
                 }
+                Event::Link(party, _) => board.handle_down(now, party),
+                Event::Sample(..) => {}
+                Event::Message(party, message) => board.handle_message(now, party, message),
+            }
+        }
+        board.handle_timeout(now);
+        let (actions, notices) = (board.take_actions(), board.take_notices());
+        drop(board);
+
+        for action in actions {
+            match action {
+                Action::Send(party, message) => self.endpoint.send(party, message),
+                Action::Disconnect(party) => self.endpoint.disconnect(party),
+            }
+        }
+        self.endpoint.flush(now);
+        notices
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Revoke(member) => self.endpoint.revoke(member),
+            Order::DialPeers(peers) => {
+                self.peers.difference(&peers).for_each(|&it| self.endpoint.forget_controller(it));
+                peers.iter().for_each(|&it| self.endpoint.dial_controller(it));
+                self.peers = peers;
             }
         }
     }

@@ -1,4 +1,10 @@
-//! Nodes and hosts: the connections to them, who they are, and what they report.
+//! Nodes and hosts: the way to them, who they are, and what they report.
+//!
+//! ```text
+//!  sockets ─▶ links ─▶ switchboard ─▶ reception ─┬─▶ joins ─▶ registrar ─▶ roster
+//!               ▲                                └─▶ fleet, marks, latency, history
+//!  calls ─▶ targets        peers: finds the other controllers
+//! ```
 
 mod fleet;
 mod history;
@@ -6,14 +12,22 @@ mod joins;
 mod latency;
 mod links;
 mod marks;
+mod peers;
+mod reception;
+mod registrar;
 mod roster;
+mod switchboard;
 mod targets;
 mod write_offs;
 
 pub use fleet::Fleet;
 pub use latency::Waits;
-pub use links::{Links, Notice};
+pub use links::Links;
 pub use marks::Marks;
+pub use peers::Peers;
+pub use reception::{Reception, digest_reports, save_marks};
+pub use registrar::Registrar;
 pub use roster::Roster;
+use switchboard::{Machine, Notice};
 pub use targets::{Described, Targets};
 pub use write_offs::{Wanted, WriteOffs};

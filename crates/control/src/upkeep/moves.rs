@@ -158,7 +158,7 @@ impl Controller {
         let mut transaction = self.catalog.transaction();
         if next != *node && transaction.get::<Node>(&node.name).await?.as_ref() == Some(node) {
             transaction.put(&next);
-            self.commit_roster(transaction).await?;
+            self.registrar.commit(transaction).await?;
             tracing::info!(node = node.name, %mode, needed_by = ?next.needed_by, "vacated");
         }
         Ok(())

@@ -77,6 +77,7 @@ impl Endpoint {
             (Connect::Refused, Goal::Shard(shard)) => {
                 self.events.push_back(Event::Link(Party::Shard(shard), Link::Refused));
             }
+            (_, Goal::Controller(address)) => self.gateways.handle_failure(address),
             _ => {}
         }
     }
@@ -242,6 +243,9 @@ impl Endpoint {
         if let Some(goal) = goal.filter(|goal| self.dials.connection(*goal) == Some(token)) {
             let was_up_for = party.map(|_| self.now - line.since);
             self.dials.closed(self.now, goal, was_up_for, fault.is_misconduct());
+            if let Goal::Controller(address) = goal {
+                self.gateways.handle_failure(address);
+            }
         }
     }
 

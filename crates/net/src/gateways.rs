@@ -1,0 +1,165 @@
+//! Which controllers a machine keeps a connection to. Normally it is one, its gateway.
+//!
+//! Each machine ranks the controllers by rendezvous hashing. So the machines are spread evenly, and
+//! those of a controller that is lost are spread over the rest. A machine dials down its ranking as
+//! far as the first controller that it trusts: one that has lately sent a heartbeat, or has only
+//! just been dialled. It goes on dialling those above, and so returns to them when they recover.
+//!
+//! A controller sends heartbeats only while it has the catalog and hears its peers. So one rule
+//! covers a controller that is dead, stopped or cut off. If none is fit, a machine connects to all.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use baton_proto::limits::GATEWAY_SILENCE;
+use baton_proto::{Identity, Time, checksum};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg32;
+
+use crate::NEVER;
+
+/// A connection that is no longer needed stays for this long, while the other controllers learn of
+/// the better one.
+const LINGER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Change {
+    Dial(SocketAddr),
+    Drop(SocketAddr),
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Unused,
+    Wanted { trusted_until: Time },
+    Lingering { until: Time },
+}
+
+pub(crate) struct Gateways {
+    /// The best first.
+    ranked: Vec<(SocketAddr, State)>,
+    review_at: Time,
+}
+
+impl Gateways {
+    pub fn new(me: &Identity, controllers: &[SocketAddr]) -> Self {
+        let mut ranked: Vec<_> = controllers.iter().map(|&it| (it, State::Unused)).collect();
+        ranked.sort_by_cached_key(|(address, _)| {
+            // A checksum alone is linear, and would rank them alike for names that are alike.
+            let seed = checksum(format!("{me} {address}").as_bytes());
+            Pcg32::seed_from_u64(seed.into()).random::<u64>()
+        });
+        ranked.dedup_by_key(|(address, _)| *address);
+        Self { review_at: if ranked.is_empty() { NEVER } else { Time(0) }, ranked }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.review_at
+    }
+
+    pub fn handle_heartbeat(&mut self, now: Time, from: SocketAddr) {
+        self.trust(from, now + GATEWAY_SILENCE);
+    }
+
+    /// The connection was refused, or has closed.
+    pub fn handle_failure(&mut self, of: SocketAddr) {
+        self.trust(of, Time(0));
+    }
+
+    pub fn review(&mut self, now: Time) -> Vec<Change> {
+        let mut changes = Vec::new();
+        if now < self.review_at {
+            return changes;
+        }
+        self.review_at = NEVER;
+        let mut has_gateway = false;
+        for (address, state) in &mut self.ranked {
+            let on_trial = State::Wanted { trusted_until: now + GATEWAY_SILENCE };
+            *state = match (*state, has_gateway) {
+                (State::Unused, false) => {
+                    changes.push(Change::Dial(*address));
+                    on_trial
+                }
+                (State::Lingering { .. }, false) => on_trial,
+                (State::Wanted { .. }, true) => State::Lingering { until: now + LINGER },
+                (State::Lingering { until }, true) if until <= now => {
+                    changes.push(Change::Drop(*address));
+                    State::Unused
+                }
+                (unchanged, _) => unchanged,
+            };
+            if let State::Wanted { trusted_until: end } | State::Lingering { until: end } = *state
+                && end > now
+            {
+                has_gateway = true;
+                self.review_at = self.review_at.min(end);
+            }
+        }
+        changes
+    }
+
+    fn trust(&mut self, controller: SocketAddr, until: Time) {
+        match self.ranked.iter_mut().find(|(address, _)| *address == controller) {
+            Some((_, State::Wanted { trusted_until })) => *trusted_until = until,
+            Some((_, State::Lingering { until: end })) => *end = until.min(*end),
+            _ => return,
+        }
+        self.review_at = Time(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use baton_proto::Role;
+
+    use super::Change::{Dial, Drop};
+    use super::*;
+
+    fn host(number: usize) -> (Gateways, [SocketAddr; 3]) {
+        let controllers = [1, 2, 3].map(|last| SocketAddr::from(([10, 0, 0, last], 7401)));
+        let gateways =
+            Gateways::new(&Identity::new(Role::Host, format!("h{number}")), &controllers);
+        let ranked = [0, 1, 2].map(|rank| gateways.ranked[rank].0);
+        (gateways, ranked)
+    }
+
+    #[test]
+    fn machines_are_spread_evenly_and_so_are_those_of_a_lost_controller() {
+        let mut counts = BTreeMap::<_, usize>::new();
+        (0..6000).for_each(|number| *counts.entry(host(number).1).or_default() += 1);
+        assert_eq!(counts.len(), 6);
+        assert!(counts.values().all(|count| (900..1100).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn a_machine_leaves_a_dead_controller_at_once_and_returns_when_it_is_back() {
+        let (mut gateways, [first, second, _]) = host(1);
+        let mut now = Time(1);
+        assert_eq!(gateways.review(now), [Dial(first)]);
+        gateways.handle_failure(first);
+        assert_eq!(gateways.review(now), [Dial(second)]);
+
+        let mut run = |alive: &[SocketAddr]| -> Vec<_> {
+            let step = |_| {
+                now = now + GATEWAY_SILENCE / 3;
+                alive.iter().for_each(|&it| gateways.handle_heartbeat(now, it));
+                gateways.review(now)
+            };
+            (0..20).flat_map(step).collect()
+        };
+        assert_eq!(run(&[second]), []);
+        assert_eq!(run(&[first, second]), [Drop(second)]);
+    }
+
+    #[test]
+    fn while_no_controller_sends_heartbeats_a_machine_keeps_to_all() {
+        let (mut gateways, ranked) = host(1);
+        let mut changes = Vec::new();
+        while gateways.poll_timeout() != NEVER {
+            changes.extend(gateways.review(gateways.poll_timeout()));
+        }
+        assert_eq!(changes, ranked.map(Dial));
+    }
+}

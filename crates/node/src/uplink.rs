@@ -1,0 +1,183 @@
+//! The node's one connection to the controllers, which all of its shards share.
+//!
+//! It has a thread of its own, so that a shard that is stuck or busy can't make the others look
+//! lost. A shard sees a controller come, speak and go as if it had a connection of its own.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use baton_net::{Credentials, Directory, Endpoint, Event, Place, now, until};
+use baton_proto::admin::AdminMessage;
+use baton_proto::gateway::{ControlMessage, Forwarded};
+use baton_proto::{Link, Message, NodeId, Party, ShardId};
+use mio::{Events, Poll, Registry, Token, Waker};
+
+use crate::Config;
+
+/// A shard with this many messages waiting is stuck, and further calls to it are dropped.
+const WAITING_MAX: usize = 16 * 1024;
+
+/// What the uplink passes on to a shard.
+pub enum News {
+    Event(Event),
+    /// There are new addresses or revocations.
+    Directory,
+}
+
+/// A shard's end of the uplink.
+pub struct Tap {
+    shard: ShardId,
+    inbox: Arc<Mailbox<News>>,
+    outbox: Arc<Mailbox<(Party, Message)>>,
+}
+
+impl Tap {
+    pub fn send(&self, controller: Party, message: Message) {
+        if let Some(message) = ControlMessage::of(message) {
+            self.outbox.post((controller, Forwarded::wrap(Party::Shard(self.shard), message)));
+        }
+    }
+
+    /// To be called when the shard's poll has been woken.
+    pub fn take_news(&self) -> Vec<News> {
+        self.inbox.take()
+    }
+}
+
+pub struct Uplink {
+    node: NodeId,
+    /// The first message to each controller.
+    joins: AdminMessage,
+    poll: Poll,
+    endpoint: Endpoint,
+    directory: Directory,
+    /// The directory's revision that the shards have been told of.
+    revision: u64,
+    /// Each shard's, by its index.
+    inboxes: Vec<Arc<Mailbox<News>>>,
+    outbox: Arc<Mailbox<(Party, Message)>>,
+}
+
+impl Uplink {
+    /// Nothing is dialled until it runs.
+    pub fn new(
+        config: &Config,
+        shards: u16,
+        credentials: &Credentials,
+        directory: &Directory,
+    ) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let place = Place { address: config.address, listen: None, shard: 0 };
+        let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.join(directory.clone(), &config.controllers);
+        Ok(Self {
+            node: NodeId::named(&config.name),
+            joins: AdminMessage::NodeJoins {
+                rack: config.rack.clone(),
+                shards,
+                retiring: shards - config.cores,
+                address: SocketAddr::new(config.address, config.port),
+            },
+            endpoint,
+            directory: directory.clone(),
+            revision: directory.revision(),
+            inboxes: Vec::new(),
+            outbox: Mailbox::new(poll.registry(), Token(0))?,
+            poll,
+        })
+    }
+
+    /// Connects the next shard, whose poll is then woken with `token` whenever it has news.
+    pub fn tap(&mut self, registry: &Registry, token: Token) -> io::Result<Tap> {
+        let shard = ShardId { node: self.node, index: self.inboxes.len() as u16 };
+        let inbox = Mailbox::new(registry, token)?;
+        self.inboxes.push(inbox.clone());
+        Ok(Tap { shard, inbox, outbox: self.outbox.clone() })
+    }
+
+    pub fn run(mut self) -> io::Result<Infallible> {
+        // As the shards do, or they would starve it on a busy node.
+        let _ = rustix::process::nice(-10);
+        let mut events = Events::with_capacity(16);
+        loop {
+            match self.poll.poll(&mut events, until(self.endpoint.poll_timeout())) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            for event in &events {
+                self.endpoint.handle_ready(event);
+            }
+            self.endpoint.receive(now());
+            if self.revision != self.directory.revision() {
+                self.revision = self.directory.revision();
+                self.tell_all(|| News::Directory);
+            }
+            while let Some(event) = self.endpoint.poll_event() {
+                self.handle(event);
+            }
+            for (controller, message) in self.outbox.take() {
+                self.endpoint.send(controller, message);
+            }
+            self.endpoint.flush(now());
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Link(controller, link) => {
+                if link == Link::Up {
+                    self.endpoint.send(controller, Message::Admin(self.joins.clone()));
+                }
+                self.tell_all(|| News::Event(Event::Link(controller, link)));
+            }
+            Event::Sample(..) => {}
+            Event::Message(controller, Message::Forwarded(forwarded)) => {
+                if let Party::Shard(shard) = forwarded.member
+                    && shard.node == self.node
+                    && let Some(inbox) = self.inboxes.get(usize::from(shard.index))
+                    && inbox.waiting().len() < WAITING_MAX
+                {
+                    inbox.post(News::Event(Event::Message(controller, forwarded.message.into())));
+                }
+            }
+            Event::Message(controller, message) => {
+                self.tell_all(|| News::Event(Event::Message(controller, message.clone())));
+            }
+        }
+    }
+
+    fn tell_all(&self, news: impl Fn() -> News) {
+        self.inboxes.iter().for_each(|inbox| inbox.post(news()));
+    }
+}
+
+/// A queue that wakes its reader's poll.
+struct Mailbox<T> {
+    waiting: Mutex<Vec<T>>,
+    waker: Waker,
+}
+
+impl<T> Mailbox<T> {
+    fn new(registry: &Registry, token: Token) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self { waiting: Mutex::default(), waker: Waker::new(registry, token)? }))
+    }
+
+    fn post(&self, item: T) {
+        let mut waiting = self.waiting();
+        waiting.push(item);
+        if waiting.len() == 1 {
+            drop(waiting);
+            self.waker.wake().expect("an eventfd can always be written");
+        }
+    }
+
+    fn take(&self) -> Vec<T> {
+        std::mem::take(&mut self.waiting())
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, Vec<T>> {
+        self.waiting.lock().expect("no thread panics with a mailbox locked")
+    }
+}
