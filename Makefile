@@ -3,7 +3,7 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 BATON := $(TARGET)/release/baton
 
-.PHONY: help build demo test check lint setup rehearse compare
+.PHONY: help build package demo test check lint setup rehearse compare
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-9s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -11,6 +11,10 @@ help: ## List the targets
 build: ## Build target/release/baton
 	@scripts/setup.sh build
 	cargo build --release --locked
+
+package: build ## Build the Debian package, under target/
+	@scripts/setup.sh package
+	deploy/debian/build $(BATON) $(TARGET)
 
 demo: build ## Drain a small fleet under load, through a zombie host and a node crash
 	@scripts/setup.sh demo
@@ -33,9 +37,9 @@ lint: setup ## Check formatting, and run clippy with warnings denied
 setup: ## Install what the tests need
 	@scripts/setup.sh test
 
-rehearse: build ## Follow the operator's guides on eight emulated machines; slow, and needs root
+rehearse: package ## Follow the operator's guides on eight emulated machines; slow, and needs root
 	@scripts/setup.sh rehearse
-	deploy/rehearsal/run $(BATON)
+	deploy/rehearsal/run $(TARGET)/baton_*.deb
 
 compare: build ## Run Baton, Ceph RBD and the bare disk in turns (ARGS=--help for options)
 	@scripts/setup.sh compare

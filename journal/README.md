@@ -49,6 +49,7 @@ write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stoc
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
 - [Salvage](salvage.md): the best copy is taken, and the others are set aside.
 - [Operating](operating.md): what an operator sees, and what trying it found.
+- [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.
 

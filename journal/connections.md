@@ -24,7 +24,7 @@ that, but then the record layer and key updates would be our own code, so we lef
 payload is shared with the log and the other replica's queue, and a stopped peer costs little.
 
 **Certificates** (rcgen, P-256) name their member in a URI, because members' names need not be valid
-DNS names. They never expire and handshakes never read the calendar, so a clock that jumps can't
+DNS names. They never expired (replaced by [keys](keys.md)), and handshakes never read the calendar, so a clock that jumps can't
 cut a member off. A member leaves by being revoked. That list only grows, so a controller that is
 behind can't let anyone back in.
 

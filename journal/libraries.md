@@ -34,7 +34,8 @@ comparison with its rivals.
 | `tracing`, `tracing-subscriber` | Logs. `slog` is there only because `raft` demands a logger, and is compiled out |
 | `prometheus-client` | Metrics |
 | `socket2`, `libc` | Socket options; `libc` for the few that `socket2` lacks, such as `TCP_INFO` |
-| `rustls-webpki` | Reading the names in a certificate |
+| `rustls-webpki`, `x509-parser`, `pem` | Reading certificates, signing requests and their files |
+| `clap_mangen` | The manual pages |
 | `tokio`, `futures-util`, `async-trait`, `scopeguard` | The controller and the API's clients. No I/O request passes through async code |
 | `parking_lot` | Locks with no poisoning to handle, in the controller, local clusters and the benchmark |
 | `strum` | The names and lists of an enum's variants: a workload's events, the planted bugs, the simulator's acts |

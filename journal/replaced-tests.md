@@ -435,3 +435,15 @@ A node no longer gives up a drive [unasked](write-offs.md). No outsider has read
 | `a_nodes_last_drive_is_never_given_up` | It also asserts that no write-off is wanted. |
 | `a_drive_that_was_replaced_in_its_absence…` | Unchanged, but **it covers less:** the successor no longer has the same number. That now takes 255 joins. |
 | The simulator's seeds | A quarter of those with several drives also have outages, drawn by dice of their own. A node that lacks something starts only once the steward's rule allows. |
+
+## Joining with tokens
+
+These changed with the [way to install](keys.md). Not yet read by anyone else.
+
+| Test | Change |
+| --- | --- |
+| `the_example_configs_make_a_cluster_with_its_api_and_etcd_behind_tls` | It builds the same seven machines with `init`, `invite` and `join`, where it copied keys and edited files. Its assertions stay, but for `check`, which `init` and `join` now run themselves. "A second `cert authority` is refused" became "a second `init` is refused". |
+| `a_saved_authority_issues_for_the_same_cluster_and_is_never_overwritten` | It lost its second half: a replacement must overwrite `ca.key`. The refusal of a second `init` guards a cluster's key instead. |
+| The node's tests in `node.rs` | `each_shard_joins_before_it_reports…` failed, since the new message `Holds` comes before all else. The fixture leaves that one out, and the assertions stay. |
+| `a_config_with_a_mistake…`, `systemd_finds_no_fault…`, `the_only_controller_takes_a_new_name…` | New paths, and no `--also-named`. |
+| `exports_keys_and_tokens_are_closed_to_other_users` | Stricter: it also checks a controller's `ca.key`. |

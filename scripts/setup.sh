@@ -1,19 +1,21 @@
 #!/bin/bash
 # Installs what a make target needs on Debian 12, and returns at once if it is all there.
 #
-#   setup.sh build|demo|check|test|rehearse|compare
+#   setup.sh build|package|demo|check|test|rehearse|compare
 #
 # Packages are installed as root, or through sudo. None of their services is started or enabled.
 set -euo pipefail
 
 build_packages=(gcc libc6-dev)
+package_packages=(binutils dpkg-dev)
 demo_packages=(iproute2 nftables)
 check_packages=(iproute2 nftables python3)
 test_packages=(
     busybox-static e2fsprogs qemu-system-x86          # a real guest
     fio libnbd-bin qemu-utils                         # real NBD clients
     libvirt-clients libvirt-daemon                    # the libvirt recipe
-    chromium curl etcd-server jq prometheus systemd   # what an operator uses
+    chromium curl jq prometheus systemd               # what an operator uses
+    etcd-client etcd-server                           # several controllers
     fuse3                                             # a disk that loses power
     python3                                           # the independent check
 )
@@ -122,14 +124,15 @@ trap 'rm -rf "$scratch"' EXIT
 
 case ${1:-} in
 build) install_packages "${build_packages[@]}" ;;
+package) install_packages "${build_packages[@]}" "${package_packages[@]}" ;;
 check) install_packages "${build_packages[@]}" "${check_packages[@]}" ;;
 demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
 rehearse) install_packages "${build_packages[@]}" "${rehearse_packages[@]}" ;;
 compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
 test)
-    install_packages "${build_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
+    install_packages "${build_packages[@]}" "${package_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
     fetch_guest_kernel
     install_rust_tools
     ;;
-*) fail "usage: $0 build|demo|check|test|rehearse|compare" ;;
+*) fail "usage: $0 build|package|demo|check|test|rehearse|compare" ;;
 esac

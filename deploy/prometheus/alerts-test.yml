@@ -243,3 +243,38 @@ tests:
             exp_annotations:
               summary: "A VM on h1 is writing to disks that have moved on. Nothing was harmed."
               advice: "Destroy that copy of the VM."
+
+  # The test's clock starts at 0. A month before 2,679,000 s is 10 minutes in.
+  - interval: 1m
+    input_series:
+      - series: baton_certificate_expiry_timestamp_seconds{job="baton-host", instance="h1", of="member"}
+        values: 2679000x30
+      - series: baton_certificate_expiry_timestamp_seconds{job="baton-host", instance="h1", of="authority"}
+        values: 2679000x30
+      - series: baton_certificate_expiry_timestamp_seconds{job="baton-node", instance="n1", of="member"}
+        values: 9000000x10 600x20
+    alert_rule_test:
+      - { alertname: BatonCertificateExpiring, eval_time: 10m }
+      - { alertname: BatonCertificateOverdue, eval_time: 10m }
+      - { alertname: BatonAuthorityExpiring, eval_time: 10m }
+      - alertname: BatonCertificateExpiring
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: h1 }
+            exp_annotations:
+              summary: "The certificate of h1 expires within a month, and has not been renewed."
+              advice: "See its log. It must reach a controller, and be able to write to its `credentials`."
+      - alertname: BatonCertificateOverdue
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: n1 }
+            exp_annotations:
+              summary: "The certificate of n1 has expired. I/O goes on."
+              advice: "See its log, and check the controllers' clocks."
+      - alertname: BatonAuthorityExpiring
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The cluster's authority expires within a month, or has expired."
+              advice: "Run `baton cert replace-authority`."

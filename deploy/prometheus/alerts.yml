@@ -143,3 +143,27 @@ groups:
         annotations:
           summary: "A VM on {{ $labels.instance }} is writing to disks that have moved on. Nothing was harmed."
           advice: "Destroy that copy of the VM."
+
+      - alert: BatonCertificateExpiring
+        expr: 0 < max by (instance) (baton_certificate_expiry_timestamp_seconds{of="member"}) - time() < 31 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a month, and has not been renewed."
+          advice: "See its log. It must reach a controller, and be able to write to its `credentials`."
+
+      - alert: BatonCertificateOverdue
+        expr: max by (instance) (baton_certificate_expiry_timestamp_seconds{of="member"}) <= time()
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired. I/O goes on."
+          advice: "See its log, and check the controllers' clocks."
+
+      - alert: BatonAuthorityExpiring
+        expr: min(baton_certificate_expiry_timestamp_seconds{of="authority"}) - time() < 31 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster's authority expires within a month, or has expired."
+          advice: "Run `baton cert replace-authority`."

@@ -5,6 +5,7 @@ trials=(
     only_the_group_kvm_can_open_an_export
     a_start_with_a_bad_config_fails_and_says_why
     a_maintenance_day_loses_nothing
+    the_authority_is_replaced_under_load
     libvirt_moves_a_guest
     a_hypervisor_reboots_and_starts_its_guests
     a_node_without_its_disk_does_not_start
@@ -30,7 +31,7 @@ EOS
 only_the_group_kvm_can_open_an_export() {
     as_qemu h1 "qemu-io -f raw -c 'write -P 1 0 1M' '$(export_of web)'"
     refused ssh h1 "runuser -u nobody -- qemu-io -f raw -c 'read 0 4k' '$(export_of web)'"
-    refused as_qemu h1 cat /etc/baton/host/key.pem
+    refused as_qemu h1 cat /var/lib/baton/credentials/host/key.pem
 }
 
 a_start_with_a_bad_config_fails_and_says_why() {
@@ -42,21 +43,44 @@ a_start_with_a_bad_config_fails_and_says_why() {
 }
 
 # QEMU's client waits for an agent as a guest's does. fio checks what it has written as it goes.
-a_maintenance_day_loses_nothing() {
-    local node name load
+start_load() {
     as_qemu h1 "fio --name=load --ioengine=nbd --uri='$(export_of web)' --offset=1M --size=2M \
         --rw=randwrite --rate_iops=50 --verify=crc32c --verify_state_save=0 --loops=4" >fio.log &
     load=$!
+}
+
+end_load() {
+    wait "$load"
+    grep -E 'err=| lat \(.sec\): min' fio.log
+}
+
+a_maintenance_day_loses_nothing() {
+    local node name
+    start_load
     for node in n1 n2 n3; do
         baton node drain $node
         ssh $node systemctl restart baton-node
         baton node undrain $node
     done
     for name in c1 c2 c3; do ssh $name systemctl restart baton-control; done
-    wait $load
-    grep -E 'err=| lat \(.sec\): min' fio.log
+    end_load
     # The sockets are open by the time that systemd calls the agent started.
     ssh h1 "systemctl restart baton-host && qemu-io -f raw -c 'read -P 1 0 1M' '$(export_of web)'"
+    eventually is_healthy
+}
+
+replace_authority() {
+    baton cert replace-authority
+    baton cert authority >new-ca.pem && mv new-ca.pem ca.pem
+}
+
+# Each unit's sandbox must let it write its credentials.
+the_authority_is_replaced_under_load() {
+    start_load
+    eventually ssh h1 pidof fio
+    replace_authority
+    end_load
+    baton cert list --json | jq -e '[.[].authority] == [2, 2, 2, 2, 2, 2, 2, 2]'
     eventually is_healthy
 }
 
@@ -126,29 +150,29 @@ everything_comes_back_after_a_power_cut() {
 }
 
 renew_etcd_and_tokens() {
-    local name=$1
-    baton cert issue control "$name" --authority pki/etcd-ca-2 --out "pki/$name/etcd" \
-        --also-named "$(address "$name")"
-    tar c -C pki "$name/etcd" | ssh "$name" tar x
-    ssh "$name" bash -e <<EOS
-cp -rT $name/etcd /etc/etcd && chown -R etcd: /etc/etcd
-cp -rT $name/etcd /etc/baton/etcd && chown -R baton: /etc/baton
+    ssh "$1" bash -e <<EOS
+baton cert etcd
 sed -i s/$admin_token/$new_token/ /etc/baton/control.toml
 systemctl restart --no-block etcd baton-control
 EOS
 }
 
 a_controller_is_revoked() {
+    local etcd=/var/lib/baton/credentials/etcd
     export BATON_API=https://10.0.0.1:7400,https://10.0.0.2:7400
     baton cert revoke control c3
     eventually ssh c3 "journalctl -u baton-control | grep 'c3 has been revoked'"
-    baton cert authority pki/etcd-ca-2
     new_token=$(openssl rand -hex 20)
-    each renew_etcd_and_tokens c1 c2
+    ssh c1 rm $etcd/ca.key
+    renew_etcd_and_tokens c1
+    ssh c1 cat $etcd/ca.key | ssh c2 "cat >$etcd/ca.key"
+    renew_etcd_and_tokens c2
     BATON_TOKEN=$new_token
     eventually baton volume create after --size 1G
-    refused curl -fsS --noproxy '*' --cacert pki/etcd-ca-2/ca.pem --cert pki/c3/etcd/cert.pem \
-        --key pki/c3/etcd/key.pem -d '{"key":"YQ=="}' https://10.0.0.1:2379/v3/kv/range
+    ssh c3 tar c -C $etcd cert.pem key.pem | tar x
+    refused curl -fsS --noproxy '*' --insecure --cert cert.pem --key key.pem -d '{"key":"YQ=="}' \
+        https://10.0.0.1:2379/v3/kv/range
+    replace_authority
     eventually is_healthy
     reads_back 3
 }

@@ -78,16 +78,18 @@ impl Client {
         Self::trusting(apis, token, rustls::RootCertStore::empty())
     }
 
-    /// For controllers that serve HTTPS with certificates from this authority.
+    /// For controllers that serve HTTPS with certificates from one of these authorities.
     pub fn with_authority(apis: &[String], token: &str, ca_pem: &[u8]) -> Result<Self, Error> {
-        let authority = CertificateDer::from_pem_slice(ca_pem).map_err(|_| Error::Authority)?;
         let mut roots = rustls::RootCertStore::empty();
-        roots.add(authority).map_err(|_| Error::Authority)?;
-        Ok(Self::trusting(apis, token, roots))
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem).flatten());
+        if roots.is_empty() {
+            Err(Error::Authority)
+        } else {
+            Ok(Self::trusting(apis, token, roots))
+        }
     }
 
     fn trusting(apis: &[String], token: &str, roots: rustls::RootCertStore) -> Self {
-        assert!(!apis.is_empty(), "a client needs a controller");
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only gcc")]
         let provider = Arc::new(CryptoProvider {
             // Each concurrent call needs a handshake, and the default's are many times dearer.
@@ -99,6 +101,12 @@ impl Client {
             .expect("ring supports the default versions")
             .with_root_certificates(roots)
             .with_no_client_auth();
+        Self::with_tls(apis, token, tls)
+    }
+
+    /// For a caller that has its own way to know a controller.
+    pub fn with_tls(apis: &[String], token: &str, tls: rustls::ClientConfig) -> Self {
+        assert!(!apis.is_empty(), "a client needs a controller");
         let http = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
             .no_proxy()
@@ -291,6 +299,33 @@ impl Client {
         self.post("revocations", &Revocation { role, name: name.to_owned() }).await
     }
 
+    pub async fn authority(&self) -> Result<Authority, Error> {
+        self.call(Method::GET, "authority").await
+    }
+
+    /// Starts a replacement, which is done when [`authority`](Self::authority) shows none.
+    pub async fn replace_authority(&self, number: u32) -> Result<Authority, Error> {
+        self.post("authority/replace", &AuthorityNumber { number }).await
+    }
+
+    /// Ends a replacement now, and so shuts out the members that it was waiting for.
+    pub async fn retire_authority(&self, number: u32) -> Result<Authority, Error> {
+        self.post("authority/retire", &AuthorityNumber { number }).await
+    }
+
+    pub async fn invite(&self, invitation: &NewInvitation) -> Result<Invitation, Error> {
+        self.post("invitations", invitation).await
+    }
+
+    pub async fn withdraw_invitation(&self, name: &str) -> Result<(), Error> {
+        self.delete(&path!("invitations/{}", name)).await
+    }
+
+    /// The one call that needs no API token.
+    pub async fn join(&self, join: &Join) -> Result<Joined, Error> {
+        self.post("joins", join).await
+    }
+
     pub async fn status(&self) -> Result<Status, Error> {
         self.call(Method::GET, "status").await
     }
@@ -392,5 +427,5 @@ macro_rules! listed {
 
 listed! {
     Volume = "volumes", Attachment = "attachments", Migration = "migrations",
-    Node = "nodes", Host = "hosts", Revocation = "revocations"
+    Node = "nodes", Host = "hosts", Revocation = "revocations", Certificate = "certificates"
 }

@@ -139,6 +139,16 @@ impl From<baton_proto::Role> for Role {
     }
 }
 
+impl From<Role> for baton_proto::Role {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Node => Self::Node,
+            Role::Host => Self::Host,
+            Role::Control => Self::Control,
+        }
+    }
+}
+
 /// The cluster as members last reported it. Long lists are cut short; the counts are whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {

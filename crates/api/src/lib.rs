@@ -4,12 +4,16 @@ mod attachment;
 mod client;
 mod cluster;
 mod error;
+mod keys;
+mod token;
 mod volume;
 
 pub use attachment::*;
 pub use client::*;
 pub use cluster::*;
 pub use error::*;
+pub use keys::*;
+pub use token::*;
 pub use volume::*;
 
 use serde::{Deserialize, Serialize};

@@ -1,21 +1,27 @@
 //! `baton cert`
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use baton_api::Revocation;
-use baton_net::Authority;
+use baton_api::{Authority, Certificate, Client, Revocation};
 use baton_proto::{Identity, Role};
 
 use crate::error::Error;
-use crate::output::{self, Row};
+use crate::install::{self, Paths};
+use crate::output::{self, Output, Row};
 use crate::remote::Remote;
 
 const EXAMPLES: &str = "\
 Examples:
-  baton cert authority ca
-  baton cert issue node n1 --authority ca --out n1
-  baton cert issue control c1 --authority ca --out c1 --also-named 10.0.0.1,baton.example.com
+  baton cert list
+  baton cert authority | tee ca.pem
+  baton cert replace-authority
   baton cert revoke host h7";
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a forced replacement waits for the members that are running.
+const FORCE_AFTER_S: u64 = 15;
+const WAIT_S: u64 = 120;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -28,23 +34,22 @@ pub struct Certs {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Make a new cluster's authority: ca.pem, and ca.key, which no member needs
-    Authority { folder: PathBuf },
-    /// Make one member's credentials: ca.pem, cert.pem and key.pem
-    Issue {
-        /// node, host or control
-        role: Role,
-        /// As in its config file
-        name: String,
-        /// The folder that `baton cert authority` made
-        #[arg(long, value_name = "FOLDER")]
-        authority: PathBuf,
-        /// Where to write them
-        #[arg(long, value_name = "FOLDER")]
-        out: PathBuf,
-        /// The addresses and DNS names by which clients reach a controller's API
-        #[arg(long, value_name = "NAME", value_delimiter = ',', required_if_eq("role", "control"))]
-        also_named: Vec<String>,
+    /// List every member's certificate
+    #[command(alias = "ls")]
+    List,
+    /// Print the ca.pem that the API's clients should trust
+    Authority,
+    /// Make a new authority, certify every member anew, and retire the old one
+    ///
+    /// The old one is accepted until the last member has been certified. If a replacement is under
+    /// way, this waits for that one.
+    ReplaceAuthority {
+        /// Retire the old one at the timeout, and so shut out the members that are away
+        #[arg(long)]
+        force: bool,
+        /// Stop waiting after this long; the replacement goes on [default: 120, or 15 with --force]
+        #[arg(long, value_name = "SECONDS")]
+        timeout: Option<u64>,
     },
     /// Refuse a member from now on; its name can't be used again
     Revoke {
@@ -54,32 +59,100 @@ enum Verb {
     },
     /// List the members that are revoked
     Revoked,
+    /// Make a member's credentials on a controller's machine, for when `baton invite` can't run
+    Issue {
+        /// node, host or control
+        role: Role,
+        /// As in its config file
+        name: String,
+        /// A controller's credentials, with their ca.key
+        #[arg(long, value_name = "FOLDER")]
+        authority: PathBuf,
+        /// Where to write them
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+    },
+    /// Make this controller's credentials for etcd anew, from etcd's ca.key or else a new one
+    Etcd(Paths),
 }
 
 impl Certs {
     pub fn run(self) -> Result<(), Error> {
+        let remote = self.remote;
         match self.verb {
-            Verb::Authority { folder } => {
-                let authority = Authority::generate()?;
-                authority.save(&folder)?;
-                let (folder, cluster) = (folder.display(), authority.cluster());
-                output::print(&format!(
-                    "{folder} holds the authority of cluster {cluster}. Keep ca.key off the \
-                     cluster's machines: whoever has it can join as any member."
-                ))
-            }
-            Verb::Issue { role, name, authority, out, also_named } => {
-                let identity = Identity::new(role, name);
-                Authority::load(&authority)?.issue(&identity, &also_named, &out)?;
-                output::print(&format!("{} holds the credentials of {identity}", out.display()))
+            Verb::List => remote.call(async |api, out| out.list(api.all::<Certificate>().await?)),
+            Verb::Authority => remote.call(async |api, out| {
+                out.show(&api.authority().await?, |authority| authority.pem.trim_end().into())
+            }),
+            Verb::ReplaceAuthority { force, timeout } => {
+                let timeout = timeout.unwrap_or(if force { FORCE_AFTER_S } else { WAIT_S });
+                remote.call(async |api, out| {
+                    replace(api, out, force, Duration::from_secs(timeout)).await
+                })
             }
             Verb::Revoke { role, name } => {
-                self.remote.call(async |api, out| out.one(api.revoke(role.into(), &name).await?))
+                remote.call(async |api, out| out.one(api.revoke(role.into(), &name).await?))
             }
-            Verb::Revoked => {
-                self.remote.call(async |api, out| out.list(api.all::<Revocation>().await?))
+            Verb::Revoked => remote.call(async |api, out| out.list(api.all::<Revocation>().await?)),
+            Verb::Issue { role, name, authority, out } => {
+                let identity = Identity::new(role, name);
+                baton_net::Authority::load(&authority)?.issue(&identity, &out)?;
+                output::print(&format!("{} holds the credentials of {identity}", out.display()))
+            }
+            Verb::Etcd(paths) => {
+                install::reissue_for_etcd(&paths)?;
+                output::print(
+                    "Done. Restart etcd and the controller, on all their machines together.",
+                )
             }
         }
+    }
+}
+
+async fn replace(api: &Client, out: Output, force: bool, timeout: Duration) -> Result<(), Error> {
+    let present = api.authority().await?;
+    let old = present.replacing.unwrap_or(present.number);
+    let mut now = api.replace_authority(old).await?;
+    let progress = out.progress(
+        format!("replacing authority {old}"),
+        now.behind.len() as u64,
+        "{pos}/{len} members",
+    );
+    let start = Instant::now();
+    while now.replacing == Some(old) && start.elapsed() < timeout {
+        progress
+            .set_position(progress.length().unwrap_or(0).saturating_sub(now.behind.len() as u64));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        now = api.authority().await?;
+    }
+    progress.finish_and_clear();
+    let mut shut_out = String::new();
+    if now.replacing == Some(old) {
+        let behind = now.behind.join(", ");
+        if !force {
+            return Err(Error::Unfinished(format!(
+                "authority {old} is still accepted, for the sake of {behind}. Start or revoke them, \
+                 or shut them out with --force"
+            )));
+        }
+        now = api.retire_authority(old).await?;
+        shut_out = format!("\nThese were behind, and may need `baton invite --again`: {behind}");
+    }
+    out.show(&now, |Authority { number, .. }| {
+        format!(
+            "Authority {number} has replaced authority {old}. Give the API's clients the new ca.pem, \
+             from `baton cert authority`.{shut_out}"
+        )
+    })
+}
+
+impl Row for Certificate {
+    const HEADER: &[&str] = &["NAME", "ROLE", "AUTHORITY", "EXPIRES"];
+
+    fn cells(&self) -> Vec<String> {
+        let expires = jiff::Timestamp::from_second(self.expires_s.cast_signed()).ok();
+        let expires = if self.revoked { "revoked".into() } else { output::or_dash(expires) };
+        vec![self.name.clone(), self.role.to_string(), self.authority.to_string(), expires]
     }
 }
 

@@ -191,10 +191,11 @@ fn percent_in(update: &[u8]) -> Option<f64> {
 fn spawn(command: &mut Command) -> Result<Child, Error> {
     let command = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command.kill_on_drop(true).spawn().map_err(|error: io::Error| match error.kind() {
-        ErrorKind::NotFound => {
-            Error::QemuImg("it is not installed; Debian has it in qemu-utils".into())
-        }
-        _ => Error::QemuImg(error.to_string()),
+        ErrorKind::NotFound => Error::Program(
+            "qemu-img".into(),
+            "it is not installed; Debian has it in qemu-utils".into(),
+        ),
+        _ => Error::Program("qemu-img".into(), error.to_string()),
     })
 }
 
@@ -202,7 +203,10 @@ async fn finish(child: Child) -> Result<Vec<u8>, Error> {
     let output = child.wait_with_output().await?;
     if !output.status.success() {
         let complaint = String::from_utf8_lossy(&output.stderr).replace("qemu-img: ", "");
-        return Err(Error::QemuImg(format!("{} ({})", complaint.trim(), output.status)));
+        return Err(Error::Program(
+            "qemu-img".into(),
+            format!("{} ({})", complaint.trim(), output.status),
+        ));
     }
     Ok(output.stdout)
 }

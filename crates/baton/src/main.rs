@@ -9,6 +9,7 @@ mod error;
 mod host;
 mod hypervisor;
 mod image;
+mod install;
 mod logging;
 mod migration;
 mod node;
@@ -20,6 +21,7 @@ mod status;
 mod up;
 mod volume;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use baton_proto::Role;
@@ -54,6 +56,12 @@ struct Cli {
 enum Command {
     /// Run a whole cluster on this machine, until interrupted
     Up(Box<up::Up>),
+    /// Found a cluster, with this machine as its first controller
+    Init(install::Init),
+    /// Make the token with which another machine joins the cluster
+    Invite(install::Invite),
+    /// Make this machine a member of a cluster, and start it
+    Join(install::Join),
     /// Say what is wrong with the cluster, and what to do about it
     #[command(after_help = status::EXAMPLES)]
     Status(Remote),
@@ -77,11 +85,14 @@ enum Command {
         after_help = "Example:\n  baton control run --config /etc/baton/control.toml"
     )]
     Control(role::Verb),
-    /// Make the cluster's authority, and issue and revoke members' certificates
+    /// List and revoke members' certificates, and replace the cluster's authority
     Cert(cert::Certs),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(baton completions bash)")]
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for every command into a folder
+    #[command(after_help = "Example:\n  baton manual man1")]
+    Manual { folder: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -107,6 +118,9 @@ fn make_room_for_descriptors() {
 fn run(command: Command) -> Result<(), Error> {
     match command {
         Command::Up(up) => up.run(),
+        Command::Init(init) => init.run(),
+        Command::Invite(invite) => invite.run(),
+        Command::Join(join) => join.run(),
         Command::Status(remote) => remote.call(status::show),
         Command::Volume(volumes) => volumes.run(),
         Command::Attachment(attachments) => attachments.run(),
@@ -122,6 +136,9 @@ fn run(command: Command) -> Result<(), Error> {
             clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);
             output::print(String::from_utf8_lossy(&script).trim_end())
         }
+        Command::Manual { folder } => std::fs::create_dir_all(&folder)
+            .and_then(|()| clap_mangen::generate_to(Cli::command(), &folder))
+            .map_err(Error::file(&folder)),
     }
 }
 

@@ -1,14 +1,18 @@
 //! How a command finds its cluster.
 
 use std::error::Error as _;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, iter};
 
 use baton_api::Client;
 use baton_local::Manifest;
+use baton_proto::Role;
+use tokio::runtime::Runtime;
 
 use crate::error::Error;
+use crate::install::Paths;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -40,9 +44,9 @@ impl Remote {
         &self,
         command: impl AsyncFnOnce(&Client, Output) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = self.find().and_then(|(apis, token)| {
-            let client = client(&apis, &token, self.ca.as_deref())?;
+        let runtime = runtime()?;
+        let result = self.find().and_then(|(apis, token, ca)| {
+            let client = client(&apis, &token, ca.as_deref())?;
             let client = client.retrying_for(Duration::from_secs(self.retry_for));
             let result = runtime.block_on(async {
                 client.probe().await?;
@@ -53,19 +57,36 @@ impl Remote {
         result.map_err(|error| if self.json { Error::Json(error.into()) } else { error })
     }
 
-    fn find(&self) -> Result<(Vec<String>, String), Error> {
+    /// The controllers' URLs, a token, and the authority to trust.
+    fn find(&self) -> Result<(Vec<String>, String, Option<PathBuf>), Error> {
+        let installed = Paths::of_system();
         match (&self.dir, self.api.as_slice(), &self.token) {
             (Some(dir), ..) => {
                 let Manifest { processes, token, .. } = Manifest::read(dir)?;
-                Ok((processes.into_iter().filter_map(|process| process.api).collect(), token))
+                Ok((processes.into_iter().filter_map(|process| process.api).collect(), token, None))
+            }
+            (None, [], own_token) if installed.config(Role::Control).exists() => {
+                let (api, token, ca) = installed.own_controller()?;
+                Ok((vec![api], own_token.clone().unwrap_or(token), Some(ca)))
             }
             (None, [], _) => Err(Error::Usage(
-                "which cluster? Give --dir DIR, or set BATON_API and BATON_TOKEN".into(),
+                "which cluster? Give --dir DIR, set BATON_API and BATON_TOKEN, or run this as root \
+                 on a controller's machine"
+                    .into(),
             )),
             (None, _, None) => Err(Error::Usage("set BATON_TOKEN to an API token".into())),
-            (None, apis, Some(token)) => Ok((apis.to_vec(), token.clone())),
+            (None, apis, Some(token)) => Ok((apis.to_vec(), token.clone(), self.ca.clone())),
         }
     }
+}
+
+pub fn runtime() -> Result<Runtime, Error> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
+}
+
+/// A controller's API is plain HTTP on loopback, and only there.
+pub fn url(api: SocketAddr) -> String {
+    format!("{}://{api}", if api.ip().is_loopback() { "http" } else { "https" })
 }
 
 pub fn client(apis: &[String], token: &str, ca: Option<&Path>) -> Result<Client, Error> {
@@ -85,7 +106,7 @@ pub fn client(apis: &[String], token: &str, ca: Option<&Path>) -> Result<Client,
 }
 
 /// Of a failed connection's layers of errors, only the innermost says anything.
-fn explain(apis: &[String], error: Error) -> Error {
+pub fn explain(apis: &[String], error: Error) -> Error {
     let Error::Api(baton_api::Error::Transport(error)) = &error else { return error };
     let innermost = iter::successors(error.source(), |&error| error.source()).last();
     let cause = innermost.unwrap_or(error).to_string();

@@ -64,7 +64,7 @@ fn serve(role: Role, config: &Path) -> Outcome<()> {
     }
 }
 
-fn check(role: Role, config: &Path) -> Outcome<Credentials> {
+pub fn check(role: Role, config: &Path) -> Outcome<Credentials> {
     match role {
         Role::Node => Ok(baton_node::check(&load_config(config)?)?),
         Role::Host => Ok(baton_host::check(&load_config(config)?)?),
@@ -72,7 +72,7 @@ fn check(role: Role, config: &Path) -> Outcome<Credentials> {
     }
 }
 
-fn load_config<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
+pub fn load_config<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
     let text = fs::read_to_string(path).map_err(Error::file(path))?;
     Ok(toml::from_str(&text).map_err(|error| format!("{}: {error}", path.display()))?)
 }

@@ -3,9 +3,11 @@
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+use baton_net::CERTIFICATE_LIFE;
 use serde::{Deserialize, Serialize};
 
 const TOKEN_CHARS_MIN: usize = 16;
+const LIFE_MAX_S: u64 = 10 * CERTIFICATE_LIFE.as_secs();
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -14,8 +16,14 @@ pub struct Config {
     pub name: String,
     /// Where it listens. Anywhere but on loopback, the API is served over TLS.
     pub address: IpAddr,
-    /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
+    /// DNS names or further addresses by which clients reach the API.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_named: Vec<String>,
+    /// The folder with `ca.key`, `ca.pem`, `cert.pem` and `key.pem`. It must be writable.
     pub credentials: PathBuf,
+    /// How long the certificates that it signs last. They are renewed with a third of that left.
+    #[serde(default = "certificate_life_s")]
+    pub certificate_life_s: u64,
     /// The folder of the embedded catalog.
     pub data: PathBuf,
     /// The port that nodes, hosts and the other controllers dial.
@@ -37,6 +45,10 @@ pub struct Config {
     pub etcd_credentials: Option<PathBuf>,
     #[serde(default)]
     pub upkeep: Upkeep,
+}
+
+fn certificate_life_s() -> u64 {
+    CERTIFICATE_LIFE.as_secs()
 }
 
 /// Each holder's name, and its token.
@@ -87,6 +99,8 @@ pub enum ConfigError {
     EtcdCredentials,
     #[error("`upkeep.rebuilds_per_shard` must be at least 1")]
     NoRebuilds,
+    #[error("`certificate_life_s` must be 1 to {LIFE_MAX_S}")]
+    CertificateLife,
 }
 
 impl Config {
@@ -112,6 +126,8 @@ impl Config {
             Err(ConfigError::EtcdCredentials)
         } else if self.upkeep.rebuilds_per_shard == 0 {
             Err(ConfigError::NoRebuilds)
+        } else if !(1..=LIFE_MAX_S).contains(&self.certificate_life_s) {
+            Err(ConfigError::CertificateLife)
         } else {
             Ok(())
         }

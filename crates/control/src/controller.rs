@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::Upkeep;
 use crate::catalog::{Catalog, Counter};
 use crate::failure::{CONTENDED, Failure, Result};
+use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Waits, WriteOffs};
 use crate::metrics::Metrics;
 use crate::upkeep::Stuck;
@@ -24,6 +25,7 @@ pub struct Controller {
     pub volume_ids: Counter,
     pub generations: Counter,
     pub links: Arc<Links>,
+    pub keys: Keys,
     pub targets: Targets,
     pub fleet: Arc<Fleet>,
     pub registrar: Registrar,
@@ -40,6 +42,7 @@ impl Controller {
         upkeep: Upkeep,
         catalog: Catalog,
         links: Arc<Links>,
+        keys: Keys,
         metrics: Metrics,
     ) -> Self {
         let fleet = Arc::new(Fleet::new());
@@ -57,6 +60,7 @@ impl Controller {
             stuck: Stuck::default(),
             catalog,
             links,
+            keys,
             metrics,
         }
     }

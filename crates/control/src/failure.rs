@@ -1,6 +1,7 @@
 //! Every way in which a call can fail, with what to do about it.
 
 use baton_api::{ApiError, Code};
+use baton_net::PkiError;
 use baton_plan::placement::NoPlace;
 use baton_proto::admin::CommandError;
 use baton_proto::limits::{BLOCK_BYTES, VOLUME_BLOCKS_MAX};
@@ -36,11 +37,15 @@ pub enum Failure {
     Unauthorized,
     #[error("this token may only read: use an admin token")]
     ReadOnly,
+    #[error("this token {0}: get another with `baton invite`")]
+    Uninvited(&'static str),
 
     #[error("there is no such call: /v1/openapi.json lists them")]
     NoSuchCall,
     #[error("there is no {0} named {1}: check the name against GET /v1/{0}s")]
     Unknown(&'static str, String),
+    #[error("there is no authority {0}: GET /v1/authority gives the number")]
+    NoSuchAuthority(u32),
     #[error("node {0} has no drive {1}: check the path against GET /v1/nodes/{0}/drives")]
     NoDrive(String, String),
 
@@ -91,17 +96,37 @@ pub enum Failure {
          are only three"
     )]
     Irreplaceable(String),
-    #[error("{0} has been revoked: give it a certificate with a new name")]
+    #[error("{0} has been revoked: it can join only under a new name")]
     Revoked(Identity),
     #[error("{0} can't revoke itself, since it may be the last controller: call another one")]
     OwnRevocation(String),
-    #[error("the id of {0} is that of {1} too: give it a certificate with another name")]
+    #[error("the id of {0} is that of {1} too: have it join under another name")]
     Collision(Identity, String),
     #[error(
         "{0} holds volumes that this catalog has no record of: restore the catalog, or empty the \
          member's data folder"
     )]
     Stranger(Identity),
+    #[error(
+        "{0} has joined already: use another name, or set `again` (--again) to give it a new key"
+    )]
+    HasJoined(Identity),
+    #[error("a cluster whose catalog is embedded can have no second controller: it needs etcd")]
+    LoneController,
+    #[error(
+        "{0} is new here, and its certificate has expired or is from an earlier authority: have it \
+         join with `baton invite`"
+    )]
+    Uncertified(Identity),
+    #[error(
+        "{0} has connected with another key than it joined with: `baton invite --again` if that is \
+         right, and otherwise revoke it, and replace the authority"
+    )]
+    OtherKey(Identity),
+    #[error("authority {0} is still being replaced: wait for that, or retire it")]
+    Replacing(u32),
+    #[error("authority {0} has no successor: replace it first")]
+    Unreplaced(u32),
     #[error("node {0} refuses: {1}")]
     DriveRefused(String, String),
 
@@ -130,6 +155,13 @@ pub enum Failure {
          detach it"
     )]
     Fenced(String),
+    #[error(
+        "controller {0} has missed a replacement of the authority: call another, and have this one \
+         join with `baton invite --again`"
+    )]
+    NoAuthority(String),
+    #[error("the controller can't use its credentials ({0}); mend that, and try again")]
+    Pki(String),
 }
 
 impl Failure {
@@ -139,10 +171,14 @@ impl Failure {
             Malformed(_) | BadName(_) | BadSize(_) | BadDisks | BadLimit | LossNotAccepted(_) => {
                 Code::Malformed
             }
-            Unauthorized => Code::Unauthorized,
+            Unauthorized | Uninvited(_) => Code::Unauthorized,
             ReadOnly => Code::Forbidden,
-            NoSuchCall | Unknown(..) | NoDrive(..) => Code::NotFound,
-            Exists(..) => Code::Exists,
+            NoSuchCall | NoSuchAuthority(_) | Unknown(..) | NoDrive(..) => Code::NotFound,
+            Exists(..) | HasJoined(_) => Code::Exists,
+            LoneController | Uncertified(_) | OtherKey(_) | Replacing(_) | Unreplaced(_) => {
+                Code::Conflict
+            }
+            NoAuthority(_) | Pki(_) => Code::Unavailable,
             Attached { .. } => Code::Attached,
             Migrating(_) => Code::Migrating,
             Aborted(_) => Code::Aborted,
@@ -156,6 +192,12 @@ impl Failure {
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
             | Silent(_) | Untold(_) | Command(..) | Fenced(_) => Code::Unavailable,
         }
+    }
+}
+
+impl From<PkiError> for Failure {
+    fn from(error: PkiError) -> Self {
+        Self::Pki(error.to_string())
     }
 }
 

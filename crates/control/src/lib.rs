@@ -2,8 +2,8 @@
 //!
 //! ```text
 //!  http ──▶ calls ──┬──▶ catalog     what should be, and what has been begun
-//!             ▲     └──▶ members     volumes' targets, shards and hosts
-//!  upkeep ────┘
+//!             ▲     ├──▶ members     volumes' targets, shards and hosts
+//!  upkeep ────┘     └──▶ keys        the authority, renewals and invitations
 //! ```
 //!
 //! No I/O, failover or switch waits for anything here.
@@ -14,6 +14,7 @@ mod config;
 mod controller;
 mod failure;
 mod http;
+mod keys;
 mod members;
 mod metrics;
 mod process;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use baton_daemon::{DataFolder, FolderError, Monitor};
-use baton_net::{Credentials, PkiError, Place};
+use baton_net::{Authority, Credentials, PkiError, Place};
 use baton_proto::{Identity, Role};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use crate::catalog::rows::Format;
 use crate::catalog::{Catalog, CatalogError};
 use crate::controller::Controller;
+use crate::keys::{Keys, Signer};
 use crate::members::{self, Links, Peers, Reception};
 use crate::metrics::Metrics;
 use crate::tls::{self, TlsError};
@@ -52,7 +53,10 @@ pub enum Error {
 pub fn check(config: &Config) -> Result<Credentials, Error> {
     config.check()?;
     config.etcd_credentials.as_deref().map(tls::for_etcd).transpose()?;
-    Ok(Credentials::load_as(&config.credentials, &Identity::new(Role::Control, &config.name))?)
+    let identity = Identity::new(Role::Control, &config.name);
+    let credentials = Credentials::load_as(&config.credentials, &identity)?;
+    Authority::load(&config.credentials)?;
+    Ok(credentials)
 }
 
 /// Serves until the process is ended. It needs no orderly shutdown.
@@ -67,11 +71,13 @@ async fn serve(config: Config) -> Result<(), Error> {
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder =
         DataFolder::claim(&config.data, &cluster, &identity.to_string(), Format::CURRENT.0)?;
+    let signer = Signer::open(&config, credentials.clone())?;
     let at = |port| SocketAddr::new(config.address, port);
     let listening = |port| move |error| Error::Listen(at(port), error);
 
     let mut registry = Registry::default();
     let metrics = Metrics::new(&mut registry);
+    registry.sub_registry_with_prefix("baton").register_collector(credentials.metrics());
     let ready = Arc::new(AtomicBool::new(false));
     let is_ready = ready.clone();
     let monitor = Monitor::new(registry, move || is_ready.load(Ordering::Relaxed));
@@ -87,12 +93,13 @@ async fn serve(config: Config) -> Result<(), Error> {
     check_format(&catalog).await?;
 
     let api_tls =
-        (!config.address.is_loopback()).then(|| tls::for_api(&config.credentials)).transpose()?;
+        (!config.address.is_loopback()).then(|| tls::for_api(&credentials)).transpose()?;
     let api = http::listen(at(config.api_port)).map_err(listening(config.api_port))?;
     let place = Place { address: config.address, listen: Some(config.port), shard: 0 };
     let (links, notices) = Links::listen(&credentials, place).map_err(listening(config.port))?;
+    let keys = Keys::new(&config, signer, &catalog, &links);
     let controller =
-        Controller::new(config.name.clone(), config.upkeep.clone(), catalog, links, metrics);
+        Controller::new(config.name.clone(), config.upkeep.clone(), catalog, links, keys, metrics);
     let controller = Arc::new(controller);
     // Until then, it would not know whom to shut out.
     while let Err(failure) = controller.registrar.refresh().await {
@@ -114,9 +121,11 @@ async fn serve(config: Config) -> Result<(), Error> {
     };
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");
+    let revoked = || controller.fleet.roster().revoked.clone();
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
+        () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),
         served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
             served.map_err(listening(config.api_port))
         }

@@ -1,8 +1,9 @@
-//! TLS for the API and for etcd, from the files of the controller's credentials.
+//! TLS for the API and for etcd, from the controller's credentials.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use baton_net::Credentials;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
@@ -18,11 +19,10 @@ pub enum TlsError {
 }
 
 /// Callers show a token, and need no certificate.
-pub fn for_api(credentials: &Path) -> Result<ServerConfig, TlsError> {
-    let (chain, key) = own(credentials)?;
+pub fn for_api(credentials: &Credentials) -> Result<ServerConfig, TlsError> {
     let builder =
         ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-    Ok(builder.with_no_client_auth().with_single_cert(chain, key)?)
+    Ok(builder.with_no_client_auth().with_cert_resolver(credentials.for_clients()))
 }
 
 /// An `https` etcd has certificates from this folder's authority, and may ask for ours.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -126,9 +126,20 @@ fn check_label(folder: &Path, ours: Label) -> Result<(), Problem> {
 /// Replaces a file durably: after a power loss it has the old contents or the new, and once this
 /// returns, the new. Only one thread at a time may write a given file.
 pub fn write_atomically(path: impl AsRef<Path>, contents: &[u8]) -> io::Result<()> {
+    replace(path.as_ref(), contents, 0o666)
+}
+
+/// Like [`write_atomically`], for a file that only its owner may read.
+pub fn write_secret(path: impl AsRef<Path>, contents: &[u8]) -> io::Result<()> {
+    replace(path.as_ref(), contents, 0o600)
+}
+
+fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let draft = path.with_added_extension("new");
-    let mut file = File::create(&draft)?;
+    // One that a crash has left could have another mode or owner.
+    let _ = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
     file.write_all(contents)?;
     file.sync_all()?;
     fs::rename(&draft, &path)?;

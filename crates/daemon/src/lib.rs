@@ -3,7 +3,7 @@
 mod folder;
 mod monitor;
 
-pub use folder::{DataFolder, FolderError, Problem, write_atomically};
+pub use folder::{DataFolder, FolderError, Problem, write_atomically, write_secret};
 pub use monitor::{Monitor, Response};
 
 /// Tells systemd, if it started this process, that the config is good, and that an agent's

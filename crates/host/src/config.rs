@@ -13,7 +13,7 @@ pub struct Config {
     pub name: String,
     /// Where it connects from, and serves its metrics.
     pub address: IpAddr,
-    /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
+    /// The folder with `ca.pem`, `cert.pem` and `key.pem`. It must be writable, for renewals.
     pub credentials: PathBuf,
     /// Where it keeps its exports, to serve them again after a restart.
     pub data: PathBuf,

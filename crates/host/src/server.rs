@@ -47,6 +47,7 @@ impl Server {
 
         let mut registry = prometheus_client::registry::Registry::default();
         let metrics = Metrics::new(&mut registry);
+        registry.sub_registry_with_prefix("baton").register_collector(credentials.metrics());
         let folder = config.sockets.clone().unwrap_or_else(|| config.data.join("sockets"));
         let sockets = Sockets::prepare(&folder, config.socket_group_id()?)
             .map_err(|source| Error::Sockets { folder, source })?;

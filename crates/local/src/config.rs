@@ -1,4 +1,4 @@
-//! Each member's config file and credentials, written afresh at every start.
+//! Each member's config file, written afresh at every start, and its first credentials.
 
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
@@ -18,7 +18,10 @@ pub fn write_all(layout: &Layout) -> Result<(), Error> {
     let authority = authority(layout)?;
     for member in layout.members() {
         let identity = Identity::new(member.role, &member.name);
-        authority.issue(&identity, &[], layout.credentials(&member))?;
+        // Those that exist are the controllers' to renew, perhaps from a later authority.
+        if !layout.credentials(&member).join("ca.pem").exists() {
+            authority.issue(&identity, layout.credentials(&member))?;
+        }
         let (path, data) = (layout.config(&member), layout.data(&member));
         fs::write(&path, text(layout, &member)).at(&path)?;
         fs::create_dir_all(&data).at(&data)?;

@@ -5,7 +5,7 @@
 //! ```text
 //! cluster.json       the running processes, written once all are ready
 //! layout.json        the shape and the addresses, fixed for the folder's life
-//! authority/         signs the members' certificates
+//! authority/         the first authority, which signed the members' first certificates
 //! credentials/n1/    ca.pem, cert.pem, key.pem
 //! config/n1.toml
 //! logs/n1.log

@@ -128,6 +128,7 @@ impl Dials {
 
     pub fn ticket(&mut self, goal: Goal, credentials: &Credentials) -> &Ticket {
         let dial = self.dials.get_mut(&goal).expect("only a goal is dialled");
+        dial.ticket.take_if(|ticket| ticket.is_outdated(credentials));
         dial.ticket.get_or_insert_with(|| Ticket::blank(credentials))
     }
 

@@ -7,6 +7,7 @@
 //! ```
 
 mod admit;
+mod renew;
 mod watch;
 
 use std::collections::VecDeque;
@@ -117,6 +118,7 @@ struct Readable {
 pub struct Endpoint {
     registry: Registry,
     credentials: Credentials,
+    renewal: renew::Renewal,
     place: Place,
     me: Party,
     boot: BootId,
@@ -160,6 +162,7 @@ impl Endpoint {
         Ok(Self {
             registry: registry.try_clone()?,
             credentials: credentials.clone(),
+            renewal: renew::Renewal::new(credentials),
             place,
             me: credentials.identity().party(place.shard),
             boot: BootId(entropy()),
@@ -223,9 +226,9 @@ impl Endpoint {
             && (hosts.is_empty() || self.hosts_paused)
             && self.writable.is_empty()
             && self.events.is_empty();
+        let timers = self.dials.poll_timeout().min(self.renewal.poll_timeout());
         match is_idle {
-            true => (self.dials.poll_timeout().min(self.gateways.poll_timeout()))
-                .min(self.sweep_at.min(self.accept_at)),
+            true => timers.min(self.gateways.poll_timeout()).min(self.sweep_at).min(self.accept_at),
             false => Time(0),
         }
     }
@@ -265,6 +268,7 @@ impl Endpoint {
         self.review_gateways();
         self.admit((self.stats.bytes_received - received_before) as usize);
         self.sweep();
+        self.follow_renewal();
     }
 
     /// All messages from a connection come after its [`Link::Up`] and before its [`Link::Down`].
@@ -423,7 +427,7 @@ impl Endpoint {
     }
 
     fn deliver(&mut self, from: Party, message: Message) {
-        use AdminMessage::{Directory, Heartbeat, Revoked};
+        use AdminMessage::{Certify, Directory, Heartbeat, Revoked};
         match (from, message, &self.directory) {
             (Party::Control(_), Message::Admin(Directory(listings)), Some(directory)) => {
                 directory.list(listings);
@@ -439,7 +443,10 @@ impl Endpoint {
                     self.gateways.handle_heartbeat(self.now, address);
                 }
             }
-            (_, Message::Admin(Directory(_) | Revoked(_) | Heartbeat), _) => {}
+            (Party::Control(_), Message::Admin(Certify(certificates)), _) if self.is_up(from) => {
+                self.take_certificates(certificates);
+            }
+            (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Heartbeat), _) => {}
             // It may just have revoked itself.
             (Party::Control(_), ..) if !self.is_up(from) => {}
             (_, message, _) => self.events.push_back(Event::Message(from, message)),

@@ -23,6 +23,8 @@ pub(crate) enum Fault {
     Replaced,
     #[error("it is no longer wanted")]
     Unwanted,
+    #[error("it is from before an authority was retired")]
+    Outdated,
     #[error("TLS failed: {0} (do both ends have credentials from the same cluster?)")]
     Tls(#[from] rustls::Error),
     #[error("the certificate names no member")]
@@ -49,6 +51,7 @@ impl Fault {
         use Fault::*;
         match self {
             Closed | Io(_) | Lossy | SlowHandshake | Overflow | Replaced | Unwanted => false,
+            Outdated => false,
             Refusing(refusal) | Refused(refusal) => *refusal != Refusal::Duplicate,
             Tls(_) | Nameless | Impostor(_) | Version(_) => true,
             HugeFrame(_) | BadGreeting | BadMessage(_) => true,

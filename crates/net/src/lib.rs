@@ -5,10 +5,8 @@
 //!
 //! [`Message`]: baton_proto::Message
 
-mod authority;
 mod clock;
 mod connection;
-mod credentials;
 mod dial;
 mod directory;
 mod endpoint;
@@ -16,14 +14,15 @@ mod fault;
 mod frame;
 mod gateways;
 mod greeting;
+mod pki;
 mod socket;
 mod tls;
 
-pub use authority::Authority;
 pub use clock::{NEVER, entropy, now, until};
-pub use credentials::{ClusterId, Credentials, PkiError};
 pub use directory::Directory;
 pub use endpoint::{Endpoint, Event, FIRST_TOKEN, Place, Stats};
+pub use pki::{Authority, CERTIFICATE_LIFE, Certificate, ClusterId, Credentials, Fingerprint};
+pub use pki::{Key, PkiError, PublicKey, Trust, trusting_only, unix_s};
 
 #[cfg(test)]
 mod tests;

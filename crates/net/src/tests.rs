@@ -4,6 +4,7 @@ mod credentials;
 mod flow;
 mod links;
 mod refusals;
+mod renewal;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -31,7 +32,7 @@ impl Cluster {
 
     fn issue(&self, role: Role, name: &str) -> PathBuf {
         let folder = self.folder.path().join(name);
-        self.authority.issue(&Identity::new(role, name), &[], &folder).unwrap();
+        self.authority.issue(&Identity::new(role, name), &folder).unwrap();
         folder
     }
 

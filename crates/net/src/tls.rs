@@ -10,21 +10,31 @@ use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 
 use crate::Credentials;
-use crate::credentials::{identity_in, server_name};
 use crate::fault::Fault;
+use crate::pki::{identity_in, server_name};
 
 /// What a dialler keeps from one connection to the next with the same peer, to resume its session.
 ///
 /// That spares both ends their signatures, which are most of what a glitch costs afterwards. The
 /// session remembers each end's certificate, so a revoked member is refused just the same.
-pub(crate) struct Ticket(Arc<ClientConfig>);
+pub(crate) struct Ticket {
+    config: Arc<ClientConfig>,
+    /// The credentials' config, of which `config` is a copy.
+    original: Arc<ClientConfig>,
+}
 
 impl Ticket {
     pub fn blank(credentials: &Credentials) -> Self {
-        let mut config = ClientConfig::clone(&credentials.dialling);
+        let original = credentials.dialling();
+        let mut config = ClientConfig::clone(&original);
         // rustls files sessions under the server's name, which all of a role's members share.
         config.resumption = Resumption::in_memory_sessions(1);
-        Self(Arc::new(config))
+        Self { config: Arc::new(config), original }
+    }
+
+    /// Whether the trusted authorities have changed since it was made.
+    pub fn is_outdated(&self, credentials: &Credentials) -> bool {
+        !Arc::ptr_eq(&self.original, &credentials.dialling())
     }
 }
 
@@ -46,11 +56,11 @@ macro_rules! either {
 impl Tls {
     pub fn dialler(ticket: &Ticket, to: Role) -> Result<Self, Fault> {
         let name = server_name(to).try_into().expect("a role's name is a valid DNS name");
-        Ok(Self::Dialler(UnbufferedClientConnection::new(ticket.0.clone(), name)?))
+        Ok(Self::Dialler(UnbufferedClientConnection::new(ticket.config.clone(), name)?))
     }
 
     pub fn acceptor(credentials: &Credentials) -> Result<Self, Fault> {
-        Ok(Self::Acceptor(UnbufferedServerConnection::new(credentials.accepting.clone())?))
+        Ok(Self::Acceptor(UnbufferedServerConnection::new(credentials.accepting())?))
     }
 
     pub fn is_resumed(&self) -> bool {

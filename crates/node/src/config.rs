@@ -27,7 +27,7 @@ pub struct Config {
     /// The CPU that each shard keeps to. Without it they go wherever the kernel puts them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
-    /// The folder with `ca.pem`, `cert.pem` and `key.pem`.
+    /// The folder with `ca.pem`, `cert.pem` and `key.pem`. It must be writable, for renewals.
     pub credentials: PathBuf,
     /// The folder for the node's own few files.
     pub data: PathBuf,

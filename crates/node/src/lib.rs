@@ -79,7 +79,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let mut uplink = Uplink::new(&config, shards, &credentials, &directory)?;
     let bind = |index| Driver::bind(&config, index, &credentials, &directory, &keeper, &mut uplink);
     let drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
-    monitor::serve(&config, drivers.iter().map(Driver::gauge).collect(), keeper)?;
+    monitor::serve(&config, &credentials, drivers.iter().map(Driver::gauge).collect(), keeper)?;
     baton_daemon::announce_start();
 
     let (failures, first_failure) = mpsc::channel();

@@ -69,8 +69,14 @@ impl Gauge {
     }
 }
 
-pub fn serve(config: &Config, gauges: Vec<Gauge>, keeper: Keeper) -> Result<(), Error> {
+pub fn serve(
+    config: &Config,
+    credentials: &baton_net::Credentials,
+    gauges: Vec<Gauge>,
+    keeper: Keeper,
+) -> Result<(), Error> {
     let mut registry = Registry::with_prefix("baton");
+    registry.register_collector(credentials.metrics());
     for (prefix, counters, levels) in
         [("node", COUNTERS, GAUGES), ("device", DEVICE, &[]), ("client", CLIENT, &[])]
     {

@@ -28,7 +28,7 @@ impl Fixture {
         let (folder, authority) = (TempDir::new().unwrap(), Authority::generate().unwrap());
         let [control, node] = [(Role::Control, "c1"), (Role::Node, "n1")].map(|(role, name)| {
             let path = folder.path().join(name);
-            authority.issue(&Identity::new(role, name), &[], &path).unwrap();
+            authority.issue(&Identity::new(role, name), &path).unwrap();
             path
         });
         // An address of its own has every port free.
@@ -60,6 +60,7 @@ impl Fixture {
             self.controller.receive(now());
             while let Some(event) = self.controller.poll_event() {
                 match event {
+                    Event::Message(_, Message::Admin(AdminMessage::Holds(_))) => {}
                     Event::Message(from, Message::Admin(said)) => self.heard.push((from, said)),
                     Event::Message(_, Message::Forwarded(forwarded)) => {
                         if let ControlMessage::Admin(said) = forwarded.message {

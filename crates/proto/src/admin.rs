@@ -60,6 +60,20 @@ pub enum AdminMessage {
     WantsWriteOff(WriteOff),
     /// From a controller, for as long as it is fit to be a gateway.
     Heartbeat,
+    /// From a member, before all else on each connection to a controller, and after each change:
+    /// the certificates that are on its disk.
+    Holds(Certificates),
+    /// From a controller: certificates to use from now on.
+    Certify(Certificates),
+}
+
+/// The public part of a member's credentials, in PEM.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Certificates {
+    /// The member's own, and then any that links it to the previous authority.
+    pub chain: String,
+    /// The authorities that it accepts, the newest first.
+    pub trusted: String,
 }
 
 /// A node's request to give up data that it can't read: a drive's, or a whole shard's. That data may

@@ -294,7 +294,7 @@ fn the_only_controller_takes_a_new_name_and_revokes_its_old_one() {
     let (volume, _) = victim(&cluster);
     let old = cluster.process("c1");
     old.stop().unwrap();
-    issue(&cluster, "authority", "control c2 --also-named localhost");
+    issue(&cluster, "authority", "control c2");
     let path = cluster.dir().join("config/c1.toml");
     let config = fs::read_to_string(&path).unwrap().replace("credentials/c1", "intruder");
     fs::write(path, config.replace("\"c1\"", "\"c2\"")).unwrap();
@@ -352,7 +352,7 @@ fn exports_keys_and_tokens_are_closed_to_other_users() {
     let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
     let secrets =
         [socket_of(uri).unwrap(), "cluster.json", "layout.json", "config", "authority/ca.key"];
-    for secret in secrets.into_iter().chain(["credentials/h1/key.pem"]) {
+    for secret in secrets.into_iter().chain(["credentials/h1/key.pem", "credentials/c1/ca.key"]) {
         let mode = fs::metadata(cluster.dir().join(secret)).unwrap().permissions().mode();
         assert_eq!(mode & 0o007, 0, "{secret} has mode {mode:o}");
     }

@@ -1,25 +1,25 @@
 //! What is in `deploy/`, used as docs/OPERATIONS.md says to.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
-use baton_api::Attachment;
-use baton_local::Role;
+use baton_api::{Attachment, Status};
 use baton_nbd_client::Client;
 use tempfile::TempDir;
 
 use crate::harness::{
-    BATON, Background, GIB, Ran, TestCluster, fetch, run, temporary_folder, wait_until,
+    BATON, Background, GIB, Load, Ran, TestCluster, fetch, run, temporary_folder, wait_until,
 };
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
-const TOKEN: &str = "an-admin-token-of-good-length";
 
 /// Network namespaces on one bridge stand in for the guide's machines.
 struct Site {
     /// The operator's machine, which has the bridge.
     desk: Machine,
     running: Vec<Background>,
+    token: String,
     dir: TempDir,
 }
 
@@ -53,90 +53,144 @@ impl Site {
     fn new() -> Self {
         let desk = Machine::boot(Background::command("unshare --map-root-user"));
         desk.ip(&["link add lan up type bridge", "address add 10.0.9.1/16 dev lan"]);
-        Self { desk, running: Vec::new(), dir: temporary_folder() }
+        Self { desk, running: Vec::new(), token: String::new(), dir: temporary_folder() }
     }
 
     fn run(&self, words: &str) -> Ran {
         let mut command = self.desk.command(words);
-        command.env("BATON_API", "https://10.0.0.1:7400").env("BATON_TOKEN", TOKEN);
-        Ran::from(command.env("BATON_CA", "ca/ca.pem").current_dir(&self.dir))
+        command.env("BATON_API", "https://10.0.0.1:7400").env("BATON_TOKEN", &self.token);
+        Ran::from(command.env("BATON_CA", "ca.pem").current_dir(&self.dir))
     }
 
     fn baton(&self, words: &str) -> Ran {
         self.run(&format!("{BATON} {words}"))
     }
 
-    /// Gives the nth member of a role a machine, a certificate and the example config, edited.
-    fn install(&mut self, role: Role, n: u8) {
-        let (letter, subnet) = match role {
-            Role::Control => ('c', "10.0.0"),
-            Role::Node => ('n', "10.0.1"),
-            Role::Host => ('h', "10.0.2"),
-        };
-        let (name, dir) = (format!("{letter}{n}"), self.dir.path().display().to_string());
+    fn add_machine(&self, name: &str, address: &str) -> Machine {
         let machine = Machine::boot(self.desk.command("unshare"));
         let cable = format!("type veth peer name eth0 netns {}", machine.0.id());
         self.desk.ip(&[&format!("link add {name} up master lan {cable}")]);
-        machine.ip(&["link set eth0 up", &format!("address add {subnet}.{n}/16 dev eth0")]);
+        machine.ip(&["link set eth0 up", &format!("address add {address}/16 dev eth0")]);
+        machine
+    }
 
-        let issue = format!("cert issue {role} {name} --authority ca --out {name}/etc/{role}");
-        self.baton(&format!("{issue} --also-named {subnet}.{n}")).ok();
-        let config = fs::read_to_string(format!("{DEPLOY}/config/{role}.toml"))
-            .unwrap()
-            .replace(&format!("\"{letter}1\""), &format!("\"{name}\""))
-            .replace("\"r1\"", &format!("\"r{n}\""))
-            .replace(&format!("\"{subnet}.1\""), &format!("\"{subnet}.{n}\""))
-            .replace("/etc/baton", &format!("{dir}/{name}/etc"))
-            .replace("/var/lib/baton", &format!("{dir}/{name}/lib"))
-            .replace("/run/baton", &format!("{dir}/{name}/run"))
-            .replace("cores = 4", "cores = 1")
-            .replace("\"kvm\"", "\"0\"")
-            .replace("ADMIN-TOKEN", TOKEN)
-            .replace("READ-TOKEN", "a-read-token-of-good-length");
-        fs::write(format!("{dir}/{name}.toml"), config).unwrap();
+    /// Runs `baton init` or `baton join` on a machine whose files are in the folder `name`.
+    fn set_up(&self, machine: &Machine, name: &str, words: &str) -> Ran {
+        let mut command = machine.command(&format!("{BATON} {words} --cores 1 --root {name}"));
+        Ran::from(command.current_dir(&self.dir))
+    }
 
-        let mut commands =
-            vec![machine.command(&format!("{BATON} {role} run --config {name}.toml"))];
-        if role == Role::Control {
-            let issue =
-                format!("cert issue control {name} --authority etcd-ca --out {name}/etc/etcd");
-            self.baton(&format!("{issue} --also-named {subnet}.{n}")).ok();
-            commands.push(etcd(&machine, n));
+    fn found(&mut self, name: &str, options: &str) {
+        let (machine, init) =
+            (self.add_machine(name, "10.0.0.1"), format!("init {name} --address 10.0.0.1"));
+        self.set_up(&machine, name, &format!("{init} {options}")).ok();
+        self.set_up(&machine, name, &init).failed(4, "already");
+        let config = fs::read(self.path(&format!("{name}/etc/baton/control.toml"))).unwrap();
+        let config: baton_control::Config = toml::from_slice(&config).unwrap();
+        self.token = config.admin_tokens["admin"].clone();
+        fs::copy(config.credentials.join("ca.pem"), self.path("ca.pem")).unwrap();
+        self.start_units(machine, name);
+        wait_until("the controller answered", || self.baton("cert list").code == Some(0));
+    }
+
+    /// The words of the command that `baton invite` prints.
+    fn invite(&self, name: &str, roles: &str) -> String {
+        self.baton(&format!("invite {name} --as {roles}")).ok().replace("baton join", "join")
+    }
+
+    fn join(&mut self, name: &str, address: &str, roles: &str) {
+        let machine = self.add_machine(name, address);
+        self.set_up(&machine, name, &self.invite(name, roles)).ok();
+        self.start_units(machine, name);
+    }
+
+    /// Starts what has been configured, as systemd would.
+    fn start_units(&mut self, machine: Machine, name: &str) {
+        let mut commands = Vec::new();
+        if let Ok(settings) = fs::read_to_string(self.path(&format!("{name}/etc/default/etcd"))) {
+            let mut etcd = machine.command("etcd --logger zap --log-level warn");
+            let settings = settings.lines().filter(|line| line.starts_with("ETCD_"));
+            etcd.envs(settings.filter_map(|line| line.split_once('=')));
+            commands.push(etcd);
         }
-        assert!(self.baton(&format!("{role} check --config {name}.toml")).ok().contains("is good"));
-        for command in &mut commands {
-            self.running.push(Background::spawn(command.current_dir(&self.dir)));
+        for role in ["control", "node", "host"] {
+            let path = self.path(&format!("{name}/etc/baton/{role}.toml"));
+            if path.exists() {
+                commands.push(
+                    machine.command(&format!("{BATON} {role} run --config {}", path.display())),
+                );
+            }
         }
-        self.running.push(machine.0);
+        self.running.extend(commands.iter_mut().map(Background::spawn).chain([machine.0]));
+    }
+
+    fn path(&self, within: &str) -> PathBuf {
+        self.dir.path().join(within)
+    }
+
+    fn wait_for(&self, nodes: usize, hosts: usize) {
+        wait_until("all had joined", || {
+            serde_json::from_str(&self.baton("status --json").stdout).is_ok_and(|status: Status| {
+                let up = status.nodes.iter().filter(|node| node.up).count();
+                (up, status.hosts_up) == (nodes, hosts as u64)
+            })
+        });
+    }
+
+    fn curl(&self, ca: &str, path: &str) -> Ran {
+        let curl = format!("curl -sS --noproxy * --cacert {ca} --oauth2-bearer {}", self.token);
+        self.run(&format!("{curl} https://10.0.0.1:7400/v1/{path}"))
     }
 }
 
-/// The nth member of etcd, with its settings in the environment as Debian's unit passes them.
-fn etcd(machine: &Machine, n: u8) -> Command {
-    let mut etcd = machine.command("etcd --logger zap --log-level warn");
-    let settings = fs::read_to_string(format!("{DEPLOY}/config/etcd.env")).unwrap();
-    for line in settings.lines().filter(|line| line.starts_with("ETCD_")) {
-        let (key, value) = line.split_once('=').unwrap();
-        let own = value.replace("/etc/etcd", "c1/etc/etcd").replace("c1", &format!("c{n}"));
-        let own = own.replace("10.0.0.1", &format!("10.0.0.{n}"));
-        etcd.env(key, if key == "ETCD_INITIAL_CLUSTER" { value } else { &own });
+#[test]
+fn three_machines_make_a_cluster_that_grows_and_changes_its_authority_under_load() {
+    let mut site = Site::new();
+    site.found("m1", "--as node,host");
+    site.join("m2", "10.0.0.2", "node,host");
+    site.join("m3", "10.0.0.3", "node,host");
+    site.wait_for(3, 3);
+    site.baton("volume create disk --size 20G").ok();
+    let attached = site.baton("attachment create vm --host m2 disk --json").ok();
+    let uri = &serde_json::from_str::<Attachment>(&attached).unwrap().exports["disk"];
+    let load = Load::start(uri);
+
+    // A client that knows either authority goes on working, with no restart of the API.
+    site.baton("cert replace-authority").ok();
+    fs::write(site.path("new-ca.pem"), site.baton("cert authority").ok()).unwrap();
+    for ca in ["ca.pem", "new-ca.pem"] {
+        assert!(site.curl(ca, "volumes/disk").ok().contains(r#""owner":"m2""#));
+        site.baton(&format!("status --ca {ca}")).ok();
     }
-    etcd
+
+    // A token that is for another cluster's authority sends no secret to this one.
+    let (machine, join) = (site.add_machine("m4", "10.0.0.4"), site.invite("m4", "node"));
+    let authority = join.split('/').nth(1).unwrap();
+    site.set_up(&machine, "m4", &join.replace(authority, "1234")).failed(7, "certificate");
+    assert!(!site.baton("cert list").ok().contains("m4"));
+    site.set_up(&machine, "m4", &join).ok();
+    site.set_up(&machine, "thief", &join).failed(5, "has been used");
+    site.set_up(&machine, "m4", &site.invite("m5", "node")).failed(4, "already");
+    assert!(!site.baton("cert list").ok().contains("m5"));
+    site.start_units(machine, "m4");
+    site.wait_for(4, 3);
+    load.stop().assert_on(uri);
 }
 
 #[test]
 fn the_example_configs_make_a_cluster_with_its_api_and_etcd_behind_tls() {
     let mut site = Site::new();
-    site.baton("cert authority ca").ok();
-    site.baton("cert authority etcd-ca").ok();
-    site.baton("cert authority ca").failed(1, "already");
-    for (role, count) in [(Role::Control, 3), (Role::Node, 3), (Role::Host, 1)] {
-        (1..=count).for_each(|n| site.install(role, n));
+    site.found("c1", "--etcd");
+    for n in [2, 3] {
+        site.join(&format!("c{n}"), &format!("10.0.0.{n}"), "control");
+        let list = format!("cert list --api https://10.0.0.{n}:7400");
+        wait_until("the new controller answered", || site.baton(&list).code == Some(0));
     }
-    wait_until("all had joined", || {
-        let status = site.baton("status").stdout;
-        status.contains("3 of 3 up") && status.contains("1 of 1 up")
-    });
+    (1..=3).for_each(|n| site.join(&format!("n{n}"), &format!("10.0.1.{n}"), "node"));
+    site.join("h1", "10.0.2.1", "host");
+    site.wait_for(3, 1);
+    let config = fs::read(site.path("h1/etc/baton/host.toml")).unwrap();
+    assert_eq!(toml::from_slice::<baton_host::Config>(&config).unwrap().controllers.len(), 3);
     site.baton("volume create disk --size 20G").ok();
     let attached =
         site.baton("attachment create vm --host h1 disk --json --api https://10.0.0.2:7400");
@@ -144,20 +198,38 @@ fn the_example_configs_make_a_cluster_with_its_api_and_etcd_behind_tls() {
     Client::connect(&attached.exports["disk"]).unwrap().write(0, &[1; 4096]).unwrap();
 
     site.baton("status --api http://10.0.0.1:7400").failed(7, "no answer");
-    site.baton("status --ca etcd-ca/ca.pem").failed(7, "certificate");
-    let curl = format!("curl -sS --noproxy * --cacert ca/ca.pem --oauth2-bearer {TOKEN}");
-    let answer = site.run(&format!("{curl} https://10.0.0.1:7400/v1/volumes/disk"));
-    assert!(answer.ok().contains(r#""owner":"h1""#));
+    site.baton("status --ca c1/etc/etcd/ca.pem").failed(7, "certificate");
+    assert!(site.curl("ca.pem", "volumes/disk").ok().contains(r#""owner":"h1""#));
 
-    let read_catalog_as = |credentials: &str| {
+    let read_catalog_as = |machine: &str, role: &str| {
+        let credentials = format!("{machine}/var/lib/baton/credentials/{role}");
         let curl = format!(
-            "curl -fsS --noproxy * --cacert etcd-ca/ca.pem --cert {credentials}/cert.pem \
+            "curl -fsS --noproxy * --cacert c1/etc/etcd/ca.pem --cert {credentials}/cert.pem \
              --key {credentials}/key.pem -d {{\"key\":\"YQ==\"}} https://10.0.0.1:2379/v3/kv/range"
         );
         site.run(&curl)
     };
-    read_catalog_as("c2/etc/etcd").ok();
-    assert_ne!(read_catalog_as("h1/etc/host").code, Some(0), "a host can reach the catalog");
+    read_catalog_as("c2", "etcd").ok();
+    assert_ne!(read_catalog_as("h1", "host").code, Some(0), "a host can reach the catalog");
+}
+
+#[test]
+fn the_package_has_the_units_examples_completions_and_manual_pages() {
+    let dir = temporary_folder();
+    let package = run(&format!("{DEPLOY}/debian/build {BATON} {}", dir.path().display())).ok();
+    let files = run(&format!("dpkg-deb --contents {package}")).ok();
+    for file in [
+        "usr/bin/baton",
+        "lib/systemd/system/baton-node.service",
+        "usr/lib/sysusers.d/baton.conf",
+        "usr/share/doc/baton/examples/host.toml",
+        "usr/share/bash-completion/completions/baton",
+        "usr/share/man/man1/baton.1.gz",
+        "usr/share/man/man1/baton-volume-create.1.gz",
+    ] {
+        assert!(files.contains(&format!("./{file}\n")), "{file} is not in {files}");
+    }
+    assert!(run(&format!("dpkg-deb --field {package} Depends")).ok().contains("libc6 (>="));
 }
 
 #[test]
@@ -166,11 +238,11 @@ fn a_config_with_a_mistake_is_refused_and_the_mistake_named() {
     let mistakes = [
         ("node", "rack = ", "rak = ", "rak"),
         ("node", "cores = 4", "cores = 0", "cores"),
-        ("node", "/etc/baton", "/nowhere", "/nowhere/node/ca.pem"),
+        ("node", "/var/lib/baton/credentials", "/nowhere", "/nowhere/node/ca.pem"),
         ("host", "10.0.0.2:7401", "10.0.0.2", "controllers"),
         ("host", "kvm", "no-such-group", "no-such-group"),
         ("control", "", "", "token of alice"),
-        ("control", "-TOKEN", "-TOKEN-OF-GOOD-LENGTH", "/etc/baton/etcd/cert.pem"),
+        ("control", "-TOKEN", "-TOKEN-OF-GOOD-LENGTH", "/credentials/etcd/cert.pem"),
     ];
     for (role, good, bad, complaint) in mistakes {
         let config = fs::read_to_string(format!("{DEPLOY}/config/{role}.toml")).unwrap();
@@ -199,7 +271,7 @@ fn systemd_finds_no_fault_with_the_units() {
     for role in ["node", "host", "control"] {
         let name = format!("baton-{role}.service");
         let unit = fs::read_to_string(format!("{DEPLOY}/systemd/{name}")).unwrap();
-        fs::write(dir.path().join(&name), unit.replace("/usr/local/bin/baton", BATON)).unwrap();
+        fs::write(dir.path().join(&name), unit.replace("/usr/bin/baton", BATON)).unwrap();
         let verdict = run(&format!("systemd-analyze verify {}/{name}", dir.path().display()));
         assert!(verdict.code == Some(0) && !verdict.stderr.contains(&name), "{verdict:?}");
     }

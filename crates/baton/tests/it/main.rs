@@ -14,6 +14,8 @@ mod garbage;
 mod guest;
 mod harness;
 mod host_agent;
+mod joining;
+mod keys;
 mod late_calls;
 mod libvirt;
 mod live_migration;

@@ -94,6 +94,8 @@ fn etcd_url() -> String {
 fn config(folder: &Path, index: usize) -> Config {
     let name = format!("c{index}");
     Config {
+        also_named: Vec::new(),
+        certificate_life_s: baton_net::CERTIFICATE_LIFE.as_secs(),
         address: address(1 + index as u8).into(),
         credentials: folder.join(&name),
         data: folder.join(format!("{name}-data")),
@@ -138,7 +140,7 @@ impl Trial {
         ];
         for (role, count) in roles {
             for name in (0..count).map(|index| format!("{}{index}", &role.as_str()[..1])) {
-                authority.issue(&Identity::new(role, &name), &[], folder.join(&name)).unwrap();
+                authority.issue(&Identity::new(role, &name), folder.join(&name)).unwrap();
                 members.extend((role != Role::Control).then_some(name));
             }
         }

@@ -7,6 +7,7 @@
 mod attachments;
 mod drives;
 mod exports;
+mod keys;
 mod migrations;
 mod nodes;
 mod salvage;

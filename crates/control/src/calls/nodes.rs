@@ -228,11 +228,7 @@ impl Controller {
 
     pub async fn revoke(&self, revocation: &api::Revocation) -> Result<api::Revocation> {
         check_name(&revocation.name)?;
-        let role = match revocation.role {
-            api::Role::Node => Role::Node,
-            api::Role::Host => Role::Host,
-            api::Role::Control => Role::Control,
-        };
+        let role = Role::from(revocation.role);
         if role == Role::Control && revocation.name == self.name {
             return Err(Failure::OwnRevocation(self.name.clone()));
         }

@@ -69,6 +69,7 @@ impl Controller {
         problems.extend(remedies);
         problems.extend(self.node_problems(&status.nodes));
         problems.extend(self.control_problems());
+        problems.extend(self.keys.issuer.problems(&roster.revoked));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);
         status.problems = problems;

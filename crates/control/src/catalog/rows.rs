@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use baton_api::{Change, Event, NodeMode};
+use baton_net::{Certificate, Fingerprint, Trust};
 pub use baton_proto::admin::DELETED;
 use baton_proto::admin::Limits;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
 };
-use baton_proto::{Position, Salvaged, ShardId, VolumeId};
+use baton_proto::{Position, Role, Salvaged, ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -49,7 +50,10 @@ tables! {
     Unfinished: "unfinished", |row| format!("{:?}/{}", row.work, row.name);
     Node: "nodes", |node| node.name.clone();
     Host: "hosts", long = true, |host| host.name.clone();
-    Identity: "revoked", |member| format!("{}.{}", member.role, member.name);
+    Identity: "revoked", |member| member_key(member);
+    Authorities: "authorities", |_| String::new();
+    Holding: "certificates", long = true, |row| member_key(&row.member);
+    Invitation: "invitations", |row| row.name.clone();
     Salvaged: "salvaged", |row| row.volume.to_string();
     RosterVersion: "roster", |_| String::new();
     Witnessed: "marks", |row| row.node.to_string();
@@ -287,6 +291,57 @@ impl Host {
     pub fn id(&self) -> HostId {
         HostId::named(&self.name)
     }
+}
+
+pub fn member_key(member: &Identity) -> String {
+    format!("{}.{}", member.role, member.name)
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Authorities {
+    /// What every member's `ca.pem` should hold.
+    pub trusted: String,
+    /// During a replacement: the new authority, which only the old one's key can open.
+    pub sealed: Option<String>,
+}
+
+/// A member's key, and the certificates that it last said were on its disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    pub member: Identity,
+    pub key: Fingerprint,
+    pub authority: u32,
+    /// Of its `ca.pem`.
+    pub trust: Fingerprint,
+    pub trust_version: u64,
+    pub expires_s: u64,
+}
+
+impl Holding {
+    pub fn new(certificate: &Certificate, trust: &Trust) -> Self {
+        let Certificate { identity, key, authority, expires_s } = certificate.clone();
+        let (key, trust_version) = (key.fingerprint(), trust.version());
+        let trust = trust.fingerprint();
+        Self { member: identity, key, authority, trust, trust_version, expires_s }
+    }
+
+    pub fn is_behind(&self, trust: &Trust) -> bool {
+        self.authority < trust.newest() || self.trust != trust.fingerprint()
+    }
+}
+
+/// The latest invitation for a name.
+#[derive(Serialize, Deserialize)]
+pub struct Invitation {
+    pub name: String,
+    /// Of the token's secret.
+    pub digest: Fingerprint,
+    /// The roles that it is for, each with the key that has used it.
+    pub keys: BTreeMap<Role, Option<Fingerprint>>,
+    /// Whether the name may be in use already.
+    pub again: bool,
+    pub authority: u32,
+    pub expires_s: u64,
 }
 
 /// A random number that changes whenever the nodes, hosts, revocations or salvages do, so that

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::body::Bytes;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
@@ -33,6 +34,7 @@ pub struct Gate {
     changes: Lane,
     reports: Lane,
     reads: Lane,
+    joins: Lane,
 }
 
 struct Lane {
@@ -79,10 +81,17 @@ impl Gate {
             changes: Lane::new(),
             reports: Lane::new(),
             reads: Lane::new(),
+            joins: Lane::new(),
         }
     }
 
     async fn admit(self: Arc<Self>, request: Request, next: Next) -> Result<Response> {
+        // A join has its token in its body, which is therefore kept out of the audit log.
+        if request.uri().path() == "/v1/joins" {
+            let (request, _) = read_whole(request).await?;
+            let _turn = self.joins.enter().await?;
+            return Ok(next.run(request).await);
+        }
         let admin = holder(&self.admin_tokens, request.headers());
         if admin.is_none() && holder(&self.read_tokens, request.headers()).is_none() {
             return Err(Failure::Unauthorized);
@@ -92,12 +101,8 @@ impl Gate {
             return Ok(next.run(request).await);
         }
         let admin = admin.ok_or(Failure::ReadOnly)?.to_owned();
-        // Read before it takes a turn, which a slow sender would hold up.
-        let (parts, body) = request.into_parts();
-        let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX)).await;
-        let body = body.map_err(malformed)?.map_err(malformed)?;
-        let (method, path) = (parts.method.clone(), parts.uri.path().to_owned());
-        let request = Request::from_parts(parts, body.clone().into());
+        let (request, body) = read_whole(request).await?;
+        let (method, path) = (request.method().clone(), request.uri().path().to_owned());
         if method == Method::POST
             && path.starts_with("/v1/volumes/")
             && path.ends_with("/republish")
@@ -115,6 +120,14 @@ impl Gate {
         });
         change.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
+}
+
+/// Reads a body before its call takes a turn, which a slow sender would hold up.
+async fn read_whole(request: Request) -> Result<(Request, Bytes)> {
+    let (parts, body) = request.into_parts();
+    let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX)).await;
+    let body = body.map_err(malformed)?.map_err(malformed)?;
+    Ok((Request::from_parts(parts, body.clone().into()), body))
 }
 
 /// Who holds the token that was sent. The time that this takes says nothing of any token's text.

@@ -57,6 +57,13 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(hosts))
             .routes(routes!(host))
             .routes(routes!(revoke, revocations))
+            .routes(routes!(certificates))
+            .routes(routes!(authority))
+            .routes(routes!(replace_authority))
+            .routes(routes!(retire_authority))
+            .routes(routes!(invite))
+            .routes(routes!(withdraw_invitation))
+            .routes(routes!(join))
             .routes(routes!(status))
             .split_for_parts();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -410,6 +417,69 @@ async fn revocations(
     Paged(paging): Paged,
 ) -> Result<Json<Page<Revocation>>> {
     repeat(|| control.revocations(&paging)).await.map(Json)
+}
+
+/// Lists each member's certificate.
+#[utoipa::path(get, path = "/v1/certificates", params(Paging),
+    responses((status = OK, body = Page<Certificate>)))]
+async fn certificates(
+    State(control): Control,
+    Paged(paging): Paged,
+) -> Result<Json<Page<Certificate>>> {
+    repeat(|| control.certificates(&paging)).await.map(Json)
+}
+
+/// Gives the cluster's authority, and so the progress of its replacement.
+#[utoipa::path(get, path = "/v1/authority", responses((status = OK, body = Authority)))]
+async fn authority(State(control): Control) -> Result<Json<Authority>> {
+    repeat(|| control.authority()).await.map(Json)
+}
+
+/// Starts to replace the authority. It is retired once every member has its successor.
+#[utoipa::path(post, path = "/v1/authority/replace", request_body = AuthorityNumber,
+    responses((status = OK, body = Authority)))]
+async fn replace_authority(
+    State(control): Control,
+    Body(old): Body<AuthorityNumber>,
+) -> Result<Json<Authority>> {
+    repeat(|| control.replace_authority(old.number)).await.map(Json)
+}
+
+/// Retires a replaced authority now, which shuts out the members that still depend on it.
+#[utoipa::path(post, path = "/v1/authority/retire", request_body = AuthorityNumber,
+    responses((status = OK, body = Authority)))]
+async fn retire_authority(
+    State(control): Control,
+    Body(old): Body<AuthorityNumber>,
+) -> Result<Json<Authority>> {
+    repeat(|| control.retire_authority(old.number)).await.map(Json)
+}
+
+/// Makes the token with which one machine can join.
+#[utoipa::path(post, path = "/v1/invitations", request_body = NewInvitation,
+    responses((status = OK, body = Invitation)))]
+async fn invite(
+    State(control): Control,
+    Body(body): Body<NewInvitation>,
+) -> Result<Json<Invitation>> {
+    repeat(|| control.keys.invitations.invite(&body)).await.map(Json)
+}
+
+/// Makes a machine's token useless. Members that have joined with it stay.
+#[utoipa::path(delete, path = "/v1/invitations/{name}", params(("name" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn withdraw_invitation(
+    State(control): Control,
+    Names([name]): Names<1>,
+) -> Result<StatusCode> {
+    repeat(|| control.keys.invitations.withdraw(&name)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Certifies an invited member's key. It takes the invitation's secret, and no API token.
+#[utoipa::path(post, path = "/v1/joins", request_body = Join, security(()),
+    responses((status = OK, body = Joined)))]
+async fn join(State(control): Control, Body(body): Body<Join>) -> Result<Json<Joined>> {
+    repeat(|| control.keys.invitations.join(&body)).await.map(Json)
 }
 
 /// Says what is wrong, and what to do about it.

@@ -101,6 +101,9 @@ impl Applicant {
         if known.is_none() && reports.iter().any(|(_, report)| report.replicas > 0) {
             return Err(Failure::Stranger(identity.clone()));
         }
+        if known.is_none() {
+            self.controller.keys.issuer.enrol(identity).await?;
+        }
         let node = joins.row(known.as_ref(), reports);
         if known.as_ref() != Some(&node) {
             transaction.put(&node);
@@ -195,6 +198,7 @@ impl HostAdmission {
             // The catalog knows none of its exports, and would close them all under running VMs.
             None if !exports.is_empty() => Err(Failure::Stranger(identity.clone())),
             None => {
+                self.controller.keys.issuer.enrol(identity).await?;
                 let mut transaction = catalog.transaction();
                 // This read makes the commit conditional. Without it, a late copy of the commit
                 // could put back an old version of the roster.

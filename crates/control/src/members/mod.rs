@@ -28,6 +28,7 @@ pub use peers::Peers;
 pub use reception::{Reception, digest_reports, save_marks};
 pub use registrar::Registrar;
 pub use roster::Roster;
-use switchboard::{Machine, Notice};
+pub use switchboard::Machine;
+use switchboard::Notice;
 pub use targets::{Described, Targets};
 pub use write_offs::{Wanted, WriteOffs};

@@ -60,7 +60,9 @@ impl Reception {
     }
 
     fn hear_member(&mut self, member: Party, said: AdminMessage) {
-        let Some(identity) = Machine::of(member).and_then(|it| self.connected.get(&it)) else {
+        let Some((&machine, identity)) =
+            Machine::of(member).and_then(|it| self.connected.get_key_value(&it))
+        else {
             return;
         };
         let controller = &self.controller;
@@ -89,6 +91,9 @@ impl Reception {
             }
             (Party::Host(_), AdminMessage::Latencies(report)) => {
                 controller.waits.note(member, report)
+            }
+            (_, AdminMessage::Holds(certificates)) => {
+                controller.keys.issuer.hear(machine, identity.clone(), certificates);
             }
             _ => tracing::warn!(member = %identity, "a message out of place"),
         }

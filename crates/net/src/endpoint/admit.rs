@@ -221,6 +221,7 @@ impl Endpoint {
         self.controllers += usize::from(matches!(party, Party::Control(_)));
         self.stats.opened += 1;
         self.events.push_back(Event::Link(party, Link::Up));
+        self.show_certificates(party);
     }
 
     pub(super) fn close(&mut self, token: Token, fault: Fault) {

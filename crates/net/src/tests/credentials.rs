@@ -5,12 +5,10 @@ use super::*;
 use crate::PkiError;
 
 #[test]
-fn a_saved_authority_issues_for_the_same_cluster_and_is_never_overwritten() {
+fn a_saved_authority_issues_for_the_same_cluster() {
     let mut cluster = Cluster::new();
     let mut node = cluster.start(Role::Node, "n_1.a");
     cluster.authority.save(&cluster.folder).unwrap();
-    let again = Authority::generate().unwrap().save(&cluster.folder);
-    assert!(matches!(again, Err(PkiError::AuthorityExists(_))));
 
     let id = cluster.authority.cluster();
     cluster.authority = Authority::load(&cluster.folder).unwrap();

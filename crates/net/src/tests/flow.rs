@@ -31,7 +31,7 @@ fn a_connection_outlives_its_keys() {
         SupportedCipherSuite::Tls13(Box::leak(Box::new(Tls13CipherSuite { common, ..*real })));
     let cluster = Cluster::new();
     let [mut host, mut node] = [(Role::Host, "h1"), (Role::Node, "n1")].map(|(role, name)| {
-        let credentials = Credentials::load_with(&cluster.issue(role, name), suite).unwrap();
+        let credentials = Credentials::load_for(&cluster.issue(role, name), suite);
         cluster.start_at(&credentials, Place { address: LOOPBACK, listen: Some(0), shard: 0 })
     });
     connect(&mut host, &mut node);

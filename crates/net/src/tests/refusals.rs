@@ -8,9 +8,9 @@ use baton_proto::limits::{FRAME_BYTES_MAX, PROTOCOL_VERSION};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use super::*;
-use crate::credentials::server_name;
 use crate::frame;
 use crate::greeting::{Greeting, Hello};
+use crate::pki::server_name;
 
 /// Sends bytes of the test's choice inside TLS, and returns all that comes back until the close.
 fn converse(config: ClientConfig, node: &mut Member, bytes: Vec<u8>) -> Vec<u8> {
@@ -27,7 +27,7 @@ fn converse(config: ClientConfig, node: &mut Member, bytes: Vec<u8>) -> Vec<u8> 
 }
 
 fn config_of(cluster: &Cluster, name: &str) -> ClientConfig {
-    (*cluster.credentials(Role::Host, name).dialling).clone()
+    (*cluster.credentials(Role::Host, name).dialling()).clone()
 }
 
 fn hello() -> Vec<u8> {

@@ -1,0 +1,95 @@
+//! Certificates, the authority, and joining.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Role;
+
+/// What a member last showed a controller. Times are in seconds since 1970.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Certificate {
+    pub role: Role,
+    pub name: String,
+    /// The number of the authority that signed it.
+    pub authority: u32,
+    pub expires_s: u64,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Authority {
+    /// 1 for a cluster's first, and one more at each replacement.
+    pub number: u32,
+    pub expires_s: u64,
+    /// The earlier authority, for as long as it is still accepted.
+    pub replacing: Option<u32>,
+    /// The members that have yet to hear of the latest change, such as `host h7`.
+    pub behind: Vec<String>,
+    /// What a client should trust: the contents of `ca.pem`.
+    pub pem: String,
+}
+
+/// Names the authority that a call is about, so that a repeat doesn't act on its successor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AuthorityNumber {
+    pub number: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewInvitation {
+    /// The machine's name, which each of its members takes.
+    pub name: String,
+    pub roles: Vec<Role>,
+    /// How long the token lasts: up to a day, and 15 minutes if left out.
+    pub valid_for_s: Option<u64>,
+    /// Lets it join under a name that is in use, as after its credentials were lost.
+    #[serde(default)]
+    pub again: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Invitation {
+    /// For `baton join`. It replaces any earlier token for that name.
+    pub token: String,
+    pub expires_s: u64,
+}
+
+/// One member's half of an invitation.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Join {
+    pub role: Role,
+    pub name: String,
+    /// From the token.
+    pub secret: String,
+    /// A certificate signing request for a P-256 key, in PEM. Only its key is used.
+    pub request: String,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Joined {
+    /// The contents of `cert.pem`.
+    pub chain: String,
+    /// The contents of `ca.pem`.
+    pub trusted: String,
+    /// The addresses that nodes and hosts dial.
+    pub controllers: Vec<String>,
+    /// Only for a controller.
+    pub secrets: Option<ControllerSecrets>,
+}
+
+/// What all of a cluster's controllers share.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct ControllerSecrets {
+    /// The contents of `ca.key`.
+    pub authority: String,
+    pub admin_tokens: BTreeMap<String, String>,
+    pub read_tokens: BTreeMap<String, String>,
+    pub etcd: Vec<String>,
+    /// The contents of etcd's `ca.key`, if the controllers' machines run etcd themselves.
+    pub etcd_authority: Option<String>,
+}

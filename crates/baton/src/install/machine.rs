@@ -1,0 +1,233 @@
+//! Where the package keeps things on a machine, and setting a role up there.
+
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::lchown;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread::available_parallelism;
+
+use baton_control::Tokens;
+use baton_proto::{Identity, Role};
+use nix::unistd::User;
+use toml::{Table, Value};
+
+use crate::error::Error;
+use crate::{remote, role};
+
+const CORES_DEFAULT_MAX: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A node's rack; a volume's replicas go to three different ones [default: the machine's name]
+    #[arg(long)]
+    rack: Option<String>,
+    /// How many cores a node uses [default: half of the machine's, up to 8]
+    #[arg(long)]
+    cores: Option<u16>,
+    /// Write the configs but start nothing, so that they can be edited first
+    #[arg(long)]
+    no_start: bool,
+    #[command(flatten)]
+    paths: Paths,
+}
+
+#[derive(Clone, clap::Args)]
+pub struct Paths {
+    /// Put etc/ and var/ in this folder, and start nothing
+    #[arg(long, value_name = "FOLDER", default_value = "/", value_parser = |it: &str| std::path::absolute(it))]
+    root: PathBuf,
+}
+
+impl Paths {
+    pub fn of_system() -> Self {
+        Self { root: "/".into() }
+    }
+
+    pub fn is_system(&self) -> bool {
+        self.root == Path::new("/")
+    }
+
+    pub fn at(&self, path: &str) -> PathBuf {
+        self.root.join(path.trim_start_matches('/'))
+    }
+
+    pub fn config(&self, role: Role) -> PathBuf {
+        self.at(&format!("/etc/baton/{role}.toml"))
+    }
+
+    /// Outside a node's `data`, which goes with its disk.
+    pub fn credentials(&self, role: Role) -> PathBuf {
+        self.at(&format!("/var/lib/baton/credentials/{role}"))
+    }
+
+    pub fn etcd_client_credentials(&self) -> PathBuf {
+        self.at("/var/lib/baton/credentials/etcd")
+    }
+
+    pub fn check_unused(&self, role: Role) -> Result<(), Error> {
+        let (config, credentials) = (self.config(role), self.credentials(role));
+        if !config.exists() && !credentials.join("cert.pem").exists() {
+            return Ok(());
+        }
+        Err(Error::Conflict(format!(
+            "this machine is a cluster's {role} already. To start afresh, remove {}, {} and its data",
+            config.display(),
+            credentials.display()
+        )))
+    }
+
+    pub fn controller_config(&self) -> Result<baton_control::Config, Error> {
+        role::load_config(&self.config(Role::Control)).map_err(Error::Role)
+    }
+
+    /// The API of the controller on this machine, an admin token for it, and its `ca.pem`.
+    pub fn own_controller(&self) -> Result<(String, String, PathBuf), Error> {
+        let config = self.controller_config()?;
+        let api = remote::url(SocketAddr::new(config.address, config.api_port));
+        let token = config.admin_tokens.into_values().next().unwrap_or_default();
+        Ok((api, token, config.credentials.join("ca.pem")))
+    }
+
+    /// Hands a file, or a folder and its files, to one of the system's users.
+    pub fn give(&self, path: &Path, user: &str) -> Result<(), Error> {
+        if !self.is_system() {
+            return Ok(());
+        }
+        let missing =
+            || Error::Usage(format!("there is no user {user}: install its package first"));
+        let user = User::from_name(user).map_err(std::io::Error::from)?.ok_or_else(missing)?;
+        let files = fs::read_dir(path).into_iter().flatten().flatten().map(|file| file.path());
+        files.chain([path.to_owned()]).try_for_each(|path| {
+            // A link is not followed: the folder's owner could point one anywhere.
+            lchown(&path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
+                .map_err(Error::file(&path))
+        })
+    }
+}
+
+pub struct Machine {
+    name: String,
+    address: IpAddr,
+    options: Options,
+}
+
+impl Machine {
+    pub fn new(name: String, address: IpAddr, options: Options) -> Self {
+        Self { name, address, options }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn address(&self) -> IpAddr {
+        self.address
+    }
+
+    pub fn paths(&self) -> &Paths {
+        &self.options.paths
+    }
+
+    pub fn identity(&self, role: Role) -> Identity {
+        Identity::new(role, &self.name)
+    }
+
+    /// Returns the address that members dial.
+    pub fn configure_controller(
+        &self,
+        admin_tokens: Tokens,
+        read_tokens: Tokens,
+        etcd: Vec<String>,
+    ) -> Result<SocketAddr, Error> {
+        let mut config = self.example(Role::Control);
+        config.insert("admin_tokens".into(), admin_tokens.into());
+        config.insert("read_tokens".into(), read_tokens.into());
+        if !etcd.iter().any(|url| url.starts_with("https://")) {
+            config.remove("etcd_credentials");
+        }
+        config.insert("etcd".into(), etcd.into());
+        self.write_config(Role::Control, &config)?;
+        Ok(SocketAddr::new(self.address, self.paths().controller_config()?.port))
+    }
+
+    pub fn configure_member(&self, role: Role, controllers: &[String]) -> Result<(), Error> {
+        let mut config = self.example(role);
+        config.insert("controllers".into(), controllers.to_vec().into());
+        if role == Role::Node {
+            let half = available_parallelism().map_or(1, usize::from) / 2;
+            let cores = self.options.cores.unwrap_or(half.clamp(1, CORES_DEFAULT_MAX) as u16);
+            config.insert("cores".into(), u32::from(cores).into());
+            config.insert("rack".into(), self.options.rack.as_deref().unwrap_or(&self.name).into());
+        }
+        // The group comes with the package, which another root may lack.
+        if !self.paths().is_system() {
+            config.remove("socket_group");
+        }
+        self.write_config(role, &config)
+    }
+
+    /// The role's example config, with this machine's name, address and folders.
+    fn example(&self, role: Role) -> Table {
+        let text = match role {
+            Role::Control => include_str!("../../../../deploy/config/control.toml"),
+            Role::Node => include_str!("../../../../deploy/config/node.toml"),
+            Role::Host => include_str!("../../../../deploy/config/host.toml"),
+        };
+        let mut config: Table = text.parse().expect("the examples are TOML");
+        for (_, value) in &mut config {
+            if let Some(path) = value.as_str().filter(|text| text.starts_with('/')) {
+                *value = Value::String(self.paths().at(path).to_string_lossy().into());
+            }
+        }
+        config.insert("name".into(), self.name.clone().into());
+        config.insert("address".into(), self.address.to_string().into());
+        config
+    }
+
+    fn write_config(&self, role: Role, config: &Table) -> Result<(), Error> {
+        let text =
+            format!("# /usr/share/doc/baton/examples/{role}.toml explains each key.\n\n{config}");
+        let (path, folder) = (self.paths().config(role), self.paths().at("/etc/baton"));
+        fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
+        baton_daemon::write_secret(&path, text.as_bytes()).map_err(Error::file(&path))
+    }
+
+    /// Checks the roles' configs, and starts their units, now and at every boot, unless the options
+    /// forbid that. Returns whether it has started them.
+    pub fn start(&self, roles: &[Role]) -> Result<bool, Error> {
+        let paths = self.paths();
+        for &role in roles {
+            role::check(role, &paths.config(role)).map_err(Error::Role)?;
+            for path in [paths.config(role), paths.credentials(role)] {
+                paths.give(&path, &format!("baton-{role}"))?;
+            }
+            self.start_unit(&format!("baton-{role}"))?;
+        }
+        Ok(self.starts())
+    }
+
+    pub fn start_unit(&self, unit: &str) -> Result<(), Error> {
+        if self.starts() {
+            run(Command::new("systemctl").args(["enable", "--quiet", unit]))?;
+            run(Command::new("systemctl").args(["restart", unit]))?;
+        }
+        Ok(())
+    }
+
+    fn starts(&self) -> bool {
+        self.paths().is_system() && !self.options.no_start
+    }
+}
+
+/// Runs a program, and returns what it has printed.
+pub fn run(command: &mut Command) -> Result<Vec<u8>, Error> {
+    let program = command.get_program().to_string_lossy().into_owned();
+    match command.output() {
+        Ok(output) if output.status.success() => Ok(output.stdout),
+        Ok(output) => {
+            Err(Error::Program(program, String::from_utf8_lossy(&output.stderr).trim().into()))
+        }
+        Err(error) => Err(Error::Program(program, error.to_string())),
+    }
+}

@@ -1,0 +1,105 @@
+//! What a join token can't be used for. `deployment.rs` builds whole clusters with them.
+
+use std::fs;
+
+use baton_api::{Invitation, JoinToken, Joined};
+use baton_net::{Key, Trust, unix_s};
+use baton_proto::{Identity, Role};
+use serde_json::{Value, json};
+
+use crate::harness::{Answer, Api, TestCluster, temporary_folder, wait_until};
+
+fn invite(cluster: &TestCluster, body: Value) -> JoinToken {
+    cluster.api.post("invitations", body).ok::<Invitation>().token.parse().unwrap()
+}
+
+fn new_key() -> Key {
+    Key::open(temporary_folder().path()).unwrap()
+}
+
+/// As a stranger, with no API token.
+fn join(cluster: &TestCluster, role: &str, name: &str, secret: &str, request: &str) -> Answer {
+    let body = json!({ "role": role, "name": name, "secret": secret, "request": request });
+    Api::new(&cluster.manifest().api, "").post("joins", body)
+}
+
+#[test]
+fn a_token_is_good_for_one_key_under_its_own_name_and_role() {
+    let cluster = TestCluster::start();
+    let secret = &invite(&cluster, json!({ "name": "m7", "roles": ["host"] })).secret;
+    invite(&cluster, json!({ "name": "m8", "roles": ["node", "host"] }));
+    let key = new_key();
+    let request = &key.request().unwrap();
+    for role in ["node", "control"] {
+        join(&cluster, role, "m7", secret, request).refused(401, "not for that role");
+    }
+    for (role, name) in [("host", "m8"), ("host", "h1"), ("node", "n1"), ("control", "c1")] {
+        join(&cluster, role, name, secret, request).refused(401, "unknown");
+    }
+    for wrong in ["", &secret[1..], cluster.token()] {
+        join(&cluster, "host", "m7", wrong, request).refused(401, "unknown");
+    }
+    // A letter of the signature, which is at the end.
+    let at = request.rfind("\n-----END").unwrap() - 10;
+    let at = at - usize::from(request.as_bytes()[at] == b'\n');
+    let mut unsigned = request.clone();
+    unsigned.replace_range(at..=at, if request.as_bytes()[at] == b'A' { "B" } else { "A" });
+    join(&cluster, "host", "m7", secret, &unsigned).refused(400, "request");
+    Api::new(&cluster.manifest().api, secret).get("volumes").refused(401, "");
+
+    // None of that has used it up, and its answer may be asked for again.
+    for _ in 0..2 {
+        let joined: Joined = join(&cluster, "host", "m7", secret, request).ok();
+        let certificate = Trust::parse(&joined.trusted).unwrap().verify(&joined.chain).unwrap();
+        assert_eq!(
+            (certificate.identity, certificate.key),
+            (Identity::new(Role::Host, "m7"), key.public())
+        );
+        assert!(joined.secrets.is_none());
+    }
+    join(&cluster, "host", "m7", secret, &new_key().request().unwrap())
+        .refused(401, "has been used");
+
+    let controller = cluster.process("c1");
+    let catalog = fs::read(controller.entry().data.join("catalog.redb")).unwrap();
+    for kept in [fs::read(controller.log()).unwrap(), catalog] {
+        assert!(!String::from_utf8_lossy(&kept).contains(secret));
+    }
+}
+
+#[test]
+fn a_token_dies_with_time_a_withdrawal_a_newer_token_a_revocation_or_its_authority() {
+    let cluster = TestCluster::start();
+    let request = &new_key().request().unwrap();
+    let host = |name| invite(&cluster, json!({ "name": name, "roles": ["host"] }));
+    let use_up = |token: &JoinToken| join(&cluster, "host", &token.name, &token.secret, request);
+
+    let brief = invite(&cluster, json!({ "name": "brief", "roles": ["host"], "valid_for_s": 1 }));
+    let invited_s = unix_s();
+    let [withdrawn, replaced, newer, revoked, late] = ["a", "b", "b", "c", "d"].map(host);
+    cluster.baton("invite a --withdraw").ok();
+    cluster.baton("cert revoke host c").ok();
+    wait_until("a second had passed", || unix_s() > invited_s);
+    use_up(&brief).refused(401, "expired");
+    use_up(&withdrawn).refused(401, "withdrawn");
+    use_up(&replaced).refused(401, "replaced");
+    use_up(&revoked).refused(409, "revoked");
+    use_up(&newer).ok::<Joined>();
+    cluster.baton("cert replace-authority --timeout 0").failed(7, "host b");
+    use_up(&late).refused(401, "before the authority was replaced");
+}
+
+#[test]
+fn only_an_admin_invites_and_never_by_accident_under_a_name_in_use() {
+    let cluster = TestCluster::start();
+    let (api, read_token) = (cluster.manifest().api, cluster.manifest().read_token);
+    let new = json!({ "name": "m7", "roles": ["node"] });
+    Api::new(&api, "").post("invitations", new.clone()).refused(401, "");
+    Api::new(&api, &read_token).post("invitations", new).refused(403, "");
+    Api::new(&api, &read_token).post("authority/replace", json!({ "number": 1 })).refused(403, "");
+    cluster.baton("invite n1 --as node").failed(4, "--again");
+    cluster.baton("invite m7 --as control").failed(4, "needs etcd");
+    cluster.baton("invite m7 --as host --valid-for 90000").failed(2, "86400");
+    cluster.baton("cert revoke host h2").ok();
+    cluster.baton("invite h2 --as host --again").failed(4, "revoked");
+}

@@ -1,0 +1,214 @@
+//! Keeping every member's certificates current.
+//!
+//! A member is *known* once the catalog has its key, and only that key is ever certified again
+//! under its name. So whoever has stolen an authority's key can't trade a forgery for a certificate
+//! from the next authority.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_api as api;
+use baton_net::{PublicKey, Trust, unix_s};
+use baton_proto::Identity;
+use baton_proto::admin::{AdminMessage, Certificates};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+
+use super::problems::problems;
+use super::signer::Signer;
+use crate::catalog::rows::{Holding, member_key};
+use crate::catalog::{Catalog, CatalogError};
+use crate::failure::{Failure, Result};
+use crate::members::{Links, Machine};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon this controller learns what members have shown to the others, unless an authority is
+/// being replaced. It then looks in every round.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
+const RECORDED_AT_ONCE: usize = 64;
+
+pub struct Issuer {
+    signer: Arc<Signer>,
+    catalog: Catalog,
+    links: Arc<Links>,
+    heard: Mutex<HashMap<Identity, Heard>>,
+    /// A copy of the catalog's rows.
+    holdings: Mutex<BTreeMap<Identity, Holding>>,
+    /// Why the last round has failed.
+    failure: Mutex<Option<Failure>>,
+}
+
+/// The latest that a member has said on a link to this controller.
+#[derive(Clone)]
+struct Heard {
+    machine: Machine,
+    certificates: Arc<Certificates>,
+    /// `None` until the certificates have been checked, and recorded in the catalog.
+    verdict: Option<Result<(Holding, PublicKey)>>,
+}
+
+impl Issuer {
+    pub fn new(signer: Arc<Signer>, catalog: Catalog, links: Arc<Links>) -> Self {
+        let (heard, holdings, failure) = Default::default();
+        Self { signer, catalog, links, heard, holdings, failure }
+    }
+
+    /// Checks nothing, so that a member can't keep this controller busy by repeating itself.
+    pub fn hear(&self, machine: Machine, member: Identity, certificates: Certificates) {
+        let heard = Heard { machine, certificates: Arc::new(certificates), verdict: None };
+        self.heard.lock().insert(member, heard);
+    }
+
+    /// Records what a connected member holds, or says why it may not join.
+    pub async fn enrol(&self, member: &Identity) -> Result<()> {
+        let heard = self.heard.lock().get(member).cloned();
+        let heard = heard.ok_or_else(|| Failure::Silent(member.to_string()))?;
+        if let Some(verdict) = heard.verdict {
+            return verdict.map(drop);
+        }
+        let verdict = self.judge(member, &heard.certificates).await?;
+        if let Some(latest) = self.heard.lock().get_mut(member)
+            && Arc::ptr_eq(&latest.certificates, &heard.certificates)
+        {
+            latest.verdict = Some(verdict.clone());
+        }
+        verdict.map(drop)
+    }
+
+    /// The outer error means that there is no verdict yet.
+    async fn judge(
+        &self,
+        member: &Identity,
+        shown: &Certificates,
+    ) -> Result<Result<(Holding, PublicKey)>> {
+        let mut transaction = self.catalog.transaction();
+        let trust = self.signer.read(&mut transaction).await?.trust;
+        let certificate = trust.verify(&shown.chain).ok().filter(|it| it.identity == *member);
+        let Some((certificate, its_trust)) = certificate.zip(Trust::parse(&shown.trusted).ok())
+        else {
+            return Ok(Err(Failure::Uncertified(member.clone())));
+        };
+        let holding = Holding::new(&certificate, &its_trust);
+        let known = transaction.get::<Holding>(&member_key(member)).await?;
+        match &known {
+            Some(known) if known.key != holding.key => {
+                return Ok(Err(Failure::OtherKey(member.clone())));
+            }
+            None if holding.authority != trust.newest() || holding.expires_s <= unix_s() => {
+                return Ok(Err(Failure::Uncertified(member.clone())));
+            }
+            _ => {}
+        }
+        if known.as_ref() != Some(&holding) {
+            transaction.put(&holding);
+            transaction.commit().await?;
+        }
+        self.holdings.lock().insert(member.clone(), holding.clone());
+        Ok(Ok((holding, certificate.key)))
+    }
+
+    /// Renews certificates, and completes replacements of the authority, for ever.
+    pub async fn keep_renewing(&self, revoked: impl Fn() -> BTreeSet<Identity>) {
+        let mut surveyed = None;
+        loop {
+            let failure = self.round(&revoked(), &mut surveyed).await.err();
+            // The catalog's troubles are reported elsewhere.
+            *self.failure.lock() = failure.filter(|it| !matches!(it, Failure::Catalog(_)));
+            tokio::time::sleep(ROUND_INTERVAL).await;
+        }
+    }
+
+    /// `surveyed` is the time of the last survey, and the version of the trust then.
+    async fn round(
+        &self,
+        revoked: &BTreeSet<Identity>,
+        surveyed: &mut Option<(Instant, u64)>,
+    ) -> Result<()> {
+        let signing = self.signer.read(&mut self.catalog.transaction()).await?;
+        self.record_own().await?;
+
+        let trust = &signing.trust;
+        let is_replacing = trust.oldest() != trust.newest();
+        let is_stale = |(at, version): (Instant, u64)| {
+            version != trust.version() || at.elapsed() >= SURVEY_INTERVAL
+        };
+        if is_replacing || surveyed.is_none_or(is_stale) {
+            let behind = self.survey(trust, revoked).await?;
+            *surveyed = Some((Instant::now(), trust.version()));
+            if is_replacing && behind.is_empty() {
+                self.signer.retire(self.catalog.transaction(), trust.oldest()).await?;
+            }
+        }
+
+        let unjudged = self.connected(|heard| heard.verdict.is_none().then_some(()));
+        for some in unjudged.chunks(RECORDED_AT_ONCE) {
+            join_all(some.iter().map(|(member, ())| self.enrol(member)).collect::<Vec<_>>()).await;
+        }
+        let due = self.connected(|heard| {
+            let (holding, key) = heard.verdict.as_ref()?.as_ref().ok()?;
+            // The name may have been given to another key since the verdict.
+            let is_its_key = self.holdings.lock().get(&holding.member)?.key == holding.key;
+            (is_its_key && signing.is_due(holding)).then(|| (heard.machine, key.clone()))
+        });
+        for (member, (machine, key)) in due {
+            self.links
+                .tell_machine(machine, AdminMessage::Certify(signing.certify(&member, &key)?));
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn connected<T>(&self, pick: impl Fn(&Heard) -> Option<T>) -> Vec<(Identity, T)> {
+        let connected: HashSet<_> = self.links.machines().into_iter().collect();
+        let heard = self.heard.lock();
+        let picked = heard.iter().filter_map(|(member, heard)| {
+            pick(heard)
+                .filter(|_| connected.contains(&heard.machine))
+                .map(|it| (member.clone(), it))
+        });
+        picked.collect()
+    }
+
+    /// A controller holds the authority's key, so nobody need vouch for its own.
+    async fn record_own(&self) -> Result<(), CatalogError> {
+        let holding = self.signer.own_holding();
+        let mut transaction = self.catalog.transaction();
+        if transaction.get(&member_key(&holding.member)).await?.as_ref() != Some(&holding) {
+            transaction.put(&holding);
+            transaction.commit().await?;
+        }
+        self.holdings.lock().insert(holding.member.clone(), holding);
+        Ok(())
+    }
+
+    /// Reads what every member holds, and returns those that are behind `trust`.
+    async fn survey(&self, trust: &Trust, revoked: &BTreeSet<Identity>) -> Result<Vec<Identity>> {
+        let all = self.catalog.all::<Holding>("").await?;
+        let behind = all.iter().filter(|it| it.is_behind(trust) && !revoked.contains(&it.member));
+        let behind = behind.map(|holding| holding.member.clone()).collect();
+        *self.holdings.lock() = all.into_iter().map(|it| (it.member.clone(), it)).collect();
+        Ok(behind)
+    }
+
+    pub async fn authority(&self, revoked: &BTreeSet<Identity>) -> Result<api::Authority> {
+        let trust = self.signer.read(&mut self.catalog.transaction()).await?.trust;
+        Ok(api::Authority {
+            number: trust.newest(),
+            expires_s: trust.expires_s(),
+            replacing: Some(trust.oldest()).filter(|oldest| *oldest != trust.newest()),
+            behind: self.survey(&trust, revoked).await?.iter().map(Identity::to_string).collect(),
+            pem: trust.pem().into(),
+        })
+    }
+
+    pub fn problems(&self, revoked: &BTreeSet<Identity>) -> Vec<api::Problem> {
+        let impostors = self.connected(|heard| match &heard.verdict {
+            Some(Err(failure @ Failure::OtherKey(_))) => Some(failure.clone()),
+            _ => None,
+        });
+        let failures = impostors.into_iter().map(|(_, failure)| failure);
+        let failures = self.failure.lock().clone().into_iter().chain(failures);
+        problems(&self.signer.trust(), self.holdings.lock().values(), revoked, failures, unix_s())
+    }
+}

@@ -1,0 +1,89 @@
+//! How an endpoint follows its member's certificates.
+//!
+//! A node or a host tells its controller what it holds, and again after every change. It saves what a
+//! controller sends in return. Connections outlive a renewal, but not the retirement of an
+//! authority: each of them might have been made with a certificate that was forged with its key.
+
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use baton_proto::admin::{AdminMessage, Certificates};
+use baton_proto::{Message, Party, Time};
+use mio::Token;
+use tracing::{info, warn};
+
+use super::Endpoint;
+use crate::fault::Fault;
+use crate::{Credentials, NEVER};
+
+/// The pause between closing one outdated line and the next, so that they don't all redial at once.
+/// It is also how often a save is checked for its end.
+const STEP: Duration = Duration::from_millis(10);
+
+pub(super) struct Renewal {
+    /// The credentials' count of renewals, and their oldest authority, when they were last looked at.
+    renewals: u64,
+    oldest: u32,
+    saving: Option<JoinHandle<()>>,
+    /// The lines that were opened before an authority was retired.
+    outdated: Vec<Token>,
+    step_at: Time,
+}
+
+impl Renewal {
+    pub fn new(credentials: &Credentials) -> Self {
+        let (renewals, oldest) = (credentials.renewals(), credentials.trust().oldest());
+        Self { renewals, oldest, saving: None, outdated: Vec::new(), step_at: NEVER }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.step_at
+    }
+}
+
+impl Endpoint {
+    pub(super) fn show_certificates(&mut self, to: Party) {
+        if matches!(to, Party::Control(_)) && !matches!(self.me, Party::Control(_)) {
+            self.send(to, Message::Admin(AdminMessage::Holds(self.credentials.certificates())));
+        }
+    }
+
+    /// Saves on a thread of its own, since no I/O may wait for that flush. Certificates that come
+    /// meanwhile are dropped: a controller repeats itself until it hears of the change.
+    pub(super) fn take_certificates(&mut self, certificates: Certificates) {
+        if self.renewal.saving.is_some() {
+            return;
+        }
+        let credentials = self.credentials.clone();
+        let save = move || match credentials.renew(&certificates) {
+            Ok(()) => info!(authority = credentials.trust().newest(), "renewed the certificate"),
+            Err(error) => warn!(%error, "can't renew the certificate"),
+        };
+        self.renewal.saving = thread::Builder::new().spawn(save).ok();
+        self.renewal.step_at = self.now + STEP;
+    }
+
+    /// A turn's worth of acting on a renewal, whichever of the process's threads has made it.
+    pub(super) fn follow_renewal(&mut self) {
+        self.renewal.saving.take_if(|saving| saving.is_finished());
+        let renewals = self.credentials.renewals();
+        if renewals != self.renewal.renewals {
+            let oldest = self.credentials.trust().oldest();
+            if oldest != self.renewal.oldest {
+                self.renewal.outdated = self.lines.keys().copied().collect();
+            }
+            let renewal = &mut self.renewal;
+            (renewal.renewals, renewal.oldest, renewal.step_at) = (renewals, oldest, self.now);
+            for party in self.parties().collect::<Vec<_>>() {
+                self.show_certificates(party);
+            }
+        }
+        if self.now >= self.renewal.step_at {
+            if let Some(token) = self.renewal.outdated.pop() {
+                self.close(token, Fault::Outdated);
+            }
+            let is_done = self.renewal.saving.is_none() && self.renewal.outdated.is_empty();
+            self.renewal.step_at = if is_done { NEVER } else { self.now + STEP };
+        }
+    }
+}
