@@ -28,3 +28,33 @@ impl Bar {
         !copy.is_set_aside && copy.flawed_extents == 0 && Self::of_copy(copy) >= self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{Epoch, Generation, ReplicaId};
+
+    use super::*;
+
+    fn copy(epoch: u64, index: u64) -> VolumeCopy {
+        VolumeCopy {
+            id: ReplicaId(1),
+            is_set_aside: false,
+            was_voter: true,
+            last: Stamp { epoch: Epoch(epoch), index },
+            is_within_log: true,
+            is_part_built: false,
+            flawed_extents: 0,
+            used_bytes: 0,
+            highest: Generation(1),
+        }
+    }
+
+    #[test]
+    fn only_a_replica_that_is_whole_and_no_less_current_stands_in_for_another() {
+        let bar = Bar::of_copy(&copy(2, 10));
+        assert!(bar.is_met_by(&copy(2, 10)) && bar.is_met_by(&copy(3, 9)));
+        assert!(!bar.is_met_by(&copy(2, 9)) && !bar.is_met_by(&copy(1, 11)));
+        assert!(!bar.is_met_by(&VolumeCopy { flawed_extents: 1, ..copy(2, 10) }));
+        assert!(!bar.is_met_by(&VolumeCopy { is_set_aside: true, ..copy(2, 10) }));
+    }
+}

@@ -10,7 +10,7 @@ use baton_store::{Config, DriveState, Lack, Pool, Replayed};
 
 use crate::memory_disk::{HOMES, LOGS, MemoryDisk, MemoryQueue};
 use crate::pools::{RUNS, VOLUME, disk, fill, filled, node, refused, run, state};
-use crate::rig::{Rig, Setup, payload, spec};
+use crate::rig::{Rig, Setup, block, payload, spec};
 
 /// What a node does before it asks for approval.
 fn lacks(disks: &[MemoryDisk], shards: u16) -> Vec<Option<Lack>> {
@@ -136,6 +136,9 @@ fn a_write_that_lands_long_after_it_was_abandoned_overwrites_nothing_newer() {
     let mut rig = node(1, 2, false);
     rig.commit(VOLUME, run(0), 1000);
     rig.commit(VOLUME, BLOCK, 1);
+    // So that the block can't be given another home.
+    let neighbour = rig.drive().find(&block(1005))[0];
+    rig.drive().unreadable = Some(neighbour);
     rig.drive().holds = Some(Box::new(
         |it| matches!(it, Operation::Write { buffer, .. } if buffer[0] == 1 && HOMES.contains(&(it.range().start / 4096))),
     ));
