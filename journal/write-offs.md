@@ -36,6 +36,9 @@ An approval names the request, and is void once the drive has recovered.
 The roots on the drives say which shards exist, and `data/shards` is gone. A new drive takes the next number in turn, and not the lowest that is free.
 A blank folder under a missing mount would otherwise take the absent drive's number, and that drive would be relabelled on its return.
 
+The node also keeps a *roster* of its drives' ids, beside its list of their paths. A start waits for any drive on it, even one that no index knows of, and leaves out those that were
+given up. Losing the roster loses only that.
+
 An operation that is unanswered for 5 s is reported as failed, and from there the drive is like any that fails. The write may still land. So its space stays busy,
 the shard sends that drive nothing more until it has answered, and a slab whose discard is outstanding is never used again in that run. Each drive has its own ring and
 threads, or a hung one could fill them.
@@ -48,9 +51,10 @@ A shard that loses an unapplied write with a drive still rejoins as a new member
 - It waited for a log that was cut short only if the index knew of a lost drive. A young log lies wholly on its drive, and then there is no index to know that.
   The first test on real processes lost its data so, and so did 3% of the simulator's seeds. Now any cut is waited for.
 - A blank drive beside a missing one was made a new pool, which then refused the one that returned. One seed of 3,000. That now stops the start.
+- A drive that had been written off came back while the other was away, and passed for the whole pool. The next start then had two pasts to choose from. One seed of 6,000. Hence the roster.
 
 ## Left
 
 - A node that waits at its start keeps all its shards down, and not just those that lack something. It serves no metrics meanwhile.
 - If a drive has failed for good on each of a volume's three nodes, none is written off without an operator, even where they held different blocks.
-- A start does not wait for an absent drive on which the index that it finds has nothing. That index may be stale, if the other drives took no root just before.
+- The steward weighs only the replicas that are placed on the node. A copy that was set aside by a salvage goes with the drive, as it would if that were dead.

@@ -8,18 +8,21 @@ use baton_daemon::write_atomically;
 use baton_net::entropy;
 use baton_proto::admin::{CommandError, DriveCommand};
 use baton_store::drive::FileDevice;
-use baton_store::{DriveSpec, DriveState, DriveStatus, Pool, PoolError};
+use baton_store::{DriveSpec, DriveState, DriveStatus, Pool, PoolError, Roster};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
 use crate::{Config, Error};
 
 const CHANGES_FILE: &str = "drives.toml";
+const ROSTER_FILE: &str = "roster";
 
 /// Its methods may wait for a drive, so no shard calls them.
 pub struct Drives {
     pool: Pool<FileDevice>,
     list: List,
+    /// As it was last saved.
+    roster: Roster,
 }
 
 /// The drives in the configuration, and those added, less those removed.
@@ -47,7 +50,7 @@ struct Changes {
 }
 
 impl Drives {
-    /// A drive that can't be opened, or is someone else's, is left out if there is another. One that
+    /// A drive that can't be opened, is someone else's or was given up, is left out if there is another. One that
     /// is in use, forbidden or not mounted stops the start.
     pub fn open(config: &Config, owner: u64) -> Result<Self, Error> {
         let mut list = List::open(config)?;
@@ -56,11 +59,18 @@ impl Drives {
         {
             return Err(PoolError::MayHoldPool(absent.name()).into());
         }
+        let file = config.data.join(ROSTER_FILE);
+        let roster = read_roster(&file).map_err(|error| Error::File { path: file, error })?;
+        for entry in list.entries.clone() {
+            if list.spec(&entry).is_some_and(|spec| roster.is_former(&spec)) {
+                list.set(&entry.path, Err("it was written off or removed".into()));
+            }
+        }
         loop {
             let specs = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
             let has_another = list.entries.iter().filter(|it| it.device.is_ok()).count() > 1;
             match Pool::open(specs, owner, config.cores, Default::default(), entropy()) {
-                Ok(pool) => return Ok(Self { pool, list }),
+                Ok(pool) => return Ok(Self { pool, list, roster }),
                 Err(ref error @ PoolError::Foreign(ref name)) if has_another => {
                     error!(%error, "a drive is left out");
                     list.set(Path::new(name), Err(error.to_string()));
@@ -72,6 +82,22 @@ impl Drives {
 
     pub fn pool(&self) -> &Pool<FileDevice> {
         &self.pool
+    }
+
+    /// Whether the pool lacks a drive that the node has not given up.
+    pub fn is_any_absent(&self) -> bool {
+        self.roster.is_any_absent(&self.pool)
+    }
+
+    /// Gives those up for good.
+    pub fn save_roster(&mut self) -> Result<(), Error> {
+        let (mut roster, path) = (self.roster.clone(), self.list.data.join(ROSTER_FILE));
+        if roster.follow(&self.pool) {
+            let saved = write_atomically(&path, roster.to_string().as_bytes());
+            saved.map_err(|error| Error::File { path, error })?;
+        }
+        self.roster = roster;
+        Ok(())
     }
 
     /// Those of the configuration come first, in its order. One that is not in the pool has no status.
@@ -94,6 +120,7 @@ impl Drives {
                 Ok(())
             }
         }?;
+        self.save_roster().map_err(|error| CommandError::Failed(error.to_string()))?;
         info!(?command, "changed the drives");
         Ok(())
     }
@@ -237,6 +264,13 @@ impl Changes {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
             text => toml::from_slice(&text?).map_err(io::Error::other),
         }
+    }
+}
+
+fn read_roster(file: &Path) -> io::Result<Roster> {
+    match fs::read_to_string(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Roster::default()),
+        text => text?.parse().map_err(io::Error::other),
     }
 }
 

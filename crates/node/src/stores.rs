@@ -6,6 +6,7 @@
 //! A start that would give up data waits, and overwrites nothing. It goes on once the write-off is
 //! approved, or the drives are back.
 
+use std::collections::BTreeSet;
 use std::panic::resume_unwind;
 use std::time::Duration;
 use std::{io, thread};
@@ -34,14 +35,16 @@ pub fn open(
     // The drives with which the node may go on, whatever it then lacks.
     let mut approved = None;
     loop {
-        let drives = Drives::open(config, owner)?;
-        let (pool, ids) = (drives.pool(), drive_ids(&drives));
-        let replayed = replay(pool).map_err(Error::Store)?;
+        let mut drives = Drives::open(config, owner)?;
+        let ids = drives.pool().drive_ids();
+        let replayed = replay(drives.pool()).map_err(Error::Store)?;
         if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
             drop((replayed, drives));
             approved = wait(config, credentials, owner, what, &ids)?.then_some(ids);
             continue;
         }
+        drives.save_roster()?;
+        let pool = drives.pool();
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
         let shards = replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?;
         let stores = Replayed::open_all(shards).map_err(Error::Store)?;
@@ -64,7 +67,7 @@ fn wait(
     credentials: &Credentials,
     owner: u64,
     what: String,
-    ids: &[DriveId],
+    ids: &BTreeSet<DriveId>,
 ) -> Result<bool, Error> {
     tracing::error!(what, "waiting for the drives to return, or for approval to write this off");
     baton_daemon::announce_start();
@@ -73,16 +76,11 @@ fn wait(
         // It would log the same complaints each time.
         let quiet = tracing::subscriber::NoSubscriber::new();
         let drives = tracing::subscriber::with_default(quiet, || Drives::open(config, owner));
-        if drives.is_ok_and(|drives| drive_ids(&drives) != ids) {
+        if drives.is_ok_and(|drives| drives.pool().drive_ids() != *ids) {
             return Ok(false);
         }
     }
     Ok(true)
-}
-
-/// Those in the pool, in order.
-fn drive_ids(drives: &Drives) -> Vec<DriveId> {
-    drives.pool().status().drives.iter().filter_map(|drive| drive.id).collect()
 }
 
 /// What opening these would give up, in an operator's words.
@@ -101,7 +99,10 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
     let parts = [("all", lacking(Lack::All)), ("part", lacking(Lack::Part))];
     let parts = parts.iter().filter(|(_, shards)| !shards.is_empty());
     let parts: Vec<_> = parts.map(|(share, shards)| format!("{share} of shard {shards}")).collect();
-    (!parts.is_empty()).then(|| format!("{} ({cause})", parts.join(" and ")))
+    match parts.is_empty() {
+        true => drives.is_any_absent().then(|| format!("a drive ({cause})")),
+        false => Some(format!("{} ({cause})", parts.join(" and "))),
+    }
 }
 
 /// The shards read their logs side by side.

@@ -14,7 +14,7 @@ use baton_proto::{
     Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, Time, VolumeId,
 };
 use baton_store::{
-    Config, DriveSpec, DriveState, Pool, PoolError, PoolStatus, Replayed, ShardStore,
+    Config, DriveSpec, DriveState, Pool, PoolError, PoolStatus, Replayed, Roster, ShardStore,
 };
 
 use crate::check::{Verdict, require};
@@ -37,6 +37,7 @@ pub type Bay = usize;
 #[derive(Clone)]
 pub struct Images {
     drives: BTreeMap<Bay, Image>,
+    roster: Roster,
     damaged: BTreeSet<Bay>,
 }
 
@@ -56,6 +57,8 @@ pub struct Node {
     dice: Dice,
     model: Model,
     drives: BTreeMap<Bay, SimDisk>,
+    /// It is in the node's data folder, which goes with a change of all its drives.
+    roster: Roster,
     next_bay: Bay,
     /// How far each shard had flushed when the process last stopped, and what its runs have done.
     flushed: Vec<Position>,
@@ -104,6 +107,7 @@ impl Node {
             drives: (0..drives.count).map(blank).collect(),
             dice,
             model,
+            roster: Roster::default(),
             next_bay: drives.count,
             flushed: Vec::new(),
             work: Work::default(),
@@ -157,7 +161,8 @@ impl Node {
             let pool = self.open_pool(&self.drives, dice.entropy())?;
             let replay = |index| Ok((Replayed::new(&pool, index)?, SimQueue::new(index)));
             let shards: Vec<_> = (0..self.shard_count).map(replay).collect::<io::Result<_>>()?;
-            let writes_off = shards.iter().any(|(shard, _)| shard.lacks().is_some());
+            let writes_off = self.roster.is_any_absent(&pool)
+                || shards.iter().any(|(shard, _)| shard.lacks().is_some());
             if writes_off && !may_write_off {
                 return Ok(None);
             }
@@ -166,6 +171,7 @@ impl Node {
         match open() {
             Ok(Some((stores, pool, writes_off))) => {
                 self.pool = Some(pool);
+                self.save_roster();
                 self.note_write_offs(writes_off.into());
                 Ok(Some(stores))
             }
@@ -188,7 +194,8 @@ impl Node {
         drives: &BTreeMap<Bay, SimDisk>,
         seed: u64,
     ) -> Result<Pool<SimDisk>, PoolError> {
-        let specs = drives.iter().map(|(bay, disk)| spec(*bay, disk)).collect();
+        let specs = drives.iter().map(|(bay, disk)| spec(*bay, disk));
+        let specs = specs.filter(|spec| !self.roster.is_former(spec)).collect();
         Pool::open(specs, self.id.0, self.shard_count, self.config.clone(), seed)
     }
 
@@ -317,7 +324,7 @@ impl Node {
 
     pub fn images(&self) -> Images {
         let drives = self.drives.iter().map(|(bay, disk)| (*bay, disk.device().image())).collect();
-        Images { drives, damaged: self.damaged.clone() }
+        Images { drives, roster: self.roster.clone(), damaged: self.damaged.clone() }
     }
 
     /// Gives a stopped node these contents for its drives, or else empty drives.
@@ -332,6 +339,7 @@ impl Node {
         for (bay, disk) in &self.drives {
             disk.device().replace(images.map(|it| it.drives[bay].clone()).unwrap_or_default());
         }
+        self.roster = images.map(|it| it.roster.clone()).unwrap_or_default();
         self.damaged = images.map(|it| it.damaged.clone()).unwrap_or_default();
         self.has_forgotten = true;
     }
@@ -376,7 +384,12 @@ impl Node {
     pub fn write_off(&mut self) {
         let pool = self.pool.as_ref().expect("it runs");
         pool.write_off(pool.wanted_write_off().expect("it wants one").id);
+        self.save_roster();
         self.note_write_offs(1);
+    }
+
+    fn save_roster(&mut self) {
+        self.roster.follow(self.pool.as_ref().expect("it runs"));
     }
 
     fn note_write_offs(&mut self, count: u64) {
@@ -390,6 +403,7 @@ impl Node {
         self.pool.as_ref()?.add(spec(bay, &disk)).expect("a blank drive is welcome");
         self.drives.insert(bay, disk);
         self.next_bay += 1;
+        self.save_roster();
         Some(bay)
     }
 
@@ -406,6 +420,7 @@ impl Node {
         if is_removed {
             self.drives.remove(&bay).into_iter().for_each(|disk| disk.device().die());
             self.work.removed_drives += 1;
+            self.save_roster();
         }
         is_removed
     }

@@ -51,6 +51,8 @@ mod writeback;
 pub use config::Config;
 pub use layout::DriveId;
 pub use recovery::{Lack, Recovery, Replayed};
-pub use space::{DriveSpec, DriveState, DriveStatus, Pool, PoolError, PoolStatus};
+pub use space::{
+    BadRoster, DriveSpec, DriveState, DriveStatus, Pool, PoolError, PoolStatus, Roster,
+};
 pub use stats::{DriveCounts, Stats};
 pub use store::ShardStore;

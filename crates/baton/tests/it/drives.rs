@@ -465,6 +465,26 @@ fn a_drive_that_is_missing_on_every_node_is_waited_for_and_nothing_is_lost() {
 }
 
 #[test]
+fn a_drive_that_returns_after_its_write_off_is_left_untouched_until_it_is_added() {
+    let cluster = cluster_with(2, 2);
+    let tenants = Tenants::fill(&cluster, 2, 4 * MIB);
+    let (drive, away) = (folder(&cluster, 0), folder(&cluster, 0).with_extension("away"));
+    restart(&cluster, || fs::rename(&drive, &away).unwrap());
+    tenants.wait_healthy();
+    let mut before = String::new();
+    restart(&cluster, || {
+        fs::rename(&drive, drive.with_extension("new")).unwrap();
+        fs::rename(&away, &drive).unwrap();
+        before = digest(&drive);
+    });
+    wait_for_problem(&cluster, Severity::Warning, "it was written off");
+    assert_eq!(digest(&drive), before);
+    command(&cluster, "add", &drive);
+    wait_until_all_is_well(&cluster);
+    tenants.assert_intact();
+}
+
+#[test]
 fn what_is_whole_nowhere_is_written_off_only_on_an_operators_word() {
     let cluster = cluster_with(2, 2);
     Tenants::fill(&cluster, 4, 8 * MIB);

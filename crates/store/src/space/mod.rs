@@ -8,7 +8,9 @@ mod label;
 mod lease;
 mod ledger;
 mod pool;
+mod roster;
 
 pub use lease::{Footprint, Lease};
 pub use ledger::{Demand, DriveState, LOG_FLOOR_SLABS};
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};
+pub use roster::{BadRoster, Roster};

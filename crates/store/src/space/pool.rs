@@ -1,6 +1,7 @@
 //! The pool as a node sees it: opening its drives, and adding, draining and removing one.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -152,7 +153,7 @@ impl<D: Device> Pool<D> {
         let boot = Pcg64::seed_from_u64(!seed).random();
         let pool = Self { config, identity, boot, ledger, admin: Arc::new(Mutex::new(admin)) };
         // Those that keep their numbers go first, or another might take one.
-        let mut numbers = std::collections::BTreeSet::new();
+        let mut numbers = BTreeSet::new();
         for (label, _) in &mut found {
             label.take_if(|label| !numbers.insert(label.number));
         }
@@ -282,6 +283,11 @@ impl<D: Device> Pool<D> {
         }
     }
 
+    /// Of those that have not failed.
+    pub fn drive_ids(&self) -> BTreeSet<DriveId> {
+        self.ledger.lock().drives().filter(|it| !it.has_failed).map(|it| it.label.id).collect()
+    }
+
     /// How many stores must be opened. One that was left out would see its space reused.
     pub fn shards(&self) -> u16 {
         self.ledger.lock().shards()
@@ -348,6 +354,11 @@ impl<D: Device> Pool<D> {
 impl<D: Device> DriveSpec<D> {
     pub fn is_blank(&self) -> bool {
         matches!(examine(&self.device), Ok(Contents::Blank))
+    }
+
+    pub(super) fn id(&self) -> Option<DriveId> {
+        let Ok(Contents::Labelled(label)) = examine(&self.device) else { return None };
+        Some(label.id)
     }
 
     fn size_bytes(&self) -> u64 {

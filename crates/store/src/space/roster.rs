@@ -1,0 +1,65 @@
+//! Which drives a node has, and which it has given up, as it records that away from the drives.
+//!
+//! The drives can't say so for each other. One that was written off in its absence still looks like
+//! a whole pool, and if it returned alone the node would go on from two pasts in turn.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+
+use super::{DriveSpec, Pool};
+use crate::drive::Device;
+use crate::layout::DriveId;
+
+/// One that is lost or old does no harm: a drive that it doesn't name is judged by its label.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster {
+    current: BTreeSet<DriveId>,
+    former: BTreeSet<DriveId>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("`{0}` is not `current` or `former` and a drive's id")]
+pub struct BadRoster(String);
+
+impl Roster {
+    /// Such a drive must be left out when the pool is opened. It may be [added](Pool::add) anew.
+    pub fn is_former<D: Device>(&self, drive: &DriveSpec<D>) -> bool {
+        drive.id().is_some_and(|id| self.former.contains(&id))
+    }
+
+    /// If so, going on is a write-off.
+    pub fn is_any_absent<D: Device>(&self, pool: &Pool<D>) -> bool {
+        !self.current.is_subset(&pool.drive_ids())
+    }
+
+    /// Gives up the drives that the pool is without. Returns whether anything has changed.
+    pub fn follow<D: Device>(&mut self, pool: &Pool<D>) -> bool {
+        let before = std::mem::replace(&mut self.current, pool.drive_ids());
+        self.former.extend(before.difference(&self.current));
+        before != self.current
+    }
+}
+
+impl fmt::Display for Roster {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.current.iter().try_for_each(|id| writeln!(f, "current {:016x}", id.0))?;
+        self.former.iter().try_for_each(|id| writeln!(f, "former {:016x}", id.0))
+    }
+}
+
+impl FromStr for Roster {
+    type Err = BadRoster;
+
+    fn from_str(text: &str) -> Result<Self, BadRoster> {
+        let mut roster = Self::default();
+        for line in text.lines() {
+            match line.split_once(' ').map(|(kind, id)| (kind, u64::from_str_radix(id, 16))) {
+                Some(("current", Ok(id))) => roster.current.insert(DriveId(id)),
+                Some(("former", Ok(id))) => roster.former.insert(DriveId(id)),
+                _ => return Err(BadRoster(line.into())),
+            };
+        }
+        Ok(roster)
+    }
+}
