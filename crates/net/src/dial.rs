@@ -68,6 +68,9 @@ struct Dial {
     flaps: u32,
     /// Its last connect had no answer.
     silent: bool,
+    /// An earlier connect, which is left open beside later ones in case its answer is only late.
+    /// Otherwise no member could be reached that is further away than a connect's patience.
+    overdue: Option<(Token, TcpStream, Time)>,
     ticket: Option<Ticket>,
 }
 
@@ -106,8 +109,10 @@ impl Dials {
         let is_new = !self.dials.contains_key(&goal);
         if is_new {
             let state = State::Waiting { until: Time(0) };
-            self.dials
-                .insert(goal, Dial { state, failures: 0, flaps: 0, silent: false, ticket: None });
+            self.dials.insert(
+                goal,
+                Dial { state, failures: 0, flaps: 0, silent: false, overdue: None, ticket: None },
+            );
             self.next = Time(0);
         }
         is_new
@@ -115,6 +120,7 @@ impl Dials {
 
     pub fn remove(&mut self, goal: Goal) {
         self.set(goal, State::Waiting { until: NEVER });
+        self.drop_overdue(goal);
         self.dials.remove(&goal);
     }
 
@@ -148,7 +154,7 @@ impl Dials {
                     deadline => self.next = self.next.min(deadline),
                 }
             }
-            due.iter().for_each(|goal| self.set(*goal, State::Waiting { until: NEVER }));
+            due.iter().for_each(|goal| self.give_up_attempt(now, *goal));
         }
         due
     }
@@ -176,6 +182,12 @@ impl Dials {
     pub fn finish(&mut self, now: Time, token: Token) -> Option<(Goal, Connect)> {
         let goal = self.connecting.remove(&token)?;
         self.note_answer(goal);
+        if let Some((_, stream, until)) =
+            self.dials.get_mut(&goal)?.overdue.take_if(|it| it.0 == token)
+        {
+            self.set(goal, State::Connecting { token, stream, until });
+        }
+        self.drop_overdue(goal);
         let dial = self.dials.get_mut(&goal)?;
         let State::Connecting { stream, .. } = mem::replace(&mut dial.state, State::Open(token))
         else {
@@ -203,6 +215,7 @@ impl Dials {
     /// This connection is up, whoever dialled it, so any attempt of ours can end.
     pub fn reached(&mut self, goal: Goal, token: Token) {
         self.note_answer(goal);
+        self.drop_overdue(goal);
         self.set(goal, State::Open(token));
     }
 
@@ -219,6 +232,26 @@ impl Dials {
             dial.failures = dial.flaps;
         }
         self.back_off(now, goal, if misconduct { MISCONDUCT_BACKOFF } else { Duration::ZERO });
+    }
+
+    fn give_up_attempt(&mut self, now: Time, goal: Goal) {
+        if self.dials[&goal].overdue.as_ref().is_some_and(|(.., until)| *until <= now) {
+            self.drop_overdue(goal);
+        }
+        let dial = self.dials.get_mut(&goal).expect("only a goal is dialled");
+        match mem::replace(&mut dial.state, State::Waiting { until: NEVER }) {
+            State::Connecting { token, stream, .. } if dial.overdue.is_none() => {
+                dial.overdue = Some((token, stream, now + 2 * CONNECT_PATIENCE_MAX));
+            }
+            State::Connecting { token, .. } => drop(self.connecting.remove(&token)),
+            _ => {}
+        }
+    }
+
+    fn drop_overdue(&mut self, goal: Goal) {
+        if let Some((token, ..)) = self.dials.get_mut(&goal).and_then(|dial| dial.overdue.take()) {
+            self.connecting.remove(&token);
+        }
     }
 
     /// If it was silent, the way may be open to the others too.

@@ -53,6 +53,8 @@ pub enum Symptom {
     Cpu,
     Flush,
     Read,
+    /// No peer answers it at all. Only controllers are told of this one.
+    Silence,
 }
 
 impl fmt::Display for Diagnosis {
@@ -63,6 +65,9 @@ impl fmt::Display for Diagnosis {
             Symptom::Cpu => "waits for a CPU",
             Symptom::Flush => "slow flushes",
             Symptom::Read => "slow reads",
+            Symptom::Silence => {
+                return write!(f, "no answer from any peer for {} s", self.latency_us / 1_000_000);
+            }
         };
         let [own, peers] = [self.latency_us, self.peers_latency_us].map(|us| f64::from(us) / 1e3);
         write!(f, "{symptom}: {own:.1} ms for a request, against {peers:.1} ms at its peers")

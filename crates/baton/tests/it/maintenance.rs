@@ -1,13 +1,16 @@
 //! A maintenance day, under load.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use baton_api::{Attachment, History, Node, NodeMode, Volume};
 use baton_local::{Role, Shape};
 use serde_json::json;
 
-use crate::harness::{GIB, Load, TestCluster, wait_until};
+use crate::harness::{GIB, Load, PATIENCE, TestCluster, fetch, wait_until};
 
 /// VMs that write without pause, with enough disks that every node serves some.
 struct Fleet {
@@ -45,6 +48,37 @@ impl Fleet {
         }
         written.iter().map(|written| written.longest_stall).max().unwrap()
     }
+}
+
+#[test]
+fn a_starved_node_loses_its_targets_and_the_status_metrics_and_history_say_why() {
+    let cluster = TestCluster::start();
+    let fleet = Fleet::on(&cluster);
+    let node = cluster.api.volume("vm0").target.unwrap();
+    let (process, is_done) = (cluster.process(&node), AtomicBool::new(false));
+    let is_reported = || {
+        let history: History = cluster.api.get("volumes/vm0/history").ok();
+        let metrics = fetch(&process.url("/metrics")).unwrap_or_default();
+        history.events.iter().any(|it| it.reason.starts_with(&format!("{node} was sick, with ")))
+            && cluster.baton("status").stdout.contains(&format!("node {node} is sick, with "))
+            && metrics.contains("baton_node_sick{shard=\"0\"} 1")
+    };
+    thread::scope(|scope| {
+        let deadline = Instant::now() + PATIENCE;
+        let (process, is_done) = (&process, &is_done);
+        scope.spawn(move || {
+            while !is_done.load(Relaxed) && Instant::now() < deadline {
+                process.pause().unwrap();
+                thread::sleep(Duration::from_millis(150));
+                process.resume().unwrap();
+                thread::sleep(Duration::from_millis(5));
+            }
+        });
+        wait_until("it is reported", is_reported);
+        is_done.store(true, Relaxed);
+    });
+    assert!(fleet.volumes(&cluster).iter().all(|volume| volume.target.as_ref() != Some(&node)));
+    fleet.stop();
 }
 
 #[test]

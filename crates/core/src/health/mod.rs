@@ -45,9 +45,10 @@ struct Latency {
 }
 
 impl Latency {
-    /// A measure of how unevenly heartbeats come. Much of a round trip is steady.
+    /// A measure of how unevenly heartbeats come. Much of a round trip is steady, while losses
+    /// come in runs, and TCP doubles its wait with each.
     fn jitter(self) -> Duration {
-        self.round_trip / 4 + self.loss + self.cpu
+        self.round_trip / 4 + 3 * self.loss + self.cpu
     }
 
     fn total(self) -> Duration {
@@ -83,8 +84,9 @@ impl Envelope {
 pub struct PeerSample<'a> {
     pub node: NodeId,
     pub link: &'a LinkMonitor,
-    /// As the peer advertises it.
+    /// As the peer advertises it, and whether that is fresh news.
     pub latency: Duration,
+    pub is_fresh: bool,
 }
 
 #[derive(Default)]
@@ -103,7 +105,7 @@ impl Monitor {
         now: Time,
         lateness: Duration,
         drive: DriveSample,
-        peers: &mut [PeerSample],
+        peers: &[PeerSample],
     ) {
         let elapsed = now - self.ticked_at.replace(now).unwrap_or(now);
         let (round_trip, loss) = link::own_share(peers);
@@ -112,11 +114,11 @@ impl Monitor {
         self.latency.add(latency.total());
         self.jitter.add(latency.jitter().min(SLACK_MAX / SLACK_PER_JITTER + SIGNIFICANT));
 
-        // Of two peers, the typical one is the slower: a commit without this shard needs both.
-        if peers.len() >= 2 {
-            let (_, typical, _) = peers.select_nth_unstable_by_key(peers.len() / 2, |p| p.latency);
+        // Stale figures alone prove nothing, since the peers may have our trouble too by now.
+        if let Some(fresh) = typical_latency(peers.iter().filter(|peer| peer.is_fresh)) {
+            let typical = typical_latency(peers.iter()).map_or(fresh, |all| all.max(fresh));
             // One long pause is no pattern.
-            self.judge.weigh(elapsed.min(HICCUP), latency, typical.latency);
+            self.judge.weigh(elapsed.min(HICCUP), latency, typical);
         }
     }
 
@@ -144,6 +146,13 @@ impl Monitor {
     pub fn slack(&self) -> Duration {
         self.jitter.0.saturating_sub(SIGNIFICANT) * SLACK_PER_JITTER
     }
+}
+
+/// The median. Of two peers it is the slower, since a commit without this shard needs both.
+fn typical_latency<'a>(peers: impl Iterator<Item = &'a PeerSample<'a>>) -> Option<Duration> {
+    let mut latencies: Vec<_> = peers.map(|peer| peer.latency).collect();
+    latencies.sort_unstable();
+    latencies.get(latencies.len() / 2).copied()
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ struct Conditions {
     read: Duration,
     drive_bytes_per_s: u64,
     peers: [Duration; 2],
+    are_peers_stale: bool,
 }
 
 #[derive(Default)]
@@ -44,12 +45,13 @@ impl Rig {
             self.drive.reads += 1;
             self.drive.read_time += it.read;
             self.drive.moved_bytes += it.drive_bytes_per_s / 20;
-            let mut peers = [0, 1].map(|peer| PeerSample {
+            let peers = [0, 1].map(|peer| PeerSample {
                 node: NodeId(peer as u64),
                 link: &self.links[peer],
                 latency: it.peers[peer],
+                is_fresh: !it.are_peers_stale,
             });
-            self.monitor.tick(self.now, it.lateness, self.drive, &mut peers);
+            self.monitor.tick(self.now, it.lateness, self.drive, &peers);
         }
         self.monitor.verdict()
     }
@@ -88,6 +90,7 @@ fn a_shard_is_not_blamed_for_a_peers_trouble_or_everyones_or_its_own_load() {
         Conditions { lost_percent: [0, 30], ..calm() },
         Conditions { peers: [ms(21); 2], ..far() },
         Conditions { peers: [ms(1), ms(21)], ..far() },
+        Conditions { are_peers_stale: true, ..far() },
         Conditions { own_queue: ms(50), ..calm() },
         Conditions { read: ms(20), drive_bytes_per_s: 1 << 30, ..calm() },
         Conditions { flush: ms(4), peers: [Duration::from_micros(100); 2], ..calm() },

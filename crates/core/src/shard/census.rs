@@ -65,7 +65,7 @@ impl<S: Store + 'static> Shard<S> {
             disk: cx.disk(),
             mark: cx.identity.mark_for(Witness::Catalog, cx.store.flushed()),
             health: cx.health,
-            verdict: cx.peers.monitor().standing(),
+            verdict: cx.peers.standing(cx.now),
             used_bytes: usage.used_bytes,
             capacity_bytes: usage.capacity_bytes,
             last_volume: held.fold(draft.last_volume, Ord::max),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_proto::health::{Segments, TcpSample, Verdict};
+use baton_proto::health::{Diagnosis, Segments, Symptom, TcpSample, Verdict};
 use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
@@ -132,6 +132,19 @@ impl Peers {
         &self.monitor
     }
 
+    /// What controllers are told. A shard that hears nobody has no peers to compare itself with.
+    pub fn standing(&self, now: Time) -> Verdict {
+        let known = self.peers.values().filter(|peer| peer.life.is_some());
+        match known.map(|peer| now - peer.heard_at).min() {
+            Some(silence) if silence >= SILENCE + SLACK_MAX => Verdict::Sick(Diagnosis {
+                symptom: Symptom::Silence,
+                latency_us: silence.as_micros().try_into().unwrap_or(u32::MAX),
+                peers_latency_us: 0,
+            }),
+            _ => self.monitor.standing(),
+        }
+    }
+
     pub fn is_any_crowded(&self) -> bool {
         self.peers.values().any(Peer::is_crowded)
     }
@@ -247,15 +260,16 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.link.tick());
         let comparable =
             self.peers.iter().filter(|(shard, peer)| shard.node != own && peer.touch > Touch::Lost);
-        let mut samples: Vec<_> = comparable
+        let samples: Vec<_> = comparable
             .map(|(shard, peer)| PeerSample {
                 node: shard.node,
                 link: &peer.link,
                 latency: peer.latency,
+                is_fresh: now - peer.heard_at < HICCUP,
             })
             .collect();
         let old_verdict = self.monitor.verdict();
-        self.monitor.tick(now, lateness, drive, &mut samples);
+        self.monitor.tick(now, lateness, drive, &samples);
         if self.monitor.verdict() != old_verdict {
             self.review_the_sick();
         }

@@ -115,9 +115,9 @@ fn survive_sudden(symptoms: &[Symptom], fault: impl Fn(&mut Fleet)) -> Verdict {
 
 #[test]
 fn targets_leave_a_node_that_loses_packets() -> Verdict {
-    [5, 10, 30].into_iter().try_for_each(|percent| {
-        survive_sudden(&[Symptom::Loss], |fleet| fleet.lose(SICK, percent, FOREVER))
-    })
+    survive_sudden(&[Symptom::Loss], |fleet| fleet.lose(SICK, 5, FOREVER))?;
+    survive_sudden(&[Symptom::Loss], |fleet| fleet.lose(SICK, 10, FOREVER))?;
+    survive_sudden(&[Symptom::Loss, Symptom::Silence], |fleet| fleet.lose(SICK, 30, FOREVER))
 }
 
 #[test]

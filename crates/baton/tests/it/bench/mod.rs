@@ -3,6 +3,7 @@
 mod faults;
 #[cfg(feature = "planted-bugs")]
 mod planted;
+mod sick;
 mod tool;
 
 use std::fs;

@@ -236,13 +236,15 @@ impl Target {
         }
     }
 
-    /// Asks as few as make a majority, the last to answer first; or, to `hedge`, all.
+    /// Asks as few as make a majority, the healthy and the last to answer first; or, to `hedge`, all.
     fn send_confirms(&mut self, cx: &mut Context, group: &mut Group, hedge: bool) {
         let can_confirm =
             |f: &&Follower| f.member.is_voter() && cx.peers.reach(&f.member).is_some();
         let mut voters: Vec<_> = self.followers.iter().filter(can_confirm).collect();
         if !hedge {
-            voters.sort_by_key(|follower| Reverse(follower.confirmed));
+            let is_slow =
+                |f: &Follower| cx.peers.reach(&f.member).is_some_and(|it| it.verdict.is_slow());
+            voters.sort_by_key(|follower| (is_slow(follower), Reverse(follower.confirmed)));
             let suffice = |&count: &usize| {
                 group
                     .has_majority(|member| voters[..count].iter().any(|f| f.member.id == member.id))

@@ -1,0 +1,35 @@
+//! Sick nodes, on real sockets. The simulator has more kinds of sickness, and holds them to times.
+
+use super::Outcome;
+
+/// Returns how many times any one volume changed its target.
+fn most_changes(workload: &str) -> f64 {
+    let run = Outcome::clean(&format!("sick/{workload}"));
+    assert!(run.get("moves/finished") > 0.0);
+    run.get("max_target_changes")
+}
+
+#[test]
+fn targets_leave_a_lossy_node_once() {
+    assert_eq!(most_changes("loss-10"), 1.0);
+}
+
+#[test]
+fn targets_leave_a_node_that_creeps_away_once() {
+    assert_eq!(most_changes("lag-creeping"), 1.0);
+}
+
+#[test]
+fn targets_leave_a_narrow_link_once() {
+    assert_eq!(most_changes("link-10"), 1.0);
+}
+
+#[test]
+fn loss_everywhere_moves_no_target() {
+    assert_eq!(most_changes("everyone-loss"), 0.0);
+}
+
+#[test]
+fn nodes_that_are_all_suddenly_far_apart_find_each_other_again_and_move_no_target() {
+    assert_eq!(most_changes("everyone-far"), 0.0);
+}
