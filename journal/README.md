@@ -11,6 +11,7 @@ code was written.
 
 - [Fencing](fencing.md): what reservations taught us, and where the check goes.
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
+- [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.

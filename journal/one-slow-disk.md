@@ -1,5 +1,7 @@
 # One disk that is short of bandwidth
 
+**Status:** its rule for leaving a slow disk is replaced by [one judgement of health](health.md).
+
 **The problem.** In [the independent check](independent-check.md), a hypervisor held one node's disk to 25 MiB/s. The node
 kept its targets for 13 s, and a VM stalled for 9 s. Our scenarios slowed a disk by a delay on each operation, and saw nothing.
 

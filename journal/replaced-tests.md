@@ -447,3 +447,16 @@ These changed with the [way to install](keys.md). Not yet read by anyone else.
 | The node's tests in `node.rs` | `each_shard_joins_before_it_reports…` failed, since the new message `Holds` comes before all else. The fixture leaves that one out, and the assertions stay. |
 | `a_config_with_a_mistake…`, `systemd_finds_no_fault…`, `the_only_controller_takes_a_new_name…` | New paths, and no `--also-named`. |
 | `exports_keys_and_tokens_are_closed_to_other_users` | Stricter: it also checks a controller's `ca.key`. |
+
+## Targets that were asserted to stay on a sick node
+
+[One judgement of health](health.md) moves them. Each test's other limits are unchanged.
+
+| Test | It asserted | Now |
+| --- | --- | --- |
+| `a_shard_that_is_short_of_cpu_does_not_take_its_disk_for_slow` | A starved target stays. | Each moves exactly once, and the diagnosis names the CPU and not the disk. |
+| `a_shard_that_is_short_of_cpu_does_not_take_its_link_for_small…` | The same, with a peer lost. | The volume that has lost a replica stays; the other moves once. |
+| `a_target_on_a_full_link_is_given_longer…` | A target 200 ms away outlasts cuts of 400 ms, and is replaced within 2 s of its death. | It is replaced once, and nothing waits over 2 s from the start. A second test keeps the old assertions where all links are slow. |
+| `a_target_that_could_do_without_its_full_link…` | The deleted rule of making way. | Through three bouts, that target moves once, and the one that has lost a replica stays. |
+| `a_third_replicas_small_link_does_not_set_the_pace` | No target changes, and no write is sent twice. | Only the narrow node's targets may change, once. Up to 5% of the bytes may be sent again. |
+| `queues_of_large_writes_move_in_time…` | One change at most, from either of two faulty nodes. | One for each fault, and no return. |

@@ -96,6 +96,8 @@ pub struct Monitor {
     latency: Envelope,
     jitter: Envelope,
     ticked_at: Option<Time>,
+    /// The time since the judge last had anything to compare.
+    unjudged: Duration,
 }
 
 impl Monitor {
@@ -114,11 +116,12 @@ impl Monitor {
         self.latency.add(latency.total());
         self.jitter.add(latency.jitter().min(SLACK_MAX / SLACK_PER_JITTER + SIGNIFICANT));
 
+        self.unjudged += elapsed;
         // Stale figures alone prove nothing, since the peers may have our trouble too by now.
         if let Some(fresh) = typical_latency(peers.iter().filter(|peer| peer.is_fresh)) {
             let typical = typical_latency(peers.iter()).map_or(fresh, |all| all.max(fresh));
-            // One long pause is no pattern.
-            self.judge.weigh(elapsed.min(HICCUP), latency, typical);
+            // One long pause or silence is no pattern.
+            self.judge.weigh(std::mem::take(&mut self.unjudged).min(HICCUP), latency, typical);
         }
     }
 
