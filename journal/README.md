@@ -17,6 +17,8 @@ code was written.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
 - [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
 - [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.
+- [A confirmed switch is saved](confirmed-switch.md), so that a restarted agent's disks wait for no sibling.
+- [A host's timers](host-timers.md): one estimator for each path, early pings, and paths that race.
 
 ## The data path
 

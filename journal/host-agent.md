@@ -32,6 +32,8 @@ believes in a lost target would make the agent send its payloads there every few
 An epoch is adopted only together with a target. A candidate's higher epoch may never have one, and
 an agent that adopted it would ignore the working target for good.
 
+The timers in this section are replaced by [one estimator](host-timers.md).
+
 A target that answers pings but not requests is sent them again after 1 s, or four times as long as
 it last took, up to 4 s. A fixed timeout would double the load on a target just when it is overloaded.
 

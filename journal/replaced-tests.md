@@ -460,3 +460,10 @@ These changed with the [way to install](keys.md). Not yet read by anyone else.
 | `a_target_that_could_do_without_its_full_link…` | The deleted rule of making way. | Through three bouts, that target moves once, and the one that has lost a replica stays. |
 | `a_third_replicas_small_link_does_not_set_the_pace` | No target changes, and no write is sent twice. | Only the narrow node's targets may change, once. Up to 5% of the bytes may be sent again. |
 | `queues_of_large_writes_move_in_time…` | One change at most, from either of two faulty nodes. | One for each fault, and no return. |
+## A host's timers
+
+No outsider has read this yet. `a_silent_target_is_reached_through_another_replica_until_it_is_heard_again` asserted that
+nothing is relayed for 390 ms, which is [the rule that was deleted](host-timers.md). It now asserts the exact messages at 14,
+15 and 20 ms, and the rest is unchanged. What the 390 ms protected has tests of its own:
+`a_target_that_no_path_reaches_is_sent_nothing_twice`, `a_path_whose_answers_have_been_slow_is_given_longer` and
+`a_target_that_is_only_held_up_is_sent_no_write_by_another_path`.

@@ -35,7 +35,8 @@ pub enum Op {
     Allocation { grant: Grant, blocks: Blocks },
     /// The committed state, under a confirmed epoch. Controllers only.
     Describe,
-    /// A path-failure report. Any replica answers at once with the route that it knows.
+    /// A path-failure report. A replica answers at once with the route that it knows, unless it
+    /// relays the report to the target.
     Locate,
     /// Make this voter the target, or with `None` any other that is up to date. Controllers only.
     /// It is answered with `Route` as soon as it has been tried.

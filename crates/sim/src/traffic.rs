@@ -1,7 +1,7 @@
 //! Messages by kind: to count them, and to time a fault to one.
 
 use baton_proto::peer::{Body, Content, PeerMessage};
-use baton_proto::{Answer, Message, Op, Record};
+use baton_proto::{Answer, Message, Op, ROUND_BITS, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -37,8 +37,8 @@ impl Kind {
             },
             Message::Reply(reply) => match reply.answer {
                 Answer::Committed { .. } => Self::Committed,
-                // An agent asks for the way under tag 0.
-                Answer::Route { .. } if reply.tag > 0 => Self::TurnedAway,
+                // An agent asks for the way under number 0.
+                Answer::Route { .. } if reply.tag >> ROUND_BITS > 0 => Self::TurnedAway,
                 _ => Self::Other,
             },
             Message::Peer(PeerMessage::Heartbeat(_)) => Self::Heartbeat,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX, SILENCE};
+use baton_proto::limits::{BLOCK_BYTES, HEARTBEAT_INTERVAL, IO_BLOCKS_MAX, SILENCE};
 
 use crate::window::Bounds;
 
@@ -35,20 +35,12 @@ pub const WINDOWS_TAKEN_MAX: u64 = 2;
 /// A VM with a request waiting sends it within this long of there being room, even on a busy host.
 pub const REFILL_TIME: Duration = Duration::from_millis(150);
 
-/// How often timers are looked at while anything is outstanding.
-pub const TICK: Duration = Duration::from_millis(50);
 /// How often idle disks give back the memory that a burst made them take.
 pub const TIDY_INTERVAL: Duration = Duration::from_secs(5);
-/// A turn this late means that the agent itself was not running.
-pub const STALL: Duration = Duration::from_millis(150);
-/// After this long without a word from a shard that we wait for, it is pinged.
-pub const QUIET: Duration = Duration::from_millis(100);
-/// How long a connection may take to come back before its shard counts as unreachable.
-pub const REDIAL_GRACE: Duration = Duration::from_millis(50);
 
-/// The pause between rounds of `Locate`, which grows from the first of these to the second.
-pub const LOCATE_PAUSE_MIN: Duration = Duration::from_millis(10);
-pub const LOCATE_PAUSE_MAX: Duration = Duration::from_millis(200);
+/// No path's timers are shorter, however quick its answers. Below this, silence is far more often a
+/// thread that waits for its CPU than a lost packet.
+pub const TIMEOUT_MIN: Duration = Duration::from_millis(5);
 
 /// How long a reachable target may sit on the oldest request before it is asked about it.
 pub const PATIENCE: Duration = Duration::from_secs(1);
@@ -86,8 +78,7 @@ const _: () = {
     assert!(FLIGHT_WINDOW.resting_bytes >= IO_BLOCKS_MAX as usize * BLOCK_BYTES);
     // When all windows are closed, the smallest requests get no more turns than the largest.
     assert!(FLIGHT_WINDOW.least_bytes <= FLIGHTS_MIN * (REQUEST_BYTES as usize + BLOCK_BYTES));
-    // A ping has time to be answered, even if the turn that sends it is almost a stall late.
-    assert!(QUIET.as_millis() + TICK.as_millis() + STALL.as_millis() < SILENCE.as_millis());
-    // A path is given up before its requests are asked about.
+    assert!(TIMEOUT_MIN.as_millis() <= HEARTBEAT_INTERVAL.as_millis());
+    // A path stalls before its requests are asked about.
     assert!(SILENCE.as_millis() < PATIENCE.as_millis());
 };

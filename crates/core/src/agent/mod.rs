@@ -3,7 +3,7 @@
 //! ```text
 //!  Agent ─▶ Attachment ─▶ Disk ─────────▶ RetransmitQueue ─▶ Route ───────▶ Paths
 //!           the switch    the session,    sends until        which replica  which shards
-//!                         write order     it is answered     to send to     can be reached
+//!                         write order     it is answered     to send to     are answering
 //! ```
 //!
 //! No I/O ever times out. It is held until the volume's replicas give it a final answer.
@@ -16,6 +16,7 @@ mod limits;
 mod paths;
 mod piece;
 mod retransmit;
+mod round_trip;
 mod route;
 mod targets;
 #[cfg(test)]
@@ -35,7 +36,7 @@ use self::attachment::Attachment;
 use self::disk::Disk;
 pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
 pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
-use self::limits::{STALL, TIDY_INTERVAL, UNEXPORTED_MAX};
+use self::limits::{TIDY_INTERVAL, UNEXPORTED_MAX};
 use self::paths::Paths;
 pub use self::targets::TargetRow;
 use self::targets::Targets;
@@ -182,11 +183,6 @@ impl Agent {
             let shards = disks.flat_map(|disk| disk.queue.route.shards()).copied().collect();
             self.cx.paths.keep_only(now, &shards);
         }
-        if self.wake_at.is_some_and(|at| now - at > STALL) {
-            // This process was not running, so it could not have heard from any shard.
-            self.cx.paths.restart_timers(now);
-            self.disks_mut().for_each(|disk| disk.queue.restart_timer(now));
-        }
         let changed = self.cx.paths.take_changed();
         for &shard in &changed {
             let is_up = self.cx.paths.connection(shard).is_some();
@@ -196,9 +192,7 @@ impl Agent {
             self.advance_waiting();
         } else {
             self.advance_touched();
-            if self.waiting.is_empty() && self.wake_at.is_some() {
-                self.advance_waiting();
-            }
+            self.wake_at.take_if(|_| self.waiting.is_empty());
         }
         if now - self.tidied_at >= TIDY_INTERVAL {
             self.tidied_at = now;
@@ -231,11 +225,7 @@ impl Agent {
     fn advance_waiting(&mut self) {
         self.wake_at = None;
         self.touched.extend(&self.waiting);
-        self.cx.paths.unwatch_all();
         self.advance_touched();
-        if self.cx.paths.check_watched(self.cx.now) {
-            self.wake_at = Some(self.cx.now);
-        }
     }
 
     fn advance_touched(&mut self) {

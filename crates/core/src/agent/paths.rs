@@ -1,34 +1,51 @@
-//! Which shards this host can reach. Liveness is kept for each shard, not each volume, and only
-//! while some request waits on that shard.
+//! This host's path to each shard, and whether it is answering. A path that nothing waits on costs
+//! no timer and no message.
+//!
+//! ```text
+//!            no word for a timeout         none for two more
+//!  waiting ───────────────────────▶ ping ───────────────────▶ stalled
+//!     ▲                              │                           │
+//!     └──────── any word ────────────┴───────────────────────────┘
+//! ```
+//!
+//! The ping mends most losses by itself. TCP waits 200 ms to resend a packet that nothing follows,
+//! but resends it at once when a later one is acknowledged. That goes for a lost reply too, which
+//! the pong follows. A stall is no verdict on the shard: it only makes routes look for another way.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
-use baton_proto::limits::SILENCE;
+use baton_proto::limits::HEARTBEAT_INTERVAL;
 use baton_proto::{Link, Message, Output, Party, ShardId, Time};
 use rustc_hash::FxHashMap;
 
-use super::limits::{QUIET, REDIAL_GRACE};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum State {
-    Dialling {
-        since: Time,
-    },
-    Refused,
-    Up,
-    /// Connected, but it has stopped answering.
-    Silent,
-}
+use super::round_trip::RoundTrip;
 
 struct Path {
-    state: State,
+    is_up: bool,
     /// Counts connections. What was sent on an earlier one may be lost.
     connection: u32,
-    /// Some request waits on this shard.
-    watched: bool,
-    /// Since when we have waited without a word.
-    waiting_since: Option<Time>,
+    round_trip: RoundTrip,
+    heard_at: Time,
     pinged_at: Time,
+    /// Since when a ping or a dial has had no answer.
+    silent_since: Option<Time>,
+}
+
+impl Path {
+    fn stalls_at(&self) -> Option<Time> {
+        self.silent_since.map(|since| since + self.round_trip.stall_after())
+    }
+
+    fn is_stalled(&self, now: Time) -> bool {
+        self.stalls_at().is_some_and(|at| at <= now)
+    }
+
+    /// The pauses double as a wait grows longer, up to a heartbeat's interval.
+    fn next_ping(&self, waiting_since: Time) -> Time {
+        let last = waiting_since.max(self.heard_at).max(self.pinged_at);
+        last + (last - waiting_since).clamp(self.round_trip.ping_after(), HEARTBEAT_INTERVAL)
+    }
 }
 
 #[derive(Default)]
@@ -42,81 +59,64 @@ pub struct Paths {
 }
 
 impl Paths {
-    /// The connection that a request would travel on, if the shard seems to be there.
+    /// The connection that a request would travel on, even if it has stalled.
     pub fn connection(&self, shard: ShardId) -> Option<u32> {
-        self.paths.get(&shard).filter(|path| path.state == State::Up).map(|path| path.connection)
+        self.paths.get(&shard).filter(|path| path.is_up).map(|path| path.connection)
     }
 
-    /// Whether the shard has been out of reach for long enough to go around it.
-    pub fn is_lost(&self, now: Time, shard: ShardId) -> bool {
-        self.paths.get(&shard).is_some_and(|path| match path.state {
-            State::Dialling { since } => now - since >= REDIAL_GRACE,
-            State::Refused | State::Silent => true,
-            State::Up => false,
-        })
+    pub fn is_stalled(&self, now: Time, shard: ShardId) -> bool {
+        self.paths.get(&shard).is_some_and(|path| path.is_stalled(now))
     }
 
-    /// Notes that a request waits on the shard, and says whether it has been quiet lately.
-    pub fn watch(&mut self, now: Time, shard: ShardId) -> bool {
+    pub fn heard_at(&self, shard: ShardId) -> Time {
+        self.paths.get(&shard).map_or(Time(0), |path| path.heard_at)
+    }
+
+    pub fn round_trip(&self, shard: ShardId) -> RoundTrip {
+        self.paths.get(&shard).map(|path| path.round_trip).unwrap_or_default()
+    }
+
+    /// Pings the shard if that is due, for a request that has waited on it `since`. Says when to
+    /// call again.
+    pub fn watch(&mut self, now: Time, shard: ShardId, since: Time) -> Time {
         let path = self.path(now, shard);
-        path.watched = true;
-        now - *path.waiting_since.get_or_insert(now) >= QUIET
-    }
-
-    pub fn unwatch_all(&mut self) {
-        self.paths.values_mut().for_each(|path| path.watched = false);
-    }
-
-    /// Pings the watched shards that are quiet, and says whether any has now fallen silent.
-    pub fn check_watched(&mut self, now: Time) -> bool {
-        for (&shard, path) in &mut self.paths {
-            path.waiting_since = path.waiting_since.filter(|_| path.watched);
-            let (Some(since), State::Up | State::Silent) = (path.waiting_since, path.state) else {
-                continue;
-            };
-            if now - since.max(path.pinged_at) >= QUIET {
-                path.pinged_at = now;
-                self.outputs.push_back(Output::Send(Party::Shard(shard), Message::Ping));
-            }
-            if now - since >= SILENCE && path.state == State::Up {
-                path.state = State::Silent;
-                self.changed.push(shard);
-            }
+        let is_due = path.is_up && path.next_ping(since) <= now;
+        if is_due {
+            path.pinged_at = now;
+            path.silent_since.get_or_insert(now);
         }
-        !self.changed.is_empty()
+        let times = [path.next_ping(since)].into_iter().chain(path.stalls_at());
+        let next = times.filter(|&at| at > now).min().unwrap_or(now + HEARTBEAT_INTERVAL);
+        if is_due {
+            self.send(shard, Message::Ping);
+        }
+        next
     }
 
-    pub fn restart_timers(&mut self, now: Time) {
-        for path in self.paths.values_mut() {
-            path.waiting_since = path.waiting_since.map(|_| now);
-        }
+    pub fn note_round_trip(&mut self, now: Time, shard: ShardId, took: Duration) {
+        self.path(now, shard).round_trip.sample(took);
     }
 
     pub fn hear(&mut self, now: Time, shard: ShardId) {
         let path = self.path(now, shard);
-        path.waiting_since = path.waiting_since.map(|_| now);
-        if path.state == State::Silent {
-            path.state = State::Up;
+        let was_stalled = path.is_stalled(now);
+        path.heard_at = now;
+        if path.silent_since.take_if(|_| path.is_up).is_some() && was_stalled {
             self.changed.push(shard);
         }
     }
 
     pub fn handle_link(&mut self, now: Time, shard: ShardId, link: Link) {
         let path = self.path(now, shard);
-        let before = path.state;
-        path.state = match (link, before) {
-            (Link::Up, _) => {
-                path.connection = path.connection.wrapping_add(1);
-                path.waiting_since = None;
-                State::Up
-            }
-            (Link::Down, State::Up) => State::Dialling { since: now },
-            // It was lost already, and gets no new grace.
-            (Link::Down, State::Silent) => State::Dialling { since: Time(0) },
-            (Link::Down, _) => before,
-            (Link::Refused, _) => State::Refused,
+        let before = (path.is_up, path.connection, path.is_stalled(now));
+        path.is_up = link == Link::Up;
+        path.connection = path.connection.wrapping_add(u32::from(path.is_up));
+        path.silent_since = match link {
+            Link::Up => None,
+            Link::Down => path.silent_since.or(Some(now)),
+            Link::Refused => Some(Time(0)),
         };
-        if link == Link::Up || path.state != before {
+        if before != (path.is_up, path.connection, path.is_stalled(now)) {
             self.changed.push(shard);
         }
     }
@@ -130,8 +130,9 @@ impl Paths {
         let before = std::mem::replace(&mut self.wanted, shards.clone());
         self.outputs.extend(before.difference(shards).copied().map(Output::Forget));
         for &shard in shards.difference(&before) {
-            if let State::Dialling { since } = &mut self.path(now, shard).state {
-                *since = now;
+            let path = self.path(now, shard);
+            if !path.is_up {
+                path.silent_since = Some(now);
             }
             self.outputs.push_back(Output::Connect(shard));
         }
@@ -146,12 +147,13 @@ impl Paths {
     }
 
     fn path(&mut self, now: Time, shard: ShardId) -> &mut Path {
-        self.paths.entry(shard).or_insert(Path {
-            state: State::Dialling { since: now },
+        self.paths.entry(shard).or_insert_with(|| Path {
+            is_up: false,
             connection: 0,
-            watched: false,
-            waiting_since: None,
+            round_trip: RoundTrip::default(),
+            heard_at: Time(0),
             pinged_at: Time(0),
+            silent_since: Some(now),
         })
     }
 }

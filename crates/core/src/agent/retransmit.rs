@@ -7,16 +7,17 @@
 //!
 //! A long wait is no such sign, and sending copies would only add to the queue that caused it.
 //! Instead the target is asked whether it still has the oldest request, which costs it very little.
+//! If the path itself has stalled, the route looks for another, and a change of path starts a round.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use baton_proto::{Answer, Message, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, Request};
-use baton_proto::{Stamp, Time};
+use baton_proto::{ShardId, Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHT_WINDOW, FLIGHTS_MIN, PATIENCE, READ_QUEUES_FOR, REQUEST_BYTES, TICK};
+use super::limits::{FLIGHT_WINDOW, FLIGHTS_MIN, PATIENCE, READ_QUEUES_FOR, REQUEST_BYTES};
 use super::route::{Leg, Route};
 use crate::window::Window;
 
@@ -26,6 +27,7 @@ pub struct Flight<T> {
     pub op: Op,
     pub errand: T,
     pub is_resent: bool,
+    first_sent_at: Time,
     /// When it was last sent.
     sent_at: Time,
 }
@@ -107,7 +109,14 @@ impl<T> RetransmitQueue<T> {
     pub fn post(&mut self, op: Op, errand: T) {
         self.flight_bytes += weight(&op);
         let (number, sent_at) = (self.next_number, Time(0));
-        self.flights.push_back(Flight { number, op, errand, is_resent: false, sent_at });
+        self.flights.push_back(Flight {
+            number,
+            op,
+            errand,
+            is_resent: false,
+            first_sent_at: sent_at,
+            sent_at,
+        });
         self.next_number += 1;
     }
 
@@ -122,24 +131,27 @@ impl<T> RetransmitQueue<T> {
             (self.leg, self.unsent, self.round_began_at) = (leg, 0, cx.now);
             self.round = self.round.wrapping_add(1);
         }
-        if let Some(leg) = leg {
-            self.send_unsent(cx, leg);
-            self.weigh_waits(cx.now);
-            if cx.now - self.oldest.1.max(self.round_began_at) >= PATIENCE {
-                self.oldest.1 = cx.now;
-                self.inquire(cx, leg);
-                // The target may be the last to hear that it has been replaced.
-                self.route.locate_now(cx);
-            }
+        let Some(leg) = leg else { return locate_at };
+        self.send_unsent(cx, leg);
+        self.weigh_waits(cx.now);
+        // Only time in which the shard was heard counts, so a stall of either process starts nothing.
+        if cx.paths.heard_at(leg.shard) - self.oldest.1.max(self.round_began_at) >= PATIENCE {
+            self.oldest.1 = cx.now;
+            self.inquire(cx, leg);
+            // The target may be the last to hear that it has been replaced.
+            self.route.locate_now(cx);
         }
-        super::earliest(locate_at, Some(cx.now + TICK))
+        let ping_at = cx.paths.watch(cx.now, leg.shard, self.flights[0].sent_at);
+        super::earliest(locate_at, Some(ping_at))
     }
 
     /// `None` if no write is urgent.
     pub fn urge(&mut self, cx: &mut Context, stride_bytes: Option<u32>) {
         self.stride_bytes = stride_bytes.unwrap_or(0);
         let Some(stride_bytes) = stride_bytes else { return };
-        if let Some(leg) = self.leg.filter(|_| cx.now - self.urged_at >= PATIENCE) {
+        if let Some(leg) =
+            self.leg.filter(|leg| cx.paths.heard_at(leg.shard) - self.urged_at >= PATIENCE)
+        {
             self.urged_at = cx.now;
             // No flight has this number.
             self.send(cx, leg, 0, Op::Urge { stride_bytes });
@@ -147,7 +159,8 @@ impl<T> RetransmitQueue<T> {
     }
 
     /// The flight that this reply ends, if it ends one.
-    pub fn settle(&mut self, now: Time, reply: &Reply) -> Option<Flight<T>> {
+    pub fn settle(&mut self, cx: &mut Context, from: ShardId, reply: &Reply) -> Option<Flight<T>> {
+        let now = cx.now;
         let position = self.position(reply)?;
         if let Answer::Committed { index, .. } = reply.answer {
             self.seen = self.seen.max(Stamp { epoch: reply.epoch, index });
@@ -159,6 +172,7 @@ impl<T> RetransmitQueue<T> {
             return None;
         }
         self.route.note_progress();
+        self.time(cx, from, reply, &self.flights[position]);
         let Flight { op, sent_at, .. } = &self.flights[position];
         self.window.hear(now, self.round_began_at.max(*sent_at), weight(op), self.flight_bytes);
         let flight = self.remove(position);
@@ -180,13 +194,19 @@ impl<T> RetransmitQueue<T> {
         recalled
     }
 
-    pub fn restart_timer(&mut self, now: Time) {
-        (self.round_began_at, self.urged_at) = (now, now);
-    }
-
     pub fn rest(&mut self) {
         self.window.rest();
         self.flights.shrink_to_fit();
+    }
+
+    /// A detour that is answered quickly shows a loss, and leaves the target's timers short. An answer
+    /// to an earlier round shows that the resend was needless, and stretches them by the whole wait.
+    fn time(&self, cx: &mut Context, from: ShardId, reply: &Reply, flight: &Flight<T>) {
+        let is_latest = reply.tag as u8 == self.round;
+        let took = cx.now - if is_latest { flight.sent_at } else { flight.first_sent_at };
+        for shard in reply.target.filter(|&target| target != from).into_iter().chain([from]) {
+            cx.paths.note_round_trip(cx.now, shard, took);
+        }
     }
 
     fn weigh_waits(&mut self, now: Time) {
@@ -224,6 +244,9 @@ impl<T> RetransmitQueue<T> {
             let flight = &mut self.flights[position];
             flight.sent_at = cx.now;
             flight.is_resent = flight.number < self.never_sent;
+            if !flight.is_resent {
+                flight.first_sent_at = cx.now;
+            }
             cx.stats.resends += u64::from(flight.is_resent);
             cx.stats.relayed += u64::from(leg.relay.is_some());
             let (number, op) = (flight.number, flight.op.clone());

@@ -1,34 +1,51 @@
 //! Which replica a volume's requests go to.
 //!
 //! ```text
-//!            a doubt, or the path is lost            a replica is in touch with
-//!  Direct ─────────────────────────────▶ Unknown ──────────────────────────────▶ Through
-//!    ▲  ◀───────────────────────────────    ▲       a target that we can't reach   │ │
-//!    │    the target speaks, reconnects,    └──────────────────────────────────────┘ │
-//!    │    or there is a newer epoch                a doubt, or that path is lost     │
-//!    └───────────────────────────────────────────────────────────────────────────────┘
-//!                               the target is within reach again
+//!            a doubt, or the connection closes
+//!  Direct ─────────────────────────────────────▶ Unknown
+//!    ▲ │  ◀─────────────────────────────────────  │   ▲
+//!    │ │    the target speaks or reconnects,      │   │ a doubt, or the
+//!    │ │    or there is a newer epoch             ▼   │ connection closes
+//!    │ └──────────────────────────────────────▶  Through
+//!    │      the target's path has stalled, and      │
+//!    │      its word comes by way of a follower     │
+//!    └──────────────────────────────────────────────┘
+//!           its path answers again
 //! ```
 //!
 //! A doubt is any answer that turns a request away. While the way is unknown no read or write is
-//! sent. A new target announces itself with `Serving`, and in case that is lost, the agent keeps
-//! asking the replicas with `Locate`.
+//! sent. A new target announces itself with `Serving`.
+//!
+//! In any other trouble the agent sends `Locate` to every replica, and followers relay it. So the
+//! paths race, and requests follow the first that brings the target's own word. If the target is
+//! busy or stopped, no path does, and nothing is sent twice. If only its path loses packets, the
+//! requests are sent again by way of a follower, long before TCP would resend them.
 
 use std::time::Duration;
 
-use baton_proto::{Epoch, Message, Op, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::limits::SILENCE;
+use baton_proto::{Epoch, Message, Op, ROUND_BITS, Request, ShardId, Stamp, Time, VolumeId};
 use rand::RngExt;
 
-use super::Context;
-use super::limits::{LOCATE_PAUSE_MAX, LOCATE_PAUSE_MIN, SHARDS_MAX};
+use super::limits::SHARDS_MAX;
+use super::{Context, earliest};
 
-/// No other request has this tag.
-pub const LOCATE_TAG: u64 = 0;
+/// The longest pause between rounds of `Locate`: two of them fit in the time that a failover takes.
+const LOCATE_PAUSE_MAX: Duration = SILENCE.checked_div(2).expect("two is not zero");
+
+/// The round of the `Locate` that bore this tag. No other request that gets an answer has number 0.
+pub fn locate_round(tag: u64) -> Option<u8> {
+    (tag >> ROUND_BITS == 0).then_some(tag as u8)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Way {
     Direct,
-    Through(ShardId),
+    Through {
+        relay: ShardId,
+        /// The last round of `Locate` that it has answered.
+        answered: u8,
+    },
     Unknown,
 }
 
@@ -51,7 +68,11 @@ pub struct Route {
     epoch: Epoch,
     target: ShardId,
     way: Way,
+    /// Until then, a stalled connection to the target is used even if a relay has been found.
+    direct_until: Time,
+    locate_round: u8,
     locate_at: Time,
+    /// Zero until the first round of a search.
     locate_pause: Duration,
 }
 
@@ -65,8 +86,10 @@ impl Route {
             epoch: Epoch(0),
             target: shards[0],
             way: Way::Direct,
+            direct_until: Time(0),
             locate_at: Time(0),
-            locate_pause: LOCATE_PAUSE_MIN,
+            locate_round: 0,
+            locate_pause: Duration::ZERO,
         }
     }
 
@@ -91,15 +114,39 @@ impl Route {
         (self.epoch, self.target) = word;
         self.way = if from == target {
             Way::Direct
-        } else if cx.paths.is_lost(cx.now, target) {
-            Way::Through(from)
+        } else if cx.paths.is_stalled(cx.now, target) {
+            Way::Through { relay: from, answered: self.locate_round }
         } else if is_new {
             Way::Direct
         } else {
-            // The target has turned us away in this epoch. We can reach it, so we wait to hear from
-            // it directly, and don't take a follower's word that it is serving again.
+            // The target has turned us away in this epoch, or our connection to it has just closed.
+            // Its own path has yet to lose the race.
             Way::Unknown
         };
+    }
+
+    /// Takes in an answer to `Locate`, whose path has won the race if the present one has stalled.
+    /// A relay has lost it too once it is two rounds behind, whichever of its links is at fault.
+    pub fn hear_located(&mut self, cx: &Context, from: ShardId, word: (Epoch, ShardId), round: u8) {
+        let is_beaten = match &mut self.way {
+            Way::Unknown => false,
+            Way::Direct => cx.paths.is_stalled(cx.now, self.target),
+            Way::Through { relay, answered } if *relay == from => {
+                *answered = round;
+                false
+            }
+            Way::Through { relay, answered } => {
+                cx.paths.is_stalled(cx.now, *relay) || round.wrapping_sub(*answered) as i8 >= 2
+            }
+        };
+        if is_beaten && word.0 == self.epoch {
+            if self.way == Way::Direct {
+                // A target that has just woken answers on all paths at once, in any order.
+                self.direct_until = cx.now + cx.paths.round_trip(self.target).ping_after();
+            }
+            self.way = Way::Unknown;
+        }
+        self.hear(cx, from, word, true);
     }
 
     /// Takes in the current target's list of members. Says whether that changed anything.
@@ -137,13 +184,18 @@ impl Route {
     }
 
     pub fn doubt(&mut self) {
+        if self.locate_pause.is_zero() {
+            self.hurry();
+        }
         self.way = Way::Unknown;
     }
 
     /// A request has had its final answer, so the next search starts afresh.
     pub fn note_progress(&mut self) {
-        self.locate_pause = LOCATE_PAUSE_MIN;
-        self.hurry();
+        self.locate_pause = Duration::ZERO;
+        if self.way == Way::Direct {
+            self.hurry();
+        }
     }
 
     /// The path to a shard has been lost or regained. After a glitch the target is most likely
@@ -163,30 +215,28 @@ impl Route {
 
     /// Where to send now, if anywhere; and when to ask the replicas again, if that is needed.
     pub fn steer(&mut self, cx: &mut Context) -> (Option<Leg>, Option<Time>) {
-        let target_is_quiet = cx.paths.watch(cx.now, self.target);
         let leg = self.leg(cx);
         if leg.is_some() {
-            if !target_is_quiet {
+            if !cx.paths.is_stalled(cx.now, self.target) {
                 return (leg, None);
             }
-            // A quiet target is far more often busy or briefly cut off than replaced, so ask
-            // seldom.
+            // One round shows whether there is a better way. A target that no path reaches is far
+            // more often busy than replaced, so the next can wait.
             self.locate_pause = LOCATE_PAUSE_MAX;
         }
-        // With nobody to ask there is no timer to set: a path that comes back will hurry us.
-        (leg, self.locate(cx).then_some(self.locate_at))
+        let detour_at = Some(self.direct_until).filter(|&at| at > cx.now);
+        (leg, earliest(Some(self.locate(cx)), detour_at))
     }
 
     fn leg(&mut self, cx: &Context) -> Option<Leg> {
+        if matches!(self.way, Way::Through { .. }) && !cx.paths.is_stalled(cx.now, self.target) {
+            self.way = Way::Direct;
+        }
+        let may_wait = cx.now < self.direct_until && cx.paths.connection(self.target).is_some();
         let (shard, relay) = match self.way {
             Way::Unknown => return None,
-            Way::Through(shard) if cx.paths.connection(self.target).is_none() => {
-                (shard, Some(self.epoch))
-            }
-            Way::Direct | Way::Through(_) => {
-                self.way = Way::Direct;
-                (self.target, None)
-            }
+            Way::Through { relay, .. } if !may_wait => (relay, Some(self.epoch)),
+            Way::Direct | Way::Through { .. } => (self.target, None),
         };
         let connection = cx.paths.connection(shard);
         if connection.is_none() {
@@ -200,22 +250,32 @@ impl Route {
         self.locate(cx);
     }
 
-    /// Returns whether any replica is within reach.
-    fn locate(&mut self, cx: &mut Context) -> bool {
-        let is_due = self.locate_at <= cx.now;
-        for &shard in &self.shards {
-            cx.paths.watch(cx.now, shard);
-            if is_due && cx.paths.connection(shard).is_some() {
-                let (tag, volume, seen) = (LOCATE_TAG, self.volume, Stamp::default());
-                let request = Request { tag, volume, seen, relay: false, op: Op::Locate };
-                cx.paths.send(shard, Message::Request(request));
-                cx.stats.locates += 1;
+    /// Starts a round if one is due, and says when to call again.
+    fn locate(&mut self, cx: &mut Context) -> Time {
+        let now = cx.now;
+        let answers = |cx: &Context, shard| {
+            cx.paths.connection(shard).is_some() && !cx.paths.is_stalled(now, shard)
+        };
+        if self.locate_at <= now {
+            self.locate_round = self.locate_round.wrapping_add(1);
+            for &shard in &self.shards {
+                if answers(cx, shard) {
+                    let (tag, volume) = (self.locate_round.into(), self.volume);
+                    let (seen, op) = (Stamp::default(), Op::Locate);
+                    let request = Request { tag, volume, seen, relay: true, op };
+                    cx.paths.send(shard, Message::Request(request));
+                    cx.stats.locates += 1;
+                }
+                // However many disks search, a path is pinged only once in a heartbeat's interval.
+                cx.paths.watch(now, shard, Time(0));
             }
+            let pause = self.locate_pause.max(cx.paths.round_trip(self.target).stall_after());
+            let pause = pause.min(LOCATE_PAUSE_MAX);
+            self.locate_at = now + pause.mul_f64(cx.rng.random_range(0.5..1.0));
+            self.locate_pause = pause.mul_f64(1.5);
         }
-        if is_due {
-            self.locate_at = cx.now + self.locate_pause.mul_f64(cx.rng.random_range(0.5..1.0));
-            self.locate_pause = self.locate_pause.mul_f64(1.5).min(LOCATE_PAUSE_MAX);
-        }
-        self.shards.iter().any(|&shard| cx.paths.connection(shard).is_some())
+        // With nobody to ask, disks need no timers of their own: a path that comes back hurries them.
+        let has_anyone = self.shards.iter().any(|&shard| answers(cx, shard));
+        if has_anyone { self.locate_at } else { now + LOCATE_PAUSE_MAX }
     }
 }

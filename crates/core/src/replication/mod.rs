@@ -20,7 +20,7 @@ mod target;
 
 use baton_proto::admin::{Report, Takeover};
 use baton_proto::peer::{Body, PeerMessage};
-use baton_proto::{DiskId, Index, Op, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{DiskId, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::join;
 use self::election::Election;
@@ -103,6 +103,7 @@ impl Replica {
             target.handle_request(cx, &mut self.group, caller, request);
             return self.settle(cx);
         }
+        self.election.note_activity(cx.now);
         match self.election.target(cx, &self.group) {
             Some(target) if may_relay(caller, &request) => {
                 cx.stats.relayed += 1;
@@ -110,7 +111,6 @@ impl Replica {
             }
             target => {
                 self.group.route(cx, caller, target.map(|target| target.shard));
-                self.election.note_activity(cx.now);
                 self.settle(cx);
             }
         }
@@ -332,8 +332,5 @@ impl Replica {
 /// A request that the target would refuse at sight may be too long for a frame once it is wrapped,
 /// and would then cost two shards their connection.
 fn may_relay(caller: Caller, request: &Request) -> bool {
-    request.relay
-        && caller.via.is_none()
-        && request.op != Op::Locate
-        && target::check(caller.party, &request.op).is_ok()
+    request.relay && caller.via.is_none() && target::check(caller.party, &request.op).is_ok()
 }

@@ -76,6 +76,53 @@ fn a_host_that_cannot_reach_a_healthy_target_is_relayed() {
     }
 }
 
+/// TCP holds everything behind a lost packet for 200 ms or more, as each of these cuts does.
+#[test]
+fn a_hosts_requests_go_around_a_stalled_connection_before_tcp_would_resend() {
+    tell(|world| {
+        for (from, to) in [(SOURCE, TARGET), (TARGET, SOURCE)].repeat(3) {
+            world.cut(&[from], &[to], ms(200));
+            world.run_for(ms(2000))?;
+        }
+        assert_eq!(changes(world), [0, 0, 0]);
+        assert_stall(world, ms(100));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_target_that_is_only_held_up_is_sent_no_write_by_another_path() {
+    tell(|world| {
+        for span in [20, 50, 100, 200] {
+            world.inflict(Fault::Pause(TARGET), ms(span));
+            world.run_for(ms(2000))?;
+        }
+        let traffic = world.take_traffic();
+        assert!(traffic.messages(Kind::Relay) > 0, "no other path was tried");
+        assert_eq!(traffic.data_bytes(Kind::Relay), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_that_is_relayed_leaves_a_relay_that_falls_ill() {
+    for sick in [1, 2] {
+        tell_in(&Shape { vms: vec![vec![[TARGET, 1, 2]]], ..shape() }, |world| {
+            world.partition(&[SOURCE], &[TARGET], FOREVER);
+            world.partition(&[SOURCE], &[3 - sick], ms(1000));
+            world.run_for(ms(3000))?;
+            for to in world.everyone().into_iter().filter(|&to| to != sick) {
+                world.inflict(Fault::Lag { from: sick, to, by: ms(200) }, FOREVER);
+            }
+            world.run_for(ms(2000))?;
+            world.take_longest_stall();
+            world.run_for(ms(3000))?;
+            assert_stall(world, ms(50));
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn one_broken_or_flapping_link_between_replicas_changes_no_target() {
     tell(|world| {

@@ -22,7 +22,7 @@ use super::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN, IO_BYTES_MAX, SECTOR_BYTES}
 use super::limits::{WINDOWS_TAKEN_MAX, stride_bytes, urge_after};
 use super::piece;
 use super::retransmit::RetransmitQueue;
-use super::route::{LOCATE_TAG, Route};
+use super::route::{Route, locate_round};
 use super::throttle::Throttle;
 use super::{Completion, Context, Event, Io, IoError, Standing};
 
@@ -216,8 +216,8 @@ impl Disk {
 
     /// Hands the reply back if it may be meant for another generation's disk.
     pub fn handle_reply(&mut self, cx: &mut Context, from: ShardId, reply: Reply) -> Option<Reply> {
-        let flight = self.queue.settle(cx.now, &reply);
-        self.learn_route(cx, from, &reply, flight.is_some() || reply.tag == LOCATE_TAG);
+        let flight = self.queue.settle(cx, from, &reply);
+        self.learn_route(cx, from, &reply, flight.is_some());
         let Some(flight) = flight else { return Some(reply) };
         if let Errand::Read(job, _) | Errand::Write(job) = flight.errand {
             let key = (reply.volume, reply.epoch, reply.target.unwrap_or(from));
@@ -242,11 +242,14 @@ impl Disk {
         }
     }
 
-    fn learn_route(&mut self, cx: &mut Context, from: ShardId, reply: &Reply, fresh: bool) {
+    fn learn_route(&mut self, cx: &mut Context, from: ShardId, reply: &Reply, is_final: bool) {
         let route = &mut self.queue.route;
         let mut moved = route.add_shards(reply.target.as_slice());
         if let Some(target) = reply.target {
-            route.hear(cx, from, (reply.epoch, target), fresh);
+            match locate_round(reply.tag) {
+                Some(round) => route.hear_located(cx, from, (reply.epoch, target), round),
+                None => route.hear(cx, from, (reply.epoch, target), is_final),
+            }
         }
         if let Answer::Route { shards } = &reply.answer {
             moved |= if reply.target == Some(from) {

@@ -73,11 +73,14 @@ fn a_silent_target_is_reached_through_another_replica_until_it_is_heard_again() 
     let mut story = Story::owner(1);
     story.alive = vec![2, 3];
     let write = story.write(1, 0, 4 * KIB, 1);
-    story.wait_ms(390);
+    story.wait_ms(14);
     story.serve();
-    assert_eq!(story.payloads(), NOTHING);
-    story.wait_ms(60);
+    assert_eq!(story.sent(), NOTHING);
+    story.wait_ms(1);
+    assert_eq!(story.sent(), ["n2 (relay): v1 locate", "n3 (relay): v1 locate"]);
     story.serve();
+    assert_eq!(story.sent(), NOTHING, "the target's own answer may be just behind");
+    story.wait_ms(5);
     assert_eq!(story.payloads(), ["n2 (relay): v1 write#0 0+1"]);
     story.serve();
     assert!(story.is_acknowledged(write));
@@ -85,6 +88,65 @@ fn a_silent_target_is_reached_through_another_replica_until_it_is_heard_again() 
     story.receive(shard(1), Message::Pong);
     story.write(1, 0, 4 * KIB, 2);
     assert_eq!(story.payloads(), ["n1: v1 write#1 0+1"]);
+}
+
+#[test]
+fn a_target_that_no_path_reaches_is_sent_nothing_twice() {
+    let mut story = Story::owner(1);
+    story.alive = vec![2, 3];
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(5000);
+    assert_eq!(story.payloads(), ["n1: v1 write#0 0+1"]);
+    assert!(story.agent.stats().locates <= 2 * 50, "each 100 to 200 ms");
+
+    story.alive.push(1);
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+    assert_eq!(story.agent.stats().resends, 0);
+}
+
+#[test]
+fn a_path_whose_answers_have_been_slow_is_given_longer() {
+    let mut story = Story::owner(1);
+    for _ in 0..10 {
+        story.write(1, 0, 4 * KIB, 1);
+        story.wait_ms(300);
+        story.serve_all();
+    }
+    story.alive = vec![2, 3];
+    story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(400);
+    assert_eq!(story.sent(), ["n1: v1 write#10 0+1"]);
+}
+
+#[test]
+fn a_relay_that_answers_pings_but_falls_behind_the_other_follower_is_left() {
+    let mut story = Story::owner(1);
+    story.link(1, Link::Refused);
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.serve();
+    assert_eq!(story.payloads(), ["n2 (relay): v1 write#0 0+1"]);
+    for _ in 0..45 {
+        story.wire.retain(|(to, _)| *to != shard(2));
+        story.serve_all();
+        story.wait_ms(10);
+    }
+    assert!(story.is_acknowledged(write));
+}
+
+#[test]
+fn relays_that_both_answer_are_not_swapped_and_are_asked_no_more_for_being_busy() {
+    let mut story = Story::owner(1);
+    story.link(1, Link::Refused);
+    for _ in 0..1000 {
+        story.write(1, 0, 4 * KIB, 1);
+        story.wait_ms(2);
+        // Whichever was asked last answers first.
+        story.wire.make_contiguous().reverse();
+        story.serve_all();
+    }
+    assert_eq!((story.done.len(), story.agent.stats().resends), (1000, 0));
+    assert!(story.agent.stats().locates <= 2 * 22, "each 100 to 200 ms");
 }
 
 #[test]
