@@ -459,6 +459,7 @@ These changed with the [way to install](keys.md). Not yet read by anyone else.
 | `a_target_on_a_full_link_is_given_longer…` | A target 200 ms away outlasts cuts of 400 ms, and is replaced within 2 s of its death. | It is replaced once, and nothing waits over 2 s from the start. A second test keeps the old assertions where all links are slow. |
 | `a_target_that_could_do_without_its_full_link…` | The deleted rule of making way. | Through three bouts, that target moves once, and the one that has lost a replica stays. |
 | `a_third_replicas_small_link_does_not_set_the_pace` | No target changes, and no write is sent twice. | Only the narrow node's targets may change, once. Up to 5% of the bytes may be sent again. |
+| `a_full_link_that_every_majority_needs_carries_no_write_twice` | One change at most, through a full link and then a crash. | One for each. `targets_leave_a_narrow_link_once` holds the link alone to exactly one. |
 | `queues_of_large_writes_move_in_time…` | One change at most, from either of two faulty nodes. | One for each fault, and no return. |
 ## A host's timers
 

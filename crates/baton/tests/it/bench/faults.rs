@@ -119,7 +119,8 @@ fn a_slow_disk_costs_each_volume_at_most_one_change_of_target() {
 
 #[test]
 fn a_full_link_that_every_majority_needs_carries_no_write_twice() {
-    let run = survives("link-full", 0..=1);
+    // One change for each fault: a target may leave the full link for the node that is then killed.
+    let run = survives("link-full", 1..=2);
     // The link has room for 610 writes a second.
     let served: f64 = (8..14).map(|second| run.get(&format!("seconds/{second}/iops"))).sum();
     assert!((450.0..650.0).contains(&(served / 6.0)), "{} writes a second", served / 6.0);
