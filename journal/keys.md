@@ -49,11 +49,25 @@ None of the losers was built: no measurement would have told them apart.
 
 Each line of the guide counts once for each time that it is run, and so does copying keys to a machine. Building, and copying the program or its package, count in neither.
 
+`make rehearse` followed both, from the package, and passed at its first try (3069cfa, 13 minutes).
+
+What a replacement costs, at 3069cfa: six nodes of two shards, 64 hosts and 1,000 IOPS for 30 s, with the data in memory, on a machine busy with other work (load 28 to 42 on 32 cores).
+The runs took turns, and `baton bench` found every promise kept.
+
+| | Each replacement took | Write p99 | Longest write | Target changes |
+| --- | --- | --- | --- | --- |
+| Four replacements in a run | 2.6 to 3.0 s | 6.9 and 5.5 ms | 81 and 89 ms | 0 |
+| None | | 6.4 and 6.3 ms | 25 and 39 ms | 0 |
+
+Five more, through `workloads/demo.toml` with its frozen host and killed node, kept every promise too. It has not been tried at the target's size.
+
 What this gives up:
 
 - A controller's machine is now worth the whole cluster's identities, and not just its own. Revoking one is not enough: `status` asks for a replacement.
 - Only controllers bar an overdue newcomer. A node doesn't know all members, and its clock must not matter. Such a certificate can come only from `baton cert issue`.
 - `--again` gives a name a new key, but the old one's certificate works until the name is revoked or the authority replaced.
+- A member learns of controllers only when it joins.
+- A lost catalog forgets whose key is whose. It learns again from each member that connects, unless that one is overdue by then.
 - etcd's certificates last a century, and its authority is replaced by hand.
 
 ## What went wrong

@@ -117,7 +117,7 @@ a_hypervisor_reboots_and_starts_its_guests() {
     eventually ssh h2 "! grep $boot /proc/sys/kernel/random/boot_id"
     eventually ssh h2 'virsh domstate db | grep running'
     ssh h2 journalctl -b -1 -o cat | grep -E '^Stopp(ed libvirt-guests|ing baton-host)' |
-        tee /dev/stderr | tail -n 1 | grep -q baton-host
+        tee -a /dev/stderr | tail -n 1 | grep -q baton-host
 }
 
 # Or it would take the root file system for a replaced disk, and fill it.

@@ -45,6 +45,8 @@ fn a_token_is_good_for_one_key_under_its_own_name_and_role() {
     let mut unsigned = request.clone();
     unsigned.replace_range(at..=at, if request.as_bytes()[at] == b'A' { "B" } else { "A" });
     join(&cluster, "host", "m7", secret, &unsigned).refused(400, "request");
+    join(&cluster, "host", "m7", secret, &(request.clone() + &"\n".repeat(4096)))
+        .refused(400, "limit");
     Api::new(&cluster.manifest().api, secret).get("volumes").refused(401, "");
 
     // None of that has used it up, and its answer may be asked for again.

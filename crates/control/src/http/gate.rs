@@ -25,6 +25,8 @@ const WAITING_MAX: usize = 8192;
 /// With the call's own time limit, this keeps every answer within ten seconds.
 const WAIT_MAX: Duration = Duration::from_secs(3);
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stranger can have a join's body held in memory, so it is far smaller than other calls'.
+const JOIN_BYTES_MAX: usize = 4096;
 
 pub struct Gate {
     controller: Arc<Controller>,
@@ -88,7 +90,7 @@ impl Gate {
     async fn admit(self: Arc<Self>, request: Request, next: Next) -> Result<Response> {
         // A join has its token in its body, which is therefore kept out of the audit log.
         if request.uri().path() == "/v1/joins" {
-            let (request, _) = read_whole(request).await?;
+            let (request, _) = read_whole(request, JOIN_BYTES_MAX).await?;
             let _turn = self.joins.enter().await?;
             return Ok(next.run(request).await);
         }
@@ -101,7 +103,7 @@ impl Gate {
             return Ok(next.run(request).await);
         }
         let admin = admin.ok_or(Failure::ReadOnly)?.to_owned();
-        let (request, body) = read_whole(request).await?;
+        let (request, body) = read_whole(request, BODY_BYTES_MAX).await?;
         let (method, path) = (request.method().clone(), request.uri().path().to_owned());
         if method == Method::POST
             && path.starts_with("/v1/volumes/")
@@ -123,9 +125,9 @@ impl Gate {
 }
 
 /// Reads a body before its call takes a turn, which a slow sender would hold up.
-async fn read_whole(request: Request) -> Result<(Request, Bytes)> {
+async fn read_whole(request: Request, bytes_max: usize) -> Result<(Request, Bytes)> {
     let (parts, body) = request.into_parts();
-    let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX)).await;
+    let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, bytes_max)).await;
     let body = body.map_err(malformed)?.map_err(malformed)?;
     Ok((Request::from_parts(parts, body.clone().into()), body))
 }
