@@ -30,10 +30,9 @@ code was written.
 - [The write cache](the-write-cache.md): what brings on a shared virtual disk's slow spells.
 - [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
-- [Saturation](saturation.md): who waits, and where, when a link or a disk is too small.
-- [One link that is too small](narrow-links.md): third copies and targets make way, and a slow peer is given longer.
+- [One scheduler](scheduler.md): credit and one queue for every link and drive. It replaces the rules in [saturation](saturation.md),
+  [one link that is too small](narrow-links.md) and [the queue in the VM](queues-in-the-vm.md).
 - [One disk that is short of bandwidth](one-slow-disk.md): three reasons why its targets did not leave.
-- [The queue in the VM](queues-in-the-vm.md): why large writes broke P4 under lasting overload, and what arithmetic allows.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.

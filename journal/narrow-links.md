@@ -1,5 +1,7 @@
 # One link that is too small
 
+**Status:** replaced by [one scheduler](scheduler.md).
+
 **The problem.** Six nodes and 1,200 volumes take 5,000 writes of 16 KiB a second, for 40 s. What reaches one
 node is capped with `tc`, below the 330 Mbit/s that it is offered, and after 14 s another is paused for
 good. With [lanes and windows](saturation.md) alone, this still broke P4. Each volume is offered four writes
@@ -21,7 +23,7 @@ It took five more steps to make that work on real TCP. The simulator had passed 
    connections. They now fill a quarter at most.
 2. *Most senders never saw a jam.* TCP gave each of eight connections an eighth, so only those that wanted
    more had a line. The rest went on sending third copies, and saw only 50 ms more on each trip. So beats now
-   [time each direction](../crates/core/src/shard/transit.rs), and half a second of more than 20 ms counts
+   time each direction, and half a second of more than 20 ms counts
    as crowded.
 3. *An idle follower looked like a stuck one,* since it had answered nothing lately. So a quiet volume's
    third copy was seldom surplus.

@@ -1,5 +1,7 @@
 # The queue in the VM
 
+**Status:** replaced by [one scheduler](scheduler.md).
+
 **The problem.** P4 counts from when a VM sends a request, and a VM may have 32 waiting. `node-crash.toml`
 broke it in two runs of six, while the one disk under all shards was slow. The victims were logs, with
 writes of 64 and 256 KiB. They had broken it on [a narrow link](narrow-links.md) too. Our scenarios saw
@@ -77,5 +79,5 @@ sixth. It now passes by 185, and 16,000 are offered.
 ## Also
 
 A full disk and a narrow link each had a rule for whether a follower is needed.
-[One function](../crates/core/src/replication/target/followers/need.rs) now decides, after every event.
+One function now decides, after every event.
 By `perf`, it and all that it calls take under 0.4% of a node's CPU.

@@ -1,5 +1,7 @@
 # Saturation: who waits, and where
 
+**Status:** replaced by [one scheduler](scheduler.md).
+
 **The problem.** A link that was 3% too small kept requests for up to 38 s ([scaling](scaling.md)). A
 disk that fell to three quarters of the drain's needs took the whole fleet's p99 to seconds. And a
 neighbour's flood made everyone's p99 ten times worse, for no known reason.
@@ -23,10 +25,10 @@ clear.** A host resent all that it had in flight after 1 to 4 s, and the target 
 
 ## Every limit was in bytes
 
-32 MiB is a moment on a good link, and 3 s on that one. Now a [window](../crates/core/src/window.rs)
+32 MiB is a moment on a good link, and 3 s on that one. Now a window
 follows the time that answers take. A host has one for each disk, and takes at most two windows' worth
 from the VM. A shard has one for each peer and one for its own disk, in a
-[lane](../crates/core/src/shard/lane.rs), where volumes take turns by bytes. The Raft library gets no
+lane, where volumes take turns by bytes. The Raft library gets no
 payload to send by itself, so resent appends count too. Snapshots carry no data. Patches don't go through
 a lane; they keep their own pace.
 
@@ -73,7 +75,7 @@ scenario the large writers went from 2 writes a second to 6. The waits in the fi
 Lanes bound the queue, but at 150 ms, and everyone is in it. In the drain, writes of 64 KiB or more are
 4% of requests and 42% of bytes. A window can't hold those back: their volumes seldom have more than one
 in flight. So while flushes are long, a volume whose writes are large on average
-[pauses between them](../crates/core/src/shard/bulk.rs), for as long as it takes.
+pauses between them, for as long as it takes.
 
 | Simulated: about 53 MB/s is offered to a disk of | 54 | 50 | 46 | 43 | 40 |
 | --- | --- | --- | --- | --- | --- |

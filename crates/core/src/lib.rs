@@ -3,8 +3,8 @@
 //! drive this same code.
 
 pub mod agent;
+mod flow;
 mod health;
 mod replication;
 pub mod shard;
 pub mod store;
-mod window;

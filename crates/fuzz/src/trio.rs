@@ -163,7 +163,8 @@ impl Trio {
     }
 
     fn ask(&mut self, from: Party, volume: VolumeId, op: Op) {
-        let request = Request { tag: 1, volume, seen: Stamp::default(), relay: false, op };
+        let request =
+            Request { tag: 1, volume, seen: Stamp::default(), relay: false, backlog_ms: 0, op };
         self.send(from, 0, Message::Request(request));
     }
 }

@@ -43,6 +43,8 @@ pub struct Heartbeat {
     pub verdict: Verdict,
     /// What it has sent to the receiver since its last heartbeat.
     pub segments: Segments,
+    /// The queue that its writes keep meeting on their way to the receiver's drive, or zero.
+    pub queue_us: u32,
     /// The sender has a volume in common with the receiver, and so wants heartbeats in return.
     pub needed: bool,
 }
@@ -131,18 +133,22 @@ pub enum Body {
         round: u64,
     },
 
-    Fetch(Want),
+    Fetch {
+        want: Want,
+        /// A read or a majority waits for it, so it must not wait behind writes.
+        is_awaited: bool,
+    },
     Patch(Patch),
+    /// The patch for this extent has been flushed, or declined. It returns the sender's credit.
+    Patched(Extent),
     /// A committed trim, for a follower that is behind for want of room. Like a patch, it is safe
     /// however late it comes, and need not come at all.
     Trimmed {
         blocks: Blocks,
         version: Index,
     },
-    /// From a follower that dropped the append which ended here, and now has the memory for it.
-    Resend {
-        last: Index,
-    },
+    /// From a follower that dropped an append, and now has the memory for it.
+    Resend,
     /// From a candidate, to a founder that missed the volume's creation and is needed for a
     /// majority.
     Introduce(Snapshot),

@@ -22,6 +22,8 @@ pub struct Request {
     pub seen: Stamp,
     /// The sender can't reach the target, so a follower must pass this on and not redirect it.
     pub relay: bool,
+    /// For how long the VM has had requests waiting. The longer, the less its writes make way.
+    pub backlog_ms: u16,
     pub op: Op,
 }
 
@@ -44,12 +46,6 @@ pub enum Op {
     /// What has become of the request with this same tag? A target that still holds it says
     /// nothing. Any other answer is `Route`.
     Inquire,
-    /// The sender's VM has waited long, so its writes must not pause for others' sake just now.
-    /// A target does not answer.
-    Urge {
-        /// How much of the oldest write must go in each round trip, for it to end in time.
-        stride_bytes: u32,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -72,8 +72,10 @@ impl Intruder {
         let target = Party::Shard(shard_of(volume.target.as_ref().unwrap()));
         self.reach(target);
         let (volume, seen) = (VolumeId(volume.id), Stamp::default());
-        self.endpoint
-            .send(target, Message::Request(Request { tag: 1, volume, seen, relay: false, op }));
+        self.endpoint.send(
+            target,
+            Message::Request(Request { tag: 1, volume, seen, relay: false, backlog_ms: 0, op }),
+        );
         self.until("it was answered", |event| match event? {
             Event::Message(_, Message::Reply(reply)) => Some(reply.answer),
             _ => None,

@@ -109,7 +109,14 @@ impl Links {
     ) -> Option<Reply> {
         let member = Party::Shard(shard);
         let request = |tag| {
-            ControlMessage::Request(Request { tag, volume, seen: Stamp::default(), relay, op })
+            ControlMessage::Request(Request {
+                tag,
+                volume,
+                seen: Stamp::default(),
+                relay,
+                backlog_ms: 0,
+                op,
+            })
         };
         let answer = self.while_responsive(member, self.call(member, request));
         match tokio::time::timeout(REQUEST_TIMEOUT, answer).await.ok()??? {

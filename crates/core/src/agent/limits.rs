@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use baton_proto::limits::{BLOCK_BYTES, HEARTBEAT_INTERVAL, IO_BLOCKS_MAX, SILENCE};
+use baton_proto::limits::{BLOCK_BYTES, HEARTBEAT_INTERVAL, SILENCE};
 
-use crate::window::Bounds;
-
-const KIB: u64 = 1024;
-const MIB: u64 = 1024 * KIB;
+const MIB: u64 = 1 << 20;
 
 /// Every offset and length is a multiple of this.
 pub const SECTOR_BYTES: u64 = 512;
@@ -17,21 +14,11 @@ pub const IO_BYTES_MAX: u64 = 32 * MIB;
 /// What all disks together hold of their clients' requests, give or take one request each.
 pub const AGENT_WINDOW_BYTES: u64 = 32 * MIB;
 /// What a request takes of a window besides its data, so that it also bounds their number.
-pub const REQUEST_BYTES: u64 = 8 * 1024;
+pub const REQUEST_BYTES: u64 = BLOCK_BYTES as u64;
 
-/// What one disk has on its way to a target. Volumes share a connection and the target's memory, so
-/// a disk that asks for more than it can get must queue the rest here, or in its VM.
-pub const FLIGHT_WINDOW: Bounds = Bounds {
-    least_bytes: 48 * KIB as usize,
-    resting_bytes: 512 * KIB as usize,
-    most_bytes: 4 * MIB as usize,
-    late_after: Duration::from_millis(300),
-};
 /// A disk may have this many requests on their way, however large they are. A VM's queue holds so
 /// many requests and not so many bytes, so with fewer, large ones would be the first to break P4.
 pub const FLIGHTS_MIN: usize = 4;
-/// How many such windows a disk takes from its clients, so that these too are answered in time.
-pub const WINDOWS_TAKEN_MAX: u64 = 2;
 /// A VM with a request waiting sends it within this long of there being room, even on a busy host.
 pub const REFILL_TIME: Duration = Duration::from_millis(150);
 
@@ -45,21 +32,6 @@ pub const TIMEOUT_MIN: Duration = Duration::from_millis(5);
 /// How long a reachable target may sit on the oldest request before it is asked about it.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 
-/// How long a write may wait before it is urged on. Each piece pauses by itself, so a VM's queue of
-/// longer writes would move too slowly for P4, though none had waited long since it was taken.
-pub fn urge_after(data_bytes: u64) -> Duration {
-    let is_one_piece = data_bytes <= IO_BLOCKS_MAX * BLOCK_BYTES as u64;
-    Duration::from_secs(if is_one_piece { 4 } else { 1 })
-}
-
-/// How much of an urged write may be on its way, however late the answers are. Windows narrow for a
-/// disk that is late whatever it is given, and the longest write would then take 128 round trips.
-pub fn stride_bytes(data_bytes: u64) -> u32 {
-    const ROUND_TRIPS: u64 = 16;
-    let is_long = data_bytes > ROUND_TRIPS * IO_BLOCKS_MAX * BLOCK_BYTES as u64;
-    if is_long { (data_bytes.min(IO_BYTES_MAX) / ROUND_TRIPS) as u32 } else { 0 }
-}
-
 /// A read that takes longer is in no queue that sending less would shorten. It waits for the
 /// replica that has its block, and the rest of the disk need not.
 pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);
@@ -68,16 +40,11 @@ pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);
 pub const READ_TRIES_MAX: u8 = 3;
 /// The shards remembered for a volume: its members, and those heard of while they move.
 pub const SHARDS_MAX: usize = 8;
-/// How long a limited disk may save up its allowance.
-pub const BURST: Duration = Duration::from_millis(100);
 
 pub const UNEXPORTED_MAX: usize = 4096;
 pub const TARGET_ROWS_MAX: usize = 16 * 1024;
 
 const _: () = {
-    assert!(FLIGHT_WINDOW.resting_bytes >= IO_BLOCKS_MAX as usize * BLOCK_BYTES);
-    // When all windows are closed, the smallest requests get no more turns than the largest.
-    assert!(FLIGHT_WINDOW.least_bytes <= FLIGHTS_MIN * (REQUEST_BYTES as usize + BLOCK_BYTES));
     assert!(TIMEOUT_MIN.as_millis() <= HEARTBEAT_INTERVAL.as_millis());
     // A path stalls before its requests are asked about.
     assert!(SILENCE.as_millis() < PATIENCE.as_millis());

@@ -21,7 +21,6 @@ mod route;
 mod targets;
 #[cfg(test)]
 mod tests;
-mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -11,15 +11,16 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use baton_proto::{Answer, Message, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, Request};
 use baton_proto::{ShardId, Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHT_WINDOW, FLIGHTS_MIN, PATIENCE, READ_QUEUES_FOR, REQUEST_BYTES};
+use super::limits::{FLIGHTS_MIN, PATIENCE, READ_QUEUES_FOR, REQUEST_BYTES};
 use super::route::{Leg, Route};
-use crate::window::Window;
+use crate::flow::{Credit, Memory, PATIENCE_MAX};
 
 /// A request that has no final answer yet, with the sender's note of what it is for.
 pub struct Flight<T> {
@@ -43,10 +44,13 @@ pub struct RetransmitQueue<T> {
     /// In order of their numbers.
     flights: VecDeque<Flight<T>>,
     flight_bytes: usize,
-    /// Of those bytes, the reads that wait for a replica, and so take no room in the window.
+    /// Of those bytes, the reads that wait for a replica, and so take no credit.
     held_bytes: usize,
-    window: Window,
-    is_overdue: bool,
+    credit: Credit,
+    /// How long the oldest of the other flights has waited.
+    waited: Duration,
+    /// Since when the VM has had requests waiting.
+    backlogged_since: Time,
     next_number: u64,
     /// The latest entry acknowledged to us.
     seen: Stamp,
@@ -58,8 +62,6 @@ pub struct RetransmitQueue<T> {
     /// The oldest flight, and since when it has been the oldest or was last asked about.
     oldest: (u64, Time),
     round_began_at: Time,
-    urged_at: Time,
-    stride_bytes: u32,
 }
 
 impl<T> RetransmitQueue<T> {
@@ -71,8 +73,9 @@ impl<T> RetransmitQueue<T> {
             flights: VecDeque::new(),
             flight_bytes: 0,
             held_bytes: 0,
-            window: Window::new(FLIGHT_WINDOW),
-            is_overdue: false,
+            credit: Credit::new(Memory::DEFAULT.burst_bytes()),
+            waited: Duration::ZERO,
+            backlogged_since: cx.now,
             next_number: first,
             seen: Stamp::default(),
             round: 0,
@@ -81,24 +84,26 @@ impl<T> RetransmitQueue<T> {
             never_sent: first,
             oldest: (0, cx.now),
             round_began_at: cx.now,
-            urged_at: cx.now,
-            stride_bytes: 0,
         }
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_room(&self, now: Time) -> bool {
         self.flights.len() < FLIGHTS_MIN
-            || self.flight_bytes < self.stride_bytes as usize
-            || (self.flight_bytes as u64) < self.window_bytes() + self.held_bytes()
+            || (self.flight_bytes as u64) < self.credit_bytes(now) + self.held_bytes()
+    }
+
+    pub fn set_backlogged_since(&mut self, since: Time) {
+        self.backlogged_since = since;
     }
 
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes as u64
     }
 
-    /// It closes as soon as an answer is overdue, since that answer may be seconds in coming.
-    pub fn window_bytes(&self) -> u64 {
-        (if self.is_overdue { FLIGHT_WINDOW.least_bytes } else { self.window.bytes() }) as u64
+    /// The target orders the requests that it has, so a host only keeps its queue there short.
+    pub fn credit_bytes(&self, now: Time) -> u64 {
+        let bytes = self.credit.bytes(now, PATIENCE_MAX, self.waited);
+        bytes.min(Memory::DEFAULT.volume_bytes()) as u64
     }
 
     /// Oldest first.
@@ -134,6 +139,9 @@ impl<T> RetransmitQueue<T> {
         let Some(leg) = leg else { return locate_at };
         self.send_unsent(cx, leg);
         self.weigh_waits(cx.now);
+if !self.has_room(cx.now) {
+self.credit.note_refusal(PATIENCE_MAX);
+}
         // Only time in which the shard was heard counts, so a stall of either process starts nothing.
         if cx.paths.heard_at(leg.shard) - self.oldest.1.max(self.round_began_at) >= PATIENCE {
             self.oldest.1 = cx.now;
@@ -143,19 +151,6 @@ impl<T> RetransmitQueue<T> {
         }
         let ping_at = cx.paths.watch(cx.now, leg.shard, self.flights[0].sent_at);
         super::earliest(locate_at, Some(ping_at))
-    }
-
-    /// `None` if no write is urgent.
-    pub fn urge(&mut self, cx: &mut Context, stride_bytes: Option<u32>) {
-        self.stride_bytes = stride_bytes.unwrap_or(0);
-        let Some(stride_bytes) = stride_bytes else { return };
-        if let Some(leg) =
-            self.leg.filter(|leg| cx.paths.heard_at(leg.shard) - self.urged_at >= PATIENCE)
-        {
-            self.urged_at = cx.now;
-            // No flight has this number.
-            self.send(cx, leg, 0, Op::Urge { stride_bytes });
-        }
     }
 
     /// The flight that this reply ends, if it ends one.
@@ -173,9 +168,11 @@ impl<T> RetransmitQueue<T> {
         }
         self.route.note_progress();
         self.time(cx, from, reply, &self.flights[position]);
-        let Flight { op, sent_at, .. } = &self.flights[position];
-        self.window.hear(now, self.round_began_at.max(*sent_at), weight(op), self.flight_bytes);
         let flight = self.remove(position);
+        // The answer to a resend may be the answer to any copy, and so times nothing.
+        if !flight.is_resent {
+            self.credit.acknowledge(now, flight.sent_at, weight(&flight.op));
+        }
         self.weigh_waits(now);
         Some(flight)
     }
@@ -195,7 +192,6 @@ impl<T> RetransmitQueue<T> {
     }
 
     pub fn rest(&mut self) {
-        self.window.rest();
         self.flights.shrink_to_fit();
     }
 
@@ -210,11 +206,11 @@ impl<T> RetransmitQueue<T> {
     }
 
     fn weigh_waits(&mut self, now: Time) {
-        (self.held_bytes, self.is_overdue) = (0, false);
+        (self.held_bytes, self.waited) = (0, Duration::ZERO);
         for flight in self.flights.iter().take_while(|flight| flight.number < self.unsent) {
             let waited = now - flight.sent_at;
             if flight.is_record() || waited < READ_QUEUES_FOR {
-                self.is_overdue = waited > FLIGHT_WINDOW.late_after;
+                self.waited = waited;
                 break;
             }
             self.held_bytes += weight(&flight.op);
@@ -258,7 +254,9 @@ impl<T> RetransmitQueue<T> {
     fn send(&self, cx: &mut Context, leg: Leg, number: u64, op: Op) {
         let (tag, volume) = (number << ROUND_BITS | u64::from(self.round), self.route.volume);
         let relay = leg.relay.is_some();
-        let request = Request { tag, volume, seen: self.seen, relay, op };
+        let backlog_ms =
+            (cx.now - self.backlogged_since).as_millis().try_into().unwrap_or(u16::MAX);
+        let request = Request { tag, volume, seen: self.seen, relay, backlog_ms, op };
         cx.paths.send(leg.shard, Message::Request(request));
     }
 
@@ -273,7 +271,7 @@ impl<T> RetransmitQueue<T> {
     }
 }
 
-/// What a request takes of the window.
+/// What a request takes of the credit.
 fn weight(op: &Op) -> usize {
     let data_bytes = match op {
         Op::Commit(Record::Write { blocks, .. }) | Op::Read { blocks, .. } => blocks.bytes(),

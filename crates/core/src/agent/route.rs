@@ -262,7 +262,7 @@ impl Route {
                 if answers(cx, shard) {
                     let (tag, volume) = (self.locate_round.into(), self.volume);
                     let (seen, op) = (Stamp::default(), Op::Locate);
-                    let request = Request { tag, volume, seen, relay: true, op };
+                    let request = Request { tag, volume, seen, relay: true, backlog_ms: 0, op };
                     cx.paths.send(shard, Message::Request(request));
                     cx.stats.locates += 1;
                 }

@@ -20,6 +20,8 @@ pub struct LinkMonitor {
     /// The latest heartbeat's, and TCP's own.
     round_trip: Duration,
     tcp_round_trip: Option<Duration>,
+    /// What the peer's writes keep meeting on their way to our drive.
+    queue: Duration,
     /// Ours, since the peer was last told.
     untold: Segments,
     /// Both directions together.
@@ -39,6 +41,14 @@ impl LinkMonitor {
         self.tcp_round_trip = Some(sample.round_trip);
         self.untold += sample.segments;
         self.count(sample.segments);
+    }
+
+    /// A peer that meets a queue holds back its data, so heartbeats alone would find the link clear.
+    pub fn handle_queue(&mut self, queue: Duration) {
+        self.queue = queue;
+        if !queue.is_zero() {
+            self.handle_data();
+        }
     }
 
     pub fn handle_data(&mut self) {
@@ -73,18 +83,23 @@ impl LinkMonitor {
 }
 
 /// The round trip and the cost of loss that this shard has even on the best third of its links. A bad
-/// link is the fault of one end or the other, and only at the faulty end are all links bad.
-pub fn own_share(peers: &[PeerSample]) -> (Duration, Duration) {
+/// link is the fault of one end or the other, and only at the faulty end are all links bad. So much
+/// of a peer's queue is `explained` by this shard's drive and CPU, and not by its link.
+pub fn own_share(peers: &[PeerSample], explained: Duration) -> (Duration, Duration) {
     // Heartbeats alone may slip through a narrow link, so those that bring data say more. But it
     // takes two nodes to tell their fault from ours.
     let mut links: Vec<_> = peers.iter().filter(|peer| peer.link.unloaded_for.is_some()).collect();
     if links.iter().all(|peer| peer.node == links[0].node) {
         links = peers.iter().collect();
     }
-    links.sort_unstable_by_key(|peer| peer.link.lasting_round_trip + peer.link.lasting.cost());
+    let stall = |link: &LinkMonitor| link.recent.stall().max(link.lasting.stall());
+    let queue = |link: &LinkMonitor| link.queue.saturating_sub(explained + stall(link));
+    let lasting =
+        |link: &LinkMonitor| link.lasting_round_trip.max(queue(link)) + link.lasting.cost();
+    links.sort_unstable_by_key(|peer| lasting(peer.link));
     let best = || links.iter().take((links.len() / 3).max(1)).map(|peer| peer.link);
     let loss = best().fold(LossRate::default(), |sum, link| sum.pooled_with(link.recent));
-    (best().map(LinkMonitor::round_trip).min().unwrap_or_default(), loss.cost())
+    (best().map(|link| link.round_trip().max(queue(link))).min().unwrap_or_default(), loss.cost())
 }
 
 #[derive(Clone, Copy, Default)]
@@ -105,6 +120,11 @@ impl LossRate {
 
     fn fade(&mut self, kept: f32) {
         *self = Self { sent: self.sent * kept, lost: self.lost * kept };
+    }
+
+    /// What the unlucky few wait, which their sender can't tell from a queue.
+    fn stall(self) -> Duration {
+        50 * self.cost()
     }
 
     /// The mean wait of a request and its answer, each of which may be lost.

@@ -110,8 +110,9 @@ impl Monitor {
         peers: &[PeerSample],
     ) {
         let elapsed = now - self.ticked_at.replace(now).unwrap_or(now);
-        let (round_trip, loss) = link::own_share(peers);
         let (flush, read) = self.drive.tick(elapsed, drive);
+        // A write may wait for two flushes, and for a late shard before and after.
+        let (round_trip, loss) = link::own_share(peers, 2 * (flush + lateness));
         let latency = Latency { round_trip, loss, cpu: lateness, flush, read };
         self.latency.add(latency.total());
         self.jitter.add(latency.jitter().min(SLACK_MAX / SLACK_PER_JITTER + SIGNIFICANT));

@@ -6,6 +6,7 @@ use baton_proto::peer::{Body, Envelope, Round, Space, VoteRequest};
 use baton_proto::{Entry, Record, ShardId};
 use raft::StateRole;
 
+use super::source::Source;
 use super::{Fate, Replica, catch_up};
 use crate::shard::context::Context;
 
@@ -28,10 +29,13 @@ impl Replica {
     }
 
     fn dispatch(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
-        let Self { group, election, repair, target, .. } = self;
+        let Self { group, election, target, .. } = self;
         let (from, epoch) = (envelope.from, envelope.epoch);
         match (envelope.body, target) {
-            (Body::Fetch(want), _) => repair.handle_fetch(cx, group, from, want),
+            (Body::Fetch { want, is_awaited }, _) => {
+                self.source.handle_fetch(cx, group, (from, sender), want, is_awaited);
+            }
+            (Body::Patched(extent), _) => Source::handle_patched(cx, group, sender, extent),
             (Body::Patch(patch), _) => self.repairing(cx, |repair, cx, group| {
                 repair.handle_patch(cx, group, from, patch);
             }),
@@ -105,9 +109,9 @@ impl Replica {
             return;
         }
         // Writes that there is no room for are dropped here, and the target sends them again.
-        let is_backlogged = cx.store.usage().backlog_bytes > cx.budget.memory.backlog_bytes
+        let is_backlogged = cx.store.usage().backlog_bytes > cx.memory().backlog_bytes()
             || !cx.store.takes_writes();
-        let (sent, last) = (entries.len(), previous.index + entries.len() as u64);
+        let sent = entries.len();
         if !has_room(cx) || is_backlogged {
             let fits = |entry: &&Entry| match entry.record {
                 Record::Write { is_edge, .. } => is_edge && !is_backlogged,
@@ -125,11 +129,7 @@ impl Replica {
         self.election.hear_target(cx, &self.group, from, sender);
         if wants_resend {
             let has_room_at = cx.store.sync();
-            cx.send_once_flushed(
-                has_room_at,
-                sender,
-                self.group.envelope(from, Body::Resend { last }),
-            );
+            cx.send_once_flushed(has_room_at, sender, self.group.envelope(from, Body::Resend));
         }
     }
 }

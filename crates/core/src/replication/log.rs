@@ -17,7 +17,7 @@ pub struct Log {
     entries: VecDeque<(Entry, usize)>,
     total_weight: usize,
     /// How much the library may put in an append now, give or take one entry. While this is zero it
-    /// gets no write, so that none leaves except through a lane.
+    /// gets no write, so that none leaves without credit.
     pub allowance: usize,
     /// Read once, as the Raft group starts.
     initial: RaftState,

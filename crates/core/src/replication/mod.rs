@@ -16,6 +16,7 @@ mod inbox;
 mod log;
 mod reconfiguration;
 mod repair;
+mod source;
 mod target;
 
 use baton_proto::admin::{Report, Takeover};
@@ -26,7 +27,9 @@ pub use self::catch_up::join;
 use self::election::Election;
 use self::group::Group;
 use self::repair::Repair;
+use self::source::Source;
 use self::target::Target;
+use crate::flow::Call;
 use crate::shard::context::{Caller, Context};
 use crate::store::StoreEvent;
 
@@ -44,6 +47,7 @@ pub struct Replica {
     group: Group,
     election: Election,
     repair: Repair,
+    source: Source,
     target: Option<Box<Target>>,
     /// Enough witnesses agree that the disk is not old. Until then it neither votes nor answers.
     vouched_for: bool,
@@ -62,6 +66,7 @@ impl Replica {
             election: Election::new(cx, &group),
             group,
             repair: Repair::default(),
+            source: Source::default(),
             target: None,
             vouched_for: false,
             halted: false,
@@ -132,7 +137,7 @@ impl Replica {
                 }
             }
             StoreEvent::Gathered { ticket, patch, .. } => {
-                repair.handle_gathered(cx, group, ticket, patch);
+                self.source.handle_gathered(cx, group, ticket, patch);
             }
             StoreEvent::Merged { ticket, .. } => self.repairing(cx, |repair, cx, group| {
                 repair.handle_merged(cx, group, ticket);
@@ -171,9 +176,7 @@ impl Replica {
         } else if election.target(cx, group).is_none() {
             election.plan(cx, group);
         }
-        if repair.is_waiting() {
-            repair.look_for_flaws(cx, group);
-        }
+        repair.handle_peers_changed(cx, group);
     }
 
     /// Some peer is now steadily in touch, which may make a majority.
@@ -196,10 +199,11 @@ impl Replica {
         self.settle(cx);
     }
 
-    /// The lane to this shard's disk has room again, and it is this volume's turn.
-    pub fn handle_call(&mut self, cx: &mut Context, shard: ShardId) {
+    /// It is this volume's turn on one of the shard's paths.
+    pub fn handle_call(&mut self, cx: &mut Context, call: Call) {
+        self.source.handle_call(cx, &self.group, call);
         if let Some(target) = &mut self.target {
-            target.handle_call(cx, &mut self.group, shard);
+            target.handle_call(cx, &mut self.group, call);
             self.settle(cx);
         }
     }

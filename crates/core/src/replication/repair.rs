@@ -1,19 +1,17 @@
 //! Fetching what a replica lacks from the others: the gaps that a snapshot left, and damage.
 //!
-//! A background pass goes over the flawed extents in order, at the shard's pace. A read that meets
-//! a flaw has its extent fetched at once. Either way each voter is asked in turn, until the extent
-//! is sound or nobody has any more to give.
+//! A background pass goes over the flawed extents in order, a few at a time, and its sources set the
+//! pace. A read that meets a flaw has its extent fetched at once. Either way each voter is asked in
+//! turn, until the extent is sound or nobody has any more to give.
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
 
 use super::group::Group;
+use crate::flow::FETCHES_PER_VOLUME;
 use crate::shard::context::Context;
-use crate::shard::tuning::{
-    CROWDED_FETCH_TIME, CROWDED_REPAIR_COST, FETCH_TIME, RETRY_HOPELESS_AFTER,
-    RETRY_POSTPONED_AFTER, SLOW_DISK_REPAIR_COST, SLOW_FLUSH_US,
-};
+use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER, RETRY_POSTPONED_AFTER};
 use crate::store::Ticket;
 
 /// How the repair of an extent ended.
@@ -35,12 +33,14 @@ struct Job {
     step: Step,
     /// It is part of the background pass.
     paced: bool,
+    /// A read waits for it.
+    is_awaited: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
     Fetching { from: ReplicaId, until: Time },
-    Merging(Ticket),
+    Merging { from: ReplicaId, ticket: Ticket },
 }
 
 #[derive(Default)]
@@ -49,6 +49,8 @@ enum Pass {
     None,
     /// In the shard's queue; this is the next extent to look at.
     At(Extent),
+    /// The same, but out of the queue until one of its jobs ends.
+    Full(Extent),
     /// Every job has been started.
     Ending,
     Due(Time),
@@ -60,8 +62,6 @@ pub struct Repair {
     pass: Pass,
     /// This pass has left something that another might mend.
     postponed: bool,
-    /// Other replicas' fetches, which the store is gathering.
-    gathering: Vec<(Ticket, ReplicaId)>,
     /// Ended jobs, for the reads that wait on them.
     pub verdicts: Vec<(Extent, Verdict)>,
 }
@@ -70,16 +70,27 @@ impl Repair {
     /// There may be new flaws, or new hope for old ones.
     pub fn look_for_flaws(&mut self, cx: &mut Context, group: &mut Group) {
         match self.pass {
-            Pass::At(_) | Pass::Ending => self.postponed = true,
+            Pass::At(_) | Pass::Full(_) | Pass::Ending => self.postponed = true,
             Pass::None | Pass::Due(_) => {
                 (self.pass, self.postponed) = (Pass::At(0), false);
-                cx.repairs.queue.push_back(group.volume);
+                enqueue(cx, group, false);
             }
         }
     }
 
-    pub fn is_waiting(&self) -> bool {
-        matches!(self.pass, Pass::Due(_))
+    /// A source may have gone, or come back.
+    pub fn handle_peers_changed(&mut self, cx: &mut Context, group: &mut Group) {
+        if matches!(self.pass, Pass::Due(_)) {
+            self.look_for_flaws(cx, group);
+        }
+        for job in &mut self.jobs {
+            if let Step::Fetching { from, until } = &mut job.step
+                && group.member(*from).and_then(|member| cx.peers.reach(member)).is_none()
+            {
+                *until = cx.now;
+                group.wake_now(cx);
+            }
+        }
     }
 
     /// The shard has room for one more background job, and it is this volume's turn.
@@ -89,9 +100,9 @@ impl Repair {
             && sources(group).any(|peer| cx.peers.reach(peer).is_some());
         match cx.store.next_flaw(group.volume, from) {
             Some(want) if can_fetch => {
-                self.pass = Pass::At(want.extent + 1);
-                cx.repairs.queue.push_front(group.volume);
+                self.pass = Pass::Full(want.extent + 1);
                 self.start(cx, group, want.extent, true);
+                self.resume_pass(cx, group);
             }
             left => {
                 self.postponed |= left.is_some();
@@ -104,24 +115,13 @@ impl Repair {
     /// A read waits for this extent, so it is fetched at once.
     pub fn fetch_now(&mut self, cx: &mut Context, group: &mut Group, extent: Extent) {
         self.start(cx, group, extent, false);
-    }
-
-    pub fn handle_fetch(&mut self, cx: &mut Context, group: &Group, from: ReplicaId, want: Want) {
-        let ticket = cx.ticket();
-        self.gathering.push((ticket, from));
-        cx.store.gather(ticket, group.volume, want);
-    }
-
-    pub fn handle_gathered(
-        &mut self,
-        cx: &mut Context,
-        group: &Group,
-        ticket: Ticket,
-        patch: Patch,
-    ) {
-        if let Some(at) = self.gathering.iter().position(|(waiting, _)| *waiting == ticket) {
-            let (_, asker) = self.gathering.swap_remove(at);
-            group.tell(cx, asker, Body::Patch(patch));
+        // The background pass may have asked for it already, and be waiting in a queue.
+        let is_queued = |job: &&mut Job| job.want.extent == extent && !job.is_awaited;
+        if let Some(job) = self.jobs.iter_mut().find(is_queued) {
+            job.is_awaited = true;
+            if let Step::Fetching { from, .. } = job.step {
+                job.ask(cx, group, from);
+            }
         }
     }
 
@@ -132,28 +132,26 @@ impl Repair {
         from: ReplicaId,
         patch: Patch,
     ) {
-        let Some(at) = self.jobs.iter().position(|job| job.want == patch.want) else { return };
+        let decline = Body::Patched(patch.want.extent);
+        let wants = |job: &Job| job.want == patch.want && matches!(job.step, Step::Fetching { .. });
+        let Some(at) = self.jobs.iter().position(wants) else {
+            return group.tell(cx, from, decline);
+        };
         let job = &mut self.jobs[at];
-        let Step::Fetching { from: asked, .. } = job.step else { return };
         // The disk has filled up since it asked. Its last room is for writes that a majority needs.
         if job.paced && cx.store.health(cx.now).space >= Space::Scarce {
+            group.tell(cx, from, decline);
             let job = self.jobs.swap_remove(at);
             return self.end(cx, group, &job, Verdict::Postponed);
         }
+        let was_asked = matches!(job.step, Step::Fetching { from: asked, .. } if asked == from);
         // A slow answer from an earlier source is as good, or none might ever be in time.
         job.answered +=
-            usize::from(from == asked && patch.applied >= job.applied && !has_good_copy(&patch));
-        let data = patch.blocks.iter().filter_map(|block| match &block.content {
-            Content::Data(payload) => Some(payload.data.len()),
-            _ => None,
-        });
-        cx.stats.repaired_blocks += data.clone().count() as u64;
-        if job.paced && !cx.budget.is_idle(cx.now) {
-            let cost = cost_of_patch(cx, group, from);
-            cx.repairs.charge(cx.now, cost * data.sum::<usize>());
-        }
+            usize::from(was_asked && patch.applied >= job.applied && !has_good_copy(&patch));
+        let data = patch.blocks.iter().filter(|block| matches!(block.content, Content::Data(_)));
+        cx.stats.repaired_blocks += data.count() as u64;
         let ticket = cx.ticket();
-        job.step = Step::Merging(ticket);
+        job.step = Step::Merging { from, ticket };
         cx.store.merge(ticket, group.volume, patch);
     }
 
@@ -162,13 +160,28 @@ impl Repair {
         if cx.store.health(cx.now).space == Space::Exhausted {
             self.jobs.iter_mut().for_each(|job| job.answered = 0);
         }
-        self.proceed_if(cx, group, |step| step == Step::Merging(ticket));
+        let merged = self.jobs.iter().enumerate().find_map(|(at, job)| match job.step {
+            Step::Merging { from, ticket: its } if its == ticket => Some((at, from)),
+            _ => None,
+        });
+        let Some((at, from)) = merged else { return };
+        let job = self.jobs.swap_remove(at);
+        if let Some(source) = group.member(from) {
+            // The source's credit covers our drive too, so it is returned once that has the patch.
+            let (position, patched) = (cx.store.sync(), Body::Patched(job.want.extent));
+            cx.send_once_flushed(position, source.shard, group.envelope(from, patched));
+        }
+        self.proceed(cx, group, job);
     }
 
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
         let now = cx.now;
-        let is_overdue = |step| matches!(step, Step::Fetching { until, .. } if until <= now);
-        self.proceed_if(cx, group, is_overdue);
+        let is_overdue =
+            |job: &Job| matches!(job.step, Step::Fetching { until, .. } if until <= now);
+        while let Some(at) = self.jobs.iter().position(is_overdue) {
+            let job = self.jobs.swap_remove(at);
+            self.proceed(cx, group, job);
+        }
         for job in &self.jobs {
             if let Step::Fetching { until, .. } = job.step {
                 group.wake_by(cx, until);
@@ -182,25 +195,28 @@ impl Repair {
     }
 
     pub fn retire(&self, cx: &mut Context) {
-        cx.repairs.running -= self.jobs.iter().filter(|job| job.paced).count();
+        cx.repairs_mut().note_ended(self.jobs.iter().filter(|job| job.paced).count());
     }
 
     fn start(&mut self, cx: &mut Context, group: &mut Group, extent: Extent, paced: bool) {
         if self.jobs.iter().all(|job| job.want.extent != extent) {
             let want = Want { extent, gaps: Vec::new(), damaged: Vec::new() };
-            let step = Step::Merging(0);
+            let step = Step::Merging { from: group.me, ticket: 0 };
             if paced {
-                cx.repairs.note_start(cx.now, cx.budget.is_idle(cx.now));
+                cx.repairs_mut().note_started();
             }
-            let job = Job { want, applied: 0, asked: Vec::new(), answered: 0, step, paced };
+            let (asked, is_awaited) = (Vec::new(), !paced);
+            let job = Job { want, applied: 0, asked, answered: 0, step, paced, is_awaited };
             self.proceed(cx, group, job);
         }
     }
 
-    fn proceed_if(&mut self, cx: &mut Context, group: &mut Group, ready: impl Fn(Step) -> bool) {
-        while let Some(at) = self.jobs.iter().position(|job| ready(job.step)) {
-            let job = self.jobs.swap_remove(at);
-            self.proceed(cx, group, job);
+    fn resume_pass(&mut self, cx: &mut Context, group: &Group) {
+        if let Pass::Full(next) = self.pass
+            && self.jobs.len() < FETCHES_PER_VOLUME
+        {
+            self.pass = Pass::At(next);
+            enqueue(cx, group, true);
         }
     }
 
@@ -216,18 +232,13 @@ impl Repair {
         }
         let unasked = sources(group).filter(|peer| !job.asked.contains(&peer.id));
         let unasked = unasked.filter_map(|peer| Some((peer.id, cx.peers.reach(peer)?)));
-        // Of the sound disks, the target's is the surest to have applied all that we lack.
-        let best = unasked.min_by_key(|(id, peer)| {
-            (peer.health.flush_us >= SLOW_FLUSH_US, id.0 != group.raft.leader_id)
-        });
+        // Of the healthy shards, the target's is the surest to have applied all that we lack.
+        let best =
+            unasked.min_by_key(|(id, peer)| (peer.verdict.is_slow(), id.0 != group.raft.leader_id));
         match best {
-            Some((from, peer)) => {
-                let is_crowded = peer.transit.inbound.is_crowded();
-                let until = cx.now + if is_crowded { CROWDED_FETCH_TIME } else { FETCH_TIME };
+            Some((from, _)) => {
                 job.asked.push(from);
-                job.step = Step::Fetching { from, until };
-                group.tell(cx, from, Body::Fetch(job.want.clone()));
-                group.wake_by(cx, until);
+                job.ask(cx, group, from);
                 self.jobs.push(job);
             }
             None if job.answered == sources(group).count()
@@ -241,7 +252,8 @@ impl Repair {
     }
 
     fn end(&mut self, cx: &mut Context, group: &mut Group, job: &Job, verdict: Verdict) {
-        cx.repairs.running -= usize::from(job.paced);
+        cx.repairs_mut().note_ended(job.paced.into());
+        self.resume_pass(cx, group);
         self.postponed |= verdict == Verdict::Postponed;
         group.has_lost_blocks |= verdict == Verdict::Hopeless;
         self.verdicts.push((job.want.extent, verdict));
@@ -270,24 +282,27 @@ impl Repair {
     }
 }
 
+impl Job {
+    fn ask(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
+        // A target that is not whole holds up its volume, and is not a matter for the background.
+        let is_awaited = self.is_awaited || (group.leads() && !group.whole);
+        let may_move_on = is_awaited && self.asked.len() < sources(group).count();
+        let until = cx.now + if may_move_on { FETCH_TIME / 4 } else { FETCH_TIME };
+        self.step = Step::Fetching { from, until };
+        group.tell(cx, from, Body::Fetch { want: self.want.clone(), is_awaited });
+        group.wake_by(cx, until);
+    }
+}
+
 /// The other members that may hold one of the two copies of an acknowledged write.
 fn sources(group: &Group) -> impl Iterator<Item = &Member> {
     group.members.iter().filter(|m| m.id != group.me && m.role != MemberRole::Learner)
 }
 
-/// How many times over a patch counts against the pace. A replica that has its vote already makes
-/// way for the writes that a link or a disk can hardly carry. One that is being rebuilt can't wait.
-fn cost_of_patch(cx: &Context, group: &Group, from: ReplicaId) -> usize {
-    let source = group.member(from).and_then(|member| cx.peers.reach(member));
-    if !group.member(group.me).is_some_and(Member::is_voter) {
-        1
-    } else if source.is_some_and(|peer| peer.transit.inbound.is_crowded()) {
-        CROWDED_REPAIR_COST
-    } else if cx.health.flush_us >= SLOW_FLUSH_US {
-        SLOW_DISK_REPAIR_COST
-    } else {
-        1
-    }
+/// Volumes with the fewest copies are repaired first.
+fn enqueue(cx: &mut Context, group: &Group, has_begun: bool) {
+    let copies = sources(group).filter(|source| cx.peers.reach(source).is_some()).count();
+    cx.repairs_mut().push(group.volume, copies, has_begun);
 }
 
 /// Whether the sender has a block that we found damaged. If we still lack it afterwards, it is our

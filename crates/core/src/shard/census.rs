@@ -13,7 +13,7 @@ use super::Shard;
 use super::context::Context;
 use super::heartbeat::on_the_heartbeat;
 use super::identity::Witness;
-use super::tuning::COUNTS_PER_TURN;
+use super::tuning::REPLICAS_PER_TURN;
 use crate::store::Store;
 
 const BUSIEST_MAX: usize = 8;
@@ -38,7 +38,7 @@ impl<S: Store + 'static> Shard<S> {
         }
         let Some(Census { began, uncounted, draft }) = &mut self.census else { return };
         // A shard whose turns are long must still get through them all in good time.
-        let count = COUNTS_PER_TURN * (1 + (cx.now - *began).as_millis() as usize / 50);
+        let count = REPLICAS_PER_TURN * (1 + (cx.now - *began).as_millis() as usize / 50);
         for volume in uncounted.drain(uncounted.len().saturating_sub(count)..) {
             draft.last_volume = draft.last_volume.max(volume);
             if let Some(replica) = self.replicas.get_mut(&volume) {

@@ -15,10 +15,10 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use super::Stats;
-use super::budget::{Budget, RepairPace};
 use super::identity::{Identity, Witness};
 use super::peers::Peers;
-use super::tuning::{FAREWELLS_MAX, Memory};
+use super::tuning::FAREWELLS_MAX;
+use crate::flow::{Budget, Memory, Repairs, Scheduler};
 use crate::store::{Store, Ticket};
 
 /// Who has sent a request, and where its reply goes.
@@ -53,8 +53,9 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub now: Time,
     pub identity: Identity,
     pub peers: Peers,
-    pub budget: Budget,
-    pub repairs: RepairPace,
+    scheduler: Scheduler,
+    budget: Budget,
+    repairs: Repairs,
     /// The store's, as of the last heartbeat.
     pub health: Health,
     /// The last heartbeat that told of no shortage of room.
@@ -88,7 +89,8 @@ impl<S: Store> Context<S> {
             identity,
             peers: Peers::default(),
             budget: Budget::new(memory),
-            repairs: RepairPace::default(),
+            repairs: Repairs::default(),
+            scheduler: Scheduler::new(now, memory),
             health: store.health(now),
             had_room_at: now,
             stats: Stats::default(),
@@ -116,6 +118,34 @@ impl<S: Store + ?Sized> Context<S> {
     /// Whether there is room, in memory and in the store's log, for a target to log another write.
     pub fn may_admit_writes(&self) -> bool {
         self.budget.has_log_room() && self.store.takes_writes()
+    }
+
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.scheduler
+    }
+
+    pub fn scheduler_mut(&mut self) -> &mut Scheduler {
+        &mut self.scheduler
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    pub fn budget_mut(&mut self) -> &mut Budget {
+        &mut self.budget
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.budget.memory()
+    }
+
+    pub fn repairs(&self) -> &Repairs {
+        &self.repairs
+    }
+
+    pub fn repairs_mut(&mut self) -> &mut Repairs {
+        &mut self.repairs
     }
 }
 

@@ -43,7 +43,7 @@ impl<S: Store + 'static> Shard<S> {
             let lateness = now - self.next_heartbeat;
             self.next_heartbeat = on_the_heartbeat(Time(now.0 + 1));
             self.check_health(lateness);
-            self.cx.budget.tick(now, self.cx.health, &self.cx.peers);
+            self.cx.scheduler_mut().tick();
             // Their pings are stuck behind their own writes. If they took us for lost, they would
             // send all of those again through a relay.
             for party in std::mem::take(&mut self.kept_waiting) {
@@ -85,6 +85,7 @@ impl<S: Store + 'static> Shard<S> {
                 .life
                 .and_then(|life| cx.identity.mark_for(Witness::Peer(life.disk), flushed)),
             health: cx.health,
+            queue_us: cx.scheduler().standing_queue(to).as_micros().try_into().unwrap_or(u32::MAX),
             latency_us: monitor.advertised_latency().as_micros().try_into().unwrap_or(u32::MAX),
             verdict: monitor.verdict(),
             segments,

@@ -5,17 +5,12 @@
 //! `replication` has the protocol for one volume.
 
 mod admin;
-pub(crate) mod budget;
-pub(crate) mod bulk;
 mod census;
 pub(crate) mod context;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
-pub(crate) mod lane;
-pub(crate) mod lanes;
 pub(crate) mod peers;
 pub(crate) mod salvage;
-mod transit;
 pub(crate) mod tuning;
 
 use std::cmp::Reverse;
@@ -34,8 +29,8 @@ use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
-pub use self::tuning::Memory;
-use self::tuning::{ADMISSIONS_PER_TURN, CALLS_PER_TURN, REPAIR_STEPS_PER_TURN, WAKES_PER_TURN};
+use self::tuning::{CALLS_PER_TURN, REPLICAS_PER_TURN};
+pub use crate::flow::Memory;
 use crate::replication::{self, Fate, Replica};
 use crate::store::{Store, StoreEvent};
 
@@ -108,7 +103,7 @@ impl<S: Store + 'static> Shard<S> {
             (Party::Shard(shard), Message::Peer(message)) => self.handle_peer(shard, message),
             (Party::Shard(_), _) => {}
             (party, Message::Request(request)) => {
-                if self.cx.budget.is_strained {
+                if self.cx.scheduler().is_any_congested() {
                     self.kept_waiting.insert(party);
                 }
                 self.handle_request(Caller::of(&request, party, None), request);
@@ -125,7 +120,7 @@ impl<S: Store + 'static> Shard<S> {
         self.observe(now);
         match (party, link) {
             (Party::Shard(shard), Link::Up) => {
-                self.cx.budget.lanes.forget(shard);
+                self.cx.scheduler_mut().handle_reconnected(shard);
                 self.tell_of_salvages(shard);
                 self.heartbeat(shard);
                 self.cx().repeat_farewells(shard);
@@ -151,7 +146,7 @@ impl<S: Store + 'static> Shard<S> {
         self.release_held();
         self.keep_in_touch();
         self.ring_alarms();
-        self.call_lines();
+        self.call_queues();
         self.start_repairs();
         self.take_census();
         while let Some(volume) = self.cx.dirty.pop() {
@@ -168,32 +163,27 @@ impl<S: Store + 'static> Shard<S> {
     pub fn poll_timeout(&self) -> Time {
         let cx = &self.cx;
         let alarm = cx.alarms.peek().map(|Reverse((at, _))| *at);
-        let may_admit = cx.may_admit_writes() && cx.budget.own_lane.has_line();
-        let call = (may_admit || cx.budget.lanes.may_call()).then_some(cx.now);
+        let may_call = cx.scheduler().may_call(cx.may_admit_writes());
+        let call = (may_call || cx.repairs().may_start()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
-        let others = [alarm, call, census, cx.repairs.next_at(), cx.store.poll_timeout()];
+        let others = [alarm, call, census, cx.store.poll_timeout()];
         others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 
     /// While this is false, the driver leaves hosts' requests in their sockets.
     pub fn accepts_host_input(&self) -> bool {
-        self.cx.budget.pending_bytes < self.cx.budget.memory.pending_bytes
+        self.cx.budget().has_request_room()
     }
 
-    /// How many peers, for want of link or disk, are being left behind or are setting the pace.
-    pub fn jammed_lanes(&self) -> usize {
-        self.cx.budget.lanes.iter().filter(|lane| lane.is_jammed()).count()
-    }
-
-    /// How long bulk writers must wait between writes, to keep flushes short for the rest.
-    pub fn bulk_pause(&self) -> Duration {
-        self.cx.budget.bulk.pause()
+    /// How many links and drives, its own among them, have more to carry than they can.
+    pub fn congested_paths(&self) -> usize {
+        self.cx.scheduler().congested_paths()
     }
 
     /// The requests and log entries that are in memory. It takes a pass over all replicas.
     pub fn buffered_bytes(&self) -> usize {
         let logs = self.replicas.values().map(|replica| replica.log_bytes());
-        self.cx.budget.pending_bytes + logs.sum::<usize>()
+        self.cx.budget().request_bytes() + logs.sum::<usize>()
     }
 
     /// What a request would lately have waited for here.
@@ -228,7 +218,9 @@ impl<S: Store + 'static> Shard<S> {
         if now - self.cx.now > HICCUP {
             self.cx.peers.restart_timers(now);
         }
-        self.cx.now = self.cx.now.max(now);
+        let now = self.cx.now.max(now);
+        self.cx.now = now;
+        self.cx.scheduler_mut().set_time(now);
     }
 
     /// Gives an event to a replica, if there is one here, and then sees to its fate.
@@ -319,7 +311,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn release_held(&mut self) {
         let flushed = self.cx.store.flushed();
-        self.cx.budget.own_lane.hear_while(self.cx.now, |position, _| *position <= flushed);
+        self.cx.scheduler_mut().handle_flushed(flushed);
         while let Some((_, held)) = self.cx.held.pop_front_if(|(at, _)| *at <= flushed) {
             match held {
                 Held::Send(to, envelope) => self.cx().send_envelope(to, envelope),
@@ -333,7 +325,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn ring_alarms(&mut self) {
-        for _ in 0..WAKES_PER_TURN {
+        for _ in 0..REPLICAS_PER_TURN {
             match self.cx.alarms.peek() {
                 Some(&Reverse((at, volume))) if at <= self.cx.now => {
                     self.cx.alarms.pop();
@@ -344,27 +336,17 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    fn call_lines(&mut self) {
+    fn call_queues(&mut self) {
         for _ in 0..CALLS_PER_TURN {
-            let Some((shard, volume)) = self.cx.budget.lanes.call_next() else { break };
-            self.with(volume, |replica, cx| replica.handle_call(cx, shard));
-        }
-        for _ in 0..ADMISSIONS_PER_TURN {
-            if !self.cx.may_admit_writes() {
-                break;
-            }
-            let Some(volume) = self.cx.budget.own_lane.call_next() else { break };
-            let here = self.cx.id;
-            self.with(volume, |replica, cx| replica.handle_call(cx, here));
+            let is_drive_open = self.cx.may_admit_writes();
+            let Some(call) = self.cx.scheduler_mut().call(is_drive_open) else { break };
+            self.with(call.volume, |replica, cx| replica.handle_call(cx, call));
         }
     }
 
     fn start_repairs(&mut self) {
-        for _ in 0..REPAIR_STEPS_PER_TURN {
-            if self.cx.repairs.next_at().is_none_or(|at| at > self.cx.now) {
-                break;
-            }
-            let Some(volume) = self.cx.repairs.queue.pop_front() else { break };
+        for _ in 0..REPLICAS_PER_TURN {
+            let Some(volume) = self.cx.repairs_mut().pop() else { break };
             self.with(volume, Replica::repair_next);
         }
     }

@@ -11,8 +11,6 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
-use super::transit::Transit;
-use super::tuning::{SLOW_FLUSH_US, SLOW_RATIO};
 use crate::health::{LinkMonitor, Monitor, PeerSample, SLACK_MAX};
 use crate::store::DriveSample;
 
@@ -53,7 +51,6 @@ pub struct Peer {
     /// When it last ceased to be lost.
     pub found_at: Time,
     pub health: Health,
-    pub transit: Transit,
     pub verdict: Verdict,
     latency: Duration,
     link: LinkMonitor,
@@ -72,11 +69,6 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// The way to it has a standing queue.
-    pub fn is_crowded(&self) -> bool {
-        self.touch > Touch::Lost && self.transit.outbound.is_crowded()
-    }
-
     fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time, slack: Duration) {
         let was_broken = self.touch == Touch::Lost || now - self.heard_at > HICCUP;
         if was_broken || self.life != Some(life) {
@@ -145,18 +137,6 @@ impl Peers {
         }
     }
 
-    pub fn is_any_crowded(&self) -> bool {
-        self.peers.values().any(Peer::is_crowded)
-    }
-
-    /// That of the median disk, among ours and those in touch. Of two, it is the slower.
-    pub fn usual_health(&self, own: Health) -> Health {
-        let in_touch = self.peers.values().filter(|peer| peer.touch > Touch::Lost);
-        let mut all: Vec<_> = in_touch.map(|peer| peer.health).chain([own]).collect();
-        let middle = all.len() / 2;
-        *all.select_nth_unstable_by_key(middle, |health| health.flush_us).1
-    }
-
     /// The member's shard, if it is in touch and still has the member's disk.
     pub fn reach(&self, member: &Member) -> Option<&Peer> {
         let has_disk = |peer: &Peer| peer.life.is_some_and(|life| life.disk == member.disk);
@@ -206,8 +186,8 @@ impl Peers {
             echo.filter(|e| e.sent > peer.echoed && e.sent <= now)
         {
             let round_trip = (now - sent).saturating_sub(heartbeat.sent - arrived);
-            peer.transit.hear(now, heartbeat.sent, round_trip);
             peer.link.handle_round_trip(round_trip);
+            peer.link.handle_queue(Duration::from_micros(heartbeat.queue_us.into()));
             (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
             peer.latency = Duration::from_micros(heartbeat.latency_us.into());
             peer.complete_round_trip(now, life, sent, self.monitor.slack());
@@ -295,11 +275,6 @@ impl Peers {
             (peer.heard_at, peer.unbroken_since, peer.touch) = (now, now, Touch::Recent);
         }
     }
-}
-
-/// Whether a disk is so much slower than another that it is ailing, and not just busy.
-pub fn is_far_slower(disk: Health, other: Health) -> bool {
-    disk.flush_us >= SLOW_FLUSH_US && disk.flush_us / SLOW_RATIO > other.flush_us
 }
 
 #[cfg(test)]

@@ -10,7 +10,14 @@ use super::*;
 
 fn request(relay: bool, record: Record) -> Message {
     let op = Op::Commit(record);
-    Message::Request(Request { tag: 1, volume: NEIGHBOUR, seen: Stamp::default(), relay, op })
+    Message::Request(Request {
+        tag: 1,
+        volume: NEIGHBOUR,
+        seen: Stamp::default(),
+        relay,
+        backlog_ms: 0,
+        op,
+    })
 }
 
 /// A shard closes a connection on which it would have to send such a frame.
@@ -46,10 +53,11 @@ fn a_relayed_request_never_outgrows_a_frame() {
 /// Sends more claims than the shard has memory for, until it pushes back.
 fn flood_with_claims(volume: VolumeId) -> Trio {
     let mut trio = Trio::new();
-    let Memory { pending_bytes, target_log_bytes, .. } = Memory::DEFAULT;
+    let (pending_bytes, target_log_bytes) =
+        (Memory::DEFAULT.request_bytes(), Memory::DEFAULT.log_bytes());
     let claim = Record::Claim(GRANT);
     let (op, seen) = (Op::Commit(claim.clone()), Stamp::default());
-    let request = Request { tag: 1, volume, seen, relay: false, op };
+    let request = Request { tag: 1, volume, seen, relay: false, backlog_ms: 0, op };
     for _ in 0..(pending_bytes + target_log_bytes) / claim.weight() {
         if trio.shards[0].accepts_host_input() {
             trio.deliver(HOST, 0, Message::Request(request.clone()));
@@ -66,14 +74,15 @@ fn an_owners_flood_of_claims_is_pushed_back() {
 #[test]
 fn a_strangers_flood_of_claims_is_dropped_and_shuts_nobody_out() {
     let shard = &flood_with_claims(NEIGHBOUR).shards[0];
-    assert!(shard.buffered_bytes() < Memory::DEFAULT.pending_bytes && shard.accepts_host_input());
+    assert!(shard.buffered_bytes() < Memory::DEFAULT.request_bytes() && shard.accepts_host_input());
 }
 
 #[test]
 fn a_request_costs_no_more_for_the_flood_that_came_before_it() {
     let claim = request(false, Record::Claim(GRANT));
     let (tag, seen) = (u64::MAX, Stamp::default());
-    let inquiry = Request { tag, volume: NEIGHBOUR, seen, relay: false, op: Op::Inquire };
+    let inquiry =
+        Request { tag, volume: NEIGHBOUR, seen, relay: false, backlog_ms: 0, op: Op::Inquire };
     for message in [claim.clone(), Message::Request(inquiry)] {
         let mut trio = Trio::new();
         let [early, late] = [2_000, 40_000].map(|claims| {

@@ -141,7 +141,10 @@ impl Calls {
                         _ => dice.pick(&self.shards),
                     });
                     let (seen, relay) = (Stamp::default(), known.is_none() && dice.percent(50));
-                    (Party::Shard(to), Message::Request(Request { tag, volume, seen, relay, op }))
+                    (
+                        Party::Shard(to),
+                        Message::Request(Request { tag, volume, seen, relay, backlog_ms: 0, op }),
+                    )
                 }
             });
         }

@@ -5,6 +5,7 @@ mod damage;
 mod disks;
 mod drives;
 mod failover;
+mod flow;
 mod founders;
 mod full_disks;
 mod last_resorts;
@@ -145,5 +146,5 @@ fn owner(world: &World) -> Grant {
 /// A question that a target answers without its disk, for a host to forge.
 fn question(tag: u64, grant: Grant, seen: Stamp) -> Request {
     let op = Op::Allocation { grant, blocks: Blocks { first: 0, count: 1 } };
-    Request { tag, volume: LEAD, seen, relay: false, op }
+    Request { tag, volume: LEAD, seen, relay: false, backlog_ms: 0, op }
 }

@@ -217,7 +217,7 @@ fn longest_stall_of(writes: u64) -> Verdict<Duration> {
 #[test]
 fn a_long_queue_of_writes_stops_pausing_in_time() -> Verdict {
     let stall = longest_stall_of(60)?;
-    assert!((ms(4000)..ms(7500)).contains(&stall), "it took {stall:?}");
+    assert!((ms(2000)..ms(7500)).contains(&stall), "it took {stall:?}");
     Ok(())
 }
 
@@ -312,10 +312,9 @@ fn large_writes_are_not_starved_on_a_link_that_is_full_of_small_ones() -> Verdic
     Ok(())
 }
 
-/// A node comes back to 120 MiB of changes, on disks whose every operation has this delay.
-fn return_to_hot_writes(delay: Duration) -> Verdict<World> {
+/// A node comes back to 120 MiB of changes, on disks that all have these ailments.
+fn return_to_hot_writes(ailments: Ailments) -> Verdict<World> {
     let mut world = cluster()?;
-    let ailments = Ailments { delay, ..Ailments::default() };
     world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
     world.inflict(Fault::Kill(OTHER), ms(4000));
     for volume in world.volumes() {
@@ -328,22 +327,32 @@ fn return_to_hot_writes(delay: Duration) -> Verdict<World> {
 
 #[test]
 fn a_returning_node_makes_way_on_a_slow_disk_and_still_catches_up() -> Verdict {
-    let mut world = return_to_hot_writes(ms(30))?;
-    write_beside_logs(&mut world, ms(6000))?;
+    let late = Ailments { delay: ms(30), ..Ailments::default() };
+    let narrow = Ailments { bytes_per_s: Some(68 * MB), ..Ailments::default() };
+    [late, narrow].into_iter().try_for_each(make_way_and_catch_up)
+}
+
+fn make_way_and_catch_up(ailments: Ailments) -> Verdict {
+    let mut world = return_to_hot_writes(ailments)?;
+    let repairing = write_beside_logs(&mut world, ms(3000))?;
     let blocks = world.shard(OTHER).expect("it runs").stats().repaired_blocks;
-    assert!((2000..15_000).contains(&blocks), "{blocks} blocks in 6 s; its full pace is 34,000");
+    assert!(blocks >= 1000, "{blocks} blocks in 3 s");
     let deadline = world.now() + ms(60_000);
     while !is_whole(&world) {
         assert!(world.now() < deadline, "it is still catching up");
         write_beside_logs(&mut world, ms(500))?;
     }
+    let calm = write_beside_logs(&mut world, ms(2000))?;
+    let (tail, calm_tail) = (p99(&repairing.small), p99(&calm.small));
+    println!("{blocks} blocks in 3 s; p99 {tail:?}, and {calm_tail:?} afterwards");
+    assert!(repairing.small.len() > 11_850 && tail <= 2 * calm_tail);
     Ok(())
 }
 
 /// Flushes of 3 ms are long for a disk, but leave it room for far more than this load.
 #[test]
 fn a_returning_node_catches_up_under_hot_writes_and_is_reported_until_it_has() -> Verdict {
-    let mut world = return_to_hot_writes(ms(3))?;
+    let mut world = return_to_hot_writes(Ailments { delay: ms(3), ..Ailments::default() })?;
     let deadline = world.now() + ms(6000);
     while !is_whole(&world) {
         assert!(degraded(&world) > 0, "nobody is told");

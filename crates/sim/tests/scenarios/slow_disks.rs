@@ -102,7 +102,11 @@ fn disks_that_are_all_capped_and_equally_busy_change_no_target() -> Verdict {
     for (seed, reads_percent) in [(0, 30), (1, 60), (2, 90)] {
         let mut fleet = Fleet::new(seed, VOLUMES / 3, reads_percent)?;
         fleet.world.node_pids().for_each(|node| fleet.cap(node, 15 * MB));
-        assert!(fleet.work(ms(10_000))? > ms(100), "that was no overload");
+        let answered = fleet.world.answered();
+        fleet.work(ms(10_000))?;
+        // Disks that kept up would answer one each millisecond.
+        let answered = fleet.world.answered() - answered;
+        assert!(answered < 7500, "that was no overload: {answered} were answered");
         assert_eq!(changes(&fleet.world), [0; VOLUMES]);
     }
     Ok(())

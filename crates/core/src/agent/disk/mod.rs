@@ -17,14 +17,13 @@ use self::backlog::Backlog;
 use self::reads::Purpose;
 use self::session::Session;
 use self::writes::Write;
-use super::job::{Job, JobKey, Jobs};
+use super::job::{JobKey, Jobs};
 use super::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN, IO_BYTES_MAX, SECTOR_BYTES};
-use super::limits::{WINDOWS_TAKEN_MAX, stride_bytes, urge_after};
 use super::piece;
 use super::retransmit::RetransmitQueue;
 use super::route::{Route, locate_round};
-use super::throttle::Throttle;
 use super::{Completion, Context, Event, Io, IoError, Standing};
+use crate::flow::RateLimit;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Claim {
@@ -49,8 +48,8 @@ pub struct Disk {
     pub claim: Claim,
     session: Session,
     pub jobs: Jobs,
-    throttle: Throttle,
-    /// Jobs that wait for the throttle, and have yet to be cut into pieces.
+    limit: RateLimit,
+    /// Jobs that wait for the rate limit, and have yet to be cut into pieces.
     throttled: VecDeque<(JobKey, Io)>,
     /// Pieces that wait for the session, the claim, or room in flight.
     reads: VecDeque<(JobKey, Op)>,
@@ -74,7 +73,7 @@ impl Disk {
             claim: Claim::Unsent,
             session: Session::new(cx),
             jobs: Jobs::new(),
-            throttle: Throttle::default(),
+            limit: RateLimit::default(),
             throttled: VecDeque::new(),
             reads: VecDeque::new(),
             writes: VecDeque::new(),
@@ -90,7 +89,7 @@ impl Disk {
 
     pub fn update(&mut self, cx: &mut Context, volume: &ExportedVolume) {
         self.size_blocks = self.size_blocks.max(volume.size_blocks);
-        self.throttle.set_limits(volume.limits);
+        self.limit.set_limits(volume.limits);
         cx.shards_changed |= self.queue.route.expect_shards(&volume.shards);
     }
 
@@ -113,7 +112,7 @@ impl Disk {
             name: self.name.clone(),
             size_blocks: self.size_blocks,
             shards: self.queue.route.shards_target_first(),
-            limits: self.throttle.limits(),
+            limits: self.limit.limits(),
         }
     }
 
@@ -138,27 +137,22 @@ impl Disk {
 
     /// A disk may hold at most half as much as the agent's window still has free. So busy disks get
     /// equal shares, and those that are stuck always leave room for the rest. Nor may a disk take
-    /// much more than its target is answering promptly.
+    /// more than it has credit for, and as much again.
     pub fn is_full(&self, cx: &Context) -> bool {
         let share = AGENT_WINDOW_BYTES.saturating_sub(cx.stats.window_bytes) / 2;
-        let room = WINDOWS_TAKEN_MAX * self.queue.window_bytes() + self.queue.held_bytes();
+        let room = 2 * self.queue.credit_bytes(cx.now) + self.queue.held_bytes();
         let taken = self.jobs.window_bytes();
         taken > share || (taken > room && self.jobs.count() >= FLIGHTS_MIN)
     }
 
-    /// Whether the VM has waited so long behind this write that the target must not pause for it.
-    fn is_urgent(&self, now: Time, write: &Job) -> bool {
-        now - write.issued_at.min(self.backlog.empty_at()) >= urge_after(write.data_bytes)
-    }
-
-    /// Cuts up the jobs that the throttle allows, and says when it will allow the next.
+    /// Cuts up the jobs that the rate limit allows, and says when it will allow the next.
     pub fn admit(&mut self, cx: &Context) -> Option<Time> {
-        while self.throttle.ready_at() <= cx.now {
+        while self.limit.ready_at() <= cx.now {
             let (job, io) = self.throttled.pop_front()?;
-            self.throttle.charge(cx.now, self.jobs[job].data_bytes);
+            self.limit.charge(cx.now, self.jobs[job].data_bytes);
             self.cut(job, &io);
         }
-        self.throttled.front().map(|_| self.throttle.ready_at())
+        self.throttled.front().map(|_| self.limit.ready_at())
     }
 
     pub fn wants_to_write(&self) -> bool {
@@ -178,16 +172,15 @@ impl Disk {
         if self.standing() == Standing::Fenced {
             self.refuse_writes(cx);
         }
-        while self.queue.has_room() && self.start_piece(cx) {
+        while self.queue.has_room(cx.now) && self.start_piece(cx) {
             self.reads_go_first ^= true;
         }
         self.backlog.note(cx.now, self.is_full(cx));
-        let oldest = match self.queue.flights().next().map(|flight| &flight.errand) {
-            Some(&Errand::Write(job)) => Some(&self.jobs[job]),
-            _ => None,
-        };
-        let urgent = oldest.filter(|write| self.is_urgent(cx.now, write));
-        self.queue.urge(cx, urgent.map(|write| stride_bytes(write.data_bytes)));
+        let mut since = self.backlog.empty_at();
+        if let Some(&Errand::Write(job)) = self.queue.flights().next().map(|it| &it.errand) {
+            since = since.min(self.jobs[job].issued_at);
+        }
+        self.queue.set_backlogged_since(since);
         self.queue.dispatch(cx)
     }
 

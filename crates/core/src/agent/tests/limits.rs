@@ -101,44 +101,33 @@ fn a_disk_takes_little_from_its_vm_while_answers_are_late_and_more_once_they_are
     assert!(fill(&mut story) > 8 * MIB);
 }
 
-#[test]
-fn a_queue_that_stays_in_the_vm_is_urged_on_though_each_write_is_answered_in_good_time() {
-    let mut story = Story::owner(1);
-    let urged = (1..=40).find(|_| {
+/// Keeps the disk full of large writes for 5 s, which are answered this long after they are sent.
+/// Returns the backlog that the last of them tell of. The VM takes `idle_ms` to use any room.
+fn backlog_ms(answer_ms: u64, idle_ms: u64) -> u64 {
+    let (mut story, mut backlog_ms) = (Story::owner(1), 0);
+    for _ in 0..=5000 / (answer_ms + idle_ms) {
         while story.agent.accepts(key(1)) {
             story.write(1, 0, 256 * KIB, 1);
         }
-        story.wait_ms(250);
-        let is_urged = story.payloads().iter().any(|sent| sent.ends_with("urge"));
-        story.serve_all();
-        is_urged
-    });
-    assert!(matches!(urged, Some(16..=20)), "{urged:?}");
-}
-
-/// Keeps the disk full of large writes, which are answered this long after they are sent. Says how
-/// long it was until one was urged on. The VM takes `idle_ms` to use the room that answers make.
-fn urged_after_ms(answer_ms: u64, idle_ms: u64) -> Option<u64> {
-    let mut story = Story::owner(1);
-    let rounds = (1..).map(|round| round * (answer_ms + idle_ms));
-    rounds.take_while(|&elapsed_ms| elapsed_ms < 10_000).find(|_| {
-        while story.agent.accepts(key(1)) {
-            story.write(1, 0, 256 * KIB, 1);
-        }
+        backlog_ms = story.wire.iter().map(|(_, sent)| sent.backlog_ms).max().unwrap_or(0);
         story.wait_ms(answer_ms);
-        let is_urged = story.payloads().iter().any(|sent| sent.ends_with("urge"));
         story.serve_all();
         story.wait_ms(idle_ms);
-        is_urged
-    })
+    }
+    backlog_ms.into()
 }
 
 #[test]
-fn a_queue_is_urged_on_however_seldom_it_moves() {
-    assert_eq!(urged_after_ms(1500, 0), Some(4500));
+fn a_queue_that_stays_in_the_vm_is_told_of_though_each_write_is_answered_in_good_time() {
+    assert_eq!(backlog_ms(250, 0), 5000);
 }
 
 #[test]
-fn a_vm_that_leaves_room_unused_has_no_queue_to_urge_on() {
-    assert_eq!(urged_after_ms(250, 200), None);
+fn a_queue_is_told_of_however_seldom_it_moves() {
+    assert_eq!(backlog_ms(1500, 0), 4500);
+}
+
+#[test]
+fn a_vm_that_leaves_room_unused_has_no_queue_to_tell_of() {
+    assert_eq!(backlog_ms(250, 200), 0);
 }

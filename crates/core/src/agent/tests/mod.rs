@@ -324,7 +324,6 @@ fn describe(to: ShardId, request: &Request) -> String {
         Op::Allocation { blocks, .. } => format!("status {}", span(blocks)),
         Op::Locate => "locate".into(),
         Op::Inquire => "inquire".into(),
-        Op::Urge { .. } => "urge".into(),
         other => panic!("a host never sends {other:?}"),
     };
     let relay = if request.relay { " (relay)" } else { "" };

@@ -35,7 +35,7 @@ pub fn start(cx: &Context, volume: VolumeId, state: &State, vote: Vote) -> Optio
         id: vote.me.0,
         pre_vote: true,
         skip_bcast_commit: true,
-        max_inflight_msgs: cx.budget.memory.appends_in_flight,
+        max_inflight_msgs: cx.memory().appends_in_flight(),
         // The log limits an append by its payloads, which the library never sees.
         max_size_per_msg: u32::MAX.into(),
         ..Default::default()

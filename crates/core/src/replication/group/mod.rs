@@ -262,7 +262,7 @@ impl Group {
                 self.apply_up_to(cx, entry.stamp.index - 1);
             }
             if let Record::Write { blocks, .. } = entry.record {
-                cx.budget.bulk.note_request(cx.now, blocks.bytes());
+                cx.scheduler_mut().note_request(blocks.bytes());
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());
             self.raft.mut_store().push(entry);
@@ -270,7 +270,6 @@ impl Group {
         let last = self.log().last();
         self.raft.raft_log.stable_entries(last.index, last.epoch.0);
         cx.hold(self.logged_at, Held::Logged(self.volume, last));
-        cx.budget.note_write(cx.now, self.volume);
     }
 
     fn change_members(&mut self, cx: &mut Context, members: Vec<Member>) {

@@ -9,7 +9,7 @@ use crate::shard::context::Context;
 /// What can be refused without a look at the volume.
 pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
     let (grant, is_well_formed) = match op {
-        Op::Locate | Op::Inquire | Op::Urge { .. } => return Ok(()),
+        Op::Locate | Op::Inquire => return Ok(()),
         Op::Commit(Record::Noop | Record::Members(_)) => return Err(Refusal::Denied),
         Op::Commit(record) => (record.grant(), record.is_well_formed()),
         Op::Read { grant, blocks } => {

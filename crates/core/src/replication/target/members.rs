@@ -42,7 +42,7 @@ impl Target {
 
     pub(super) fn handle_new_members(&mut self, cx: &mut Context, group: &mut Group) {
         tracing::info!(volume = %group.volume, members = ?group.members, "the members changed");
-        self.reshaping.removed.extend(self.followers.match_members(cx.now, group));
+        self.reshaping.removed.extend(self.followers.match_members(cx, group));
         self.reshaping.last = self.reshaping.last.max(group.applied);
         self.reshaping.due = true;
         self.reshaping.applied_at = group.logged_at;

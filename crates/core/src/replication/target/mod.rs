@@ -14,6 +14,7 @@ mod transfer;
 mod writes;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
@@ -30,9 +31,8 @@ use self::members::Reshaping;
 use self::queries::{Queries, Question};
 use self::transfer::Transfer;
 use super::group::Group;
-use crate::shard::bulk;
+use crate::flow::{Call, PathId, Sender};
 use crate::shard::context::{Caller, Context};
-use crate::shard::lane::Place;
 
 pub struct Target {
     epoch: Epoch,
@@ -57,12 +57,11 @@ pub struct Target {
     next_transfer: Time,
     /// It is in touch with a majority.
     working: bool,
-    /// Its standing in the lane to the shard's own disk.
-    place: Place,
-    writer: bulk::Writer,
+    /// Its standing on the path to the shard's own drive, which admits writes to the log.
+    sender: Sender,
     /// It is on the shard's `dirty` list, of targets with something to send at the turn's end.
     dirty: bool,
-    /// Its share of the shard's `log_bytes`.
+    /// What its log holds of the shard's budget.
     charged_bytes: usize,
     /// How many it has taken since the last report.
     requests: u32,
@@ -82,15 +81,14 @@ impl Target {
             dropped_copy: None,
             awaited: None,
             cramped_since: None,
-            followers: Followers::new(cx.now, group),
+            followers: Followers::new(cx, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
             transfer: None,
             failed_transfers: 0,
             next_transfer: cx.now,
             working: true,
-            place: Place::default(),
-            writer: bulk::Writer::default(),
+            sender: Sender::new(PathId::OWN_DRIVE),
             dirty: false,
             charged_bytes: 0,
             requests: 0,
@@ -103,7 +101,7 @@ impl Target {
 
     pub fn resign(mut self, cx: &mut Context, group: &Group, successor: Option<ShardId>) {
         self.turn_away_all(cx, group, successor);
-        cx.budget.log_bytes -= self.charged_bytes;
+        cx.budget_mut().charge_log(&mut self.charged_bytes, 0);
     }
 
     /// Whether a host has been acknowledged an entry that this log lacks. It can't prove that, so
@@ -143,6 +141,8 @@ impl Target {
                 self.dropped_copy = Some(caller)
             }
             Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
+                let backlog = Duration::from_millis(request.backlog_ms.into());
+                self.followers.set_backlogged_since(cx.now.saturating_sub(backlog));
                 self.take_write(cx, group, caller, record);
             }
             Op::Commit(record) => self.take_change(cx, group, caller, record),
@@ -155,7 +155,7 @@ impl Target {
             Op::Read { grant, blocks } => {
                 self.count_request(cx, group);
                 cx.stats.reads += 1;
-                cx.budget.bulk.note_request(cx.now, blocks.bytes());
+                cx.scheduler_mut().note_request(blocks.bytes());
                 self.ask(cx, group, caller, Question::Read { grant, blocks });
             }
             Op::Allocation { grant, blocks } => {
@@ -165,10 +165,6 @@ impl Target {
             Op::Locate => group.route_here(cx, caller),
             Op::Inquire if self.holds(caller) => {}
             Op::Inquire => group.route_here(cx, caller),
-            Op::Urge { stride_bytes } if is_from_its_host(cx, group, caller) => {
-                self.writer.urge(cx.now, stride_bytes as usize);
-            }
-            Op::Urge { .. } => {}
             Op::Transfer { to } => self.transfer_on_request(cx, group, caller, to),
         }
     }
@@ -181,13 +177,12 @@ impl Target {
         }
     }
 
-    pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, shard: ShardId) {
-        if shard == cx.id {
-            self.place.answer_call();
+    pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, call: Call) {
+        if self.sender.begin_turn(call) {
             self.admit(cx, group);
-            self.place.leave();
+            self.sender.end_turn();
         } else {
-            self.followers.handle_call(cx, group, shard);
+            self.followers.handle_call(cx, group, call);
         }
     }
 
@@ -224,7 +219,7 @@ impl Target {
     }
 
     pub fn settle(&mut self, cx: &mut Context, group: &mut Group) {
-        self.followers.weigh_needs(cx, group);
+        self.followers.review(cx, group);
         while let Some(outcome) = group.apply_next(cx, Index::MAX) {
             self.acknowledge(cx, group, outcome);
         }
@@ -308,7 +303,7 @@ impl Target {
     }
 
     fn turn_away_all(&mut self, cx: &mut Context, group: &Group, successor: Option<ShardId>) {
-        cx.budget.pending_bytes -= self.waiting.iter().map(|(_, r)| r.weight()).sum::<usize>();
+        cx.budget_mut().release_request(self.waiting.iter().map(|(_, it)| it.weight()).sum());
         let proposed = self.proposed.drain(..).map(|(_, caller)| caller);
         let waiting = self.waiting.drain(..).map(|(caller, _)| caller);
         let transfer = self.transfer.take().and_then(|transfer| transfer.caller);
@@ -317,10 +312,6 @@ impl Target {
         }
         self.turn_away_copy(cx, group, successor);
     }
-}
-
-fn is_from_its_host(cx: &Context, group: &Group, caller: Caller) -> bool {
-    group.state(cx).ownership.hosts().any(|host| caller.party == Party::Host(host))
 }
 
 /// Tells the volume's hosts where it is served, so that none has to wait for its own next try.

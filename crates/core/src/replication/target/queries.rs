@@ -53,7 +53,7 @@ struct Query {
     /// The first round of confirmation that began after it came.
     round: u64,
     asked_at: Time,
-    /// Its share of the shard's `pending_bytes`.
+    /// What it holds of the shard's budget.
     weight: usize,
     work: Work,
 }
@@ -96,14 +96,14 @@ impl Queries {
             now - query.asked_at >= STUCK_AFTER && !matches!(query.work, Work::Reading { .. })
         };
         for query in self.pending.extract_if(.., is_stale) {
-            cx.budget.pending_bytes -= query.weight;
+            cx.budget_mut().release_request(query.weight);
             self.are_stuck = true;
         }
     }
 
     pub fn abandon(&mut self, cx: &mut Context) -> impl Iterator<Item = Caller> + use<> {
         let pending = std::mem::take(&mut self.pending);
-        cx.budget.pending_bytes -= pending.iter().map(|q| q.weight).sum::<usize>();
+        cx.budget_mut().release_request(pending.iter().map(|q| q.weight).sum());
         pending.into_iter().map(|query| query.caller)
     }
 }
@@ -117,17 +117,17 @@ impl Target {
         question: Question,
     ) {
         // Any host can earn refusals as fast as it likes. An honest one asks again.
-        let is_flood = self.queries.pending.len() >= REFUSALS_KEPT && !cx.budget.can_spare(0);
+        let is_flood = self.queries.pending.len() >= REFUSALS_KEPT && !cx.budget().can_spare(0);
         if is_flood && matches!(question, Question::Refuse(_)) {
             return;
         }
-        let weight = match self.queries.are_stuck && !cx.budget.can_spare(question.weight()) {
+        let weight = match self.queries.are_stuck && !cx.budget().can_spare(question.weight()) {
             false => question.weight(),
             // One is kept at no charge, to find out when the wait is over.
             true if self.queries.pending.is_empty() => 0,
             true => return,
         };
-        cx.budget.pending_bytes += weight;
+        cx.budget_mut().hold_request(weight);
         let round = self.queries.round + 1;
         let query =
             Query { caller, question, round, asked_at: cx.now, weight, work: Work::NotBegun };
@@ -201,7 +201,7 @@ impl Target {
         let standing = self.queries.pending[..begun].partition_point(|q| q.round <= confirmed);
         let is_done = |query: &mut Query| matches!(query.work, Work::Done(_));
         for query in self.queries.pending.extract_if(..standing, is_done) {
-            cx.budget.pending_bytes -= query.weight;
+            cx.budget_mut().release_request(query.weight);
             self.queries.are_stuck = false;
             if let Work::Done(answer) = query.work {
                 group.answer(cx, query.caller, answer);

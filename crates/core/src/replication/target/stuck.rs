@@ -17,7 +17,7 @@ impl Target {
             self.awaited = has_unapplied.then_some((group.applied + 1, cx.now));
         }
         self.charge(cx, group);
-        if !cx.budget.can_spare(0) {
+        if !cx.budget().can_spare(0) {
             self.queries.drop_stale(cx);
         }
         self.shed_if_stuck(cx, group);
@@ -34,9 +34,9 @@ impl Target {
     }
 
     pub(super) fn shed_if_stuck(&mut self, cx: &mut Context, group: &Group) {
-        if !cx.budget.can_spare(0) && self.is_stuck(cx, group) {
+        if !cx.budget().can_spare(0) && self.is_stuck(cx, group) {
             let dropped = self.waiting.drain(..).map(|(_, record)| record.weight());
-            cx.budget.pending_bytes -= dropped.sum::<usize>();
+            cx.budget_mut().release_request(dropped.sum());
         }
     }
 }

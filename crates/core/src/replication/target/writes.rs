@@ -5,6 +5,7 @@ use baton_proto::{Answer, Member, Outcome, Record, Refusal, is_quorum};
 
 use super::Target;
 use super::queries::Question;
+use crate::flow::Class;
 use crate::replication::group::Group;
 use crate::shard::context::{Caller, Context};
 use crate::shard::tuning::STUCK_AFTER;
@@ -46,7 +47,7 @@ impl Target {
         if !self.waiting.is_empty() && self.transfer.is_none() && !self.has_room(cx, group) {
             self.waiting.retain(|(_, record)| {
                 let is_shed = needs_room(cx, group, record);
-                cx.budget.pending_bytes -= if is_shed { record.weight() } else { 0 };
+                cx.budget_mut().release_request(if is_shed { record.weight() } else { 0 });
                 !is_shed
             });
         }
@@ -78,15 +79,26 @@ impl Target {
         }
     }
 
+    /// Moves waiting records into the log, for as long as the shard's own drive has credit.
     pub(super) fn admit(&mut self, cx: &mut Context, group: &mut Group) {
-        self.place.stride_bytes = self.writer.stride_bytes(cx.now);
-        self.followers.set_stride(self.place.stride_bytes);
-        while self.may_admit(cx, group) && !self.pauses(cx, group) {
-            let has_room = cx.may_admit_writes();
-            if !cx.budget.own_lane.ask(group.volume, &mut self.place, has_room) {
+        while let Some(bytes) = self.waiting.front().map(|(_, record)| record.weight())
+            && self.transfer.is_none()
+            && group.uncommitted_bytes() < cx.memory().volume_bytes()
+            && !self.followers.hold_back(cx, group)
+        {
+            let demand = self.followers.demand(group, Class::Write, bytes);
+            let is_open = cx.may_admit_writes();
+            let needs_credit = !(is_open && self.followers.outrun_the_target(cx, group));
+            if needs_credit && cx.scheduler_mut().ask(&mut self.sender, &demand, is_open).is_none()
+            {
                 return;
             }
-            self.admit_one(cx, group);
+            let (caller, record) = self.waiting.pop_front().expect("it was at the front");
+            cx.budget_mut().release_request(bytes);
+            self.propose(cx, group, caller, record);
+            cx.scheduler_mut().note_sent(&mut self.sender, &demand, group.logged_at.0, bytes);
+            self.followers.note_admitted();
+            self.charge(cx, group);
         }
     }
 
@@ -115,41 +127,14 @@ impl Target {
 
     /// A target that can't drain its log must not hold up those that can.
     pub(super) fn charge(&mut self, cx: &mut Context, group: &Group) {
-        cx.budget.log_bytes -= self.charged_bytes;
         let drains = self.working && !self.is_stuck(cx, group);
-        self.charged_bytes = if drains { group.log().weight() } else { 0 };
-        cx.budget.log_bytes += self.charged_bytes;
+        let bytes = if drains { group.log().weight() } else { 0 };
+        cx.budget_mut().charge_log(&mut self.charged_bytes, bytes);
     }
 
     fn enqueue(&mut self, cx: &mut Context, caller: Caller, record: Record) {
-        cx.budget.pending_bytes += record.weight();
+        cx.budget_mut().hold_request(record.weight());
         self.waiting.push_back((caller, record));
-    }
-
-    fn may_admit(&self, cx: &Context, group: &Group) -> bool {
-        let stride_bytes = self.place.stride_bytes.min(cx.budget.memory.volume_window_bytes);
-        !self.waiting.is_empty()
-            && self.transfer.is_none()
-            && group.uncommitted_bytes() < cx.budget.volume_window_bytes(cx.now).max(stride_bytes)
-            && !self.writer.has_had_its_share(&cx.budget.bulk, cx.now, group.uncommitted_bytes())
-            && !self.followers.hold_back(cx, group)
-    }
-
-    fn pauses(&self, cx: &mut Context, group: &mut Group) -> bool {
-        let bytes = self.waiting.front().map_or(0, |(_, record)| record.weight());
-        let until = self.writer.resumes_at(&cx.budget.bulk, bytes).filter(|&at| at > cx.now);
-        until.inspect(|&at| group.wake_by(cx, at)).is_some()
-    }
-
-    fn admit_one(&mut self, cx: &mut Context, group: &mut Group) {
-        if let Some((caller, record)) = self.waiting.pop_front() {
-            let weight = record.weight();
-            cx.budget.pending_bytes -= weight;
-            self.writer.note_write(cx.now, weight);
-            self.propose(cx, group, caller, record);
-            cx.budget.own_lane.note_sent(cx.now, &mut self.place, group.logged_at, weight, 1);
-            self.charge(cx, group);
-        }
     }
 
     fn propose(&mut self, cx: &mut Context, group: &mut Group, caller: Caller, record: Record) {
@@ -171,5 +156,5 @@ fn needs_room(cx: &Context, group: &Group, record: &Record) -> bool {
 
 /// Whether far more waits to be committed than writes alone could have put in the log.
 fn is_flooded(cx: &Context, group: &Group) -> bool {
-    group.uncommitted_bytes() > 2 * cx.budget.memory.volume_window_bytes
+    group.uncommitted_bytes() > 2 * cx.memory().volume_bytes()
 }

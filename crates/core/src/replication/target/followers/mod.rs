@@ -1,26 +1,26 @@
 //! Keeping the other replicas up with the target's log, and falling silent once they are.
 
 mod lag;
-mod need;
 mod sending;
+mod standing;
 
-use baton_proto::limits::SILENCE;
-use baton_proto::peer::{Body, Envelope, Space};
-use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, ShardId, Time};
+use baton_proto::peer::{Body, Envelope};
+use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, Time};
 use raft::{Progress, ProgressState};
 
 use self::lag::Lag;
+use self::standing::Standing;
+use crate::flow::{Call, Class, Demand, QUEUED, Sender};
 use crate::replication::group::Group;
 use crate::shard::context::Context;
 use crate::shard::heartbeat::on_the_heartbeat;
-use crate::shard::lane::{Lane, Need, Place};
-use crate::shard::lanes::PeerLane;
-use crate::shard::peers::{Life, is_far_slower};
-use crate::shard::tuning::{LINE_PATIENCE, RESEND_AFTER};
+use crate::shard::peers::Life;
+use crate::shard::tuning::RESEND_AFTER;
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
     pub member: Member,
+    standing: Standing,
     /// The highest round of confirmation that it has answered.
     pub confirmed: u64,
     applied: Index,
@@ -36,12 +36,11 @@ pub struct Follower {
     /// Since when we have waited for it to take in more.
     waited_since: Time,
     lag: Lag,
-    /// The volume's standing in the lane to this follower's shard.
-    place: Place,
-    /// How far behind it may be while that lane sets the pace. It begins as what the majority had
-    /// gained by then, and shrinks by a part of all that is sent, so that no write waits for it all.
-    /// It counts entries, as the lane does. By bytes, a large write would wait for many turns.
-    lag_entries: f32,
+    sender: Sender,
+    /// It has been sent entries since the target last admitted one.
+    has_moved: bool,
+    /// Since when the volume's VM has had requests waiting.
+    backlogged_since: Time,
     probed_at: Time,
     probes: u32,
 }
@@ -51,13 +50,15 @@ pub struct Followers {
     /// The last entry sent on, and when.
     sent_up_to: Index,
     sent_at: Time,
+    backlogged_since: Time,
 }
 
 impl Followers {
-    pub fn new(now: Time, group: &Group) -> Self {
+    pub fn new(cx: &mut Context, group: &Group) -> Self {
+        let (sent_up_to, now) = (group.log().last().index, cx.now);
         let mut followers =
-            Self { all: Vec::new(), sent_up_to: group.log().last().index, sent_at: now };
-        followers.match_members(now, group);
+            Self { all: Vec::new(), sent_up_to, sent_at: now, backlogged_since: now };
+        followers.match_members(cx, group);
         followers
     }
 
@@ -70,11 +71,11 @@ impl Followers {
     }
 
     /// Returns the members that have been removed.
-    pub fn match_members(&mut self, now: Time, group: &Group) -> Vec<Member> {
+    pub fn match_members(&mut self, cx: &mut Context, group: &Group) -> Vec<Member> {
         for &member in group.members.iter().filter(|member| member.id != group.me) {
             match self.get_mut(member.id) {
                 Some(follower) => follower.member = member,
-                None => self.all.push(Follower::new(now, member)),
+                None => self.all.push(Follower::new(cx, member)),
             }
         }
         let removed = self.all.extract_if(.., |f| group.member(f.member.id).is_none());
@@ -102,8 +103,13 @@ impl Followers {
         self.conditions(cx, group).filter(is_current).map(|(member, _)| member)
     }
 
-    pub fn set_stride(&mut self, bytes: usize) {
-        self.all.iter_mut().for_each(|follower| follower.place.stride_bytes = bytes);
+    pub fn set_backlogged_since(&mut self, since: Time) {
+        self.backlogged_since = since;
+        self.all.iter_mut().for_each(|follower| follower.backlogged_since = since);
+    }
+
+    pub fn demand(&self, group: &Group, class: Class, bytes: usize) -> Demand {
+        Demand { volume: group.volume, class, bytes, backlogged_since: self.backlogged_since }
     }
 
     /// Sends the new entries.
@@ -124,24 +130,33 @@ impl Followers {
         group.wake_after(cx, RESEND_AFTER.first);
     }
 
-    pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, shard: ShardId) {
-        // A member and its replacement may be on the same shard, and then have a turn each.
-        let is_called = |f: &&mut Follower| f.member.shard == shard && f.place.is_in_line();
-        if let Some(follower) = self.all.iter_mut().find(is_called) {
-            follower.place.answer_call();
-            follower.send_entries(cx, group);
-            follower.place.leave();
+    pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, call: Call) {
+        for follower in &mut self.all {
+            if follower.sender.begin_turn(call) {
+                follower.send_entries(cx, group);
+                follower.sender.end_turn();
+            }
         }
     }
 
-    /// Whether new writes must wait for a follower whose lane can take no more. Short of
-    /// that, a majority goes on ahead, and a third replica's hiccup delays nothing.
-    pub fn hold_back(&self, cx: &Context, group: &Group) -> bool {
-        self.all.iter().any(|follower| {
-            follower.unsent_entries(group) as f32 >= follower.lag_entries
-                && follower.unsent_bytes(group) >= cx.budget.memory.ration_bytes()
-                && follower.sets_the_pace(cx, group)
-        })
+    /// Whether new writes must wait for a follower in the quorum that lacks credit. One write is let in
+    /// for each turn that it has, so that its backlog shrinks, and no write waits for all of that.
+    pub fn hold_back(&self, cx: &mut Context, group: &mut Group) -> bool {
+        let sets_the_pace = |follower: &&Follower| {
+            follower.sender.is_waiting()
+                && follower.standing == Standing::InQuorum
+                && !follower.has_moved
+                && follower.has_turns_to_send(cx, group)
+        };
+        let Some(follower) = self.iter().find(sets_the_pace) else { return false };
+        // If it has stopped, nothing else would make us review it.
+        let review_at = cx.now + follower.delay(cx, group).max(QUEUED) / 2;
+        group.wake_by(cx, review_at);
+        true
+    }
+
+    pub fn note_admitted(&mut self) {
+        self.all.iter_mut().for_each(|follower| follower.has_moved = false);
     }
 
     /// Returns whether the follower's condition may have changed.
@@ -153,16 +168,18 @@ impl Followers {
     ) -> bool {
         let sent_up_to = self.sent_up_to;
         let Some(follower) = self.get_mut(envelope.from) else { return false };
-        let before = follower.progress(group).state;
+        let (before, path) = (follower.progress(group).state, follower.sender.path());
         match &envelope.body {
             Body::Appended(answer) if answer.index <= group.log().last().index => {
                 let was = (follower.whole, follower.life, follower.lag.is_long(cx.now));
                 if let Some(mark) = answer.mark {
                     cx.identity.witness(follower.member.disk, mark);
                 }
-                if answer.index > follower.progress(group).matched && answer.mismatch.is_none() {
+                if answer.mismatch.is_some() {
+                    cx.scheduler_mut().handle_refused(path, group.volume);
+                } else if answer.index > follower.progress(group).matched {
                     (follower.waited_since, follower.probes) = (cx.now, 0);
-                    cx.budget.lanes.hear(cx.now, follower.member.shard, group.volume, answer.index);
+                    cx.scheduler_mut().handle_appended(path, group.volume, answer.index);
                 }
                 follower.applied = answer.applied;
                 follower.whole = answer.whole && answer.applied >= follower.snapshot_up_to;
@@ -181,15 +198,15 @@ impl Followers {
                     || before != follower.progress(group).state
             }
             &Body::Absent { applied } => {
+                cx.scheduler_mut().handle_refused(path, group.volume);
                 follower.applied = applied;
                 if before != ProgressState::Snapshot || applied < follower.snapshot_since {
                     follower.send_snapshot(cx, group);
                 }
                 false
             }
-            &Body::Resend { last } => {
-                // Nothing else answers that append, and it would keep its room in the lane.
-                cx.budget.lanes.hear(cx.now, follower.member.shard, group.volume, last);
+            Body::Resend => {
+                cx.scheduler_mut().handle_refused(path, group.volume);
                 self.remind(cx, group, Some(envelope.from));
                 false
             }
@@ -207,7 +224,9 @@ impl Followers {
     /// It has just been applied. Those that are spared the log need it most.
     pub fn tell_of_trim(&self, cx: &mut Context, group: &Group, blocks: Blocks) {
         for follower in &self.all {
-            if follower.is_spared(cx) && follower.progress(group).next_idx <= group.applied {
+            if follower.standing == Standing::Spared
+                && follower.progress(group).next_idx <= group.applied
+            {
                 group.tell(
                     cx,
                     follower.member.id,
@@ -234,6 +253,7 @@ impl Followers {
     /// Asks again of each follower that has kept us waiting, and sets the alarm for the next time.
     /// Once all know all that we know, there is no alarm.
     pub fn probe(&mut self, cx: &mut Context, group: &mut Group) {
+        self.review(cx, group);
         group.floor = self.floor(cx, group);
         for follower in &mut self.all {
             if follower.next_probe(cx, group, self.sent_at).is_some_and(|at| at <= cx.now) {
@@ -245,16 +265,13 @@ impl Followers {
         }
     }
 
-    /// How much of the log no follower needs. One that is lost gets a snapshot when it returns. So
-    /// does one that is short of room, and one that lags once the shard is short of memory. The
-    /// others set the volume's pace.
+    /// How much of the log no follower is to be sent. Those that lack it get a snapshot.
     pub fn floor(&self, cx: &Context, group: &Group) -> Index {
-        let has_memory = cx.budget.has_laggard_room();
-        let is_awaited = |follower: &&Follower| match has_memory {
-            true => follower.is_sent_to(cx, group) && !follower.is_short_of_room(cx),
-            false => follower.keeps_up(cx, group),
-        };
-        let awaited = self.all.iter().filter(is_awaited).filter(|f| !f.must_skip_ahead(cx, group));
+        let awaited = self.iter().filter(|follower| match follower.standing {
+            Standing::InQuorum => true,
+            Standing::Trailing => cx.budget().can_spare_log(),
+            Standing::Away | Standing::Behind | Standing::Spared | Standing::Needed => false,
+        });
         awaited.map(|follower| follower.reached(group)).fold(group.committed(), Index::min)
     }
 
@@ -264,9 +281,11 @@ impl Followers {
 }
 
 impl Follower {
-    fn new(now: Time, member: Member) -> Self {
+    fn new(cx: &mut Context, member: Member) -> Self {
+        let (now, path) = (cx.now, cx.scheduler_mut().path_to(member.shard));
         Self {
             member,
+            standing: Standing::Away,
             confirmed: 0,
             applied: 0,
             whole: false,
@@ -277,8 +296,9 @@ impl Follower {
             snapshot_up_to: 0,
             waited_since: now,
             lag: Lag::default(),
-            place: Place::default(),
-            lag_entries: 0.0,
+            sender: Sender::new(path),
+            has_moved: false,
+            backlogged_since: now,
             probed_at: now,
             probes: 0,
         }
@@ -313,48 +333,9 @@ impl Follower {
         progress.matched.max(progress.pending_snapshot)
     }
 
-    /// No write can commit until it has caught up, and its backlog would take seconds on that link.
-    fn must_skip_ahead(&self, cx: &Context, group: &Group) -> bool {
-        let backlog_bytes =
-            || group.log().weight_after(self.reached(group)) - group.uncommitted_bytes();
-        cx.budget.has_narrow_peer
-            && self.is_narrow(cx)
-            && !group.has_majority(|other| *other != self.member && cx.peers.reach(other).is_some())
-            && self.reached(group) < group.committed()
-            && backlog_bytes() > cx.budget.memory.ration_bytes()
-    }
-
-    fn is_sent_to(&self, cx: &Context, group: &Group) -> bool {
-        cx.peers.reach(&self.member).is_some() && !self.is_left_behind(group)
-    }
-
-    fn sets_the_pace(&self, cx: &Context, group: &Group) -> bool {
-        cx.budget.is_paced_by(self.member.shard) && self.keeps_up(cx, group)
-    }
-
-    fn keeps_up(&self, cx: &Context, group: &Group) -> bool {
-        let Some(peer) = cx.peers.reach(&self.member) else { return false };
-        let patience = if self.has_strained_lane(cx) { LINE_PATIENCE } else { SILENCE };
-        self.progress(group).state == ProgressState::Replicate
-            && self.place.need == Need::Pressing
-            && cx.now - self.waited_since < patience
-            && peer.health.space < Space::Scarce
-            && !is_far_slower(peer.health, cx.health)
-    }
-
-    fn lane<'a>(&self, cx: &'a Context) -> Option<&'a PeerLane> {
-        cx.budget.lanes.get(self.member.shard)
-    }
-
-    fn has_strained_lane(&self, cx: &Context) -> bool {
-        self.lane(cx).is_some_and(Lane::is_strained)
-    }
-
-    fn unsent_entries(&self, group: &Group) -> u64 {
-        (group.log().last().index + 1).saturating_sub(self.progress(group).next_idx)
-    }
-
-    fn unsent_bytes(&self, group: &Group) -> usize {
-        group.log().weight_after(self.progress(group).next_idx - 1)
+    /// Whether it lacks more than it could be sent in one turn.
+    fn has_turns_to_send(&self, cx: &Context, group: &Group) -> bool {
+        let (next, log) = (self.progress(group).next_idx, group.log());
+        next < log.last().index && log.weight_after(next - 1) > cx.memory().turn_bytes()
     }
 }

@@ -7,9 +7,11 @@ use baton_proto::{Index, Time};
 use raft::ProgressState;
 
 use super::Follower;
+use super::standing::Standing;
+use crate::flow::Demand;
 use crate::replication::group::Group;
 use crate::shard::context::Context;
-use crate::shard::tuning::{CATCH_UP_SHARE, RESEND_AFTER, SETTLE_AFTER};
+use crate::shard::tuning::{RESEND_AFTER, SETTLE_AFTER};
 
 impl Follower {
     pub(super) fn next_probe(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
@@ -18,8 +20,8 @@ impl Follower {
         let lacks_entries = self.progress(group).matched < group.log().last().index;
         let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
         if lacks_entries || self.life != peer.life {
-            // On a strained lane, the wait is no sign of a loss.
-            let tries = if self.has_strained_lane(cx) { u32::MAX } else { 0 };
+            // On a congested path, the wait is no sign of a loss.
+            let tries = if cx.scheduler().is_congested(self.sender.path()) { u32::MAX } else { 0 };
             Some(again.max(self.waited_since + RESEND_AFTER.wait(tries)))
         } else if lacks_news || !self.whole {
             Some(again.max(sent_at + SETTLE_AFTER))
@@ -55,13 +57,8 @@ impl Follower {
     }
 
     pub(super) fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
-        if !self.is_sent_to(cx, group) {
-            return;
-        }
-        while self.send_append(cx, group) {}
-        let unsent = self.unsent_entries(group);
-        if unsent == 0 || !self.sets_the_pace(cx, group) {
-            self.lag_entries = unsent as f32;
+        if !matches!(self.standing, Standing::Away | Standing::Behind) {
+            while self.send_append(cx, group) {}
         }
     }
 
@@ -71,31 +68,33 @@ impl Follower {
         if progress.is_paused() || progress.next_idx > log.last().index {
             return false;
         }
-        let is_behind_log = progress.next_idx <= log.base();
-        if (is_behind_log || log.is_write(progress.next_idx)) && self.is_spared(cx) {
-            return false;
-        }
-        if is_behind_log {
-            self.probe(cx, group);
-            return false;
-        }
-        if !log.is_write(progress.next_idx) {
-            // A change of owner stands in no line.
+        let (first, is_idle) = (progress.next_idx, progress.next_idx == progress.matched + 1);
+        if first > log.base() && !log.is_write(first) {
+            // A change of owner needs no credit.
             group.append_to(self.member.id, 0);
             return true;
         }
-        let (first, ration_bytes) = (progress.next_idx, cx.budget.memory.ration_bytes());
-        self.place.next_bytes = log.weight_after(first - 1) - log.weight_after(first);
-        let lane = cx.budget.lanes.open(self.member.shard);
-        let has_room = lane.has_room(self.place.need);
-        if !lane.ask(group.volume, &mut self.place, has_room) {
+        let Some(class) = self.standing.class() else { return false };
+        if first <= log.base() {
+            self.probe(cx, group);
             return false;
         }
-        let bytes = if lane.has_line() { ration_bytes } else { APPEND_BYTES_MAX };
-        let (last, weight) = group.append_to(self.member.id, bytes);
-        let entries = last + 1 - first;
-        lane.note_sent(cx.now, &mut self.place, (group.volume, last), weight, entries);
-        self.lag_entries -= entries as f32 * CATCH_UP_SHARE;
+        let weight_up_to = |last| log.weight_after(first - 1) - log.weight_after(last);
+        let (volume, backlogged_since) = (group.volume, self.backlogged_since);
+        let demand = Demand { volume, class, bytes: weight_up_to(first), backlogged_since };
+        let Some(mut bytes) = cx.scheduler_mut().ask(&mut self.sender, &demand, true) else {
+            return false;
+        };
+        if first + 2 < group.committed() {
+            // It gains on the others only if its turns are longer than theirs.
+            bytes = bytes.max(weight_up_to(first + 1)).min(APPEND_BYTES_MAX);
+        }
+        let (last, bytes) = group.append_to(self.member.id, bytes);
+        cx.scheduler_mut().note_sent(&mut self.sender, &demand, last, bytes);
+        self.has_moved = true;
+        if is_idle {
+            self.waited_since = cx.now;
+        }
         true
     }
 
@@ -109,7 +108,7 @@ impl Follower {
             ProgressState::Snapshot => self.applied < self.snapshot_since,
             _ => progress.next_idx <= base,
         };
-        if needs_snapshot && !self.is_spared(cx) && !self.is_left_behind(group) {
+        if needs_snapshot && !matches!(self.standing, Standing::Spared | Standing::Behind) {
             self.send_snapshot(cx, group);
         }
     }

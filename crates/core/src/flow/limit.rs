@@ -1,15 +1,16 @@
-//! A disk's limits on requests and bytes a second.
+//! The limits that an operator has set on a volume's requests and bytes a second.
 
 use std::time::Duration;
 
 use baton_proto::Time;
 use baton_proto::admin::Limits;
 
-use super::limits::BURST;
+/// How long a limited volume may save up its allowance.
+const BURST: Duration = Duration::from_millis(100);
 
 /// Two token buckets. A request may overdraw them, so that one of any size gets its turn.
 #[derive(Default)]
-pub struct Throttle {
+pub struct RateLimit {
     limits: Limits,
     requests: Bucket,
     bytes: Bucket,
@@ -21,7 +22,7 @@ struct Bucket {
     repaid_at: Duration,
 }
 
-impl Throttle {
+impl RateLimit {
     pub fn limits(&self) -> Limits {
         self.limits
     }

@@ -1,0 +1,120 @@
+//! How much a shard holds in memory before it pushes back.
+
+use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
+
+/// Every limit on a shard's memory and credit follows from one size.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    burst_bytes: usize,
+    /// What the Raft library may have unacknowledged, for each follower.
+    appends_in_flight: usize,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}
+
+impl Memory {
+    pub const DEFAULT: Self = Self { burst_bytes: 1 << 20, appends_in_flight: 256 };
+    /// So little that a simulation meets every limit with a few requests.
+    pub const TINY: Self = Self { burst_bytes: 1536, appends_in_flight: 3 };
+
+    /// What a path that is not congested takes at once.
+    pub const fn burst_bytes(self) -> usize {
+        self.burst_bytes
+    }
+
+    /// What a volume may send in its turn while others wait, give or take a write.
+    pub const fn turn_bytes(self) -> usize {
+        self.burst_bytes / 128
+    }
+
+    /// A volume's uncommitted writes. Any more wait at the target.
+    pub const fn volume_bytes(self) -> usize {
+        let (bytes, least) = (4 * self.burst_bytes, 4 * BLOCK_BYTES);
+        if bytes > least { bytes } else { least }
+    }
+
+    /// Past this much log in all its targets, a shard admits no write. Past half of it, it keeps none
+    /// for followers outside the quorum.
+    pub const fn log_bytes(self) -> usize {
+        32 * self.burst_bytes
+    }
+
+    /// Past this much in requests that it has taken and not begun or answered, it takes no more.
+    pub const fn request_bytes(self) -> usize {
+        32 * self.burst_bytes
+    }
+
+    /// Past this much unwritten in its store, a follower drops appends, and gets them again later.
+    pub const fn backlog_bytes(self) -> usize {
+        4 * self.log_bytes()
+    }
+
+    pub const fn appends_in_flight(self) -> usize {
+        self.appends_in_flight
+    }
+}
+
+const _: () = {
+    assert!(IO_BLOCKS_MAX as usize * BLOCK_BYTES <= Memory::DEFAULT.burst_bytes);
+    // One volume's uncommitted writes fit beside all that is kept for followers outside the quorum.
+    assert!(Memory::DEFAULT.volume_bytes() < Memory::DEFAULT.log_bytes() / 2);
+    assert!(Memory::TINY.volume_bytes() < Memory::TINY.log_bytes() / 2);
+};
+
+/// How much of its [`Memory`] a shard is using.
+pub struct Budget {
+    memory: Memory,
+    /// Entries that targets keep for their followers.
+    log_bytes: usize,
+    /// Writes that wait to be admitted, and reads under way.
+    request_bytes: usize,
+}
+
+impl Budget {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, log_bytes: 0, request_bytes: 0 }
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.memory
+    }
+
+    pub fn request_bytes(&self) -> usize {
+        self.request_bytes
+    }
+
+    pub fn hold_request(&mut self, bytes: usize) {
+        self.request_bytes += bytes;
+    }
+
+    pub fn release_request(&mut self, bytes: usize) {
+        self.request_bytes -= bytes;
+    }
+
+    /// Changes what one target's log is `charged`.
+    pub fn charge_log(&mut self, charged: &mut usize, bytes: usize) {
+        self.log_bytes = self.log_bytes - std::mem::replace(charged, bytes) + bytes;
+    }
+
+    pub fn has_request_room(&self) -> bool {
+        self.request_bytes < self.memory.request_bytes()
+    }
+
+    /// Whether there is room for this much more in requests that are going nowhere.
+    pub fn can_spare(&self, bytes: usize) -> bool {
+        self.request_bytes + bytes < self.memory.request_bytes() / 2
+    }
+
+    pub fn has_log_room(&self) -> bool {
+        self.log_bytes < self.memory.log_bytes()
+    }
+
+    /// Whether entries can be kept for followers outside the quorum.
+    pub fn can_spare_log(&self) -> bool {
+        self.log_bytes < self.memory.log_bytes() / 2
+    }
+}

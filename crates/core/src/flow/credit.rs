@@ -1,0 +1,293 @@
+//! How many bytes a sender may have in flight on one path: its bandwidth times its delay.
+//!
+//! Both are measured from acknowledgements. The delay is the *base* round trip, which has no queue
+//! in it, so distance widens the credit and only a queue narrows it. A request adds to the delay its
+//! *patience*: the standing queue that it is willing to cause. Senders that share a bottleneck see
+//! the same queue, so the one whose requests are the most patient gains on the others.
+//!
+//! The base falls with any shorter round trip. It must not rise merely because none has been short
+//! lately: a standing queue would pass for distance, and grow. It rises only when holding back has
+//! shortened no round trip, and they are all much alike, as those in a queue seldom are.
+
+use std::time::Duration;
+
+use baton_proto::Time;
+use baton_proto::limits::HICCUP;
+
+/// The least patience. It is what a large write may add to the wait of its busy neighbours.
+pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
+/// A standing queue longer than this is more than jitter. Background work makes way for it.
+pub const QUEUED: Duration = Duration::from_millis(20);
+/// The patience of a request that is due.
+pub const PATIENCE: Duration = Duration::from_millis(50);
+/// The patience of one that is long overdue. Heartbeats and votes wait in the same queue.
+pub const PATIENCE_MAX: Duration = Duration::from_millis(150);
+/// How long a measurement is trusted, and how long an acknowledgement is waited for.
+pub const MEMORY: Duration = Duration::from_secs(1);
+
+const _: () = assert!(PATIENCE_MAX.as_millis() < HICCUP.as_millis());
+
+#[derive(Debug)]
+pub struct Credit {
+    /// What due requests may always have in flight on a path that is not congested, so that an
+    /// ordinary burst takes one round trip.
+    burst_bytes: usize,
+    /// What has been delivered lately.
+    bytes_per_us: f32,
+    /// `None` until the first round trip.
+    base: Option<Duration>,
+    spell: Spell,
+    acknowledged_at: Time,
+    backoff: Backoff,
+}
+
+/// The round trips of about a second, and the greatest patience that was refused meanwhile.
+#[derive(Debug)]
+struct Spell {
+    began: Time,
+    shortest: Duration,
+    longest: Duration,
+    refused: Option<Duration>,
+}
+
+/// How often round trips have been [`QUEUED`], with no long break.
+#[derive(Debug, Default)]
+struct Backoff {
+    strikes: u32,
+    struck_at: Time,
+    /// What the latest took beyond the base.
+    queue: Duration,
+    /// Background work waits until then.
+    until: Time,
+}
+
+impl Backoff {
+    fn strikes(&self, now: Time) -> u32 {
+        if now - self.until < HICCUP { self.strikes } else { 0 }
+    }
+
+    /// All that one hiccup held up counts once, and hardly stops anything. Background work that keeps
+    /// meeting a queue comes to take about a tenth of the path's time.
+    fn strike(&mut self, now: Time, sent_at: Time, queue: Duration) {
+        if sent_at >= self.struck_at {
+            (self.strikes, self.struck_at) = (self.strikes(sent_at).saturating_add(1), now);
+        }
+        let wait = (queue - QUEUED) * (2 * (self.strikes - 1).min(4));
+        (self.queue, self.until) = (queue, self.until.max(now + wait.clamp(QUEUED, MEMORY)));
+    }
+}
+
+impl Spell {
+    fn new(began: Time) -> Self {
+        Self { began, shortest: Duration::MAX, longest: Duration::ZERO, refused: None }
+    }
+}
+
+impl Credit {
+    pub fn new(burst_bytes: usize) -> Self {
+        Self {
+            burst_bytes,
+            bytes_per_us: 0.0,
+            base: None,
+            spell: Spell::new(Time(0)),
+            acknowledged_at: Time(0),
+            backoff: Backoff::default(),
+        }
+    }
+
+    /// A request may be sent while less than this is in flight, of which the oldest has `waited`.
+    pub fn bytes(&self, now: Time, patience: Duration, waited: Duration) -> usize {
+        if self.is_late(waited, patience) {
+            return self.least_bytes();
+        }
+        let measured = (self.bytes_per_us * self.round_trip(patience).as_micros() as f32) as usize;
+        let may_burst = patience >= PATIENCE && self.standing_queue(now).is_zero();
+        measured.saturating_add(self.least_bytes()).max(usize::from(may_burst) * self.burst_bytes)
+    }
+
+    /// What is granted however late the answers are, so that they go on coming.
+    fn least_bytes(&self) -> usize {
+        self.burst_bytes / 32
+    }
+
+    /// What is granted on top for so many waiting volumes. Senders that are all as patient as can be
+    /// then share a bottleneck by their volumes, and not by connection.
+    pub fn shares_bytes(&self, volumes: usize) -> usize {
+        self.burst_bytes / 64 * volumes.min(64)
+    }
+
+    /// Whether background work must make way just now.
+    pub fn is_queued(&self, now: Time) -> bool {
+        now < self.backoff.until
+    }
+
+    /// The queue that requests keep meeting. It is zero if none, or only a hiccup, has been seen lately.
+    pub fn standing_queue(&self, now: Time) -> Duration {
+        if self.backoff.strikes(now) > 1 { self.backoff.queue } else { Duration::ZERO }
+    }
+
+    /// Whether a round trip of this length has stood in a queue for longer than `patience`.
+    fn is_late(&self, round_trip: Duration, patience: Duration) -> bool {
+        round_trip > self.round_trip(patience)
+    }
+
+    pub fn acknowledge(&mut self, now: Time, sent_at: Time, bytes: usize) {
+        let took = now - sent_at;
+        self.measure_base(now, took);
+        self.measure_rate(now, took, bytes);
+        if self.is_late(took, QUEUED) {
+            self.backoff.strike(now, sent_at, took - self.round_trip(Duration::ZERO));
+        }
+    }
+
+    /// A request with this patience is waiting for credit.
+    pub fn note_refusal(&mut self, patience: Duration) {
+        self.spell.refused = self.spell.refused.max(Some(patience));
+    }
+
+    /// Something has gone unanswered for so long that it is no longer waited for.
+    pub fn give_up(&mut self) {
+        self.bytes_per_us /= 2.0;
+    }
+
+    /// A write that just misses a drive's flush waits for that one and its own, so the base counts
+    /// twice. It also lets the credit double in each round trip while there is no queue.
+    fn round_trip(&self, patience: Duration) -> Duration {
+        2 * self.base.unwrap_or_default() + patience
+    }
+
+    fn measure_base(&mut self, now: Time, took: Duration) {
+        if now - self.spell.began > MEMORY {
+            let Spell { shortest, longest, refused, .. } = self.spell;
+            let is_steady = shortest <= longest && longest <= shortest * 5 / 2;
+            if is_steady && refused.is_some_and(|patience| self.is_late(shortest, patience)) {
+                self.base = Some(shortest);
+            }
+            self.spell = Spell::new(now);
+        }
+        self.spell.shortest = self.spell.shortest.min(took);
+        self.spell.longest = self.spell.longest.max(took);
+        self.base = Some(self.base.unwrap_or(took).min(took).min(HICCUP));
+    }
+
+    /// A moving average over a few round trips, since acknowledgements come in bursts.
+    fn measure_rate(&mut self, now: Time, took: Duration, bytes: usize) {
+        let gap = now - std::mem::replace(&mut self.acknowledged_at, now);
+        let micros = |span: Duration| span.as_micros().max(1) as f32;
+        let span = micros(QUEUED.max(3 * took));
+        self.bytes_per_us = (self.bytes_per_us * span + bytes as f32) / (span + micros(gap));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const PIECE: usize = 16 * 1024;
+
+    fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    /// Senders that always have more, behind one first-come bottleneck.
+    struct Link {
+        now: Time,
+        free_at: Time,
+        bytes_per_us: usize,
+        distance: Duration,
+        senders: Vec<Greedy>,
+    }
+
+    struct Greedy {
+        credit: Credit,
+        patience: Duration,
+        /// When each piece left, and when it is acknowledged.
+        in_flight: VecDeque<(Time, Time)>,
+    }
+
+    impl Link {
+        fn new(bytes_per_us: usize, distance: Duration, patiences: &[Duration]) -> Self {
+            let greedy = |&patience| Greedy {
+                credit: Credit::new(1 << 20),
+                patience,
+                in_flight: VecDeque::new(),
+            };
+            let senders = patiences.iter().map(greedy).collect();
+            Self { now: Time(0), free_at: Time(0), bytes_per_us, distance, senders }
+        }
+
+        /// Returns each sender's percentage of the bandwidth, and the longest round trip.
+        fn run(&mut self, span: Duration) -> (Vec<usize>, Duration) {
+            let (end, mut longest) = (self.now + span, Duration::ZERO);
+            let mut delivered = vec![0; self.senders.len()];
+            while self.now < end {
+                self.now = self.now + Duration::from_micros(250);
+                let now = self.now;
+                for (it, delivered) in self.senders.iter_mut().zip(&mut delivered) {
+                    while let Some((sent_at, _)) = it.in_flight.pop_front_if(|(_, at)| *at <= now) {
+                        it.credit.acknowledge(now, sent_at, PIECE);
+                        (*delivered, longest) = (*delivered + PIECE, longest.max(now - sent_at));
+                    }
+                    let waited = it.in_flight.front().map_or(Duration::ZERO, |(at, _)| now - *at);
+                    while it.in_flight.len() * PIECE < it.credit.bytes(now, it.patience, waited) {
+                        self.free_at =
+                            Time(self.free_at.max(now).0 + (PIECE / self.bytes_per_us) as u64);
+                        it.in_flight.push_back((now, self.free_at + self.distance));
+                    }
+                    it.credit.note_refusal(it.patience);
+                }
+            }
+            let capacity = self.bytes_per_us * span.as_micros() as usize;
+            (delivered.iter().map(|bytes| 100 * bytes / capacity).collect(), longest)
+        }
+    }
+
+    #[test]
+    fn a_path_is_kept_full_with_a_short_queue_at_any_bandwidth_and_distance() {
+        for (bytes_per_us, distance) in [(2, 1), (2, 100), (50, 1), (50, 20), (400, 200)] {
+            let mut link = Link::new(bytes_per_us, ms(distance), &[PATIENCE]);
+            link.run(ms(15_000));
+            let (shares, longest) = link.run(ms(4000));
+            assert!(shares[0] >= 90, "{bytes_per_us} MB/s, {distance} ms: {shares:?}");
+            assert!(longest <= 3 * ms(distance) + 2 * PATIENCE, "{distance} ms: {longest:?}");
+        }
+    }
+
+    #[test]
+    fn a_standing_queue_never_passes_for_distance() {
+        let mut link = Link::new(10, ms(1), &[PATIENCE]);
+        link.run(ms(60_000));
+        assert!(link.run(ms(2000)).1 <= 2 * PATIENCE);
+    }
+
+    #[test]
+    fn a_route_that_has_become_longer_is_filled_again() {
+        let mut link = Link::new(50, ms(1), &[PATIENCE_MIN]);
+        link.run(ms(1000));
+        link.distance = ms(40);
+        link.run(ms(6000));
+        assert!(link.run(ms(1000)).0[0] >= 90);
+    }
+
+    #[test]
+    fn the_more_patient_of_two_senders_gets_most_of_their_bottleneck() {
+        let mut link = Link::new(20, ms(1), &[PATIENCE, PATIENCE_MAX]);
+        link.run(ms(2000));
+        let (shares, _) = link.run(ms(4000));
+        assert!(shares[0] > 0 && shares[1] >= 60, "{shares:?}");
+    }
+
+    #[test]
+    fn one_hiccup_is_no_standing_queue_and_hardly_stops_background_work() {
+        let (mut credit, start) = (Credit::new(1 << 20), Time(0) + MEMORY);
+        credit.acknowledge(start, start, PIECE);
+        let end = start + ms(500);
+        (0..100).for_each(|sent| credit.acknowledge(end, start + ms(sent), PIECE));
+        assert!(credit.standing_queue(end).is_zero() && !credit.is_queued(end + QUEUED));
+
+        credit.acknowledge(end + ms(100), end, PIECE);
+        assert!(credit.standing_queue(end + ms(200)) == ms(100) && credit.is_queued(end + ms(200)));
+    }
+}

@@ -1,0 +1,28 @@
+//! Flow control: who may send what, and when. One scheduler serves every link and every drive.
+//!
+//! ```text
+//!  volumes ──▶ Queue ──────────▶ Credit ─────────▶ link ──▶ drive
+//!              who goes next     how much may be              │
+//!                                in flight  ◀── acknowledged ─┘
+//! ```
+//!
+//! A shard has a path, which is a queue and its credit, to its own drive and to each peer. A host has
+//! credit for each disk, whose queue is in the VM. What can't be sent waits where it came from, so
+//! overload ends up in the VMs, and a shard's memory stays within its [`Budget`].
+//!
+//! Nothing here knows of Raft or of messages, and no answer's correctness depends on it.
+
+mod budget;
+mod credit;
+mod limit;
+mod path;
+mod queue;
+mod repairs;
+mod scheduler;
+
+pub use self::budget::{Budget, Memory};
+pub use self::credit::{Credit, PATIENCE_MAX, QUEUED};
+pub use self::limit::RateLimit;
+pub use self::queue::{Class, Demand};
+pub use self::repairs::{FETCHES_PER_VOLUME, Repairs};
+pub use self::scheduler::{Call, PathId, Scheduler, Sender};

@@ -1,0 +1,268 @@
+//! The way from a shard to one drive: its own, or a peer's with the link that leads there.
+//!
+//! A connection and a log are first come, first served, so whatever is put into them delays all that
+//! follows. A path lets in only what its [`Credit`] covers. The rest stays with its volume, which
+//! has a place in the path's [`Queue`].
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_proto::{Time, VolumeId};
+
+use super::credit::{Credit, MEMORY};
+use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
+
+/// What an acknowledgement names: a volume's last entry or its extent, or a position in the log.
+pub type Key = (VolumeId, u64);
+
+pub struct Path {
+    queue: Queue,
+    pipe: Pipe,
+}
+
+/// What is in flight, and what may be.
+struct Pipe {
+    credit: Credit,
+    /// These arrive and are flushed in order, so each acknowledgement covers the earlier ones.
+    writes: InFlight,
+    /// These are read from the drive after their turn, and so in any order.
+    patches: InFlight,
+    /// The last round trip.
+    latest: Duration,
+}
+
+#[derive(Default)]
+struct InFlight {
+    sent: VecDeque<(Key, Time, usize)>,
+    bytes: usize,
+}
+
+impl Path {
+    pub fn new(burst_bytes: usize) -> Self {
+        let (writes, patches) = Default::default();
+        let (credit, latest) = (Credit::new(burst_bytes), Duration::ZERO);
+        Self { queue: Queue::default(), pipe: Pipe { credit, writes, patches, latest } }
+    }
+
+    /// What a write that was sent now would take, as far as those in flight can tell.
+    pub fn delay(&self, now: Time) -> Duration {
+        match self.pipe.writes.bytes {
+            0 => Duration::ZERO,
+            _ => self.pipe.latest.max(self.pipe.writes.waited(now)),
+        }
+    }
+
+    /// It has a standing queue, or more to carry than it has credit for. Repair alone is no cause.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.pipe.credit.is_queued(now)
+            || self.queue.has_waiting(Class::Write)
+            || self.queue.has_waiting(Class::ThirdCopy)
+    }
+
+    /// Whether it could carry more just now.
+    pub fn has_room(&self, now: Time) -> bool {
+        !self.is_congested(now) || (self.pipe.writes.bytes == 0 && !self.has_waiting())
+    }
+
+    pub fn standing_queue(&self, now: Time) -> Duration {
+        self.pipe.credit.standing_queue(now)
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Whether the volume may send now. If not, it will be called. `slack` is the least patience,
+    /// and `None` while the path must take nothing.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        slack: Option<Duration>,
+        place: &mut Place,
+        demand: &Demand,
+    ) -> bool {
+        let grants = |claim| slack.is_some_and(|slack| self.pipe.grants(now, slack, claim));
+        self.queue.ask(now, place, demand, grants)
+    }
+
+    pub fn may_call(&self, now: Time, slack: Duration) -> bool {
+        self.next(now, slack).is_some()
+    }
+
+    pub fn call(&mut self, now: Time, slack: Duration) -> Option<(Ticket, VolumeId)> {
+        self.next(now, slack).map(|class| self.queue.pop(class))
+    }
+
+    pub fn note_sent(
+        &mut self,
+        now: Time,
+        place: &mut Place,
+        demand: &Demand,
+        key: Key,
+        bytes: usize,
+    ) {
+        self.queue.note_sent(now, place, demand, bytes);
+        let Pipe { writes, patches, .. } = &mut self.pipe;
+        let in_flight = if demand.class == Class::Repair { patches } else { writes };
+        in_flight.sent.push_back((key, now, bytes));
+        in_flight.bytes += bytes;
+    }
+
+    /// A patch's size is known only once it has been read.
+    pub fn resize_patch(&mut self, key: Key, bytes: usize) {
+        let patches = &mut self.pipe.patches;
+        if let Some(at) = patches.position(key) {
+            let estimate = std::mem::replace(&mut patches.sent[at].2, bytes);
+            patches.bytes = patches.bytes - estimate + bytes;
+            self.queue.charge(Class::Repair, bytes);
+        }
+    }
+
+    pub fn acknowledge_patch(&mut self, now: Time, key: Key) {
+        if let Some(at) = self.pipe.patches.position(key) {
+            let (sent_at, bytes) = self.pipe.patches.remove(at);
+            self.pipe.acknowledge(now, sent_at, bytes);
+        }
+    }
+
+    pub fn acknowledge_write(&mut self, now: Time, key: Key) {
+        let count = self.pipe.writes.position(key).map_or(0, |at| at + 1);
+        self.pipe.acknowledge_writes(now, count);
+    }
+
+    /// For a path whose keys rise.
+    pub fn acknowledge_up_to(&mut self, now: Time, last: u64) {
+        let sent = self.pipe.writes.sent.iter();
+        let count = sent.take_while(|((_, number), ..)| *number <= last).count();
+        self.pipe.acknowledge_writes(now, count);
+    }
+
+    /// The volume's writes in flight have been turned down, and will have no acknowledgement.
+    pub fn forget_writes(&mut self, volume: VolumeId) {
+        let InFlight { sent, bytes } = &mut self.pipe.writes;
+        sent.retain(|((its, _), ..)| *its != volume);
+        *bytes = sent.iter().map(|(.., bytes)| bytes).sum();
+    }
+
+    /// All that was in flight has been lost with its connection.
+    pub fn forget(&mut self) {
+        (self.pipe.writes, self.pipe.patches, self.pipe.latest) = Default::default();
+    }
+
+    /// A replica may drop a message and say nothing. That must not close the path to the rest.
+    pub fn give_up_on_silence(&mut self, now: Time) {
+        let Pipe { credit, writes, patches, .. } = &mut self.pipe;
+        for in_flight in [writes, patches] {
+            while in_flight.waited(now) > MEMORY {
+                in_flight.remove(0);
+                credit.give_up();
+            }
+        }
+    }
+
+    /// Called at each heartbeat.
+    pub fn tick(&mut self, now: Time, slack: Duration) {
+        if let Some((_, claim)) = self.queue.next(now) {
+            self.pipe.credit.note_refusal(claim.patience(slack));
+        }
+    }
+
+    fn next(&self, now: Time, slack: Duration) -> Option<Class> {
+        let (class, claim) = self.queue.next(now)?;
+        self.pipe.grants(now, slack, claim).then_some(class)
+    }
+}
+
+impl Pipe {
+    /// Patches take none of the writes' credit. They make way as soon as any write waits.
+    fn grants(&self, now: Time, slack: Duration, claim: Claim) -> bool {
+        let credit = self.credit.bytes(now, claim.patience(slack), self.writes.waited(now));
+        match claim {
+            Claim::Due { volumes, .. } => {
+                self.writes.bytes < credit + self.credit.shares_bytes(volumes)
+            }
+            Claim::Early(_) => self.writes.bytes < credit,
+            Claim::Leftover => {
+                !self.credit.is_queued(now) && self.writes.bytes + self.patches.bytes < credit
+            }
+        }
+    }
+
+    fn acknowledge_writes(&mut self, now: Time, count: usize) {
+        for _ in 0..count {
+            let (sent_at, bytes) = self.writes.remove(0);
+            self.acknowledge(now, sent_at, bytes);
+        }
+    }
+
+    fn acknowledge(&mut self, now: Time, sent_at: Time, bytes: usize) {
+        self.credit.acknowledge(now, sent_at, bytes);
+        self.latest = now - sent_at;
+    }
+}
+
+impl InFlight {
+    /// How long the oldest has been in flight.
+    fn waited(&self, now: Time) -> Duration {
+        self.sent.front().map_or(Duration::ZERO, |(_, sent_at, _)| now - *sent_at)
+    }
+
+    fn position(&self, key: Key) -> Option<usize> {
+        self.sent.iter().position(|(its, ..)| *its == key)
+    }
+
+    fn remove(&mut self, at: usize) -> (Time, usize) {
+        let (_, sent_at, bytes) = self.sent.remove(at).expect("it is in flight");
+        self.bytes -= bytes;
+        (sent_at, bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::flow::credit::PATIENCE_MIN;
+
+    const BURST: usize = 1 << 20;
+
+    fn send(path: &mut Path, now: Time, class: Class, key: Key, bytes: usize) -> bool {
+        let demand = Demand { volume: key.0, class, bytes: 4096, backlogged_since: now };
+        let mut place = Place::default();
+        let may_send = path.ask(now, Some(PATIENCE_MIN), &mut place, &demand);
+        if may_send {
+            path.note_sent(now, &mut place, &demand, key, bytes);
+        }
+        may_send
+    }
+
+    #[test]
+    fn credit_returns_with_a_later_acknowledgement_a_refusal_or_a_long_silence() {
+        let (lost, next) = ((VolumeId(1), 7), (VolumeId(2), 3));
+        let endings: [fn(&mut Path); 3] = [
+            |path| path.acknowledge_write(Time(1), (VolumeId(2), 3)),
+            |path| path.forget_writes(VolumeId(1)),
+            |path| path.give_up_on_silence(Time(1) + MEMORY),
+        ];
+        for ending in endings {
+            let mut path = Path::new(BURST);
+            assert!(send(&mut path, Time(0), Class::Write, lost, BURST - 1));
+            assert!(send(&mut path, Time(0), Class::Write, next, BURST / 16));
+            assert!(!send(&mut path, Time(0), Class::Write, (VolumeId(3), 1), 1));
+            assert!(!path.may_call(Time(1), PATIENCE_MIN));
+            ending(&mut path);
+            assert_eq!(path.call(Time(1), PATIENCE_MIN).map(|(_, it)| it), Some(VolumeId(3)));
+        }
+    }
+
+    #[test]
+    fn a_patch_holds_up_other_patches_and_no_write() {
+        let (mut path, key) = (Path::new(BURST), (VolumeId(1), 0));
+        assert!(send(&mut path, Time(0), Class::Repair, key, 2 * BURST));
+        assert!(!send(&mut path, Time(0), Class::Repair, (VolumeId(1), 1), BURST));
+        assert!(send(&mut path, Time(0), Class::Write, key, 4096));
+        path.acknowledge_write(Time(1), key);
+        assert!(!path.may_call(Time(1), PATIENCE_MIN));
+        path.acknowledge_patch(Time(1), key);
+        assert!(path.may_call(Time(1), PATIENCE_MIN));
+    }
+}

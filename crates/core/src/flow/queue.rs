@@ -1,0 +1,329 @@
+//! The order in which volumes get a path's credit.
+//!
+//! | Class | Goes | Patience |
+//! | --- | --- | --- |
+//! | Heartbeats, votes, changes of owner, repairs that a read waits for | At once: they never ask | |
+//! | [`Class::Write`] | In the order in which they are due | Grows as they wait |
+//! | [`Class::ThirdCopy`], then [`Class::Repair`] | When no write waits; and each has a small share | The least |
+//!
+//! A small write is due at once. A large one is due some time after the volume's last, and until then
+//! goes only if the path has little queue. So when a path is just too slow, bulk writers wait and small
+//! writes don't. A volume has one place in the queue, and goes to the back after each turn. So in deep
+//! overload all get equal turns, which is what P4 needs: a VM queues so many requests, not so many bytes.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use baton_proto::{Time, VolumeId};
+
+use super::credit::{PATIENCE, PATIENCE_MAX, QUEUED};
+
+/// A request of this size is large.
+pub const LARGE_BYTES: usize = 32 * 1024;
+/// A volume's large writes are due this far apart,
+const LARGE_INTERVAL: Duration = Duration::from_millis(200);
+/// until its VM has had a queue for this long. They are then due sixteen times as often.
+const OVERDUE_AFTER: Duration = Duration::from_millis(2000);
+/// Each background class is sure of one byte for every so many that writes send.
+const BACKGROUND_SHARE: isize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// A write that a majority may need.
+    Write,
+    /// A write for a follower outside the quorum.
+    ThirdCopy,
+    Repair,
+}
+
+/// What a volume would send next.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    pub volume: VolumeId,
+    pub class: Class,
+    pub bytes: usize,
+    /// Since when its VM has had requests waiting.
+    pub backlogged_since: Time,
+}
+
+/// Tells one wait in a queue from any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// One sender's standing in one queue.
+#[derive(Debug, Default)]
+pub struct Place {
+    stage: Stage,
+    large_sent_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Outside,
+    Waiting(Ticket, Class),
+    Called,
+}
+
+impl Place {
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting(..))
+    }
+
+    /// Returns whether the call is for this place. If so it may send once, until it [`leave`]s.
+    ///
+    /// [`leave`]: Self::leave
+    pub fn answer(&mut self, call: Ticket) -> bool {
+        let is_called = matches!(self.stage, Stage::Waiting(ticket, _) if ticket == call);
+        if is_called {
+            self.stage = Stage::Called;
+        }
+        is_called
+    }
+
+    pub fn leave(&mut self) {
+        if self.stage == Stage::Called {
+            self.stage = Stage::Outside;
+        }
+    }
+
+    fn urgency(&self, now: Time, demand: &Demand) -> Urgency {
+        let interval = match now - demand.backlogged_since >= OVERDUE_AFTER {
+            _ if demand.bytes < LARGE_BYTES => Duration::ZERO,
+            true => LARGE_INTERVAL / 16,
+            false => LARGE_INTERVAL,
+        };
+        Urgency { due: now.max(self.large_sent_at + interval), since: self.large_sent_at }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Urgency {
+    due: Time,
+    /// When the volume last sent a large write.
+    since: Time,
+}
+
+impl Urgency {
+    /// A write's patience grows toward [`QUEUED`] until it is due, and then from [`PATIENCE`] on.
+    fn claim(self, now: Time, volumes: usize) -> Claim {
+        if now < self.due {
+            let progress = (now - self.since).div_duration_f32(LARGE_INTERVAL);
+            return Claim::Early(QUEUED.mul_f32(progress / 2.0));
+        }
+        Claim::Due { patience: (PATIENCE + (now - self.due) / 2).min(PATIENCE_MAX), volumes }
+    }
+}
+
+/// What a path would have to grant, for the queue to move.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Claim {
+    /// Credit at this patience, for the first of so many volumes.
+    Due { patience: Duration, volumes: usize },
+    /// Credit at this much more than the least patience, for a write that is not yet due.
+    Early(Duration),
+    /// Capacity that nobody else wants.
+    Leftover,
+}
+
+impl Claim {
+    /// `slack` is the least patience.
+    pub fn patience(self, slack: Duration) -> Duration {
+        match self {
+            Self::Due { patience, .. } => patience,
+            Self::Early(more) => slack + more,
+            Self::Leftover => slack,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Queue {
+    writes: BinaryHeap<Reverse<(Time, Ticket, Urgency, VolumeId)>>,
+    /// Third copies, and repairs.
+    background: [Background; 2],
+    tickets: u64,
+}
+
+#[derive(Default)]
+struct Background {
+    waiting: VecDeque<(Ticket, VolumeId)>,
+    /// Its share of what writes have sent while it waited, less its own last turn.
+    owed_bytes: isize,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.background.iter().all(|class| class.waiting.is_empty())
+    }
+
+    pub fn has_waiting(&self, class: Class) -> bool {
+        match class {
+            Class::Write => !self.writes.is_empty(),
+            _ => !self.background[class as usize - 1].waiting.is_empty(),
+        }
+    }
+
+    /// Whether the volume may send now. If not, it has a place, and will be called.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        place: &mut Place,
+        demand: &Demand,
+        grants: impl Fn(Claim) -> bool,
+    ) -> bool {
+        match place.stage {
+            Stage::Called => return true,
+            // One whose class has risen takes a new place, and the call to its old one goes unanswered.
+            Stage::Waiting(_, class) if class <= demand.class => return false,
+            _ => {}
+        }
+        let urgency = place.urgency(now, demand);
+        let may_pass = match demand.class {
+            Class::Write => {
+                self.first().is_none_or(|first| urgency.due < first.due)
+                    && grants(urgency.claim(now, self.writes.len()))
+            }
+            _ => self.is_empty() && grants(Claim::Leftover),
+        };
+        if !may_pass {
+            self.tickets += 1;
+            let ticket = Ticket(self.tickets);
+            match demand.class {
+                Class::Write => {
+                    self.writes.push(Reverse((urgency.due, ticket, urgency, demand.volume)))
+                }
+                class => self.of(class).waiting.push_back((ticket, demand.volume)),
+            }
+            place.stage = Stage::Waiting(ticket, demand.class);
+        }
+        may_pass
+    }
+
+    /// The class whose turn it is, and what it claims.
+    pub fn next(&self, now: Time) -> Option<(Class, Claim)> {
+        let first = self.first();
+        let mut waiting = [Class::ThirdCopy, Class::Repair]
+            .into_iter()
+            .zip(&self.background)
+            .filter(|(_, class)| !class.waiting.is_empty());
+        Some(match (waiting.clone().find(|(_, it)| it.owed_bytes > 0), first) {
+            (Some((class, _)), _) => (
+                class,
+                Urgency { due: first.map_or(now, |it| it.due.min(now)), since: now }
+                    .claim(now, self.writes.len()),
+            ),
+            (None, Some(first)) => (Class::Write, first.claim(now, self.writes.len())),
+            (None, None) => (waiting.next()?.0, Claim::Leftover),
+        })
+    }
+
+    pub fn pop(&mut self, class: Class) -> (Ticket, VolumeId) {
+        let first = match class {
+            Class::Write => {
+                self.writes.pop().map(|Reverse((_, ticket, _, volume))| (ticket, volume))
+            }
+            _ => self.of(class).waiting.pop_front(),
+        };
+        first.expect("only a class that waits has a turn")
+    }
+
+    /// The volume has used its turn, to send so many bytes.
+    pub fn note_sent(&mut self, now: Time, place: &mut Place, demand: &Demand, bytes: usize) {
+        place.stage = Stage::Outside;
+        if demand.bytes >= LARGE_BYTES {
+            place.large_sent_at = now;
+        }
+        self.charge(demand.class, bytes);
+    }
+
+    pub fn charge(&mut self, class: Class, bytes: usize) {
+        if class != Class::Write {
+            self.of(class).owed_bytes = -(bytes as isize);
+            return;
+        }
+        for class in self.background.iter_mut().filter(|class| !class.waiting.is_empty()) {
+            class.owed_bytes += bytes as isize / BACKGROUND_SHARE;
+        }
+    }
+
+    fn first(&self) -> Option<Urgency> {
+        self.writes.peek().map(|Reverse((_, _, urgency, _))| *urgency)
+    }
+
+    fn of(&mut self, class: Class) -> &mut Background {
+        &mut self.background[class as usize - 1]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time(60_000_000);
+    const SMALL: usize = 4096;
+
+    /// Volumes that always have more to send, on a path that takes one turn at each `interval`.
+    /// Returns how many of a thousand turns each had.
+    fn turns(volumes: &[(Class, usize)], interval: Duration, has_backlog: bool) -> Vec<usize> {
+        let (mut queue, mut now) = (Queue::default(), START);
+        let mut places: Vec<_> = volumes.iter().map(|_| Place::default()).collect();
+        let mut turns = vec![0; volumes.len()];
+        let demand = |at: usize, now| {
+            let (volume, (class, bytes)) = (VolumeId(at as u64), volumes[at]);
+            Demand {
+                volume,
+                class,
+                bytes,
+                backlogged_since: if has_backlog { Time(0) } else { now },
+            }
+        };
+        for _ in 0..1000 {
+            for (at, place) in places.iter_mut().enumerate() {
+                assert!(!queue.ask(now, place, &demand(at, now), |_| false));
+            }
+            now = now + interval;
+            let (ticket, volume) = queue.pop(queue.next(now).expect("all wait").0);
+            let at = volume.0 as usize;
+            assert!(places[at].answer(ticket));
+            queue.note_sent(now, &mut places[at], &demand(at, now), volumes[at].1);
+            turns[at] += 1;
+        }
+        turns
+    }
+
+    #[test]
+    fn large_writes_make_way_for_small_ones_until_they_are_due() {
+        let volumes = [(Class::Write, SMALL), (Class::Write, LARGE_BYTES)];
+        assert_eq!(turns(&volumes, Duration::from_millis(1), false), [995, 5]);
+        assert!((65..=80).contains(&turns(&volumes, Duration::from_millis(1), true)[1]));
+    }
+
+    #[test]
+    fn in_deep_overload_volumes_get_equal_turns_whatever_they_write() {
+        let volumes = [(Class::Write, SMALL), (Class::Write, 8 * LARGE_BYTES)];
+        assert_eq!(turns(&volumes, Duration::from_millis(100), true), [500, 500]);
+    }
+
+    #[test]
+    fn each_background_class_has_its_share_and_all_that_is_left() {
+        let volumes = [Class::Write, Class::ThirdCopy, Class::Repair].map(|class| (class, SMALL));
+        let shares = turns(&volumes, Duration::from_millis(1), false);
+        assert!(shares[1..].iter().all(|turns| (45..=60).contains(turns)), "{shares:?}");
+        assert_eq!(turns(&volumes[2..], Duration::from_millis(1), false), [1000]);
+    }
+
+    #[test]
+    fn a_third_copy_that_comes_to_be_needed_goes_ahead_and_has_one_turn() {
+        let (mut queue, mut place) = (Queue::default(), Place::default());
+        for class in [Class::ThirdCopy, Class::Write, Class::Write] {
+            let demand =
+                Demand { volume: VolumeId(1), class, bytes: SMALL, backlogged_since: START };
+            assert!(!queue.ask(START, &mut place, &demand, |_| false));
+        }
+        assert_eq!(queue.next(START).map(|(class, _)| class), Some(Class::Write));
+        assert!(!place.answer(queue.pop(Class::ThirdCopy).0));
+        assert!(place.answer(queue.pop(Class::Write).0) && queue.is_empty());
+    }
+}

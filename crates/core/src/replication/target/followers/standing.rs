@@ -1,0 +1,192 @@
+//! What a target sends a follower, and whether it waits for it.
+//!
+//! ```text
+//!                    ┌── several times slower ──▶ Trailing ── the log is dropped ──▶ Behind
+//!  Away ◀──▶ InQuorum ◀── caught up, or the rest ────┘  ▲                              │
+//!                 ▲       are as slow                   └──── its path is clear ───────┘
+//!                 │
+//!                 └──▶ Spared ◀──▶ Needed        (a full disk, without and with a need for it)
+//! ```
+//!
+//! The question is always relative: could the other two commit much sooner without this one? Where
+//! all are short alike they could not, so overload slows a volume and leaves it three copies.
+
+use std::time::Duration;
+
+use baton_proto::peer::{Health, Space};
+use baton_proto::{Member, is_quorum};
+use raft::ProgressState;
+
+use super::{Follower, Followers};
+use crate::flow::{Class, PathId, QUEUED};
+use crate::replication::group::Group;
+use crate::shard::context::Context;
+use crate::shard::tuning::{RESEND_AFTER, STALLED_FLUSH_US, STUCK_AFTER};
+
+/// A follower falls outside the quorum once it takes this many times as long as the rest.
+const SLOWER_BY: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// Out of reach. It is sent nothing, and no log is kept for it.
+    Away,
+    /// Its writes go first. The log is kept for it, and new writes wait while it lags.
+    InQuorum,
+    /// Outside the quorum. It gets what others leave of its path, and log is kept while memory lasts.
+    Trailing,
+    /// Outside the quorum, and behind the log. It gets no snapshot while its path is congested, since it
+    /// would only fall behind again.
+    Behind,
+    /// Its disk is nearly full, and it is sent no write. If it spent its last room while the others could
+    /// do without it, the loss of one of them would leave writes that can be neither finished nor refused.
+    Spared,
+    /// Nothing commits without it, and it lacks the room or the time for its backlog. So no log is kept
+    /// for it, and it skips ahead by a snapshot.
+    Needed,
+}
+
+impl Standing {
+    /// The class of the writes that it is sent, if it is sent any.
+    pub fn class(self) -> Option<Class> {
+        match self {
+            Self::InQuorum | Self::Needed => Some(Class::Write),
+            Self::Trailing => Some(Class::ThirdCopy),
+            Self::Away | Self::Behind | Self::Spared => None,
+        }
+    }
+
+    fn is_outside(self) -> bool {
+        matches!(self, Self::Trailing | Self::Behind)
+    }
+}
+
+impl Followers {
+    /// The one place where a follower's standing changes.
+    pub fn review(&mut self, cx: &mut Context, group: &mut Group) {
+        for at in 0..self.all.len() {
+            let standing = self.judge(cx, group, &self.all[at]);
+            let follower = &mut self.all[at];
+            let before = std::mem::replace(&mut follower.standing, standing);
+            if before == standing || standing.class().is_none() {
+                continue;
+            }
+            if matches!(before, Standing::Spared | Standing::Behind) {
+                follower.probe(cx, group);
+                group.wake_after(cx, RESEND_AFTER.first);
+            } else {
+                follower.send_backlog(cx, group, self.sent_up_to);
+            }
+        }
+    }
+
+    /// Whether the target's own drive is outside the quorum, so that no write need wait for it.
+    pub fn outrun_the_target(&self, cx: &Context, group: &Group) -> bool {
+        let delay = cx.scheduler().delay(PathId::OWN_DRIVE);
+        self.outrun(cx, group, PathId::OWN_DRIVE, delay) && cx.budget().can_spare_log()
+    }
+
+    /// Whether a write could be committed only by a follower that is short of room.
+    pub fn lean_on_a_full_disk(&self, cx: &Context, group: &Group) -> bool {
+        self.iter().any(|follower| follower.member.is_voter() && follower.is_short_of_room(cx))
+            && !self.have_majority_with_room(cx, group)
+    }
+
+    fn judge(&self, cx: &Context, group: &Group, follower: &Follower) -> Standing {
+        let Some(peer) = cx.peers.reach(&follower.member) else { return Standing::Away };
+        if peer.health.space >= Space::Scarce {
+            let is_needed = follower.member.is_voter() && !self.have_majority_with_room(cx, group);
+            return if is_needed { Standing::Needed } else { Standing::Spared };
+        }
+        let delay = follower.delay(cx, group);
+        // These stay outside until the rest are slow too, even if their own round trips are short.
+        let is_known_to_lag = peer.verdict.is_sick()
+            || (follower.standing.is_outside() && follower.has_backlog(group));
+        let path = follower.sender.path();
+        let may_do_without = match is_known_to_lag {
+            true => self
+                .majority_without(cx, group, path, |_, its| its <= QUEUED.max(delay / SLOWER_BY)),
+            false => self.outrun(cx, group, path, delay),
+        };
+        if may_do_without {
+            let is_behind =
+                follower.reached(group) < group.log().base() && cx.scheduler().is_congested(path);
+            return if is_behind { Standing::Behind } else { Standing::Trailing };
+        }
+        let is_in_reach = |it: &Member| *it != follower.member && cx.peers.reach(it).is_some();
+        let must_skip = follower.sender.is_waiting()
+            && follower.committed_backlog_bytes(group) > 8 * cx.memory().turn_bytes()
+            && !group.has_majority(is_in_reach);
+        if must_skip { Standing::Needed } else { Standing::InQuorum }
+    }
+
+    /// Whether a majority is several times quicker than this path, and could carry more. The first alone
+    /// would not do, since under overload any one round trip may be short.
+    fn outrun(&self, cx: &Context, group: &Group, path: PathId, delay: Duration) -> bool {
+        let is_ahead = |other, its| its <= delay / SLOWER_BY && cx.scheduler().has_room(other);
+        delay > QUEUED && self.majority_without(cx, group, path, is_ahead)
+    }
+
+    /// Whether the members in the quorum, on other paths, are a majority whose paths and delays suit.
+    fn majority_without(
+        &self,
+        cx: &Context,
+        group: &Group,
+        path: PathId,
+        suits: impl Fn(PathId, Duration) -> bool,
+    ) -> bool {
+        is_quorum(&group.members, |member| {
+            let (other, delay) = match self.get(member.id) {
+                None => (PathId::OWN_DRIVE, cx.scheduler().delay(PathId::OWN_DRIVE)),
+                Some(it) if it.standing.class() == Some(Class::Write) => {
+                    (it.sender.path(), it.delay(cx, group))
+                }
+                Some(_) => return false,
+            };
+            other != path && suits(other, delay)
+        })
+    }
+
+    /// A disk's last room is not spent for speed, so any majority that is moving at all will do.
+    fn have_majority_with_room(&self, cx: &Context, group: &Group) -> bool {
+        let is_stalled = |follower: &Follower| {
+            follower.progress(group).matched < self.sent_up_to
+                && cx.now - follower.waited_since >= STUCK_AFTER
+        };
+        let has_room = |health: Health| health.space < Space::Scarce && is_flushing(health);
+        is_quorum(&group.members, |member| match self.get(member.id) {
+            Some(follower) => {
+                cx.peers.reach(member).is_some_and(|peer| has_room(peer.health))
+                    && !is_stalled(follower)
+            }
+            // The target's own disk has made room for its log already.
+            None => is_flushing(cx.health),
+        })
+    }
+}
+
+impl Follower {
+    /// What its path takes, or what the replica itself has kept us waiting if that is more.
+    pub(super) fn delay(&self, cx: &Context, group: &Group) -> Duration {
+        let progress = self.progress(group);
+        let owes_answer =
+            progress.state != ProgressState::Replicate || progress.next_idx > progress.matched + 1;
+        let waited = if owes_answer { cx.now - self.waited_since } else { Duration::ZERO };
+        cx.scheduler().delay(self.sender.path()).max(waited)
+    }
+
+    fn has_backlog(&self, group: &Group) -> bool {
+        self.sender.is_waiting() || self.reached(group) < group.log().base()
+    }
+
+    fn committed_backlog_bytes(&self, group: &Group) -> usize {
+        group.log().weight_after(self.reached(group)).saturating_sub(group.uncommitted_bytes())
+    }
+
+    fn is_short_of_room(&self, cx: &Context) -> bool {
+        cx.peers.reach(&self.member).is_some_and(|peer| peer.health.space >= Space::Scarce)
+    }
+}
+
+fn is_flushing(health: Health) -> bool {
+    health.flush_us < STALLED_FLUSH_US
+}

@@ -1,0 +1,153 @@
+//! What the scheduler promises when there is no overload: distance costs one round trip, a bad
+//! follower costs nothing, and repair takes what is left.
+
+use baton_core::store::Store;
+use baton_sim::{Ailments, Fault, Verb};
+use baton_store::Config;
+
+use super::saturation::{MB, limit_disks};
+use super::*;
+
+const ROUND_TRIP: Duration = ms(20);
+const MIB_SECTORS: u64 = 2048;
+
+fn cluster(nodes: usize, placements: &[[Pid; 3]], mib: u64) -> Verdict<World> {
+    let vms = placements.iter().map(|&shards| vec![shards]).collect();
+    let shape = Shape { nodes, vms, size_blocks: mib * 256, ..shape() };
+    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.wait_until_attached()?;
+    world.run_for(ms(500))?;
+    Ok(world)
+}
+
+/// Keeps `depth` writes of `kib` in flight on the lead. Returns what they took, shortest first.
+fn write(world: &mut World, depth: usize, kib: u64, span: Duration) -> Verdict<Vec<Duration>> {
+    let (end, mut waits, mut sent) = (world.now() + span, Vec::new(), 0);
+    world.take_latencies();
+    while world.now() < end || waits.len() < sent {
+        while world.now() < end && sent - waits.len() < depth {
+            let first = sent as u64 * 2 * kib % (2 * MIB_SECTORS);
+            world.request(Verb::Write, LEAD, first..first + 2 * kib);
+            sent += 1;
+        }
+        world.run_for(us(250))?;
+        waits.extend(world.take_latencies().into_iter().map(|(_, took)| took));
+    }
+    waits.sort_unstable();
+    Ok(waits)
+}
+
+fn put_apart(world: &mut World, round_trip: Duration) {
+    for (from, to) in [(0, 1), (0, 2), (1, 2)].into_iter().flat_map(|(a, b)| [(a, b), (b, a)]) {
+        world.inflict(Fault::Lag { from, to, by: round_trip / 2 }, FOREVER);
+    }
+}
+
+/// The nodes move apart while the volume is in use, so the credit has been measured on shorter paths.
+#[test]
+fn a_small_write_takes_one_round_trip_among_distant_nodes_at_any_depth() -> Verdict {
+    for depth in [1, 8, 32, 128] {
+        let mut world = cluster(3, &[[0, 1, 2]], 2)?;
+        write(&mut world, 1, 4, ms(100))?;
+        put_apart(&mut world, ROUND_TRIP);
+        let waits = write(&mut world, depth, 4, ms(1500))?;
+        let (median, longest) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+        println!("depth {depth}: {median:?}, and at most {longest:?}");
+        assert!(median < ROUND_TRIP * 5 / 4 && longest < 2 * ROUND_TRIP);
+        assert_eq!((changes(&world), degraded(&world)), (vec![0], 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn large_writes_fill_a_route_that_has_become_longer() -> Verdict {
+    for round_trip in [ROUND_TRIP, 10 * ROUND_TRIP] {
+        let mut world = cluster(3, &[[0, 1, 2]], 2)?;
+        write(&mut world, 1, 4, ms(100))?;
+        put_apart(&mut world, round_trip);
+        write(&mut world, 8, 256, ms(3000) + 15 * round_trip)?;
+        let waits = write(&mut world, 8, 256, 20 * round_trip)?;
+        let median = waits[waits.len() / 2];
+        println!("{median:?} with round trips of {round_trip:?}");
+        assert!(median < round_trip * 3 / 2);
+    }
+    Ok(())
+}
+
+/// The writer takes all that the other two can carry, which is far more than the third can.
+#[test]
+fn a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well() -> Verdict {
+    let slow_drive = Ailments { delay: ms(30), bytes_per_s: Some(2 * MB), ..Ailments::default() };
+    let faults = [
+        Fault::Kill(2),
+        Fault::Loss { from: 0, to: 2, percent: 10 },
+        Fault::Lag { from: 0, to: 2, by: ms(200) },
+        Fault::Bottleneck { to: 2, bytes_per_s: 10 * MB / 8 },
+        Fault::Disk(2, slow_drive),
+    ];
+    for (depth, kib) in [(16, 4), (8, 256)] {
+        let mut beside_a_dead_one = None;
+        for fault in faults {
+            let mut world = cluster(3, &[[0, 1, 2]], 2)?;
+            limit_disks(&mut world, 40 * MB);
+            write(&mut world, depth, kib, ms(100))?;
+            world.inflict(fault, FOREVER);
+            let waits = write(&mut world, depth, kib, ms(3000))?;
+            let (done, longest) = (waits.len(), waits[waits.len() - 1]);
+            println!("{fault:?}: {done} writes of {kib} KiB, in {longest:?} at most");
+            let (usual_done, usual_longest) = *beside_a_dead_one.get_or_insert((done, longest));
+            assert!(done >= usual_done * 95 / 100 && longest <= 3 * usual_longest);
+        }
+    }
+    Ok(())
+}
+
+fn fill(world: &mut World, mib: u64) -> Verdict {
+    for volume in world.volumes() {
+        (0..mib).for_each(|at| {
+            world.request(Verb::Write, volume, at * MIB_SECTORS..(at + 1) * MIB_SECTORS)
+        });
+    }
+    drain(world, ms(10_000))
+}
+
+#[test]
+fn a_rebuild_takes_most_of_a_drive_that_has_only_a_trickle_of_writes() -> Verdict {
+    let (mib, bytes_per_s) = (96, 200 * MB);
+    let mut world = cluster(4, &[[0, 1, 2]], mib)?;
+    fill(&mut world, mib)?;
+    limit_disks(&mut world, bytes_per_s);
+    world.place(LEAD, [0, 1, SPARE]);
+    let repaired = |w: &World| w.shard(SPARE).map_or(0, |it| it.stats().repaired_blocks) * 4096;
+    wait(&mut world, ms(2000), "it begins", |world| repaired(world) > 0)?;
+    let (began, before) = (world.now(), repaired(&world));
+    while repaired(&world) < (mib - 2) << 20 {
+        assert!(write(&mut world, 1, 4, us(1))?[0] < ms(20));
+        world.run_for(ms(10))?;
+    }
+    let pace = (repaired(&world) - before) as f64 / (world.now() - began).as_secs_f64();
+    println!("it went at {:.0} MB/s", pace / MB as f64);
+    assert!(pace > 0.7 * bytes_per_s as f64);
+    Ok(())
+}
+
+/// Node 2 returns to eight volumes that have changed. The last four have lost node 3 meanwhile.
+#[test]
+fn volumes_with_the_fewest_copies_are_repaired_first() -> Verdict {
+    let mut world = cluster(4, &[[[0, 1, 2]; 4], [[0, SPARE, 2]; 4]].concat(), 12)?;
+    world.inflict(Fault::Kill(2), ms(3000));
+    fill(&mut world, 12)?;
+    world.run_for(ms(1500))?;
+    world.inflict(Fault::Kill(SPARE), FOREVER);
+    limit_disks(&mut world, 50 * MB);
+    let volumes = world.volumes();
+    let flaws = |world: &World, some: &[VolumeId]| -> u64 {
+        some.iter().filter_map(|&it| Some(world.store(2)?.flawed_extents(it))).sum()
+    };
+    let (safer, endangered) = volumes.split_at(4);
+    wait(&mut world, ms(5000), "it learns what it lacks", |w| flaws(w, endangered) > 0)?;
+    wait(&mut world, ms(5000), "it catches up", |world| flaws(world, endangered) == 0)?;
+    // A few fetches for the others were under way before it knew of these.
+    assert!(flaws(&world, safer) >= 12, "only {} extents were left", flaws(&world, safer));
+    Ok(())
+}

@@ -1,0 +1,70 @@
+# One scheduler
+
+**Status:** current. It replaces [saturation](saturation.md), [one link that is too small](narrow-links.md) and
+[the queue in the VM](queues-in-the-vm.md).
+
+## Problem
+
+Each symptom of overload had a rule of its own: windows, lanes, pauses for bulk writers, a host's urging, four kinds of
+congested follower, and five paces for repair. Cases fell between them. A window closed when answers were late, so distance
+closed it too. A rebuild ran at 32 MiB/s a shard under any load at all.
+
+## Options
+
+All figures are from the simulator, one run each.
+
+**Who grants credit.** A receiver could share out its own drive exactly. But it knows nothing of the link, of the other shards on
+its drive or of the hosts, and every sender would need a message from it. A sender sees all of those in its acknowledgements. So the
+sender measures, and the receiver grants credit only by acknowledging.
+
+**How the base round trip rises.** Credit is bandwidth times delay, so a queue that is taken for distance grows.
+
+| | Disks offered 5 times their bandwidth: longest wait | The base that senders came to believe, of 7 ms |
+| --- | --- | --- |
+| Drain the path now and then, as BBR does | 5.4 s | Up to 237 ms: senders did not drain together, and the one that overestimated never drained again |
+| The shortest of the last 5 s | 3.5 s | Over 200 ms within 20 s, on the busier disks of another scenario |
+| **Only when holding back has shortened no round trip, and all are alike** | 3.0 to 3.8 s | |
+
+Those two were trials within one sitting, and were not committed.
+
+**The order of the queue.** Equal bytes starve large writes, since a VM queues 32 requests of any size. Equal turns let twenty logs
+take a disk that is just too slow from everyone. A deadline gives each where it is needed, and has no virtual clock to keep.
+
+## Decision
+
+- **Credit** is what a path has lately delivered, times twice its base round trip plus the request's *patience*. That is the queue that
+  it may cause: 2 to 20 ms for background work, 50 ms when it is due, and up to 150 ms as it waits. Each waiting volume adds 16 KiB, so that
+  senders share a bottleneck by volume.
+- **The queue** serves writes as they are due. A small one is due at once, and a large one 200 ms after its volume's last. Each request
+  says how long its VM has had a backlog, and after 2 s large writes are due sixteen times as often. That replaces `Urge`.
+- **Third copies and repair** get what is left, and a sixteenth each. They back off from a queue that they keep meeting.
+- **A follower is outside the quorum** if the rest are four times quicker and could carry more. The target's own drive is judged in the same way.
+- **A fetch waits at its source,** and its patch is acknowledged once flushed. So one credit covers the source's drive, the link and the new drive.
+
+| Simulated | Before | After |
+| --- | --- | --- |
+| Small writes beside logs, on disks that are just too slow: p50, p99; large writes done | 19, 65 ms; 409 | 23, 39 ms; 474 |
+| A flood's neighbours: p99 against the calm; the flood's writes | 1.0 times; 290 | 1.5 times; 341 |
+| The longest wait in a VM's queue, over four placements: all disks too slow | 5.1 to 7.1 s | 5.6 to 5.9 s |
+| The same, with a node lost and another's link too small | 4.8 to 6.0 s | 4.0 to 5.1 s |
+| The longest wait on disks offered five times their bandwidth | 2.0 s | **3.0 s** |
+| The same, on a link that every majority needs | 2.4 s | **3.7 s** |
+| 32 MiB in one write, with flushes of 200 ms | 7.4 s | 6.8 s |
+| 4 KiB among nodes 20 ms apart, at depths 1 to 128: the median | | 20.8 to 21.4 ms |
+
+## What went wrong
+
+- **The peak delivery rate** filled an empty path quickly, but group commit acknowledges in bursts, and the peak was several times the truth.
+  A flood's neighbours had 2.6 times their calm p99. There is now only an average.
+- **One short round trip is no sign of room.** Where all links were too small, round trips went from 6 to 800 ms, followers fell outside the
+  quorum by chance, and 38 needed snapshots. The rest must now have no queue either.
+- **Polite senders hid a narrow link from [health](../crates/core/src/health/mod.rs).** With third copies backing off, heartbeats found it clear, and
+  its targets stayed behind the hosts' own data. A heartbeat now tells of the queue that its sender's writes keep meeting.
+- **Backing off at the first late answer** would have withheld third copies for a second after each hiccup. It now takes two, sent one after the other.
+
+Still so:
+
+- Reads on a node, write-back and the scrub don't pass through the queue. The store paces the last two by its own backlog, and credit sees them as delay.
+- A host's disks each have their own credit, so its connection to a shard is not shared by a queue.
+- A base of over 250 ms is not believed, and a volume has at most 4 MiB in flight.
+- A path that is first used behind another's queue takes that for its base, until it sees a shorter round trip.
