@@ -477,5 +477,6 @@ These changed with [the scheduler](scheduler.md). No outsider has read them yet.
 | `a_long_queue_of_writes_stops_pausing_in_time` | It failed at 3.8 s, which is too soon: its lower bound of 4 s asserted that a host urges its writes on only then. That bound is now 2 s, when a backlog counts as overdue. The upper bound is the same. |
 | `a_returning_node_makes_way_on_a_slow_disk_and_still_catches_up` | It failed by repairing too much: it asserted the fixed pace, on disks that are late but have bandwidth to spare. It now asserts what the pace was for: small writes' p99 stays within twice the calm. It does so on those disks and on ones that are short of bandwidth. The least pace and the deadline are the same. |
 | `disks_that_are_all_capped_and_equally_busy_change_no_target` | Its guard against there being no overload was a wait of over 100 ms, which the pause for bulk writers had supplied. One seed had 94 ms. The guard is now that under three quarters of the offered requests are answered. The load, the caps and the assertion on targets are the same. |
+| `a_part_built_replica_needs_its_own_flag…` | It caught a rebuild half done by the fixed pace. The new disk is now slowed for that long instead. It also asserts that `status` gives the time left. |
 | The agent's three tests of `Urge` | The same three stories now assert the backlog that each request tells of. |
 | The unit tests of `window`, `lane`, `lanes`, `bulk` and `transit` | Deleted with their modules. `flow` has its own. |

@@ -176,6 +176,10 @@ pub struct Status {
     pub set_aside: Sample,
     /// Volumes with a replica that is moving to another node.
     pub rebuilding: Sample,
+    /// How long it will take to copy all that is missing or moving, at the present pace. Null while
+    /// nothing is being copied.
+    #[serde(default)]
+    pub rebuild_left_s: Option<u64>,
     /// The first of the migrations under way.
     pub migrations: Vec<Migration>,
     pub latency: Latency,

@@ -1,5 +1,7 @@
 //! `baton status`
 
+use std::time::Duration;
+
 use baton_api::{Client, NodeMode, Percentiles, Sample, Status};
 
 use crate::error::Error;
@@ -43,7 +45,8 @@ fn describe(status: &Status) -> String {
     ];
     let troubled = troubled.into_iter().filter(|(_, sample)| sample.count > 0);
     let troubled = troubled.map(|(kind, sample)| (kind, name_some(sample)));
-    let mut parts = vec![fields(summary.into_iter().chain(latency).chain(troubled))];
+    let left = status.rebuild_left_s.map(|seconds| ("time left", spell_time(seconds)));
+    let mut parts = vec![fields(summary.into_iter().chain(latency).chain(troubled).chain(left))];
     for problem in &status.problems {
         parts.push(format!("{}: {}\n  {}", problem.severity, problem.message, problem.advice));
     }
@@ -57,6 +60,10 @@ fn describe(status: &Status) -> String {
 fn spell_waits(Percentiles { p50_us, p99_us, max_us }: Percentiles) -> String {
     let [p50, p99, max] = [p50_us, p99_us, max_us].map(|us| us as f64 / 1000.0);
     format!("p50 {p50:.2} ms, p99 {p99:.2} ms, longest {max:.2} ms")
+}
+
+fn spell_time(seconds: u64) -> String {
+    format!("about {} of copying", indicatif::HumanDuration(Duration::from_secs(seconds)))
 }
 
 fn name_some(Sample { count, first }: &Sample) -> String {

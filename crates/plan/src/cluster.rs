@@ -245,6 +245,11 @@ impl Cluster {
         self.is_up(shard) && load.fullness() - relief >= FULL
     }
 
+    /// Whether all of its replicas are to be copied elsewhere.
+    pub fn is_leaving(&self, shard: ShardId) -> bool {
+        self.is_lost(shard) || self.is_removing(shard)
+    }
+
     pub(crate) fn is_lost(&self, shard: ShardId) -> bool {
         self.shard(shard).and_then(|it| it.away).is_some_and(|away| away >= self.policy.grace)
     }

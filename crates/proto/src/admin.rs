@@ -129,6 +129,8 @@ pub struct Report {
     pub set_aside: Sample,
     /// Extents that replicas here have yet to fetch.
     pub flawed_extents: u64,
+    /// How many they have lately repaired in a second.
+    pub repairs_per_s: u32,
     /// The replicas here that have become targets since a controller was last told.
     pub takeovers: Vec<Takeover>,
     /// The node's, which its first shard reports.

@@ -42,7 +42,7 @@ fn count_unreadable(disk: &mut Client) -> usize {
     reads.iter().filter(|read| read.is_none()).count()
 }
 
-/// Writes where `fill` has not, until `done`. A busy node rebuilds slowly, so a test can catch it.
+/// Writes where `fill` has not, until `done`.
 fn trickle_until(cluster: &TestCluster, volume: &str, what: &str, done: impl Fn() -> bool + Sync) {
     let mut disk = connect(cluster, volume);
     thread::scope(|scope| {
@@ -90,9 +90,15 @@ fn a_part_built_replica_needs_its_own_flag_and_the_whole_ones_that_return_are_ke
     let wiped = others(&api.volume("disk").target.unwrap())[0];
     kill(&cluster, &[wiped]);
     cluster.process(wiped).empty_data().unwrap();
+    // No target may find the new disk before it is slow enough to be caught in mid-rebuild.
+    others(wiped).iter().for_each(|node| cluster.process(node).pause().unwrap());
     cluster.revive(wiped);
+    delay_disk(&cluster, wiped, 200);
+    others(wiped).iter().for_each(|node| cluster.process(node).resume().unwrap());
     trickle_until(&cluster, "disk", "the rebuild had begun", || is_rebuilding(&cluster, wiped));
+    wait_until("status gave the time left", || status(&cluster)["rebuild_left_s"].is_u64());
     kill(&cluster, &others(wiped));
+    delay_disk(&cluster, wiped, 0);
 
     let salvage = |body| api.post("volumes/disk/salvage", body);
     salvage(json!({ "node": wiped, "accept_data_loss": true })).refused(409, "part-built");

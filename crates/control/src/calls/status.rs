@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use baton_api::{self as api, DriveState, NodeMode, Problem, Severity};
 use baton_proto::admin::{Report, Sample};
-use baton_proto::limits::REPLICAS;
+use baton_proto::limits::{EXTENT_BYTES, REPLICAS};
 use baton_proto::peer::Space;
 use baton_proto::{Party, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
-use crate::catalog::rows::{Migration, Move, Node, Unfinished, VolumeName, Work};
+use crate::catalog::rows::{Migration, Move, Node, Placed, Unfinished, VolumeName, Work};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -49,6 +49,7 @@ impl Controller {
             or_else(async { self.migrations_under_way().await.unwrap_or_default() }, Vec::new),
         );
         let (stranded, remedies) = self.stranded(&degraded).await;
+        let rebuild_left_s = or_else(async { self.rebuild_left_s().await.ok()? }, || None).await;
         let mut status = api::Status {
             health: Severity::Ok,
             problems: Vec::new(),
@@ -62,6 +63,7 @@ impl Controller {
             unreadable,
             set_aside,
             rebuilding,
+            rebuild_left_s,
             migrations,
             latency: self.waits.summary(),
         };
@@ -109,7 +111,7 @@ impl Controller {
         }
     }
 
-    /// Moves are paced, so there are few.
+    /// Each shard takes only a few moves at a time.
     async fn rebuilding(&self) -> Result<api::Sample> {
         let moves = self.catalog.all::<Move>("").await?;
         let count = moves.len() as u64;
@@ -117,6 +119,28 @@ impl Controller {
             count,
             first: moves.into_iter().take(LISTED_MAX).map(|m| m.name).collect(),
         })
+    }
+
+    /// A replica whose move has yet to begin is taken to be of its shard's average size.
+    async fn rebuild_left_s(&self) -> Result<Option<u64>> {
+        let sightings = self.fleet.sightings();
+        let live = || sightings.iter().filter(|(_, it)| it.up).map(|(_, it)| &it.report);
+        let per_s: u64 = live().map(|report| u64::from(report.repairs_per_s)).sum();
+        if per_s == 0 {
+            return Ok(None);
+        }
+        let leaving: Vec<_> = {
+            let cluster = self.fleet.recent_cluster(self.upkeep.policy());
+            sightings.iter().filter(|(shard, _)| cluster.is_leaving(*shard)).collect()
+        };
+        let mut extents = live().map(|report| report.flawed_extents).fold(0, u64::saturating_add);
+        for (shard, sighting) in leaving {
+            let Report { used_bytes, replicas, .. } = *sighting.report;
+            let unmoved = self.catalog.all::<Placed>(&format!("{shard}/")).await?.len() as u64;
+            let each = used_bytes.div_ceil(u64::from(replicas.max(1)) * EXTENT_BYTES as u64);
+            extents = extents.saturating_add(unmoved * each);
+        }
+        Ok((extents > 0).then(|| extents.div_ceil(per_s)))
     }
 
     async fn migrations_under_way(&self) -> Result<Vec<api::Migration>> {

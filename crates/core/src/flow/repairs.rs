@@ -18,6 +18,9 @@ pub struct Repairs {
     /// By how many other copies they have in reach.
     waiting: [VecDeque<VolumeId>; REPLICAS + 1],
     running: usize,
+    /// Since the pace was last taken.
+    repaired: u32,
+    per_report: u32,
 }
 
 impl Repairs {
@@ -43,6 +46,18 @@ impl Repairs {
 
     pub fn note_ended(&mut self, count: usize) {
         self.running -= count;
+    }
+
+    pub fn note_repaired(&mut self) {
+        self.repaired += 1;
+    }
+
+    /// Called for each report. Returns how many extents were repaired for one, over the last few.
+    pub fn take_pace(&mut self) -> u32 {
+        let latest = std::mem::take(&mut self.repaired);
+        self.per_report =
+            if self.per_report == 0 { latest } else { self.per_report.midpoint(latest) };
+        self.per_report
     }
 }
 

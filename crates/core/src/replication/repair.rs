@@ -254,6 +254,9 @@ impl Repair {
     fn end(&mut self, cx: &mut Context, group: &mut Group, job: &Job, verdict: Verdict) {
         cx.repairs_mut().note_ended(job.paced.into());
         self.resume_pass(cx, group);
+        if verdict == Verdict::Sound {
+            cx.repairs_mut().note_repaired();
+        }
         self.postponed |= verdict == Verdict::Postponed;
         group.has_lost_blocks |= verdict == Verdict::Hopeless;
         self.verdicts.push((job.want.extent, verdict));

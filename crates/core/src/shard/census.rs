@@ -70,6 +70,7 @@ impl<S: Store + 'static> Shard<S> {
             capacity_bytes: usage.capacity_bytes,
             last_volume: held.fold(draft.last_volume, Ord::max),
             last_generation: cx.last_generation,
+            repairs_per_s: cx.repairs_mut().take_pace() / REPORT_INTERVAL.as_secs() as u32,
             ..draft
         };
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
