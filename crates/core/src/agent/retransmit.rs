@@ -139,9 +139,9 @@ impl<T> RetransmitQueue<T> {
         let Some(leg) = leg else { return locate_at };
         self.send_unsent(cx, leg);
         self.weigh_waits(cx.now);
-if !self.has_room(cx.now) {
-self.credit.note_refusal(PATIENCE_MAX);
-}
+        if !self.has_room(cx.now) {
+            self.credit.note_refusal(PATIENCE_MAX);
+        }
         // Only time in which the shard was heard counts, so a stall of either process starts nothing.
         if cx.paths.heard_at(leg.shard) - self.oldest.1.max(self.round_began_at) >= PATIENCE {
             self.oldest.1 = cx.now;

@@ -7,7 +7,7 @@
 //!
 //! The base falls with any shorter round trip. It must not rise merely because none has been short
 //! lately: a standing queue would pass for distance, and grow. It rises only when holding back has
-//! shortened no round trip, and they are all much alike, as those in a queue seldom are.
+//! shortened no round trip, and most are near the shortest, as those in a queue seldom are.
 
 use std::time::Duration;
 
@@ -46,7 +46,8 @@ pub struct Credit {
 struct Spell {
     began: Time,
     shortest: Duration,
-    longest: Duration,
+    total: Duration,
+    count: u32,
     refused: Option<Duration>,
 }
 
@@ -57,7 +58,8 @@ struct Backoff {
     struck_at: Time,
     /// What the latest took beyond the base.
     queue: Duration,
-    /// Background work waits until then.
+    /// How long background work waits for, and until when.
+    wait: Duration,
     until: Time,
 }
 
@@ -73,13 +75,14 @@ impl Backoff {
             (self.strikes, self.struck_at) = (self.strikes(sent_at).saturating_add(1), now);
         }
         let wait = (queue - QUEUED) * (2 * (self.strikes - 1).min(4));
-        (self.queue, self.until) = (queue, self.until.max(now + wait.clamp(QUEUED, MEMORY)));
+        (self.queue, self.wait) = (queue, wait.clamp(QUEUED, MEMORY));
+        self.until = self.until.max(now + self.wait);
     }
 }
 
 impl Spell {
     fn new(began: Time) -> Self {
-        Self { began, shortest: Duration::MAX, longest: Duration::ZERO, refused: None }
+        Self { began, shortest: Duration::MAX, total: Duration::ZERO, count: 0, refused: None }
     }
 }
 
@@ -116,9 +119,15 @@ impl Credit {
         self.burst_bytes / 64 * volumes.min(64)
     }
 
-    /// Whether background work must make way just now.
+    /// Whether a queue has been met so lately that background work must make way.
     pub fn is_queued(&self, now: Time) -> bool {
         now < self.backoff.until
+    }
+
+    /// Whether it may go, having last gone at this time. Even if writes meet a queue all the time, it goes
+    /// once in each wait, since that queue may be a drive that has become slow.
+    pub fn allows_background(&self, now: Time, last: Time) -> bool {
+        !self.is_queued(now) || now - last >= self.backoff.wait
     }
 
     /// The queue that requests keep meeting. It is zero if none, or only a hiccup, has been seen lately.
@@ -158,15 +167,15 @@ impl Credit {
 
     fn measure_base(&mut self, now: Time, took: Duration) {
         if now - self.spell.began > MEMORY {
-            let Spell { shortest, longest, refused, .. } = self.spell;
-            let is_steady = shortest <= longest && longest <= shortest * 5 / 2;
+            let Spell { shortest, total, count, refused, .. } = self.spell;
+            let is_steady = count > 0 && total / count <= shortest * 5 / 2;
             if is_steady && refused.is_some_and(|patience| self.is_late(shortest, patience)) {
                 self.base = Some(shortest);
             }
             self.spell = Spell::new(now);
         }
         self.spell.shortest = self.spell.shortest.min(took);
-        self.spell.longest = self.spell.longest.max(took);
+        (self.spell.total, self.spell.count) = (self.spell.total + took, self.spell.count + 1);
         self.base = Some(self.base.unwrap_or(took).min(took).min(HICCUP));
     }
 

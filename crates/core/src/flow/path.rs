@@ -29,6 +29,7 @@ struct Pipe {
     patches: InFlight,
     /// The last round trip.
     latest: Duration,
+    background_sent_at: Time,
 }
 
 #[derive(Default)]
@@ -41,7 +42,10 @@ impl Path {
     pub fn new(burst_bytes: usize) -> Self {
         let (writes, patches) = Default::default();
         let (credit, latest) = (Credit::new(burst_bytes), Duration::ZERO);
-        Self { queue: Queue::default(), pipe: Pipe { credit, writes, patches, latest } }
+        Self {
+            queue: Queue::default(),
+            pipe: Pipe { credit, writes, patches, latest, background_sent_at: Time(0) },
+        }
     }
 
     /// What a write that was sent now would take, as far as those in flight can tell.
@@ -62,6 +66,11 @@ impl Path {
     /// Whether it could carry more just now.
     pub fn has_room(&self, now: Time) -> bool {
         !self.is_congested(now) || (self.pipe.writes.bytes == 0 && !self.has_waiting())
+    }
+
+    /// Whether it has met a queue just now, or keeps meeting one.
+    pub fn is_backing_off(&self, now: Time) -> bool {
+        self.pipe.credit.is_queued(now) || !self.standing_queue(now).is_zero()
     }
 
     pub fn standing_queue(&self, now: Time) -> Duration {
@@ -102,6 +111,9 @@ impl Path {
         bytes: usize,
     ) {
         self.queue.note_sent(now, place, demand, bytes);
+        if demand.class != Class::Write {
+            self.pipe.background_sent_at = now;
+        }
         let Pipe { writes, patches, .. } = &mut self.pipe;
         let in_flight = if demand.class == Class::Repair { patches } else { writes };
         in_flight.sent.push_back((key, now, bytes));
@@ -162,7 +174,9 @@ impl Path {
 
     /// Called at each heartbeat.
     pub fn tick(&mut self, now: Time, slack: Duration) {
-        if let Some((_, claim)) = self.queue.next(now) {
+        if let Some((_, claim)) = self.queue.next(now)
+            && !self.pipe.grants(now, slack, claim)
+        {
             self.pipe.credit.note_refusal(claim.patience(slack));
         }
     }
@@ -182,8 +196,9 @@ impl Pipe {
                 self.writes.bytes < credit + self.credit.shares_bytes(volumes)
             }
             Claim::Early(_) => self.writes.bytes < credit,
-            Claim::Leftover => {
-                !self.credit.is_queued(now) && self.writes.bytes + self.patches.bytes < credit
+            Claim::Leftover(_) => {
+                self.credit.allows_background(now, self.background_sent_at)
+                    && self.writes.bytes + self.patches.bytes < credit
             }
         }
     }

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | Heartbeats, votes, changes of owner, repairs that a read waits for | At once: they never ask | |
 //! | [`Class::Write`] | In the order in which they are due | Grows as they wait |
-//! | [`Class::ThirdCopy`], then [`Class::Repair`] | When no write waits; and each has a small share | The least |
+//! | [`Class::ThirdCopy`], then [`Class::Repair`] | When no write waits; and each has a small share | Little |
 //!
 //! A small write is due at once. A large one is due some time after the volume's last, and until then
 //! goes only if the path has little queue. So when a path is just too slow, bulk writers wait and small
@@ -123,17 +123,21 @@ pub enum Claim {
     Due { patience: Duration, volumes: usize },
     /// Credit at this much more than the least patience, for a write that is not yet due.
     Early(Duration),
-    /// Capacity that nobody else wants.
-    Leftover,
+    /// The same, of capacity that nobody else wants.
+    Leftover(Duration),
 }
 
 impl Claim {
+    /// Third copies that fall behind must be repaired, so they are the more patient.
+    fn leftover(class: Class) -> Self {
+        Self::Leftover(if class == Class::ThirdCopy { QUEUED / 2 } else { Duration::ZERO })
+    }
+
     /// `slack` is the least patience.
     pub fn patience(self, slack: Duration) -> Duration {
         match self {
             Self::Due { patience, .. } => patience,
-            Self::Early(more) => slack + more,
-            Self::Leftover => slack,
+            Self::Early(more) | Self::Leftover(more) => slack + more,
         }
     }
 }
@@ -185,7 +189,7 @@ impl Queue {
                 self.first().is_none_or(|first| urgency.due < first.due)
                     && grants(urgency.claim(now, self.writes.len()))
             }
-            _ => self.is_empty() && grants(Claim::Leftover),
+            class => self.is_empty() && grants(Claim::leftover(class)),
         };
         if !may_pass {
             self.tickets += 1;
@@ -215,7 +219,7 @@ impl Queue {
                     .claim(now, self.writes.len()),
             ),
             (None, Some(first)) => (Class::Write, first.claim(now, self.writes.len())),
-            (None, None) => (waiting.next()?.0, Claim::Leftover),
+            (None, None) => waiting.next().map(|(class, _)| (class, Claim::leftover(class)))?,
         })
     }
 

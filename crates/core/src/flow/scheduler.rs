@@ -133,6 +133,10 @@ impl Scheduler {
         self.path(id).has_room(self.now)
     }
 
+    pub fn is_backing_off(&self, id: PathId) -> bool {
+        self.path(id).is_backing_off(self.now)
+    }
+
     /// The queue that writes keep meeting on their way to this peer's drive, if they do.
     pub fn standing_queue(&self, shard: ShardId) -> Duration {
         self.ids.get(&shard).map_or(Duration::ZERO, |&id| self.path(id).standing_queue(self.now))

@@ -151,3 +151,20 @@ fn volumes_with_the_fewest_copies_are_repaired_first() -> Verdict {
     assert!(flaws(&world, safer) >= 12, "only {} extents were left", flaws(&world, safer));
     Ok(())
 }
+
+/// To the senders, which had measured quicker drives, it looks like a standing queue.
+#[test]
+fn a_rebuild_goes_on_when_every_drive_has_become_slow() -> Verdict {
+    let mut world = cluster(4, &[[0, 1, SPARE], [0, 1, 2]], 32)?;
+    fill(&mut world, 32)?;
+    let ailments = Ailments { delay: ms(30), ..Ailments::default() };
+    world.node_pids().for_each(|node| world.inflict(Fault::Disk(node, ailments), FOREVER));
+    world.place(VolumeId(2), [0, 1, SPARE]);
+    let deadline = world.now() + ms(3500);
+    while world.shard(SPARE).is_some_and(|it| it.stats().repaired_blocks < 32 * 256) {
+        assert!(world.now() < deadline, "it is still being rebuilt");
+        write(&mut world, 4, 4, ms(100))?;
+    }
+    println!("{:?} to spare", deadline - world.now());
+    Ok(())
+}

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!                    ┌── several times slower ──▶ Trailing ── the log is dropped ──▶ Behind
-//!  Away ◀──▶ InQuorum ◀── caught up, or the rest ────┘  ▲                              │
+//!  Away ◀──▶ InQuorum ◀── no longer, or the rest ────┘  ▲                              │
 //!                 ▲       are as slow                   └──── its path is clear ───────┘
 //!                 │
 //!                 └──▶ Spared ◀──▶ Needed        (a full disk, without and with a need for it)
@@ -97,11 +97,10 @@ impl Followers {
             let is_needed = follower.member.is_voter() && !self.have_majority_with_room(cx, group);
             return if is_needed { Standing::Needed } else { Standing::Spared };
         }
-        let delay = follower.delay(cx, group);
-        // These stay outside until the rest are slow too, even if their own round trips are short.
+        let (path, delay) = (follower.sender.path(), follower.delay(cx, group));
+        // These are sent little, so a short round trip says little of them.
         let is_known_to_lag = peer.verdict.is_sick()
-            || (follower.standing.is_outside() && follower.has_backlog(group));
-        let path = follower.sender.path();
+            || (follower.standing.is_outside() && cx.scheduler().is_backing_off(path));
         let may_do_without = match is_known_to_lag {
             true => self
                 .majority_without(cx, group, path, |_, its| its <= QUEUED.max(delay / SLOWER_BY)),
@@ -172,10 +171,6 @@ impl Follower {
             progress.state != ProgressState::Replicate || progress.next_idx > progress.matched + 1;
         let waited = if owes_answer { cx.now - self.waited_since } else { Duration::ZERO };
         cx.scheduler().delay(self.sender.path()).max(waited)
-    }
-
-    fn has_backlog(&self, group: &Group) -> bool {
-        self.sender.is_waiting() || self.reached(group) < group.log().base()
     }
 
     fn committed_backlog_bytes(&self, group: &Group) -> usize {
