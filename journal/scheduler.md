@@ -33,7 +33,7 @@ take a disk that is just too slow from everyone. A deadline gives each where it 
 ## Decision
 
 - **Credit** is what a path has lately delivered, times twice its base round trip plus the request's *patience*. That is the queue that
-  it may cause: 2 to 20 ms for background work, 50 ms when it is due, and up to 150 ms as it waits. Each waiting volume adds 16 KiB, so that
+  it may cause: 2 to 20 ms for background work, 50 ms when it is due, and up to 150 ms as it waits. Each waiting volume adds a quarter of its next write, and 4 KiB, so that
   senders share a bottleneck by volume.
 - **The queue** serves writes as they are due. A small one is due at once, and a large one 200 ms after its volume's last. Each request
   says how long its VM has had a backlog, and after 2 s large writes are due sixteen times as often. That replaces `Urge`.

@@ -113,10 +113,10 @@ impl Credit {
         self.burst_bytes / 32
     }
 
-    /// What is granted on top for so many waiting volumes. Senders that are all as patient as can be
-    /// then share a bottleneck by their volumes, and not by connection.
-    pub fn shares_bytes(&self, volumes: usize) -> usize {
-        self.burst_bytes / 64 * volumes.min(64)
+    /// What is granted on top while writes of so many bytes wait, one for each volume. Senders that are
+    /// all as patient as can be then share a bottleneck by their volumes, and not by connection.
+    pub fn shares_bytes(&self, waiting_bytes: usize) -> usize {
+        (waiting_bytes / 4).min(self.burst_bytes)
     }
 
     /// Whether a queue has been met so lately that background work must make way.
@@ -142,11 +142,15 @@ impl Credit {
 
     pub fn acknowledge(&mut self, now: Time, sent_at: Time, bytes: usize) {
         let took = now - sent_at;
-        self.measure_base(now, took);
-        self.measure_rate(now, took, bytes);
         if self.is_late(took, QUEUED) {
+            if self.backoff.strikes(now) == 0 {
+                // The route may have just changed, and earlier round trips would hide that.
+                self.spell = Spell::new(now);
+            }
             self.backoff.strike(now, sent_at, took - self.round_trip(Duration::ZERO));
         }
+        self.measure_base(now, took);
+        self.measure_rate(now, took, bytes);
     }
 
     /// A request with this patience is waiting for credit.

@@ -192,8 +192,8 @@ impl Pipe {
     fn grants(&self, now: Time, slack: Duration, claim: Claim) -> bool {
         let credit = self.credit.bytes(now, claim.patience(slack), self.writes.waited(now));
         match claim {
-            Claim::Due { volumes, .. } => {
-                self.writes.bytes < credit + self.credit.shares_bytes(volumes)
+            Claim::Due { waiting_bytes, .. } => {
+                self.writes.bytes < credit + self.credit.shares_bytes(waiting_bytes)
             }
             Claim::Early(_) => self.writes.bytes < credit,
             Claim::Leftover(_) => {

@@ -98,7 +98,7 @@ impl Place {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 struct Urgency {
     due: Time,
     /// When the volume last sent a large write.
@@ -107,20 +107,20 @@ struct Urgency {
 
 impl Urgency {
     /// A write's patience grows toward [`QUEUED`] until it is due, and then from [`PATIENCE`] on.
-    fn claim(self, now: Time, volumes: usize) -> Claim {
+    fn claim(self, now: Time, waiting_bytes: usize) -> Claim {
         if now < self.due {
             let progress = (now - self.since).div_duration_f32(LARGE_INTERVAL);
             return Claim::Early(QUEUED.mul_f32(progress / 2.0));
         }
-        Claim::Due { patience: (PATIENCE + (now - self.due) / 2).min(PATIENCE_MAX), volumes }
+        Claim::Due { patience: (PATIENCE + (now - self.due) / 2).min(PATIENCE_MAX), waiting_bytes }
     }
 }
 
 /// What a path would have to grant, for the queue to move.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Claim {
-    /// Credit at this patience, for the first of so many volumes.
-    Due { patience: Duration, volumes: usize },
+    /// Credit at this patience, for the first of writes that cost this much in all.
+    Due { patience: Duration, waiting_bytes: usize },
     /// Credit at this much more than the least patience, for a write that is not yet due.
     Early(Duration),
     /// The same, of capacity that nobody else wants.
@@ -144,10 +144,22 @@ impl Claim {
 
 #[derive(Default)]
 pub struct Queue {
-    writes: BinaryHeap<Reverse<(Time, Ticket, Urgency, VolumeId)>>,
+    writes: BinaryHeap<Reverse<Waiter>>,
+    /// What those cost in all.
+    waiting_bytes: usize,
     /// Third copies, and repairs.
     background: [Background; 2],
     tickets: u64,
+}
+
+/// The first two fields give the order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Waiter {
+    due: Time,
+    ticket: Ticket,
+    since: Time,
+    volume: VolumeId,
+    cost_bytes: usize,
 }
 
 #[derive(Default)]
@@ -187,7 +199,7 @@ impl Queue {
         let may_pass = match demand.class {
             Class::Write => {
                 self.first().is_none_or(|first| urgency.due < first.due)
-                    && grants(urgency.claim(now, self.writes.len()))
+                    && grants(urgency.claim(now, self.waiting_bytes))
             }
             class => self.is_empty() && grants(Claim::leftover(class)),
         };
@@ -196,7 +208,10 @@ impl Queue {
             let ticket = Ticket(self.tickets);
             match demand.class {
                 Class::Write => {
-                    self.writes.push(Reverse((urgency.due, ticket, urgency, demand.volume)))
+                    let (Urgency { due, since }, volume) = (urgency, demand.volume);
+                    let cost_bytes = demand.bytes + LARGE_BYTES / 2;
+                    self.waiting_bytes += cost_bytes;
+                    self.writes.push(Reverse(Waiter { due, ticket, since, volume, cost_bytes }));
                 }
                 class => self.of(class).waiting.push_back((ticket, demand.volume)),
             }
@@ -216,18 +231,19 @@ impl Queue {
             (Some((class, _)), _) => (
                 class,
                 Urgency { due: first.map_or(now, |it| it.due.min(now)), since: now }
-                    .claim(now, self.writes.len()),
+                    .claim(now, self.waiting_bytes),
             ),
-            (None, Some(first)) => (Class::Write, first.claim(now, self.writes.len())),
+            (None, Some(first)) => (Class::Write, first.claim(now, self.waiting_bytes)),
             (None, None) => waiting.next().map(|(class, _)| (class, Claim::leftover(class)))?,
         })
     }
 
     pub fn pop(&mut self, class: Class) -> (Ticket, VolumeId) {
         let first = match class {
-            Class::Write => {
-                self.writes.pop().map(|Reverse((_, ticket, _, volume))| (ticket, volume))
-            }
+            Class::Write => self.writes.pop().map(|Reverse(waiter)| {
+                self.waiting_bytes -= waiter.cost_bytes;
+                (waiter.ticket, waiter.volume)
+            }),
             _ => self.of(class).waiting.pop_front(),
         };
         first.expect("only a class that waits has a turn")
@@ -253,7 +269,7 @@ impl Queue {
     }
 
     fn first(&self) -> Option<Urgency> {
-        self.writes.peek().map(|Reverse((_, _, urgency, _))| *urgency)
+        self.writes.peek().map(|&Reverse(Waiter { due, since, .. })| Urgency { due, since })
     }
 
     fn of(&mut self, class: Class) -> &mut Background {
