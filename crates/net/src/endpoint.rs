@@ -87,7 +87,8 @@ struct Line {
     /// must be heard again before its replicas replace it, however many hosts are dialling too.
     urgent: bool,
     stage: Stage,
-    /// When the socket connected or, once the line is up, when it came up.
+    /// When the line came up. Until then, when we last took our turn in its handshake: the time that
+    /// it waited for us must not count against it, or in a storm no handshake would ever end.
     since: Time,
     watch: watch::Watch,
     /// Whether it is in a queue to be read, and in the one to be written.
@@ -306,6 +307,9 @@ impl Endpoint {
             line.to_write = false;
             match line.connection.write(&mut self.scratch) {
                 Ok(count) => {
+                    if count > 0 && line.party().is_none() {
+                        line.since = now;
+                    }
                     self.stats.bytes_sent += count as u64;
                     self.watch(token);
                 }

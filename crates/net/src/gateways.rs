@@ -21,6 +21,9 @@ use crate::NEVER;
 /// A connection that is no longer needed stays for this long, while the other controllers learn of
 /// the better one.
 const LINGER: Duration = Duration::from_secs(2);
+/// How long a controller that is dialled has for its first heartbeat. After a restart it has
+/// thousands of handshakes to get through, and machines that dialled on would only add to them.
+const TRIAL: Duration = GATEWAY_SILENCE.saturating_mul(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
@@ -61,6 +64,20 @@ impl Gateways {
         self.trust(from, now + GATEWAY_SILENCE);
     }
 
+    /// The controller has picked up, and the machine is connected to no other. So it is on trial
+    /// again, and those that rank below it are not needed.
+    pub fn handle_answer(&mut self, now: Time, from: SocketAddr) {
+        let Some(rank) = self.ranked.iter().position(|(address, _)| *address == from) else {
+            return;
+        };
+        self.trust(from, now + TRIAL);
+        for (_, state) in &mut self.ranked[rank + 1..] {
+            if !matches!(state, State::Unused) {
+                *state = State::Lingering { until: now };
+            }
+        }
+    }
+
     /// The connection was refused, or has closed.
     pub fn handle_failure(&mut self, of: SocketAddr) {
         self.trust(of, Time(0));
@@ -74,7 +91,7 @@ impl Gateways {
         self.review_at = NEVER;
         let mut has_gateway = false;
         for (address, state) in &mut self.ranked {
-            let on_trial = State::Wanted { trusted_until: now + GATEWAY_SILENCE };
+            let on_trial = State::Wanted { trusted_until: now + TRIAL };
             *state = match (*state, has_gateway) {
                 (State::Unused, false) => {
                     changes.push(Change::Dial(*address));
@@ -151,6 +168,20 @@ mod tests {
         };
         assert_eq!(run(&[second]), []);
         assert_eq!(run(&[first, second]), [Drop(second)]);
+    }
+
+    #[test]
+    fn when_all_return_together_a_machine_waits_for_the_best_that_answers() {
+        let (mut gateways, [first, second, third]) = host(1);
+        for controller in [first, second, third] {
+            assert_eq!(gateways.review(Time(1)), [Dial(controller)]);
+            gateways.handle_failure(controller);
+        }
+        gateways.handle_answer(Time(2), second);
+        assert_eq!(gateways.review(Time(2)), [Drop(third)]);
+        gateways.handle_answer(Time(3), first);
+        assert_eq!(gateways.review(Time(3)), [Drop(second)]);
+        assert_eq!(gateways.poll_timeout(), Time(3) + TRIAL);
     }
 
     #[test]

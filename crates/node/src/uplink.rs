@@ -7,17 +7,21 @@ use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use baton_net::{Credentials, Directory, Endpoint, Event, Place, now, until};
+use baton_net::{Credentials, Directory, Endpoint, Event, NEVER, Place, now, until};
 use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::{ControlMessage, Forwarded};
-use baton_proto::{Link, Message, NodeId, Party, ShardId};
+use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
 use mio::{Events, Poll, Registry, Token, Waker};
 
 use crate::Config;
 
 /// A shard with this many messages waiting is stuck, and further calls to it are dropped.
 const WAITING_MAX: usize = 16 * 1024;
+/// The shards report at about the same moment. Each report waits this long for the others, since a
+/// controller pays for each packet.
+const GATHERING_TIME: Duration = Duration::from_millis(20);
 
 /// What the uplink passes on to a shard.
 pub enum News {
@@ -30,13 +34,13 @@ pub enum News {
 pub struct Tap {
     shard: ShardId,
     inbox: Arc<Mailbox<News>>,
-    outbox: Arc<Mailbox<(Party, Message)>>,
+    outbox: Arc<Mailbox<(Party, Forwarded)>>,
 }
 
 impl Tap {
     pub fn send(&self, controller: Party, message: Message) {
         if let Some(message) = ControlMessage::of(message) {
-            self.outbox.post((controller, Forwarded::wrap(Party::Shard(self.shard), message)));
+            self.outbox.post((controller, Forwarded { member: Party::Shard(self.shard), message }));
         }
     }
 
@@ -57,7 +61,10 @@ pub struct Uplink {
     revision: u64,
     /// Each shard's, by its index.
     inboxes: Vec<Arc<Mailbox<News>>>,
-    outbox: Arc<Mailbox<(Party, Message)>>,
+    outbox: Arc<Mailbox<(Party, Forwarded)>>,
+    /// Taken from the outbox, and due to be sent at `send_at`.
+    gathered: Vec<(Party, Forwarded)>,
+    send_at: Time,
 }
 
 impl Uplink {
@@ -85,6 +92,8 @@ impl Uplink {
             revision: directory.revision(),
             inboxes: Vec::new(),
             outbox: Mailbox::new(poll.registry(), Token(0))?,
+            gathered: Vec::new(),
+            send_at: NEVER,
             poll,
         })
     }
@@ -102,7 +111,8 @@ impl Uplink {
         let _ = rustix::process::nice(-10);
         let mut events = Events::with_capacity(16);
         loop {
-            match self.poll.poll(&mut events, until(self.endpoint.poll_timeout())) {
+            match self.poll.poll(&mut events, until(self.endpoint.poll_timeout().min(self.send_at)))
+            {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
@@ -117,11 +127,23 @@ impl Uplink {
             while let Some(event) = self.endpoint.poll_event() {
                 self.handle(event);
             }
-            for (controller, message) in self.outbox.take() {
-                self.endpoint.send(controller, message);
-            }
-            self.endpoint.flush(now());
+            self.send(now());
         }
+    }
+
+    fn send(&mut self, now: Time) {
+        for (controller, said) in self.outbox.take() {
+            let may_wait = matches!(said.message, ControlMessage::Admin(AdminMessage::Report(_)));
+            self.send_at = self.send_at.min(if may_wait { now + GATHERING_TIME } else { now });
+            self.gathered.push((controller, said));
+        }
+        if self.send_at <= now {
+            self.send_at = NEVER;
+            for (controller, said) in self.gathered.drain(..) {
+                self.endpoint.send(controller, Message::Forwarded(Box::new(said)));
+            }
+        }
+        self.endpoint.flush(now);
     }
 
     fn handle(&mut self, event: Event) {

@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use baton_api::NodeMode;
 use baton_proto::admin::Report;
-use baton_proto::gateway::Gossip;
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Generation, HostId, Identity, NodeId, Party, ShardId};
 use futures_util::future::join;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use crate::catalog::rows::{Host, Node, Shard, now_ms};
@@ -116,7 +115,7 @@ impl Applicant {
     }
 
     fn accept(&self, (shard, report): Reported) {
-        self.controller.links.gossip(&Gossip::Report(shard, Box::new((*report).clone())));
+        self.controller.links.share_report(shard, &report);
         self.controller.fleet.note_report(shard, report);
     }
 }
@@ -152,6 +151,8 @@ pub struct HostAdmission {
     controller: Arc<Controller>,
     host: HostId,
     identity: Identity,
+    /// Shared by all hosts.
+    turns: Arc<Semaphore>,
 }
 
 impl HostAdmission {
@@ -160,9 +161,10 @@ impl HostAdmission {
         controller: Arc<Controller>,
         host: HostId,
         identity: Identity,
+        turns: Arc<Semaphore>,
     ) -> watch::Sender<Vec<Generation>> {
         let (sender, mut joins) = watch::channel(Vec::new());
-        let admission = Self { controller, host, identity };
+        let admission = Self { controller, host, identity, turns };
         tokio::spawn(async move {
             while joins.changed().await.is_ok() {
                 let exports = joins.borrow_and_update().clone();
@@ -175,11 +177,12 @@ impl HostAdmission {
     }
 
     async fn admit(&self, exports: &[Generation]) {
-        let Self { controller, host, identity } = self;
+        let Self { controller, host, identity, turns } = self;
         while controller.links.is_up(Party::Host(*host)) {
             match repeat(|| self.register(exports)).await {
                 Ok(()) => {
                     controller.fleet.note_join(identity, None);
+                    let _turn = turns.acquire().await;
                     // If these fail, the audit and the reconciler come to them.
                     let reconcile = controller.reconcile_exports(*host, exports);
                     return drop(join(reconcile, controller.resend_updates(*host)).await);

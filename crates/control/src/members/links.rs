@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::{Credentials, Endpoint, Event, Place, now};
-use baton_proto::admin::{AdminMessage, Command, CommandError, Done};
+use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Report};
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::{ControlId, Identity, Link, Op, Party, Reply, Request, ShardId, Stamp, VolumeId};
 use parking_lot::Mutex;
@@ -82,6 +82,10 @@ impl Links {
 
     pub fn gossip(&self, gossip: &Gossip) {
         self.act(|board| board.gossip(gossip));
+    }
+
+    pub fn share_report(&self, shard: ShardId, report: &Report) {
+        self.act(|board| board.share_report(shard, report));
     }
 
     /// Machines look for another gateway unless this is called again within `span`.

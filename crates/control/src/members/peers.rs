@@ -18,9 +18,11 @@ use crate::catalog::{Catalog, CatalogError};
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Long enough to ride out an election in etcd.
 const FIT_FOR: Duration = ROUND_INTERVAL.saturating_mul(4);
-/// A peer that has just died may have changed its row once more, and one that has just started needs
-/// a round to be found and dialled.
-const CHANGES_UNHEARD_MAX: u32 = 3;
+/// A peer that has just died may have changed its row once more, and one that has just started must be
+/// found, and dialled through a crowd of machines.
+const CHANGES_UNHEARD_MAX: u32 = 6;
+/// A peer whose row stands still for longer than this is dead, or has lost the catalog.
+const ROUNDS_UNCHANGED_MAX: u32 = 3;
 
 pub struct Peers {
     me: Presence,
@@ -56,9 +58,7 @@ impl Peers {
             if self.round().await.is_ok() {
                 let cut_off = self.watched.iter().filter(|(_, peer)| peer.is_cut_off());
                 let cut_off: Vec<_> = cut_off.map(|(name, _)| name.clone()).collect();
-                if cut_off.is_empty() {
-                    self.links.stay_fit(FIT_FOR);
-                }
+                self.links.stay_fit(if cut_off.is_empty() { FIT_FOR } else { Duration::ZERO });
                 self.fleet.note_cut_off(cut_off);
             }
             tokio::time::sleep(ROUND_INTERVAL).await;
@@ -99,7 +99,7 @@ impl Watched {
             (self.rounds_unchanged, self.changes_unheard) =
                 (0, self.changes_unheard.saturating_add(1));
         }
-        let is_dead = self.rounds_unchanged > CHANGES_UNHEARD_MAX;
+        let is_dead = self.rounds_unchanged > ROUNDS_UNCHANGED_MAX;
         if is_heard || is_dead {
             self.changes_unheard = 0;
         }
@@ -126,7 +126,8 @@ mod tests {
         };
         assert_eq!(verdicts(&[1, 2, 3, 4], true), [false; 4]);
         assert_eq!(verdicts(&[5; 6], false), [false; 6]);
-        assert_eq!(verdicts(&[6, 7, 8, 8, 9], false), [false, false, true, true, true]);
-        assert_eq!(verdicts(&[9; 4], false), [true, true, true, false]);
+        assert_eq!(verdicts(&[6, 7, 8, 8, 9, 10], false), [false; 6]);
+        assert_eq!(verdicts(&[11, 11, 12], false), [true; 3]);
+        assert_eq!(verdicts(&[12; 4], false), [true, true, true, false]);
     }
 }

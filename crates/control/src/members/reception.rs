@@ -11,11 +11,15 @@ use baton_proto::admin::{AdminMessage, Report};
 use baton_proto::gateway::Gossip;
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{ControlId, Generation, HostId, Identity, NodeId, Party, ShardId};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::joins::{HostAdmission, NodeAdmission, NodeJoins};
 use super::{Machine, Notice, history};
 use crate::controller::Controller;
+
+/// How many hosts have their exports compared with the catalog at a time. After a restart thousands
+/// join at once, and must leave the catalog time for calls.
+const RECONCILED_AT_ONCE: usize = 64;
 
 pub struct Reception {
     controller: Arc<Controller>,
@@ -24,11 +28,18 @@ pub struct Reception {
     nodes: HashMap<NodeId, NodeAdmission>,
     /// An entry outlives its connection, so that redialling does not shorten a host's rest.
     hosts: HashMap<HostId, watch::Sender<Vec<Generation>>>,
+    host_turns: Arc<Semaphore>,
 }
 
 impl Reception {
     pub fn new(controller: Arc<Controller>) -> Self {
-        Self { controller, connected: HashMap::new(), nodes: HashMap::new(), hosts: HashMap::new() }
+        Self {
+            controller,
+            connected: HashMap::new(),
+            nodes: HashMap::new(),
+            hosts: HashMap::new(),
+            host_turns: Semaphore::new(RECONCILED_AT_ONCE).into(),
+        }
     }
 
     /// Returns when the connections' thread has ended.
@@ -86,7 +97,14 @@ impl Reception {
                 controller.write_offs.note(shard, wanted);
             }
             (Party::Host(host), AdminMessage::HostJoins { generations }) => {
-                let begin = || HostAdmission::begin(controller.clone(), host, identity.clone());
+                let begin = || {
+                    HostAdmission::begin(
+                        controller.clone(),
+                        host,
+                        identity.clone(),
+                        self.host_turns.clone(),
+                    )
+                };
                 self.hosts.entry(host).or_insert_with(begin).send_replace(generations);
             }
             (Party::Host(_), AdminMessage::Latencies(report)) => {

@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::mem;
 use std::time::Duration;
 
-use baton_proto::admin::AdminMessage;
+use baton_proto::admin::{AdminMessage, Report};
 use baton_proto::gateway::{ControlMessage, Forwarded, Gossip};
 use baton_proto::limits::{GATEWAY_HEARTBEAT_INTERVAL, GATEWAY_SILENCE};
 use baton_proto::{ControlId, HostId, Identity, Message, NodeId, Party, Reply, ShardId, Time};
@@ -196,11 +196,19 @@ impl Switchboard {
     }
 
     pub fn gossip(&mut self, gossip: &Gossip) {
-        // The peers have been told that it has left, and the report would revive it.
-        if matches!(gossip, Gossip::Report(shard, _) if !self.is_gateway_of(Party::Shard(*shard))) {
-            return;
-        }
         self.actions.extend(self.peers.keys().map(|&peer| gossip_to(peer, gossip.clone())));
+    }
+
+    /// Passes a report on to the peers that the shard does not report to itself. Machines connect to
+    /// several when controllers are overloaded, and that must not add to the load.
+    pub fn share_report(&mut self, shard: ShardId, report: &Report) {
+        let Some(Member { routes, .. }) = self.members.get(&Party::Shard(shard)) else { return };
+        // Otherwise the peers have been told that it has left, and the report would revive it.
+        if routes.contains(&Route::Direct) {
+            let others = self.peers.keys().filter(|&&peer| !routes.contains(&Route::Via(peer)));
+            let gossip = || Gossip::Report(shard, Box::new(report.clone()));
+            self.actions.extend(others.map(|&peer| gossip_to(peer, gossip())));
+        }
     }
 
     /// Machines look for another gateway unless this is called again before `until`.

@@ -73,7 +73,12 @@ impl Endpoint {
 
     fn handle_connect(&mut self, token: Token, goal: Goal, connect: Connect) {
         match (connect, goal) {
-            (Connect::Made(stream, address), _) => self.open(token, stream, address, Some(goal)),
+            (Connect::Made(stream, address), _) => {
+                if matches!(goal, Goal::Controller(_)) && !self.has_controller() {
+                    self.gateways.handle_answer(self.now, address);
+                }
+                self.open(token, stream, address, Some(goal));
+            }
             (Connect::Refused, Goal::Shard(shard)) => {
                 self.events.push_back(Event::Link(Party::Shard(shard), Link::Refused));
             }

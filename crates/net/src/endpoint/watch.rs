@@ -101,8 +101,8 @@ impl Line {
         (delivery, TcpSample { round_trip, .. }): (Delivery, TcpSample),
     ) -> Result<bool, Fault> {
         let is_up = self.party().is_some();
-        // If there is something to read, it is we who are slow.
-        if !is_up && !self.to_read && now - self.since > handshake_patience {
+        // If there is something to read or to write, it is we who are slow.
+        if !is_up && !self.to_read && !self.to_write && now - self.since > handshake_patience {
             return Err(Fault::SlowHandshake);
         }
         let failing_since = self.watch.failing_since.take().unwrap_or(now);

@@ -215,3 +215,24 @@ fn a_member_remembers_addresses_for_when_no_controller_runs() {
     host.endpoint.handle_output(Output::Connect(shard));
     run_until([&mut host, &mut node], |[host, _]| host.is_up());
 }
+
+#[test]
+fn a_handshake_is_not_given_up_for_the_time_that_it_waited_for_the_acceptor() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
+    host.dial(&node);
+    host.turn();
+    run_until([&mut node], |[node]| node.endpoint.poll_timeout() != crate::NEVER);
+    run_until([&mut host], |[host]| host.endpoint.stats().bytes_sent > 0);
+
+    // The node comes to the host's first message a minute late, and then looks for its next.
+    for later in [60_000, 60_200].map(|ms| now() + Duration::from_millis(ms)) {
+        node.poll();
+        node.endpoint.receive(later);
+        node.endpoint.flush(later);
+    }
+    run_until([&mut host], |[host]| host.endpoint.stats().bytes_received > 0);
+    let answered = host.endpoint.stats().bytes_sent;
+    run_until([&mut host, &mut node], |[host, node]| host.is_up() && node.is_up());
+    assert_eq!(host.endpoint.stats().bytes_sent, answered, "it had to dial again");
+}

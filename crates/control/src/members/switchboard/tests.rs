@@ -160,6 +160,23 @@ fn a_machine_speaks_only_for_its_own_members() {
 }
 
 #[test]
+fn a_report_is_passed_only_to_the_controllers_that_its_shard_is_not_connected_to() {
+    let (mut mesh, id) = (Mesh::new(), ShardId { node: NodeId(1), index: 0 });
+    for gateway in [0, 1] {
+        mesh.connect(shard(1, 0), gateway);
+        let pong = Forwarded::wrap(shard(1, 0), ControlMessage::Pong);
+        mesh.boards[gateway].handle_message(mesh.now, shard(1, 0), pong);
+    }
+    mesh.run(Duration::ZERO);
+    mesh.boards[0].share_report(id, &Report::default());
+    mesh.run(Duration::ZERO);
+    let has_heard = |board: &mut Switchboard| {
+        board.take_notices().iter().any(|it| matches!(it, Notice::Gossip(_, Gossip::Report(..))))
+    };
+    assert_eq!(mesh.boards.each_mut().map(has_heard), [false, false, true]);
+}
+
+#[test]
 fn machines_get_heartbeats_only_while_the_controller_is_fit() {
     let mut mesh = Mesh::new();
     mesh.connect(HOST, 0);
