@@ -24,7 +24,11 @@ pub struct Node {
     pub replicas: u64,
     /// A drain is done when none is left.
     pub targets: u64,
+    /// Those that its targets serve.
     pub requests_per_s: u64,
+    /// Those that its replicas log, as targets or as followers.
+    #[serde(default)]
+    pub replica_writes_per_s: u64,
     /// What a flush has lately taken on its slowest shard.
     pub flush_us: u64,
     /// Set while it is far slower than its peers, and for a while after.

@@ -54,8 +54,10 @@ fn text(layout: &Layout, member: &Member) -> String {
         config["admin_tokens"] = json!({ "admin": layout.token });
         config["read_tokens"] = json!({ "reader": layout.read_token });
         config["etcd"] = json!(shape.etcd);
-        if let Some(grace_s) = shape.repair_grace_s {
-            config["upkeep"] = json!({ "grace_s": grace_s });
+        for (key, seconds) in
+            [("grace_s", shape.repair_grace_s), ("hold_down_s", shape.hold_down_s)]
+        {
+            seconds.into_iter().for_each(|seconds| config["upkeep"][key] = json!(seconds));
         }
     } else {
         let at =

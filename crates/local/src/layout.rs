@@ -30,6 +30,9 @@ pub struct Shape {
     pub capacity_bytes: Option<u64>,
     /// How long a node may be away before its replicas are rebuilt elsewhere.
     pub repair_grace_s: Option<u64>,
+    /// How long after the start, or a fault, nothing is balanced.
+    #[serde(default)]
+    pub hold_down_s: Option<u64>,
 }
 
 impl Default for Shape {
@@ -45,6 +48,7 @@ impl Default for Shape {
             etcd: Vec::new(),
             capacity_bytes: None,
             repair_grace_s: None,
+            hold_down_s: None,
         }
     }
 }

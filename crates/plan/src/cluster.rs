@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_proto::admin::Activity;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Condition, Description, NodeId, ShardId};
 
@@ -44,7 +45,7 @@ pub enum Mode {
     Removing,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ShardState {
     /// As it last reported. `up` is ignored, since it follows from `away` and the node's mode.
     pub load: Load,
@@ -52,6 +53,8 @@ pub struct ShardState {
     pub away: Option<Duration>,
     /// Extents that its replicas have yet to fetch.
     pub missing_extents: u64,
+    /// In the second of its last report.
+    pub activity: Activity,
 }
 
 /// Why a replica should move, the most urgent first.
@@ -67,6 +70,8 @@ pub enum Cause {
     Removed,
     /// It shares a rack with another, having been placed when there were too few.
     Crowded,
+    /// The volume is busy, and so is its shard or its target's.
+    Hot,
     /// Its shard is much fuller than some other.
     Uneven,
 }
@@ -137,7 +142,7 @@ impl Cluster {
             let cause = self.trouble(shard, description)?;
             let is_up = self.is_up(shard);
             if (is_up && !self.is_starved(shard, description))
-                || self.place(cause, shard, &shards, description.used_bytes, &[]).is_some()
+                || self.place(cause, shard, &shards, description.used_bytes, |_| true).is_some()
             {
                 return None;
             }
@@ -183,7 +188,7 @@ impl Cluster {
         from: ShardId,
         shards: &[ShardId; REPLICAS],
         bytes: u64,
-        avoided: &[ShardId],
+        is_allowed: impl Fn(ShardId) -> bool,
     ) -> Option<ShardId> {
         let kept: Vec<_> = shards.iter().copied().filter(|&shard| shard != from).collect();
         let suits = |to: ShardId| {
@@ -192,12 +197,9 @@ impl Cluster {
             let limit = match cause {
                 Cause::Lost | Cause::Removed => 1.0,
                 Cause::Full => FULL.min(giver.fullness() - RELIEF_GAP),
-                Cause::Starved | Cause::Crowded | Cause::Uneven => FULL,
+                Cause::Starved | Cause::Crowded | Cause::Hot | Cause::Uneven => FULL,
             };
-            to != from
-                && taker.fullness() < limit
-                && !avoided.contains(&to)
-                && self.is_apart(to, &kept)
+            to != from && taker.fullness() < limit && is_allowed(to) && self.is_apart(to, &kept)
         };
         let to = self.placer.borrow_mut().replacement(&kept, suits)?;
         let (giver, taker) = self.weigh(from, to);
@@ -283,6 +285,10 @@ impl Cluster {
 
     pub(crate) fn load(&self, shard: ShardId) -> Load {
         self.shard(shard).map(|it| it.load).unwrap_or_default()
+    }
+
+    pub(crate) fn activity(&self, shard: ShardId) -> Option<&Activity> {
+        self.shard(shard).map(|it| &it.activity)
     }
 
     /// The load of each shard that is up and staying, on a node that is active.

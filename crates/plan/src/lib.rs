@@ -3,9 +3,10 @@
 //! Nothing here does I/O, reads a clock or draws an unseeded number, and every map is ordered. So
 //! the simulator runs the same decisions as the controller, and one seed gives one outcome.
 
-pub mod balance;
+mod balance;
 pub mod cluster;
 pub mod moves;
 pub mod placement;
 pub mod salvage;
+mod spread;
 pub mod write_off;

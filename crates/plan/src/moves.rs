@@ -4,9 +4,9 @@
 //! A controller goes round like this, and a round never waits for the volumes of the last:
 //!
 //! ```text
-//!  observe(cluster, moves) ──▶ pages to read ──▶ pick(page, volumes) ──▶ volumes to look at
-//!                                                                        (and each that moves)
-//!  decide(volume, its target's description) ──▶ start a move, resend it, finish it, or wait
+//!  observe(cluster, moves) ──▶ pages to read ──▶ pick(page, volumes) ─┬▶ volumes to look at
+//!                          ╰─▶ pick_busy() ───────────────────────────╯  (and each that moves)
+//!  decide(volume, its target's description) ──▶ start, resend or finish a move; transfer; or wait
 //! ```
 //!
 //! Each volume is judged by its own replicas, and a move counts against any limit only while it
@@ -20,6 +20,7 @@ use baton_proto::{Condition, Description, NodeId, Placement, RackId, ShardId, Ti
 
 use crate::balance::overfull;
 use crate::cluster::{Cause, Cluster, Policy, condition};
+use crate::spread::{Spreader, Step};
 
 /// The most shards whose volumes a round reads, for each cause.
 const PAGES_MAX: usize = 128;
@@ -70,6 +71,10 @@ pub enum Decision {
     Finish {
         leftovers: Vec<ShardId>,
     },
+    /// Ask the target to transfer to this follower.
+    Transfer {
+        to: ShardId,
+    },
 }
 
 /// What has been seen of a move.
@@ -113,6 +118,7 @@ pub struct Planner {
     fetching: BTreeMap<ShardId, (u64, Time)>,
     /// Where volumes have found no room, and when.
     starved: BTreeMap<VolumeId, Vec<(ShardId, Time)>>,
+    spreader: Spreader,
 }
 
 impl Planner {
@@ -130,6 +136,7 @@ impl Planner {
             suspects: BTreeSet::new(),
             fetching: BTreeMap::new(),
             starved: BTreeMap::new(),
+            spreader: Spreader::default(),
         }
     }
 
@@ -154,7 +161,16 @@ impl Planner {
             !shards.is_empty()
         });
         self.recount(moves);
+        let is_moving = |volume| self.moves.get(&volume).is_some_and(|it| it.is_active(now));
+        self.spreader.observe(now, &self.cluster, |volume| {
+            self.listed.contains(&volume) && is_moving(volume)
+        });
         self.next_pages()
+    }
+
+    /// The volumes that are worth a look in this round because their shards are busy.
+    pub fn pick_busy(&mut self) -> Vec<VolumeId> {
+        if self.cluster.is_calm() { self.spreader.pick() } else { Vec::new() }
     }
 
     /// Given a page, with where each volume is placed, returns those that are worth a look.
@@ -176,7 +192,7 @@ impl Planner {
                 continue;
             }
             // Only its target knows its size, so this is where it would go if it were tiny.
-            let Some(to) = self.cluster.place(cause, shard, &shards, 1, &[]) else { continue };
+            let Some(to) = self.cluster.place(cause, shard, &shards, 1, |_| true) else { continue };
             let free = self.free_slots(cause, shard, to);
             let picked = picked.entry(to).or_default();
             if *picked < free {
@@ -214,10 +230,12 @@ impl Planner {
         if let Some(start) = self.replan(volume, placement, moving, description) {
             return start;
         }
-        let Some(moving) = moving else { return Decision::Wait };
+        let Some(moving) = moving else { return self.spread(volume, placement, description) };
         let is_over = description.has_come_to(placement);
         self.follow(volume, moving, description, is_over);
-        if is_over {
+        if is_over && let Some(to) = self.spreader.end_move(volume, &placement.shards) {
+            Decision::Transfer { to }
+        } else if is_over {
             let leftovers = moving.from.iter().filter(|shard| !placement.shards.contains(shard));
             Decision::Finish { leftovers: leftovers.copied().collect() }
         } else if description.state.placement != *placement {
@@ -240,7 +258,8 @@ impl Planner {
         moving: Option<&Move>,
         description: &Description,
     ) -> Option<Decision> {
-        let cause = |shard| Some((self.cause(shard, placement, moving, description)?, shard));
+        let cause =
+            |shard| Some((self.cause(volume, shard, placement, moving, description)?, shard));
         let mut due: Vec<_> = placement.shards.into_iter().filter_map(cause).collect();
         due.sort_by(|a, b| self.by_urgency(a, b));
         let starved = self.starved.get(&volume).into_iter().flatten();
@@ -251,7 +270,9 @@ impl Planner {
                 break;
             }
             let to = self.way_back(from, &shards, moving, description).or_else(|| {
-                let to = self.cluster.place(cause, from, &shards, description.used_bytes, &avoided);
+                let is_allowed = |to| !avoided.contains(&to);
+                let to =
+                    self.cluster.place(cause, from, &shards, description.used_bytes, is_allowed);
                 to.filter(|&to| self.free_slots(cause, from, to) > 0)
             });
             let Some(to) = to else { continue };
@@ -261,8 +282,49 @@ impl Planner {
                 self.starved.entry(volume).or_default().push((from, self.now));
             }
         }
-        let (cause, from, to) = first?;
+        Some(self.start(volume, placement, moving, shards, first?, description.used_bytes))
+    }
 
+    /// Takes work off the shard for which the volume was picked as busy, if it was and if that helps.
+    fn spread(
+        &mut self,
+        volume: VolumeId,
+        placement: &Placement,
+        description: &Description,
+    ) -> Decision {
+        if !self.cluster.is_calm() || !description.has_come_to(placement) {
+            return Decision::Wait;
+        }
+        let (shards, bytes) = (placement.shards, description.used_bytes);
+        // Lent out, since the search for a place reads the rest of the planner.
+        let mut spreader = std::mem::take(&mut self.spreader);
+        let step = spreader.step(volume, &shards, |from, suits| {
+            let is_allowed = |to| {
+                suits(to) && !shards.contains(&to) && self.free_slots(Cause::Hot, from, to) > 0
+            };
+            self.cluster.place(Cause::Hot, from, &shards, bytes, is_allowed)
+        });
+        self.spreader = spreader;
+        match step {
+            None => Decision::Wait,
+            Some(Step::Transfer { to }) => Decision::Transfer { to },
+            Some(Step::Move { from, to }) => {
+                let shards = shards.map(|shard| if shard == from { to } else { shard });
+                self.start(volume, placement, None, shards, (Cause::Hot, from, to), bytes)
+            }
+        }
+    }
+
+    /// Begins to move a volume of `bytes` to `shards`, and counts that ahead of the catalog.
+    fn start(
+        &mut self,
+        volume: VolumeId,
+        placement: &Placement,
+        moving: Option<&Move>,
+        shards: [ShardId; REPLICAS],
+        (cause, from, to): (Cause, ShardId, ShardId),
+        bytes: u64,
+    ) -> Decision {
         let mut next = moving.cloned().unwrap_or_default();
         let left: Vec<_> = placement.shards.into_iter().filter(|it| !shards.contains(it)).collect();
         let new: Vec<_> = shards.into_iter().filter(|it| !placement.shards.contains(it)).collect();
@@ -271,18 +333,19 @@ impl Planner {
         next.from.extend(&left);
         next.to.extend(&new);
         new.iter().for_each(|&shard| self.cluster.count_replica(shard));
-        self.count(&Move { from: left, to: new }, description.used_bytes, true);
-        let progress = Progress::new(next.clone(), description.used_bytes, self.now);
+        self.count(&Move { from: left, to: new }, bytes, true);
+        let progress = Progress::new(next.clone(), bytes, self.now);
         self.moves.insert(volume, progress);
         let racks =
             shards.map(|shard| self.cluster.rack(shard).map(RackId::named).unwrap_or_default());
         let placement = Placement { version: placement.version + 1, shards, racks };
-        Some(Decision::Start { placement, next, cause, from, to })
+        Decision::Start { placement, next, cause, from, to }
     }
 
     /// Why the volume's replica should leave `shard`.
     fn cause(
         &self,
+        volume: VolumeId,
         shard: ShardId,
         placement: &Placement,
         moving: Option<&Move>,
@@ -302,6 +365,7 @@ impl Planner {
             None if cluster.is_full(shard) && description.used_bytes > 0 => Some(Cause::Full),
             None if !cluster.is_calm() || !cluster.load(shard).up => None,
             None if cluster.is_crowded(shard, &placement.shards) => Some(Cause::Crowded),
+            None if self.spreader.is_pinned(volume, cluster.activity(shard)) => None,
             None => Some(Cause::Uneven),
         }
     }
@@ -330,7 +394,7 @@ impl Planner {
         let (slots, in_cluster) = match cause {
             Cause::Lost | Cause::Starved | Cause::Full => (all, COPIES_MAX),
             Cause::Removed if !self.cluster.is_up(from) => (all, COPIES_MAX),
-            Cause::Removed | Cause::Crowded => (all.div_ceil(2), COPIES_MAX / 2),
+            Cause::Removed | Cause::Crowded | Cause::Hot => (all.div_ceil(2), COPIES_MAX / 2),
             Cause::Uneven => {
                 // A shard that is being rebuilt is not as empty as it seems.
                 let is_rebuilding = !self.has_stood_still(to) && self.fetching[&to].0 > 0;
@@ -458,6 +522,8 @@ pub fn is_vacated(node: NodeId, has_placed: bool, moves: impl IntoIterator<Item 
     !has_placed && moves.into_iter().flat_map(|it| it.from).all(|shard| shard.node != node)
 }
 
+#[cfg(test)]
+mod load_tests;
 #[cfg(test)]
 mod model;
 #[cfg(test)]

@@ -113,10 +113,7 @@ pub struct Report {
     pub last_volume: VolumeId,
     /// Likewise, the highest generation that any volume here has seen.
     pub last_generation: Generation,
-    /// Reads and writes served as a target, in the last interval.
-    pub requests: u64,
-    /// The targets that served most of them.
-    pub busiest: Vec<(VolumeId, u32)>,
+    pub activity: Activity,
     /// Targets here that have a replica which is not current.
     pub degraded: Sample,
     /// Replicas here that know of no working target.
@@ -135,6 +132,44 @@ pub struct Report {
     pub takeovers: Vec<Takeover>,
     /// The node's, which its first shard reports.
     pub drives: Vec<DriveReport>,
+}
+
+/// What a shard has done since its last report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Reads and writes served as a target.
+    pub requests: u64,
+    /// Entries logged, as a target or a follower. Nearly all are writes.
+    pub writes: u64,
+    /// The replicas that did most of both.
+    pub busiest: Vec<Busy>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Busy {
+    pub volume: VolumeId,
+    pub requests: u32,
+    pub writes: u32,
+}
+
+impl Activity {
+    const BUSIEST_MAX: usize = 8;
+
+    pub fn add(&mut self, busy: Busy) {
+        self.requests += u64::from(busy.requests);
+        self.writes += u64::from(busy.writes);
+        let rank = self.busiest.partition_point(|other| other.work() >= busy.work());
+        if busy.work() > 0 && rank < Self::BUSIEST_MAX {
+            self.busiest.insert(rank, busy);
+            self.busiest.truncate(Self::BUSIEST_MAX);
+        }
+    }
+}
+
+impl Busy {
+    pub fn work(&self) -> u64 {
+        u64::from(self.requests) + u64::from(self.writes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

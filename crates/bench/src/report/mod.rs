@@ -44,6 +44,20 @@ pub struct Findings {
     pub fill_work: Option<DeviceWork>,
     pub timed_work: Option<DeviceWork>,
     pub peak_disk_bytes: Option<u64>,
+    pub balance: Option<Balance>,
+}
+
+/// How the load was spread, in a run that sets `hold_down_s`.
+#[derive(Default, Serialize)]
+pub struct Balance {
+    /// For each second of the timed part: the busiest node's work, over the mean.
+    pub imbalance: Vec<f64>,
+    pub replica_moves: usize,
+    pub target_transfers: usize,
+    /// Those of both that took a volume back to a node that it had left.
+    pub returns: usize,
+    /// When the last of them began.
+    pub last_step_s: Option<f64>,
 }
 
 pub struct Usages {
@@ -81,6 +95,7 @@ pub struct Report {
     #[serde(flatten)]
     cost: Cost,
     device: Option<Device>,
+    balance: Option<Balance>,
     peak_disk_mib: Option<f64>,
     setup_s: f64,
     driver: Driver,
@@ -242,6 +257,7 @@ impl Report {
                 .collect(),
             handoffs: handoffs.collect(),
             targets: findings.targets,
+            balance: findings.balance,
             events,
             violations: findings.violations,
             failures: findings.failures,

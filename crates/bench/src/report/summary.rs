@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Class, Cost, Device, Moves, Quantiles, Report};
+use super::{Balance, Class, Cost, Device, Moves, Quantiles, Report};
 use crate::clock::Micros;
 
 /// The report has the rest.
@@ -90,6 +90,19 @@ impl Report {
             write!(f, "{:>14} of the {} on {node}", targets.changed, targets.held)?;
             let commonest = targets.reasons.iter().max_by_key(|(_, count)| **count);
             writeln!(f, "{}", commonest.map_or(String::new(), |(why, _)| format!(": {why}")))?;
+        }
+        if let Some(balance) = &self.balance {
+            let Balance { replica_moves, target_transfers, returns, .. } = balance;
+            let mean =
+                |some: &[f64]| format!("{:.2}", some.iter().sum::<f64>() / some.len() as f64);
+            let means: Vec<_> = balance.imbalance.chunks(10).map(mean).collect();
+            writeln!(f, "balance  the busiest node over the mean, by 10 s: {}", means.join(" "))?;
+            write!(
+                f,
+                "{replica_moves:>14} replicas moved, {target_transfers} targets, {returns} back"
+            )?;
+            let last = balance.last_step_s.map(|at| format!("; the last at {at:.0} s"));
+            writeln!(f, "{}", last.unwrap_or_default())?;
         }
         writeln!(f, "refused  {fenced_writes} writes of earlier owners; {errors} other errors")?;
         for (kind, count) in &self.errors_by_kind {

@@ -16,6 +16,7 @@ use crate::{Error, Workload};
 
 /// How many VMs are set up, described or deleted at a time.
 const VMS_AT_ONCE: usize = 128;
+const REPLICAS: usize = 3;
 const DESCRIBE_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Fleet {
@@ -130,7 +131,25 @@ impl Run {
         results.inspect(|_| self.watch.count_one()).try_collect().await
     }
 
+    /// Creates the volumes that are to start on the first three nodes, by draining the rest while
+    /// they are still empty.
+    async fn create_together(&self) -> Result<(), Error> {
+        let (api, others) = (&self.stage.api, &self.stage.nodes[REPLICAS..]);
+        let together = || self.fleet.vms.iter().filter(|vm| self.workload.vms[vm.class].together);
+        if together().next().is_none() {
+            return Ok(());
+        }
+        try_join_all(others.iter().map(|it| self.call("a node's drain", api.drain_node(it))))
+            .await?;
+        for volume in together().flat_map(|vm| &vm.volumes) {
+            self.call("creating a volume", api.create_volume(&volume.name, volume.size)).await?;
+        }
+        let undrain = |node| self.call("the end of a node's drain", api.undrain_node(node));
+        try_join_all(others.iter().map(|node| undrain(node))).await.map(drop)
+    }
+
     pub async fn create_fleet(&self) -> Result<(), Error> {
+        self.create_together().await?;
         let api = &self.stage.api;
         self.for_each_vm(async |vm| {
             let creations = vm.volumes.iter().map(|it| api.create_volume(&it.name, it.size));

@@ -6,6 +6,7 @@
 //!
 //! All of it is one task, whose many futures share a [`Run`] without locks.
 
+mod balance;
 mod cpus;
 mod devices;
 mod events;
@@ -184,12 +185,15 @@ impl Run {
             self.describe_fleet().await?;
         }
         let before = self.targets();
+        let first_nodes: Vec<_> =
+            self.fleet.volumes().map(|it| it.replicas.borrow().clone()).collect();
 
         let requests =
             async { Ok::<_, Error>(is_filled && self.load().await? && self.read_back().await?) };
         let is_answered = tokio::select! {
             is_answered = requests => is_answered?,
             never = self.watch_rebuilds() => match never {},
+            never = self.watch_balance() => match never {},
         };
         let ended = self.clock.now();
 
@@ -200,6 +204,7 @@ impl Run {
         }
         self.gather_services(0..self.stage.hosts.len()).await;
         self.judge_targets(&before).await;
+        self.count_balancing(&first_nodes).await;
         self.judge_histories(ended).await
     }
 

@@ -61,6 +61,7 @@ impl Stage {
             drives_per_node,
             cpus,
             capacity_bytes,
+            hold_down_s: workload.cluster.hold_down_s,
             ..Shape::default()
         };
         let local = blocking(move || {

@@ -51,6 +51,8 @@ pub struct Shape {
     capacity_gib: Option<f64>,
     #[serde(default = "number::<1>")]
     pub drives_per_node: usize,
+    /// The controller's. By default it outlasts any run, so that nothing is balanced.
+    pub hold_down_s: Option<u64>,
     /// No shard is given a CPU of its own, so that the run can share a busy machine.
     #[serde(default)]
     pub share_cpus: bool,
@@ -88,6 +90,9 @@ pub struct Class {
     #[serde(default = "number::<32>")]
     pub depth: usize,
     pub burst: Option<Burst>,
+    /// Its volumes are created on the first three nodes.
+    #[serde(default)]
+    pub together: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

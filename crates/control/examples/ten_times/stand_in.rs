@@ -7,7 +7,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now};
-use baton_proto::admin::{AdminMessage, Command, Done, DriveReport, DriveState, Latencies, Report};
+use baton_proto::admin::{
+    Activity, AdminMessage, Busy, Command, Done, DriveReport, DriveState, Latencies, Report,
+};
 use baton_proto::gateway::{ControlMessage, Forwarded};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{
@@ -51,8 +53,6 @@ struct StandIn {
     endpoint: Endpoint,
     /// None for a host.
     shards: Vec<Shard>,
-    /// Shards report in turn, so that no two reports share a packet.
-    next_shard: usize,
     report_at: Time,
 }
 
@@ -73,7 +73,7 @@ impl StandIn {
             |_| Shard { boot: BootId(entropy()), disk: DiskId(entropy()), is_vouched_for: false };
         let shards = (0..if identity.role == Role::Node { cores } else { 0 }).map(shard).collect();
         let report_at = now() + Duration::from_millis(entropy() % 1000);
-        Self { identity, poll, endpoint, shards, next_shard: 0, report_at }
+        Self { identity, poll, endpoint, shards, report_at }
     }
 
     fn poll_timeout(&self) -> Time {
@@ -97,12 +97,10 @@ impl StandIn {
                 }
             }
         }
-        while now >= self.report_at {
-            let senders = self.shards.len().max(1);
-            self.report_at = self.report_at + REPORT_INTERVAL / senders as u32;
-            self.next_shard = (self.next_shard + 1) % senders;
+        if now >= self.report_at {
+            self.report_at = now + REPORT_INTERVAL;
             for controller in self.endpoint.parties().collect::<Vec<_>>() {
-                self.report(controller, self.next_shard);
+                (0..self.shards.len().max(1)).for_each(|index| self.report(controller, index));
             }
         }
         self.endpoint.flush(now);
@@ -156,8 +154,11 @@ impl StandIn {
                 mark: is_vouched_for.then(|| Mark { run: 1, boot, position: Position(now().0) }),
                 used_bytes: 5 << 40,
                 capacity_bytes: 20 << 40,
-                requests: 600,
-                busiest: (1..=8).map(|rank| (VolumeId(400_000 + rank), 50)).collect(),
+                activity: Activity {
+                    requests: 600,
+                    writes: 1350,
+                    busiest: (1..=8).map(busy).collect(),
+                },
                 ..Report::default()
             })),
         };
@@ -171,6 +172,10 @@ impl StandIn {
         };
         self.endpoint.send(controller, message);
     }
+}
+
+fn busy(rank: u64) -> Busy {
+    Busy { volume: VolumeId(400_000 + rank), requests: 50, writes: 40 }
 }
 
 fn drive() -> DriveReport {

@@ -63,7 +63,12 @@ impl Controller {
             capacity_bytes: last().map(|report| report.capacity_bytes).fold(0, u64::saturating_add),
             replicas: last().map(|report| u64::from(report.replicas)).sum(),
             targets: live().map(|report| u64::from(report.targets)).sum(),
-            requests_per_s: live().map(|report| report.requests).fold(0, u64::saturating_add),
+            requests_per_s: live()
+                .map(|report| report.activity.requests)
+                .fold(0, u64::saturating_add),
+            replica_writes_per_s: live()
+                .map(|report| report.activity.writes)
+                .fold(0, u64::saturating_add),
             flush_us: live().map(|report| report.health.flush_us).max().unwrap_or(0).into(),
             sickness: sickness(live().map(|report| report.verdict)),
             degraded: live().map(|report| u64::from(report.degraded.count)).sum(),

@@ -121,7 +121,7 @@ impl Fleet {
         }
         let (since, smoothed) =
             last.map_or((now, 0.0), |last| (last.since, last.smoothed_requests));
-        let smoothed_requests = smoothed + (report.requests as f64 - smoothed) / SMOOTHING;
+        let smoothed_requests = smoothed + (report.activity.requests as f64 - smoothed) / SMOOTHING;
         // A failover is a sign of a fault, even one that this controller can't see.
         let is_planned = |cause| matches!(cause, Cause::Founded | Cause::HandedOver);
         let has_failed_over = report.takeovers.iter().any(|takeover| !is_planned(takeover.cause));
@@ -270,6 +270,7 @@ impl Inner {
                 load: Load { retiring: index >= node.cores(), ..load },
                 away: self.away_for(shard),
                 missing_extents: sighting.map_or(0, |it| it.report.flawed_extents),
+                activity: sighting.map(|it| it.report.activity.clone()).unwrap_or_default(),
             }
         };
         // A shard is dropped once it is empty, but a replica may have been placed there and never built.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use baton_api::{Change, NodeMode};
 use baton_plan::cluster::Cause;
 use baton_plan::moves::{self as plan, Decision, Page, Planner};
-use baton_proto::{Identity, Placement, Record, Role, Time, VolumeId};
+use baton_proto::{Identity, Op, Placement, Record, Role, Time, VolumeId};
 use futures_util::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
@@ -18,6 +18,7 @@ use crate::catalog::rows::{DELETED, Happening, Move, Node, Placed, Volume, Volum
 use crate::catalog::rows::{Work, event};
 use crate::controller::Controller;
 use crate::failure::Result;
+use crate::members::Described;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
@@ -69,6 +70,11 @@ impl Controller {
                 due.extend(picked.map(|row| (row.id, row.name)));
             }
         }
+        let busy = planner.lock().pick_busy();
+        let rows =
+            busy.iter().map(async |id| self.catalog.get::<VolumeName>(&id.to_string()).await);
+        let rows = join_all(rows.collect::<Vec<_>>()).await;
+        due.extend(rows.into_iter().flatten().flatten().map(|row| (row.id, row.name)));
         Ok(due)
     }
 
@@ -92,7 +98,7 @@ impl Controller {
         if volume.founders.is_some() {
             return Ok(());
         }
-        let description = self.targets.describe(&volume).await?.description;
+        let Described { target, description, .. } = self.targets.describe(&volume).await?;
         let shards = moving.as_ref().map(Move::shards);
         let decision = planner.lock().decide(id, &volume.placement, shards.as_ref(), &description);
         match decision {
@@ -106,6 +112,11 @@ impl Controller {
                 transaction.commit().await?;
                 let salvages = description.state.salvages();
                 self.remove_replicas(id, salvages, volume.placement.version, &leftovers).await;
+                return Ok(());
+            }
+            Decision::Transfer { to } => {
+                tracing::info!(volume = name, from = %target, %to, "transferring a busy target");
+                self.links.request(target, id, Op::Transfer { to: Some(to) }, false).await;
                 return Ok(());
             }
             Decision::Resend => {}
@@ -207,6 +218,7 @@ fn explain(cause: Cause) -> &'static str {
         Cause::Full => "was running out of room",
         Cause::Removed => "is being removed, or has fewer cores",
         Cause::Crowded => "shared its rack with another replica",
+        Cause::Hot => "or the target's node was far busier than others",
         Cause::Uneven => "was fuller than others",
     }
 }

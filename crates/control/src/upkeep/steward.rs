@@ -23,7 +23,6 @@ impl Controller {
             self.keep_draining(),
             self.keep_auditing(),
             self.keep_approving_write_offs(),
-            self.keep_balancing_targets()
         );
     }
 

@@ -19,7 +19,7 @@ mod repair;
 mod source;
 mod target;
 
-use baton_proto::admin::{Report, Takeover};
+use baton_proto::admin::{Busy, Report, Takeover};
 use baton_proto::peer::{Body, PeerMessage};
 use baton_proto::{DiskId, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
@@ -54,6 +54,8 @@ pub struct Replica {
     halted: bool,
     /// It knew of no target at the last report.
     was_leaderless: bool,
+    /// The entry that it had applied at the last report.
+    reported: Index,
     /// All was well and idle at the last report, and nothing has happened since.
     pub is_at_rest: bool,
 }
@@ -64,6 +66,7 @@ impl Replica {
         group.need_peers(cx);
         let mut replica = Self {
             election: Election::new(cx, &group),
+            reported: group.applied,
             group,
             repair: Repair::default(),
             source: Source::default(),
@@ -226,6 +229,14 @@ impl Replica {
         if !group.whole {
             report.flawed_extents += cx.store.flawed_extents(group.volume);
         }
+        let applied =
+            group.applied.saturating_sub(std::mem::replace(&mut self.reported, group.applied));
+        report.activity.add(Busy {
+            volume: group.volume,
+            requests: self.target.as_ref().map_or(0, |target| target.requests()),
+            // One that is catching up has skipped most of them.
+            writes: if group.whole { applied.try_into().unwrap_or(u32::MAX) } else { 0 },
+        });
         // Every creation and target transfer leaves a moment with no target, which is no cause for alarm.
         let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
         let was_leaderless = std::mem::replace(&mut self.was_leaderless, is_leaderless);

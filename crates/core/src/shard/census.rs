@@ -3,8 +3,6 @@
 //! It goes a few replicas at a time between turns of I/O. All at once, ten thousand of them would
 //! hold up every request on the shard for milliseconds.
 
-use std::cmp::Reverse;
-
 use baton_proto::admin::{AdminMessage, Report};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Message, Output, Party, Time, VolumeId};
@@ -16,7 +14,6 @@ use super::identity::Witness;
 use super::tuning::REPLICAS_PER_TURN;
 use crate::store::Store;
 
-const BUSIEST_MAX: usize = 8;
 /// Any more go missing from their volumes' histories.
 const TAKEOVERS_MAX: usize = 16 * 1024;
 
@@ -75,8 +72,6 @@ impl<S: Store + 'static> Shard<S> {
         };
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
         self.histories.volumes().for_each(|volume| report.set_aside.add(volume));
-        report.busiest.sort_unstable_by_key(|&(volume, requests)| (Reverse(requests), volume));
-        report.busiest.truncate(BUSIEST_MAX);
         cx.takeovers.drain(..cx.takeovers.len().saturating_sub(TAKEOVERS_MAX));
         if !self.controllers.is_empty() {
             report.takeovers = std::mem::take(&mut cx.takeovers);

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_proto::admin::{Activity, Busy};
 use baton_proto::{Condition, Description, DiskId, Member, MemberRole, NodeId, Placement, RackId};
 use baton_proto::{ReplicaId, ShardId, State, Time, VolumeId};
 
@@ -29,6 +30,9 @@ pub struct Node {
     pub down_since: Option<Time>,
     /// Space that belongs to no volume.
     pub ballast: u64,
+    pub is_unwell: bool,
+    /// Of its first shard, for volumes that are too many to model and too idle to move.
+    pub other_work: u64,
 }
 
 pub struct Volume {
@@ -43,6 +47,12 @@ pub struct Volume {
     pub is_silent: bool,
     /// Its target answers, but no copy gets anywhere.
     pub is_uncopyable: bool,
+    target: ShardId,
+    /// A second.
+    reads: u32,
+    writes: u32,
+    /// The shards that its target, or a replica, has left for load's sake, and when.
+    left: Vec<(ShardId, Time)>,
 }
 
 pub struct Model {
@@ -50,6 +60,7 @@ pub struct Model {
     pub nodes: BTreeMap<u64, Node>,
     pub volumes: Vec<Volume>,
     pub started: Vec<(usize, Cause, ShardId, ShardId)>,
+    pub transfers: Vec<(usize, ShardId)>,
     pub unsettled: Time,
     pub planner: Planner,
 }
@@ -66,6 +77,7 @@ impl Model {
             nodes: BTreeMap::new(),
             volumes: Vec::new(),
             started: Vec::new(),
+            transfers: Vec::new(),
             unsettled: Time(0),
             planner: Planner::new(POLICY),
         };
@@ -83,6 +95,8 @@ impl Model {
             mode,
             down_since: None,
             ballast: 0,
+            is_unwell: false,
+            other_work: 0,
         };
         self.nodes.insert(id, node);
         self.unsettled = self.now;
@@ -108,8 +122,40 @@ impl Model {
             moving: None,
             is_silent: false,
             is_uncopyable: false,
+            target: shards[0],
+            reads: 0,
+            writes: 0,
+            left: Vec::new(),
         });
         self.volumes.len() - 1
+    }
+
+    pub fn set_load(&mut self, volume: usize, reads: u32, writes: u32) {
+        (self.volumes[volume].reads, self.volumes[volume].writes) = (reads, writes);
+    }
+
+    /// The busiest shard's work, over the mean.
+    pub fn imbalance(&self) -> f64 {
+        let activities = self.activities();
+        let work = || activities.values().map(|it| it.requests + it.writes);
+        (work().max().unwrap() * self.nodes.len() as u64) as f64 / work().sum::<u64>() as f64
+    }
+
+    fn activities(&self) -> BTreeMap<ShardId, Activity> {
+        let other = |node: &Node| Activity { requests: node.other_work, ..Activity::default() };
+        let mut activities: BTreeMap<_, _> =
+            self.nodes.iter().map(|(&id, node)| (shard(id), other(node))).collect();
+        for (volume, it) in (1..).map(VolumeId).zip(&self.volumes) {
+            for &shard in it.members.keys().filter(|_| it.reads + it.writes > 0) {
+                let requests = if shard == it.target { it.reads + it.writes } else { 0 };
+                activities.entry(shard).or_default().add(Busy {
+                    volume,
+                    requests,
+                    writes: it.writes,
+                });
+            }
+        }
+        activities
     }
 
     pub fn used(&self, node: u64) -> u64 {
@@ -159,6 +205,7 @@ impl Model {
                 (*replicas, *missing) = (*replicas + 1, *missing + volume.bytes - has);
             }
         }
+        let activities = self.activities();
         let node = |(&id, node): (&u64, &Node)| {
             let (used, shares) = (self.used(id), u64::from(node.shards));
             let shard = |index| {
@@ -167,12 +214,20 @@ impl Model {
                 let load = Load {
                     cramped: used >= node.capacity,
                     retiring: index >= node.shards - node.retiring,
+                    unwell: node.is_unwell,
                     replicas,
                     used_bytes: used / shares,
                     capacity_bytes: node.capacity / shares,
                     ..Load::default()
                 };
-                ShardState { load, away: node.down_since.map(|at| self.now - at), missing_extents }
+                let activity = activities.get(&ShardId { node: NodeId(id), index });
+                let away = node.down_since.map(|at| self.now - at);
+                ShardState {
+                    load,
+                    away,
+                    missing_extents,
+                    activity: activity.cloned().unwrap_or_default(),
+                }
             };
             let (rack, shards) = (format!("r{}", node.rack), (0..node.shards).map(shard).collect());
             NodeState { id: NodeId(id), rack, mode: node.mode, shards }
@@ -191,6 +246,7 @@ impl Model {
             let rows = rows.filter(|(id, it)| it.contains(&page.shard) && Some(*id) > page.after);
             due.extend(self.planner.pick(page, &rows.take(page.limit).collect::<Vec<_>>()));
         }
+        due.extend(self.planner.pick_busy());
         let mut seen = BTreeSet::new();
         due.into_iter().filter(|&id| seen.insert(id)).for_each(|id| self.look_at(id));
     }
@@ -210,6 +266,9 @@ impl Model {
                 let racks = staying.map(|node| node.rack).collect::<BTreeSet<_>>().len();
                 assert!(racks < 3 || !placement.is_in_three_racks() || new.is_in_three_racks());
                 assert!(self.is_up(to) && self.nodes[&to.node.0].mode == Mode::Active);
+                if cause == Cause::Hot {
+                    self.leave(at, from, to);
+                }
                 self.started.push((at, cause, from, to));
                 (self.volumes[at].placement, self.volumes[at].moving) = (new, Some(next));
             }
@@ -218,7 +277,23 @@ impl Model {
                 assert!(leftovers.iter().all(|it| !self.volumes[at].members.contains_key(it)));
                 self.volumes[at].moving = None;
             }
+            Decision::Transfer { to } => {
+                assert!(self.is_whole(at) && placement.shards.contains(&to));
+                let from = std::mem::replace(&mut self.volumes[at].target, to);
+                self.leave(at, from, to);
+                self.transfers.push((at, to));
+            }
         }
+    }
+
+    /// A step for load's sake goes to a healthy node, and undoes none of the last half hour.
+    fn leave(&mut self, at: usize, from: ShardId, to: ShardId) {
+        assert!(!self.nodes[&to.node.0].is_unwell);
+        let left = &mut self.volumes[at].left;
+        assert!(
+            left.iter().all(|&(old, at)| old != to || self.now - at >= Duration::from_secs(1800))
+        );
+        left.push((from, self.now));
     }
 
     fn copy(&mut self) {
@@ -239,6 +314,10 @@ impl Model {
             }
             let is_done = up.len() == 3 && placed.iter().all(|shard| members[shard] == bytes);
             members.retain(|shard, has| placed.contains(shard) || (!is_done && *has == bytes));
+            let volume = &mut self.volumes[at];
+            if !volume.members.contains_key(&volume.target) {
+                volume.target = placed[0];
+            }
         }
     }
 

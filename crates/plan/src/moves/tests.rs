@@ -214,7 +214,7 @@ fn a_round_among_a_thousand_nodes_reads_few_pages_and_each_shard_has_its_turn() 
     let node = |id: u64| {
         let load = Load { capacity_bytes: 1000, ..Load::default() };
         let away = id.is_multiple_of(3).then_some(POLICY.grace);
-        let shards = vec![ShardState { load, away, missing_extents: 0 }; 8];
+        let shards = vec![ShardState { load, away, ..ShardState::default() }; 8];
         NodeState { id: NodeId(id), rack: format!("r{}", id % 3), mode: Mode::Active, shards }
     };
     let (mut planner, mut read) = (Planner::new(POLICY), BTreeSet::new());
@@ -302,7 +302,7 @@ fn random_fleets_come_to_rest_with_every_volume_healed_or_reported() {
                     () if cluster.is_full(shard) => Cause::Full,
                     () => continue,
                 };
-                let place = cluster.place(cause, shard, &shards, volume.bytes, &[]);
+                let place = cluster.place(cause, shard, &shards, volume.bytes, |_| true);
                 assert_eq!(place, None, "seed {seed}: volume {at} stays on {shard}");
             }
         }
@@ -313,22 +313,4 @@ fn random_fleets_come_to_rest_with_every_volume_healed_or_reported() {
 fn one_seed_gives_one_history() {
     let [a, b] = [7, 7].map(troubled_fleet);
     assert!(!a.started.is_empty() && a.started == b.started);
-}
-
-#[test]
-fn a_target_is_shed_beside_a_lost_node_but_never_to_a_full_one_and_only_once() {
-    let node = |id: u64| {
-        let requests_per_s = [30_000, 0, 1000, 0][id as usize];
-        let load = Load { requests_per_s, cramped: id == 1, ..Load::default() };
-        let away = (id == 3).then_some(POLICY.grace);
-        let shards = vec![ShardState { load, away, missing_extents: 0 }];
-        NodeState { id: NodeId(id), rack: format!("r{id}"), mode: Mode::Active, shards }
-    };
-    let cluster = |settled_for| Cluster::new(POLICY, (0..4).map(node).collect(), settled_for, 0);
-    let mut balancer = crate::balance::TargetBalancer::default();
-    assert_eq!(balancer.observe(Time(0), &cluster(Duration::ZERO)), []);
-    for heir in [Some(shard(2)), None] {
-        assert_eq!(balancer.observe(Time(0), &cluster(POLICY.hold_down)), [shard(0)]);
-        assert_eq!(balancer.heir(VolumeId(1), shard(0), &FIRST_THREE.map(shard), 3000), heir);
-    }
 }

@@ -5,7 +5,6 @@ use std::cell::RefMut;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_plan::balance::TargetBalancer;
 use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
 use baton_plan::moves::{Decision, Planner};
 use baton_plan::placement::Load;
@@ -39,7 +38,6 @@ pub struct Upkeep {
 /// What a controller knows only while it runs.
 pub struct Overview {
     planner: Planner,
-    balancer: TargetBalancer,
     started_at: Time,
     /// The last sign of a fault.
     unsettled_at: Time,
@@ -57,7 +55,6 @@ impl Overview {
         let never = Policy { grace: Duration::MAX, hold_down: Duration::MAX, copies_per_shard: 0 };
         Self {
             planner: Planner::new(never),
-            balancer: TargetBalancer::default(),
             started_at: now,
             unsettled_at: now,
             reports: BTreeMap::new(),
@@ -91,9 +88,16 @@ impl Overview {
             targets: report.targets,
             used_bytes: report.used_bytes,
             capacity_bytes: report.capacity_bytes.min(upkeep.capacity_bytes),
-            requests_per_s: report.requests * upkeep.request_weight,
+            requests_per_s: report.activity.requests * upkeep.request_weight,
         };
-        ShardState { load, away, missing_extents: report.flawed_extents }
+        let (mut activity, weight) = (report.activity.clone(), upkeep.request_weight);
+        (activity.requests, activity.writes) =
+            (activity.requests * weight, activity.writes * weight);
+        for busy in &mut activity.busiest {
+            (busy.requests, busy.writes) =
+                (busy.requests * weight as u32, busy.writes * weight as u32);
+        }
+        ShardState { load, away, missing_extents: report.flawed_extents, activity }
     }
 }
 
@@ -127,22 +131,7 @@ impl Desk {
                 placed.filter(|(id, it)| it.contains(&page.shard) && Some(*id) > page.after);
             picks.extend(planner.pick(page, &Vec::from_iter(listed.take(page.limit))));
         }
-        due.extend(picks);
-    }
-
-    fn balance_targets(&mut self, upkeep: Upkeep) {
-        let cluster = self.cluster(upkeep);
-        let Overview { balancer, reports, .. } = &mut self.overview;
-        for shard in balancer.observe(self.now, &cluster) {
-            let heir = reports[&shard].0.busiest.iter().find_map(|&(id, requests)| {
-                let placed = self.catalog.volumes.get(&id)?.placement.shards;
-                let requests = u64::from(requests) * upkeep.request_weight;
-                Some((id, balancer.heir(id, shard, &placed, requests)?))
-            });
-            if let Some((id, to)) = heir {
-                self.calls.make(Call::Ask(id, Op::Transfer { to: Some(to) }));
-            }
-        }
+        due.extend(picks.into_iter().chain(planner.pick_busy()));
     }
 }
 
@@ -151,7 +140,6 @@ impl Script {
     pub async fn keep_up(self) -> Verdict {
         while let Some(upkeep) = { self.catalog().upkeep } {
             self.0.borrow_mut().plan_moves(upkeep);
-            self.0.borrow_mut().balance_targets(upkeep);
             let is_busy = self.overview().planner.is_busy();
             self.sleep(if is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL }).await;
         }
@@ -200,6 +188,9 @@ impl Script {
         let was_spread = placement.is_in_three_racks();
         match decision {
             Decision::Wait => {}
+            Decision::Transfer { to } => {
+                self.0.borrow_mut().calls.make(Call::Ask(id, Op::Transfer { to: Some(to) }));
+            }
             Decision::Resend => self.send_placement(id, placement).await,
             Decision::Start { placement, next, cause, .. } => {
                 let must_spread = was_spread && self.overview().racks >= REPLICAS;

@@ -245,10 +245,8 @@ impl Target {
     /// Returns whether it is idle and has nothing to tell.
     pub fn add_to_report(&mut self, cx: &Context, group: &mut Group, report: &mut Report) -> bool {
         let is_idle = self.requests == 0 && self.charged_bytes == 0;
-        if self.requests > 0 {
-            report.requests += u64::from(self.requests);
-            report.busiest.push((group.volume, std::mem::take(&mut self.requests)));
-        } else if is_idle {
+        self.requests = 0;
+        if is_idle {
             group.free_buffers();
             self.waiting.shrink_to_fit();
             self.proposed.shrink_to_fit();
@@ -265,6 +263,11 @@ impl Target {
             report.unreadable.add(group.volume);
         }
         is_idle && self.working && is_whole && is_readable && !self.has_work(group)
+    }
+
+    /// Those that it has served since the last report.
+    pub fn requests(&self) -> u32 {
+        self.requests
     }
 
     fn has_work(&self, group: &Group) -> bool {
