@@ -19,7 +19,7 @@ pub struct Call {
 pub struct Metrics {
     pub calls: Family<Call, Counter>,
     pub call_seconds: Histogram,
-    pub steward: Gauge,
+    pub leader: Gauge,
     pub unfinished: Gauge,
     pub stuck: Gauge,
     pub moves: Gauge,
@@ -51,9 +51,9 @@ impl Metrics {
         Self {
             calls,
             call_seconds,
-            steward: gauge("steward", "1 on the controller that repairs and balances"),
+            leader: gauge("leader", "1 on the controller that repairs and balances"),
             unfinished: gauge("unfinished", "Creations, attachments and migrations under way"),
-            stuck: gauge("stuck", "Those of them that the sweep can't complete"),
+            stuck: gauge("stuck", "Those of them that the reconciler can't complete"),
             moves: gauge("moves", "Volumes with a replica on its way to another node"),
             machines: gauge("machines", "Nodes and hosts that are connected to this controller"),
             catalog_up: gauge("catalog_up", "1 if the catalog answers"),

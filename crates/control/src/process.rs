@@ -19,6 +19,7 @@ use crate::keys::{Keys, Signer};
 use crate::members::{self, Links, Peers, Reception};
 use crate::metrics::Metrics;
 use crate::tls::{self, TlsError};
+use crate::upkeep::{self, Election, Reconciler};
 use crate::{Config, ConfigError, http};
 
 /// Few, so that a pileup can't take the cores of nodes on the same machine.
@@ -114,10 +115,10 @@ async fn serve(config: Config) -> Result<(), Error> {
     parts.spawn(Reception::new(controller.clone()).run(notices));
     parts.spawn(members::digest_reports(controller.clone()));
     parts.spawn(members::save_marks(controller.clone()));
-    parts.spawn(controller.clone().sweep());
+    parts.spawn(Reconciler::new(controller.clone()).run());
     match config.etcd.is_empty() {
-        true => parts.spawn(controller.clone().act_as_steward()),
-        false => parts.spawn(controller.clone().stand_for_steward()),
+        true => parts.spawn(upkeep::lead(controller.clone())),
+        false => parts.spawn(Election::new(controller.clone()).run()),
     };
     ready.store(true, Ordering::Relaxed);
     tracing::info!(api = %at(config.api_port), members = %at(config.port), "serving");

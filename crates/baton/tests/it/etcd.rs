@@ -71,15 +71,15 @@ fn cluster_of(shape: Shape, etcd: &Etcd) -> (TestCluster, Vec<Api>) {
 }
 
 /// Its index among the controllers.
-fn steward_of(cluster: &TestCluster) -> usize {
-    let mut steward = None;
-    wait_until("there was a steward", || {
-        steward = cluster.with_role(Role::Control).position(|controller| {
-            fetch(&controller.url("/metrics")).is_some_and(|it| it.contains("_steward 1\n"))
+fn leader_of(cluster: &TestCluster) -> usize {
+    let mut leader = None;
+    wait_until("there was a leader", || {
+        leader = cluster.with_role(Role::Control).position(|controller| {
+            fetch(&controller.url("/metrics")).is_some_and(|it| it.contains("_leader 1\n"))
         });
-        steward.is_some()
+        leader.is_some()
     });
-    steward.unwrap()
+    leader.unwrap()
 }
 
 /// Moves a VM to and fro, sending each call to the next controller, as a load balancer would.
@@ -246,8 +246,8 @@ fn with_every_controller_and_etcd_down_io_failover_and_a_begun_switch_go_on() {
 fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() {
     let etcd = Etcd::start();
     let (cluster, apis) = cluster_on(&etcd);
-    let steward = steward_of(&cluster);
-    let gateway = (steward + 1) % 3;
+    let leader = leader_of(&cluster);
+    let gateway = (leader + 1) % 3;
     reconfigure(&cluster, "n3", |config| {
         let mut config: baton_node::Config = toml::from_str(&config).unwrap();
         config.controllers = vec![config.controllers[gateway]];
@@ -255,17 +255,17 @@ fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() 
     });
     let gateway = format!("c{}", gateway + 1);
     let all_hold = |replicas| {
-        let nodes = apis[steward].get("nodes").ok::<Page<Node>>().items;
+        let nodes = apis[leader].get("nodes").ok::<Page<Node>>().items;
         nodes.iter().all(|node| node.up && node.replicas == replicas)
     };
 
     // The audit that a node gets when it returns might find the first, but not the second too.
     for _ in 0..2 {
-        apis[steward].post("volumes", json!({ "name": "v", "size_bytes": GIB })).ok::<Value>();
+        apis[leader].post("volumes", json!({ "name": "v", "size_bytes": GIB })).ok::<Value>();
         wait_until("each node had a replica", || all_hold(1));
         // The order to n3 dies with its gateway, which is back before n3 counts as down.
         cluster.process(&gateway).pause().unwrap();
-        assert_eq!(apis[steward].delete("volumes/v").status, 204);
+        assert_eq!(apis[leader].delete("volumes/v").status, 204);
         cluster.process(&gateway).kill().unwrap();
         cluster.revive(&gateway);
         // An idle replica notices nothing until its peers restart, as for maintenance.
@@ -281,8 +281,8 @@ fn a_replica_that_misses_its_volumes_deletion_goes_long_before_the_next_audit() 
 fn a_controller_that_has_yet_to_hear_of_a_nodes_removal_places_no_volume_on_it() {
     let etcd = Etcd::start();
     let (cluster, apis) = cluster_of(Shape { nodes: 4, ..Shape::default() }, &etcd);
-    let steward = steward_of(&cluster);
-    let (steward, late) = (&apis[steward], (steward + 1) % 3);
+    let leader = leader_of(&cluster);
+    let (leader, late) = (&apis[leader], (leader + 1) % 3);
     let (sleeper, late) = (cluster.process(&format!("c{}", late + 1)), &apis[late]);
     wait_until("it knew every node", || late.get("nodes/n4").body["up"] == true);
 
@@ -293,9 +293,9 @@ fn a_controller_that_has_yet_to_hear_of_a_nodes_removal_places_no_volume_on_it()
             scope.spawn(move || late.post("volumes", new).ok::<Volume>())
         };
         let creations: Vec<_> = (0..8).map(create).collect();
-        steward.post("nodes/n4/remove", Value::Null).ok::<Node>();
+        leader.post("nodes/n4/remove", Value::Null).ok::<Node>();
         wait_until("n4 was removed", || {
-            steward.get("nodes/n4").ok::<Node>().mode == NodeMode::Removed
+            leader.get("nodes/n4").ok::<Node>().mode == NodeMode::Removed
         });
         sleeper.resume().unwrap();
         for volume in creations.into_iter().map(|creation| creation.join().unwrap()) {

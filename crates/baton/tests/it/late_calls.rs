@@ -152,9 +152,9 @@ fn a_new_controller_completes_what_a_killed_one_left_at_any_step() {
         });
         cluster.revive("c1");
 
-        // Status reads the catalog alone, so it is the sweep that gets it there.
+        // Status reads the catalog alone, so it is the reconciler that gets it there.
         let mut left = Vec::new();
-        wait_until("the sweep had been", || {
+        wait_until("the reconciler had been", || {
             left = api.get("status").ok::<Status>().migrations;
             let is_true = |it: &Migration| {
                 let vm = vms.iter().find(|vm| vm.name == it.attachment).unwrap();

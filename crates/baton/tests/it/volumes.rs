@@ -47,7 +47,7 @@ fn a_host_is_sent_the_update_that_it_missed_as_soon_as_it_joins() {
     let uri = &cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
     cluster.process("h1").kill().unwrap();
     assert_ne!(cluster.baton("volume grow disk --size 2G").code, Some(0));
-    wait_until("the sweep had tried in vain", || {
+    wait_until("the reconciler had tried in vain", || {
         let status: serde_json::Value = cluster.api.get("status").ok();
         status["problems"].to_string().contains("an update to the hosts of vm is held up")
     });
@@ -56,7 +56,7 @@ fn a_host_is_sent_the_update_that_it_missed_as_soon_as_it_joins() {
     wait_until("it served the new size", || {
         Client::connect(uri).is_ok_and(|client| client.size() == 2 * GIB)
     });
-    // The sweep's next try is at least 6 s after its last.
+    // The reconciler's next try is at least 6 s after its last.
     assert!(tried.elapsed() < Duration::from_secs(5), "it took {:?}", tried.elapsed());
 }
 

@@ -30,7 +30,7 @@ use crate::catalog::rows::{
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 
-/// The sweep aborts a migration whose destination is still not ready after this long.
+/// The reconciler aborts a migration whose destination is still not ready after this long.
 const BEGINNING_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]

@@ -2,7 +2,7 @@
 //!
 //! Each records its intent before it acts, in the catalog or in a lead volume's log, and then takes
 //! only steps that are safe to repeat and to delay. So it may die at any point, or race with itself
-//! on another controller, and the sweep can take it up from wherever it stopped.
+//! on another controller, and the reconciler can take it up from wherever it stopped.
 
 mod attachments;
 mod drives;

@@ -1,4 +1,4 @@
-//! Nodes and hosts, as an operator sees and steers them. The steward does the moving.
+//! Nodes and hosts, as an operator sees and steers them. The leader does the moving.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};

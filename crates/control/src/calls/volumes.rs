@@ -252,7 +252,7 @@ impl Controller {
         volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
         transaction.commit().await?;
         if let Some(attachment) = &volume.attachment {
-            // The sweep tells a silent host when it is back. Until then it serves the old size.
+            // The reconciler tells a silent host when it is back. Until then it serves the old size.
             self.update_exports(attachment).await.map_err(|failure| match failure {
                 Failure::Silent(host) => Failure::Untold(host),
                 failure => failure,
@@ -275,7 +275,7 @@ impl Controller {
         self.erase(transaction, &volume).await
     }
 
-    /// A replica that this misses is found once it reports trouble, or else when the steward next
+    /// A replica that this misses is found once it reports trouble, or else when the leader next
     /// lists its shard.
     async fn erase(&self, mut transaction: Transaction, volume: &Volume) -> Result<()> {
         let history = self.catalog.all::<Happening>(&format!("{}/", volume.id)).await?;

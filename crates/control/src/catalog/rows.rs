@@ -58,7 +58,7 @@ tables! {
     RosterVersion: "roster", |_| String::new();
     Witnessed: "marks", |row| row.node.to_string();
     Presence: "controllers", |row| row.controller.clone();
-    Steward: "steward", |_| String::new();
+    Leader: "leader", |_| String::new();
     Format: "format", |_| String::new();
 }
 
@@ -391,11 +391,11 @@ pub struct Presence {
     pub heartbeat: u64,
 }
 
-/// The controller that repairs and balances. It shows that it lives by raising `beat`.
+/// The controller that repairs and balances. It shows that it lives by raising `heartbeat`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Steward {
+pub struct Leader {
     pub controller: String,
-    pub beat: u64,
+    pub heartbeat: u64,
 }
 
 /// Rises with each change to these rows that an earlier version would misread.

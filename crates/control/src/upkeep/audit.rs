@@ -1,6 +1,6 @@
 //! Slow rounds that compare what members hold with the catalog, and clear away what is over.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use baton_proto::admin::{Command, Done};
@@ -9,9 +9,9 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
-use super::moves::record_placement;
+use super::leftovers;
 use crate::catalog::Row;
-use crate::catalog::rows::{DELETED, Ended, Migration, Placed, Volume, VolumeName};
+use crate::catalog::rows::{DELETED, Ended, Migration, Volume, VolumeName};
 use crate::catalog::rows::{WRITES_MAX, now_ms};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
@@ -35,16 +35,24 @@ struct Audited {
     again_after: Duration,
 }
 
-impl Controller {
-    pub(super) async fn keep_auditing(&self) {
-        let mut audited = HashMap::new();
+pub struct Auditor<'a> {
+    controller: &'a Controller,
+    audited: HashMap<ShardId, Audited>,
+}
+
+impl<'a> Auditor<'a> {
+    pub fn new(controller: &'a Controller) -> Self {
+        Self { controller, audited: HashMap::new() }
+    }
+
+    pub async fn run(mut self) {
         // Whatever fails in one round is found again in a later one.
         for round in 0_u64.. {
             sleep(ROUND_INTERVAL).await;
-            self.audit_shards(&mut audited).await;
+            self.audit_shards().await;
             drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
             drop(timeout(AUDIT_TIMEOUT, self.audit_set_aside_copies()).await);
-            let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
+            let mut hosts: Vec<_> = self.controller.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
                 .await;
@@ -52,8 +60,9 @@ impl Controller {
         }
     }
 
-    async fn audit_shards(&self, audited: &mut HashMap<ShardId, Audited>) {
-        let mut due = self.fleet.sightings();
+    async fn audit_shards(&mut self) {
+        let Self { controller, audited } = self;
+        let mut due = controller.fleet.sightings();
         due.retain(|(shard, sighting)| {
             audited
                 .get(shard)
@@ -62,49 +71,27 @@ impl Controller {
         due.sort_by_key(|(shard, _)| audited.get(shard).map(|last| last.at));
         let due: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(|(shard, _)| shard).collect();
         let at = Instant::now();
-        let audits: Vec<_> = due.iter().map(|&shard| self.audit_shard_in_time(shard)).collect();
+        let audits: Vec<_> = due.iter().map(|&shard| leftovers::clear(controller, shard)).collect();
         for (&shard, is_clean) in due.iter().zip(join_all(audits).await) {
             let again_after = if is_clean { SHARD_INTERVAL } else { RETRY_INTERVAL };
             audited.insert(shard, Audited { at, again_after });
         }
     }
 
-    /// Says whether the audit ended, and left nothing to do.
-    pub(super) async fn audit_shard_in_time(&self, shard: ShardId) -> bool {
-        timeout(AUDIT_TIMEOUT, self.audit_shard(shard)).await == Ok(Ok(true))
-    }
-
-    /// Removes the shard's leftovers, and says whether none remains.
-    async fn audit_shard(&self, shard: ShardId) -> Result<bool> {
-        let held = self.list(shard).await?;
-        let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
-        let placed: HashSet<_> = placed.into_iter().map(|placed| placed.id).collect();
-        let mut is_clean = true;
-        for id in held.into_iter().filter(|id| !placed.contains(id)) {
-            if let Ok(Some((salvages, as_of))) = self.leftover_as_of(id, shard).await {
-                tracing::info!(%shard, volume = %id, "removing a leftover replica");
-                self.remove_replicas(id, salvages, as_of, &[shard]).await;
-            } else {
-                is_clean = false;
-            }
-        }
-        Ok(is_clean)
-    }
-
     /// A replica that missed its volume's deletion reports that the others are gone. The return of
     /// a node waits for such reports to end, so it can't wait for its shard's turn.
     async fn audit_troubled_replicas(&self) {
-        let sightings = self.fleet.sightings();
+        let sightings = self.controller.fleet.sightings();
         let troubled = sightings.iter().flat_map(|(shard, sighting)| {
             let report = &sighting.report;
             report.degraded.first.iter().chain(&report.leaderless.first).map(|&id| (id, *shard))
         });
         let chosen = troubled.sample(&mut rand::rng(), TROUBLED_PER_ROUND);
         let remove_if_deleted = async |(id, shard): (VolumeId, ShardId)| {
-            let row = self.catalog.get::<VolumeName>(&id.to_string()).await;
+            let row = self.controller.catalog.get::<VolumeName>(&id.to_string()).await;
             if matches!(row, Ok(Some(VolumeName { deleted: true, .. }))) {
                 tracing::info!(%shard, volume = %id, "removing a deleted volume's replica");
-                self.remove_replicas(id, 0, DELETED, &[shard]).await;
+                self.controller.remove_replicas(id, 0, DELETED, &[shard]).await;
             }
         };
         join_all(chosen.into_iter().map(remove_if_deleted).collect::<Vec<_>>()).await;
@@ -113,18 +100,20 @@ impl Controller {
     /// A copy that is set aside goes without an operator's word only if its volume has been
     /// deleted, or surely has all of it.
     async fn audit_set_aside_copies(&self) {
-        let sightings = self.fleet.sightings();
+        let sightings = self.controller.fleet.sightings();
         let all = sightings.iter().flat_map(|(shard, sighting)| {
             sighting.report.set_aside.first.iter().map(|&id| (id, *shard))
         });
         let chosen = all.sample(&mut rand::rng(), TROUBLED_PER_ROUND);
         let audit = async |(id, shard): (VolumeId, ShardId)| -> Result<()> {
-            match self.catalog.get::<VolumeName>(&id.to_string()).await? {
-                Some(row) if row.deleted => self.remove_replicas(id, 0, DELETED, &[shard]).await,
+            match self.controller.catalog.get::<VolumeName>(&id.to_string()).await? {
+                Some(row) if row.deleted => {
+                    self.controller.remove_replicas(id, 0, DELETED, &[shard]).await
+                }
                 Some(row) => {
-                    let volume = self.catalog.get::<Volume>(&row.name).await?;
+                    let volume = self.controller.catalog.get::<Volume>(&row.name).await?;
                     if let Some(volume) = volume.filter(|volume| volume.id == id) {
-                        self.discard_redundant(&volume, shard).await?;
+                        self.controller.discard_redundant(&volume, shard).await?;
                     }
                 }
                 None => {}
@@ -134,48 +123,11 @@ impl Controller {
         join_all(chosen.into_iter().map(audit).collect::<Vec<_>>()).await;
     }
 
-    /// A replica is a leftover if its volume has been deleted, or is whole without it. If so, this
-    /// returns the history and the version of the placement that show it. A placement that is newer
-    /// than the catalog's, as after a restore, is recorded on the way.
-    async fn leftover_as_of(&self, id: VolumeId, shard: ShardId) -> Result<Option<(u16, u64)>> {
-        let name = match self.catalog.get::<VolumeName>(&id.to_string()).await? {
-            Some(VolumeName { deleted: false, name, .. }) => name,
-            row => return Ok(row.map(|_| (0, DELETED))),
-        };
-        let mut transaction = self.catalog.transaction();
-        let volume = transaction.get::<Volume>(&name).await?;
-        let Some(mut volume) =
-            volume.filter(|v| v.id == id && !v.placement.shards.contains(&shard))
-        else {
-            return Ok(None);
-        };
-        let description = self.targets.describe(&volume).await?.description;
-        if description.state.placement.version > volume.placement.version {
-            record_placement(&mut transaction, &mut volume, description.state.placement);
-            transaction.commit().await?;
-            return Ok(None);
-        }
-        let as_of = (description.state.salvages(), volume.placement.version);
-        // It may have the last good copy of a block.
-        let is_readable = description.unreadable_extents == 0;
-        Ok((is_readable && description.has_come_to(&volume.placement)).then_some(as_of))
-    }
-
-    pub(super) async fn list(&self, shard: ShardId) -> Result<Vec<VolumeId>> {
-        let mut held = Vec::new();
-        loop {
-            let list = Command::List { after: held.last().copied().unwrap_or_default() };
-            match self.links.command_if_alive(Party::Shard(shard), list).await {
-                Some(Ok(Done::Volumes(page))) if page.is_empty() => return Ok(held),
-                Some(Ok(Done::Volumes(page))) => held.extend(page),
-                _ => return Err(Failure::Silent(shard.to_string())),
-            }
-        }
-    }
-
     async fn audit_host(&self, host: HostId) -> Result<()> {
-        match self.links.command_if_alive(Party::Host(host), Command::Exports).await {
-            Some(Ok(Done::Generations(exported))) => self.reconcile_exports(host, &exported).await,
+        match self.controller.links.command_if_alive(Party::Host(host), Command::Exports).await {
+            Some(Ok(Done::Generations(exported))) => {
+                self.controller.reconcile_exports(host, &exported).await
+            }
             _ => Err(Failure::Silent(host.to_string())),
         }
     }
@@ -184,11 +136,11 @@ impl Controller {
         let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
         let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
         // Each has two rows, and perhaps a signpost.
-        let old = self.catalog.before::<Ended>(&horizon, WRITES_MAX / 3).await?;
+        let old = self.controller.catalog.before::<Ended>(&horizon, WRITES_MAX / 3).await?;
         if old.is_empty() {
             return Ok(());
         }
-        let mut transaction = self.catalog.transaction();
+        let mut transaction = self.controller.catalog.transaction();
         let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
         let migrations = transaction.get_each::<Migration>(&ids).await?;
         migrations.iter().flatten().for_each(|migration| transaction.delete(migration));

@@ -15,40 +15,36 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
 /// Each target transfer costs an election. With only a few at a time, the shard's other I/O flows on.
 const HANDOVERS_AT_ONCE: usize = 16;
 
-impl Controller {
-    pub(super) async fn keep_draining(&self) {
-        loop {
-            sleep(DRAIN_INTERVAL).await;
-            let roster = self.fleet.roster();
-            let mut shards = self.fleet.sightings();
-            shards.retain(|(shard, sighting)| {
-                !roster.is_active(*shard) && sighting.report.targets > 0
-            });
-            join_all(shards.into_iter().map(|(shard, _)| self.drain(shard))).await;
-        }
+pub async fn run(controller: &Controller) {
+    loop {
+        sleep(DRAIN_INTERVAL).await;
+        let roster = controller.fleet.roster();
+        let mut shards = controller.fleet.sightings();
+        shards.retain(|(shard, sighting)| !roster.is_active(*shard) && sighting.report.targets > 0);
+        join_all(shards.into_iter().map(|(shard, _)| drain(controller, shard))).await;
     }
+}
 
-    /// Asks each of the shard's replicas to hand over. Those that aren't targets just say so.
-    async fn drain(&self, shard: ShardId) -> Result<()> {
-        let placed = self.catalog.all::<Placed>(&format!("{shard}/")).await?;
-        for some in placed.chunks(HANDOVERS_AT_ONCE) {
-            let roster = self.fleet.roster();
-            if roster.is_active(shard) {
-                break;
-            }
-            let mut handovers = Vec::new();
-            for placed in some {
-                let mut heirs = placed.shards.to_vec();
-                heirs.retain(|&heir| roster.is_active(heir) && self.fleet.is_up(heir));
-                let heir = heirs.choose(&mut rand::rng());
-                handovers.extend(heir.map(|&heir| self.transfer(placed.id, shard, heir)));
-            }
-            join_all(handovers).await;
+/// Asks each of the shard's replicas to hand over. Those that aren't targets just say so.
+async fn drain(controller: &Controller, shard: ShardId) -> Result<()> {
+    let placed = controller.catalog.all::<Placed>(&format!("{shard}/")).await?;
+    for some in placed.chunks(HANDOVERS_AT_ONCE) {
+        let roster = controller.fleet.roster();
+        if roster.is_active(shard) {
+            break;
         }
-        Ok(())
+        let mut handovers = Vec::new();
+        for placed in some {
+            let mut heirs = placed.shards.to_vec();
+            heirs.retain(|&heir| roster.is_active(heir) && controller.fleet.is_up(heir));
+            let heir = heirs.choose(&mut rand::rng());
+            handovers.extend(heir.map(|&heir| transfer(controller, placed.id, shard, heir)));
+        }
+        join_all(handovers).await;
     }
+    Ok(())
+}
 
-    async fn transfer(&self, volume: VolumeId, from: ShardId, to: ShardId) {
-        self.links.request(from, volume, Op::Transfer { to: Some(to) }, false).await;
-    }
+async fn transfer(controller: &Controller, volume: VolumeId, from: ShardId, to: ShardId) {
+    controller.links.request(from, volume, Op::Transfer { to: Some(to) }, false).await;
 }

@@ -1,13 +1,17 @@
 //! What controllers do unasked.
 //!
-//! Every controller sweeps up unfinished work. One of them, the steward, also repairs, drains,
-//! balances and audits. Having only one merely limits the pace: two at once would do no harm.
+//! Every controller runs a reconciler, which finishes work that a call left unfinished. One of them,
+//! the leader, also repairs, drains, balances and audits. Having only one merely limits the pace:
+//! two at once would do no harm.
 
 mod audit;
 mod drain;
+mod leader;
+mod leftovers;
 mod moves;
-mod steward;
-mod sweep;
+mod reconciler;
+mod removals;
 mod write_offs;
 
-pub use sweep::Stuck;
+pub use leader::{Election, lead};
+pub use reconciler::{Reconciler, Stuck};

@@ -29,7 +29,7 @@ use crate::node::{Bay, Images, Node, SimStore};
 pub struct Losses {
     /// The last node to be harmed.
     harmed: Option<Pid>,
-    /// Write-offs are approved by the steward's rule alone, and not just within the envelope.
+    /// Write-offs are approved by the leader's rule alone, and not just within the envelope.
     are_write_offs_free: bool,
     /// The shards whose old disks have been put back and not yet found out, with their identities.
     impostors: BTreeMap<Pid, DiskId>,
@@ -101,7 +101,7 @@ impl World {
     }
 
     /// For a story in which several nodes' drives are away at once.
-    pub fn leave_write_offs_to_the_steward(&mut self) {
+    pub fn leave_write_offs_to_the_leader(&mut self) {
         self.losses.are_write_offs_free = true;
     }
 

@@ -1,4 +1,4 @@
-//! A steward's part in write-offs. It goes by the real rule, and has its answers at once.
+//! A leader's part in write-offs. It goes by the real rule, and has its answers at once.
 
 use baton_plan::write_off::Bar;
 use baton_proto::limits::REPLICAS;

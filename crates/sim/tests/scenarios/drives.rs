@@ -155,7 +155,7 @@ fn a_drive_that_dies_is_given_up_and_replaced_while_its_node_serves() {
 /// Drive 0 of every node, which has its first shard's log and homes.
 fn strike_everywhere(world: &mut World, ailments: Ailments, restart: bool) -> Verdict {
     let before = disks(world);
-    world.leave_write_offs_to_the_steward();
+    world.leave_write_offs_to_the_leader();
     for node in 0..3 {
         world.inflict(Fault::Drive(node, 0, ailments), ms(25_000));
         if restart {
@@ -188,7 +188,7 @@ fn a_drive_that_hangs_on_every_node_at_once_loses_nothing() {
 fn a_hung_drive_is_left_behind_in_time_and_written_off_and_its_late_writes_harm_nothing() {
     tell_of_drives(2, |world| {
         let hung = Ailments { is_hung: true, ..Ailments::default() };
-        world.leave_write_offs_to_the_steward();
+        world.leave_write_offs_to_the_leader();
         world.inflict(Fault::PowerOff(2), ms(20_000));
         world.inflict(Fault::Drive(NODE, 0, hung), ms(20_000));
         world.run_for(ms(19_000))?;

@@ -14,7 +14,7 @@ use crate::failure::{Failure, Result};
 const INTERVAL_MIN: Duration = Duration::from_secs(1);
 const INTERVAL_MAX: Duration = Duration::from_secs(6);
 /// To list the unfinished work, etcd walks all that has finished since its last compaction, and
-/// holds up its writes meanwhile. So the sweep rests for this many times as long as that took.
+/// holds up its writes meanwhile. So the reconciler rests for this many times as long as that took.
 const REST_RATIO: u32 = 100;
 /// Work is left to its own call for this long, and looked at again as often.
 const PAUSE_MIN: Duration = Duration::from_secs(3);
@@ -22,7 +22,7 @@ const PAUSE_MIN: Duration = Duration::from_secs(3);
 const PAUSE_MAX: Duration = Duration::from_secs(12);
 const AT_ONCE: usize = 64;
 
-/// The work that the sweep could not finish, and why.
+/// The work that the reconciler could not finish, and why.
 #[derive(Default)]
 pub struct Stuck(Mutex<Vec<(Unfinished, Failure)>>);
 
@@ -44,14 +44,24 @@ impl Watched {
     }
 }
 
-impl Controller {
-    pub async fn sweep(self: Arc<Self>) {
+pub struct Reconciler {
+    controller: Arc<Controller>,
+}
+
+impl Reconciler {
+    pub fn new(controller: Arc<Controller>) -> Self {
+        Self { controller }
+    }
+
+    pub async fn run(self) {
         let mut watched = HashMap::<Unfinished, Watched>::new();
         let mut interval = INTERVAL_MIN;
         loop {
             tokio::time::sleep(interval).await;
             let began = Instant::now();
-            let Ok(unfinished) = self.catalog.all::<Unfinished>("").await else { continue };
+            let Ok(unfinished) = self.controller.catalog.all::<Unfinished>("").await else {
+                continue;
+            };
             interval = (began.elapsed() * REST_RATIO).clamp(INTERVAL_MIN, INTERVAL_MAX);
             let mut known = std::mem::take(&mut watched);
             for work in unfinished {
@@ -66,9 +76,9 @@ impl Controller {
                 .iter()
                 .filter_map(|(work, state)| Some((work.clone(), state.failure.clone()?)));
             let stuck: Vec<_> = stuck.collect();
-            self.metrics.unfinished.set(watched.len() as i64);
-            self.metrics.stuck.set(stuck.len() as i64);
-            *self.stuck.0.lock() = stuck;
+            self.controller.metrics.unfinished.set(watched.len() as i64);
+            self.controller.metrics.stuck.set(stuck.len() as i64);
+            *self.controller.stuck.0.lock() = stuck;
         }
     }
 
@@ -80,11 +90,12 @@ impl Controller {
     }
 
     async fn resume(&self, Unfinished { work, name }: &Unfinished) -> Result<()> {
+        let controller = &self.controller;
         match work {
-            Work::Creation => self.finish_creation(name).await,
-            Work::Attachment => self.finish_attachment(name).await,
-            Work::Update => self.update_exports(name).await,
-            Work::Migration => self.tend_migration(name).await,
+            Work::Creation => controller.finish_creation(name).await,
+            Work::Attachment => controller.finish_attachment(name).await,
+            Work::Update => controller.update_exports(name).await,
+            Work::Migration => controller.tend_migration(name).await,
         }
     }
 }

@@ -1,0 +1,81 @@
+//! Which controller is the leader, and what it does.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::time::sleep;
+
+use super::audit::Auditor;
+use super::moves::Mover;
+use super::{drain, removals, write_offs};
+use crate::catalog::rows::Leader;
+use crate::controller::Controller;
+use crate::failure::Result;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// A leader whose heartbeat stands still for this long, on another's clock, is replaced by it.
+const TERM: Duration = Duration::from_secs(8);
+
+/// Does the leader's work for ever. A lone controller calls this with no election.
+pub async fn lead(controller: Arc<Controller>) {
+    controller.metrics.leader.set(1);
+    let _step_down = scopeguard::guard((), |()| _ = controller.metrics.leader.set(0));
+    tokio::join!(
+        Mover::new(controller.clone()).run(),
+        Auditor::new(&controller).run(),
+        removals::run(&controller),
+        drain::run(&controller),
+        write_offs::run(&controller),
+    );
+}
+
+pub struct Election {
+    controller: Arc<Controller>,
+    /// The row as it was last found, and since when it has been so.
+    seen: Option<Leader>,
+    seen_since: Instant,
+}
+
+impl Election {
+    pub fn new(controller: Arc<Controller>) -> Self {
+        Self { controller, seen: None, seen_since: Instant::now() }
+    }
+
+    /// Leads whenever no other controller does.
+    pub async fn run(mut self) {
+        loop {
+            if self.claim().await == Ok(true) {
+                tracing::info!("this controller is the leader");
+                let leading = lead(self.controller.clone());
+                let in_office = async {
+                    while self.claim().await == Ok(true) {
+                        sleep(HEARTBEAT_INTERVAL).await;
+                    }
+                };
+                tokio::select! {
+                    () = leading => {}
+                    () = in_office => {}
+                }
+            }
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    /// Takes or keeps the office if it can, and says whether it did.
+    async fn claim(&mut self) -> Result<bool> {
+        let Controller { catalog, name, .. } = &*self.controller;
+        let mut transaction = catalog.transaction();
+        let holder = transaction.get::<Leader>("").await?;
+        if holder != self.seen {
+            (self.seen, self.seen_since) = (holder.clone(), Instant::now());
+        }
+        let is_anothers = holder.as_ref().is_some_and(|holder| holder.controller != *name);
+        if is_anothers && self.seen_since.elapsed() < TERM {
+            return Ok(false);
+        }
+        let heartbeat = holder.map_or(0, |holder| holder.heartbeat + 1);
+        transaction.put(&Leader { controller: name.clone(), heartbeat });
+        transaction.commit().await?;
+        Ok(true)
+    }
+}

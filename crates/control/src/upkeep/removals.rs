@@ -1,0 +1,83 @@
+//! Marking a node as removed, once nothing is placed on it and nothing needs what it holds.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_api::NodeMode;
+use baton_plan::moves as plan;
+use baton_proto::{Identity, Role};
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use super::leftovers;
+use crate::catalog::rows::{Move, Node, Placed, VolumeName};
+use crate::controller::Controller;
+use crate::failure::Result;
+
+const INTERVAL: Duration = Duration::from_millis(200);
+const HELD_UP_INTERVAL: Duration = Duration::from_secs(1);
+const NEEDED_BY_MAX: usize = 16;
+
+pub async fn run(controller: &Controller) {
+    loop {
+        sleep(INTERVAL).await;
+        let roster = controller.fleet.roster();
+        let removing = || roster.nodes.values().filter(|node| node.mode == NodeMode::Removing);
+        // What fails is looked at afresh in the next round.
+        join_all(removing().map(|node| complete_removal(controller, node)).collect::<Vec<_>>())
+            .await;
+        if removing().any(|node| !node.needed_by.is_empty()) {
+            sleep(HELD_UP_INTERVAL).await;
+        }
+    }
+}
+
+async fn complete_removal(controller: &Controller, node: &Node) -> Result<()> {
+    if !is_vacated(controller, node).await? {
+        return Ok(());
+    }
+    // It may hold replicas that a catalog from a backup has yet to learn of.
+    join_all(node.running_shards().map(|shard| leftovers::clear(controller, shard))).await;
+    if !is_vacated(controller, node).await? {
+        return Ok(());
+    }
+    let needed_by = volumes_that_need(controller, node).await?;
+    let mode = if needed_by.is_empty() { NodeMode::Removed } else { NodeMode::Removing };
+    let next = Node { mode, needed_by, ..node.clone() };
+    let mut transaction = controller.catalog.transaction();
+    if next != *node && transaction.get::<Node>(&node.name).await?.as_ref() == Some(node) {
+        transaction.put(&next);
+        controller.registrar.commit(transaction).await?;
+        tracing::info!(node = node.name, %mode, needed_by = ?next.needed_by, "vacated");
+    }
+    Ok(())
+}
+
+/// Whatever an audit has left on a node may be the only copy of some write: a copy that is set
+/// aside, one that a volume was salvaged from, or a leftover of a volume that is not whole.
+async fn volumes_that_need(controller: &Controller, node: &Node) -> Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    if controller.fleet.roster().revoked.contains(&Identity::new(Role::Node, &node.name)) {
+        return Ok(names);
+    }
+    for shard in node.running_shards() {
+        if !controller.fleet.is_up(shard) {
+            names.extend(node.needed_by.iter().cloned());
+            continue;
+        }
+        for id in leftovers::list(controller, shard).await? {
+            if names.len() >= NEEDED_BY_MAX {
+                break;
+            }
+            let row = controller.catalog.get::<VolumeName>(&id.to_string()).await?;
+            names.extend(row.filter(|row| !row.deleted).map(|row| row.name));
+        }
+    }
+    Ok(names)
+}
+
+async fn is_vacated(controller: &Controller, node: &Node) -> Result<bool> {
+    let placed = controller.catalog.page::<Placed>(&format!("{}/", node.id()), None, 1).await?;
+    let moves = controller.catalog.all::<Move>("").await?;
+    Ok(plan::is_vacated(node.id(), !placed.is_empty(), moves.iter().map(Move::shards)))
+}
