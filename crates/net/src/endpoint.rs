@@ -260,7 +260,8 @@ impl Endpoint {
                 self.read(token);
             }
         }
-        let mut budget = if self.hosts_paused { 0 } else { HOST_BYTES_PER_TURN };
+        let mut budget =
+            if self.hosts_paused { 0 } else { HOST_BYTES_PER_TURN * self.turn_length() };
         while budget > 0
             && let Some(token) = self.readable.hosts.pop_front()
         {
@@ -387,6 +388,12 @@ impl Endpoint {
         if let Some(token) = attempt {
             self.close(token, Fault::Unwanted);
         }
+    }
+
+    /// What a turn's budgets for hosts and handshakes are multiplied by. They keep a shard's turns
+    /// short. No I/O waits for a controller's, in which it may also write to thousands of machines.
+    fn turn_length(&self) -> usize {
+        if matches!(self.me, Party::Control(_)) { 16 } else { 1 }
     }
 
     fn review_gateways(&mut self) {

@@ -40,13 +40,13 @@ impl Endpoint {
         for goal in self.dials.take_due(self.now) {
             self.dial(goal);
         }
-        for _ in 0..ACCEPTS_PER_TURN + extra {
+        for _ in 0..ACCEPTS_PER_TURN * self.turn_length() + extra {
             if self.now < self.accept_at {
                 break;
             }
             self.accept_at = self.accept();
         }
-        for _ in 0..HANDSHAKE_STEPS_PER_TURN + extra {
+        for _ in 0..HANDSHAKE_STEPS_PER_TURN * self.turn_length() + extra {
             let Some(token) = self.readable.strangers.pop_front() else { break };
             self.read(token);
         }

@@ -84,7 +84,11 @@ impl Endpoint {
     }
 
     /// A host that we aren't reading can't have its pings answered, and would think us dead.
+    /// Hosts ping only shards.
     fn reassure_hosts(&mut self) {
+        if !matches!(self.me, Party::Shard(_)) {
+            return;
+        }
         let waiting = self.readable.hosts.iter().filter_map(|token| self.lines.get(token)?.party());
         for host in waiting.collect::<Vec<_>>() {
             self.send(host, Message::Pong);
