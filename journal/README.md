@@ -46,8 +46,10 @@ write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stoc
 ## The control plane
 
 - [Controllers](controllers.md): no locks, no leader, and the lead volume's log as the judge.
+- [Gateways](gateways.md): one control connection for each machine, and controllers that forward for each other.
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
+- [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
 - [Salvage](salvage.md): the best copy is taken, and the others are set aside.
 - [Operating](operating.md): what an operator sees, and what trying it found.

@@ -1,5 +1,8 @@
 # Controllers: no locks, no leader, and the lead volume's log as the judge
 
+The steward of this entry is now called the leader, and the sweep the reconciler. A controller reaches most members
+through another: see [gateways](gateways.md).
+
 **Problem.** Several controllers are active at once, any may die between two steps, and callers
 repeat calls at any later time. A migration touches up to 32 volumes, two hosts and the catalog.
 

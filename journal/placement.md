@@ -29,7 +29,7 @@ says so: a third copy beside the second would make that one rack's loss fatal to
 Removing the dead rack's nodes tells the controller that there really are two. Volumes placed with
 too few racks are spread out when a third appears.
 
-**Balancing can't flap.** No move may leave its receiver worse off than its giver, so the reverse
+**Balancing can't flap.** (What this says of load is replaced by [spreading load](spreading-load.md).) No move may leave its receiver worse off than its giver, so the reverse
 move is never worth making. Besides that: ten minutes of hold-down after start-up, a shard coming or
 going, or any failover; one target per hot shard each 30 s; and half an hour before the same volume
 moves again. The thresholds (1.5 times the mean, a tenth of capacity) are judgement, not measurement.

@@ -480,3 +480,14 @@ These changed with [the scheduler](scheduler.md). No outsider has read them yet.
 | `a_part_built_replica_needs_its_own_flag…` | It caught a rebuild half done by the fixed pace. The new disk is now slowed for that long instead. It also asserts that `status` gives the time left. |
 | The agent's three tests of `Urge` | The same three stories now assert the backlog that each request tells of. |
 | The unit tests of `window`, `lane`, `lanes`, `bulk` and `transit` | Deleted with their modules. `flow` has its own. |
+
+## Gateways, and spreading load
+
+None of these had failed on a fault. They named a mechanism that [gateways](gateways.md) or [spreading load](spreading-load.md) replaced.
+
+| Test | It did | Now |
+| --- | --- | --- |
+| `a_replica_that_misses_its_volumes_deletion…` | It kept a node from the deleting controller by leaving that one out of its config. The order would now be forwarded, and the test pass for nothing. | The order is sent to the node's gateway while that is stopped, and the gateway is then killed. The assertions stay. |
+| `each_shard_joins_before_it_reports…` | Each shard joined, and then reported. | `a_node_joins_before_its_shards_report…`: the node joins first, each shard reports, and there is one connection. |
+| `a_target_is_shed_beside_a_lost_node…`, and three tests of `balance.rs` | They called the balancer of targets, which is gone. | `moves/load_tests.rs` asks the same of the planner in the model: a lost node, a full one, one very busy volume, a light load, and no return. |
+| `a_saved_mark_is_never_lowered`, `each_request_counts_alike…`, and net's tests of listings | | New signatures only. |

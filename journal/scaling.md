@@ -214,6 +214,8 @@ in the network and in waiting for a core. Nothing fell behind, so the fixes for 
 
 ## Connections at ten times the target
 
+**Replaced by [gateways](gateways.md).**
+
 Every shard and every host keeps a connection to every controller. With 6,000 hosts and 1,000 nodes of
 four shards that is 10,000 descriptors, and it passes 20,000 at 14 shards a node. We looked for a
 simple way out, and found none.
