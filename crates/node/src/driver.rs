@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now, until};
 use baton_proto::admin::{AdminMessage, Command};
-use baton_proto::{Link, Message, NodeId, Output, Party, ShardId, Time};
+use baton_proto::{Message, NodeId, Output, Party, ShardId, Time};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -35,6 +35,7 @@ pub struct Driver {
     uplink: Tap,
     /// What the uplink has passed on since the last turn.
     news: Vec<News>,
+    /// Those that it has reported to, over connections that are still up.
     controllers: BTreeSet<Party>,
     gauge: Gauge,
     keeper: Keeper,
@@ -149,6 +150,9 @@ impl Driver {
         while let Some(output) = shard.poll_output() {
             match output {
                 Output::Send(controller @ Party::Control(_), mut message) => {
+                    if let Message::Admin(AdminMessage::Report(_)) = message {
+                        self.controllers.insert(controller);
+                    }
                     if let Message::Admin(AdminMessage::Report(report)) = &mut message
                         && self.id.index == 0
                     {
@@ -179,10 +183,7 @@ impl Driver {
             Event::Message(from, message) => shard.handle_message(now, from, message),
             Event::Sample(peer, sample) => shard.handle_tcp_sample(peer, sample),
             Event::Link(party, link) => {
-                match (party, link) {
-                    (Party::Control(_), Link::Up) => _ = self.controllers.insert(party),
-                    _ => _ = self.controllers.remove(&party),
-                }
+                self.controllers.remove(&party);
                 shard.handle_link(now, party, link);
             }
         }

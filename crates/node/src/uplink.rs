@@ -133,7 +133,8 @@ impl Uplink {
 
     fn send(&mut self, now: Time) {
         for (controller, said) in self.outbox.take() {
-            let may_wait = matches!(said.message, ControlMessage::Admin(AdminMessage::Report(_)));
+            // One with no mark is from a shard that has just started, and is waiting for an answer.
+            let may_wait = matches!(&said.message, ControlMessage::Admin(AdminMessage::Report(it)) if it.mark.is_some());
             self.send_at = self.send_at.min(if may_wait { now + GATHERING_TIME } else { now });
             self.gathered.push((controller, said));
         }
