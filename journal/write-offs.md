@@ -29,7 +29,7 @@ None was measured. They differ in what can go wrong.
 A node can't know whether its copy is the last, so it asks. Opening a store was already in two steps, of which the first only reads. The node now
 stops between them if a shard lacks anything. A running node keeps a failing drive, as it always kept its last one.
 
-The steward approves if each volume has a copy with no flaw, as far on as the node's own, on a node with no failing drive. It asks those nodes after it
+The leader approves if each volume has a copy with no flaw, as far on as the node's own, on a node with no failing drive. It asks those nodes after it
 has heard the request, and a node counts as failing until all its shards know what they have lost. So two nodes can't each rely on the other, whatever the timing.
 An approval names the request, and is void once the drive has recovered.
 
@@ -37,7 +37,11 @@ The roots on the drives say which shards exist, and `data/shards` is gone. A new
 A blank folder under a missing mount would otherwise take the absent drive's number, and that drive would be relabelled on its return.
 
 The node also keeps a *roster* of its drives' ids, beside its list of their paths. A start waits for any drive on it, even one that no index knows of, and leaves out those that were
-given up. Losing the roster loses only that.
+given up. A roster that is lost or old is made up from the drives that the shards' indexes know of.
+
+A node's volumes are those that are placed on it, and those that are being moved off it. No other copy stands in for one from before a salvage, and a node that
+is down, or can't read its index, doesn't know that it has one. So a salvage records in the catalog which nodes may, and the leader approves nothing for those.
+The audit strikes a node off once all its shards answer that they have none.
 
 An operation that is unanswered for 5 s is reported as failed, and from there the drive is like any that fails. The write may still land. So its space stays busy,
 the shard sends that drive nothing more until it has answered, and a slab whose discard is outstanding is never used again in that run. Each drive has its own ring and
@@ -53,8 +57,25 @@ A shard that loses an unapplied write with a drive still rejoins as a new member
 - A blank drive beside a missing one was made a new pool, which then refused the one that returned. One seed of 3,000. That now stops the start.
 - A drive that had been written off came back while the other was away, and passed for the whole pool. The next start then had two pasts to choose from. One seed of 6,000. Hence the roster.
 
+Someone who wrote none of it then tried to lose data, and found these. Each has a test that failed.
+
+- The leader weighed only the replicas that were *placed* on a node. A move changes the placement first, so its source was approved at once, while it still voted.
+- It approved the loss of a copy that a salvage had set aside, or had yet to. That copy had the only record of acknowledged writes.
+- Without its roster, a node started unasked from a drive that it had written off, if no shard on that drive pointed into the other. That is the two pasts again.
+- A written-off drive counted as "not blank", so a blank one beside it was made a new pool while the real one was away.
+- A retiring shard whose roots were both damaged was taken for one that had never been, and its space was reused.
+
+Two more were mended from reading alone. The roster's check read a label apart from the pool's own read, so a drive that failed the first and answered the
+second got in. And adding a drive wrote to the labels of the others, a hung one's too.
+
 ## Left
 
 - A node that waits at its start keeps all its shards down, and not just those that lack something. It serves no metrics meanwhile.
 - If a drive has failed for good on each of a volume's three nodes, none is written off without an operator, even where they held different blocks.
-- The steward weighs only the replicas that are placed on the node. A copy that was set aside by a salvage goes with the drive, as it would if that were dead.
+- A salvage that is ordered and never carried out leaves its nodes' write-offs to an operator, for as long as they hold that volume.
+- The leader goes by the catalog. One that was restored knows nothing of later volumes, nor of a later salvage if the node has been down since.
+- If each of two drives was written off in the other's absence, and the roster is then lost, either may win. Peers find the older out, as they do any old disk.
+- **Seed 3806 fails.** A drive is unplugged, and the log goes on to the other. That one is emptied 0.35 s later, and the first returns. The shard has gone back
+  in time, and nothing on the drive can show it. Its peers had crashed before saving a mark, so it voted as its old self. That is the known limit on old disks, reached
+  with no backup. To close it, a shard would acknowledge nothing after leaving a drive until its witnesses had saved a later mark.
+- The simulator's leader knows of neither moves nor salvages. Only the tests on real processes cover those.

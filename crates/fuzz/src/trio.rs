@@ -15,7 +15,7 @@ use baton_proto::{
 };
 use baton_proto::{ShardId, Stamp, State, Time, VolumeId, Writer};
 use baton_sim::{Dice, Image, Model, SimDisk, SimQueue, ms};
-use baton_store::{Config, DriveSpec, Pool, ShardStore};
+use baton_store::{Config, DriveSpec, Pool, Roster, ShardStore};
 
 pub const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 /// The volume that [`GRANT`] owns, and one that is another host's.
@@ -172,7 +172,7 @@ impl Trio {
 /// The store of a node that has one shard, and this one disk.
 pub fn open(disk: &SimDisk) -> Option<ShardStore<SimQueue>> {
     let drive = DriveSpec { name: String::new(), device: disk.clone(), capacity_bytes: None };
-    let pool = Pool::open(vec![drive], 0, 1, Config::tiny(), 0).ok()?;
+    let pool = Pool::open(vec![drive], &Roster::default(), 0, 1, Config::tiny(), 0).ok()?;
     ShardStore::open_all(&pool, [SimQueue::new(0)]).ok()?.pop()
 }
 

@@ -8,7 +8,7 @@ use baton_daemon::write_atomically;
 use baton_net::entropy;
 use baton_proto::admin::{CommandError, DriveCommand};
 use baton_store::drive::FileDevice;
-use baton_store::{DriveSpec, DriveState, DriveStatus, Pool, PoolError, Roster};
+use baton_store::{DriveId, DriveSpec, DriveState, DriveStatus, Pool, PoolError, Roster};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
@@ -21,8 +21,9 @@ const ROSTER_FILE: &str = "roster";
 pub struct Drives {
     pool: Pool<FileDevice>,
     list: List,
-    /// As it was last saved.
     roster: Roster,
+    /// The same, as its file has it.
+    saved: Roster,
 }
 
 /// The drives in the configuration, and those added, less those removed.
@@ -54,24 +55,20 @@ impl Drives {
     /// is in use, forbidden or not mounted stops the start.
     pub fn open(config: &Config, owner: u64) -> Result<Self, Error> {
         let mut list = List::open(config)?;
-        if let Some(absent) = list.entries.iter().find(|entry| entry.device.is_err())
-            && list.entries.iter().filter_map(|entry| list.spec(entry)).all(|spec| spec.is_blank())
-        {
-            return Err(PoolError::MayHoldPool(absent.name()).into());
-        }
+        let absent = list.entries.iter().find(|entry| entry.device.is_err()).map(Entry::name);
         let file = config.data.join(ROSTER_FILE);
         let roster = read_roster(&file).map_err(|error| Error::File { path: file, error })?;
-        for entry in list.entries.clone() {
-            if list.spec(&entry).is_some_and(|spec| roster.is_former(&spec)) {
-                list.set(&entry.path, Err("it was written off or removed".into()));
-            }
-        }
         loop {
-            let specs = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
-            let has_another = list.entries.iter().filter(|it| it.device.is_ok()).count() > 1;
-            match Pool::open(specs, owner, config.cores, Default::default(), entropy()) {
-                Ok(pool) => return Ok(Self { pool, list, roster }),
-                Err(ref error @ PoolError::Foreign(ref name)) if has_another => {
+            let specs: Vec<_> = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
+            if let Some(absent) = absent.clone().filter(|_| specs.iter().all(DriveSpec::is_blank)) {
+                return Err(PoolError::MayHoldPool(absent).into());
+            }
+            let has_another = specs.len() > 1;
+            match Pool::open(specs, &roster, owner, config.cores, Default::default(), entropy()) {
+                Ok(pool) => return Ok(Self { pool, list, saved: roster.clone(), roster }),
+                Err(ref error @ (PoolError::Foreign(ref name) | PoolError::Former(ref name)))
+                    if has_another =>
+                {
                     error!(%error, "a drive is left out");
                     list.set(Path::new(name), Err(error.to_string()));
                 }
@@ -84,19 +81,25 @@ impl Drives {
         &self.pool
     }
 
+    /// Drives that the shards know of, in case the roster is lost or old.
+    pub fn expect(&mut self, known: impl IntoIterator<Item = DriveId>) {
+        self.roster.expect(known);
+    }
+
     /// Whether the pool lacks a drive that the node has not given up.
     pub fn is_any_absent(&self) -> bool {
-        self.roster.is_any_absent(&self.pool)
+        self.roster.is_any_absent(&self.pool.drive_ids())
     }
 
     /// Gives those up for good.
     pub fn save_roster(&mut self) -> Result<(), Error> {
-        let (mut roster, path) = (self.roster.clone(), self.list.data.join(ROSTER_FILE));
-        if roster.follow(&self.pool) {
-            let saved = write_atomically(&path, roster.to_string().as_bytes());
-            saved.map_err(|error| Error::File { path, error })?;
+        self.roster.follow(self.pool.drive_ids());
+        if self.roster != self.saved {
+            let path = self.list.data.join(ROSTER_FILE);
+            let written = write_atomically(&path, self.roster.to_string().as_bytes());
+            written.map_err(|error| Error::File { path, error })?;
+            self.saved = self.roster.clone();
         }
-        self.roster = roster;
         Ok(())
     }
 

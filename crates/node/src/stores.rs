@@ -38,6 +38,7 @@ pub fn open(
         let mut drives = Drives::open(config, owner)?;
         let ids = drives.pool().drive_ids();
         let replayed = replay(drives.pool()).map_err(Error::Store)?;
+        drives.expect(replayed.iter().flat_map(Replayed::known_drives));
         if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
             drop((replayed, drives));
             approved = wait(config, credentials, owner, what, &ids)?.then_some(ids);

@@ -161,16 +161,18 @@ impl Node {
             let pool = self.open_pool(&self.drives, dice.entropy())?;
             let replay = |index| Ok((Replayed::new(&pool, index)?, SimQueue::new(index)));
             let shards: Vec<_> = (0..self.shard_count).map(replay).collect::<io::Result<_>>()?;
-            let writes_off = self.roster.is_any_absent(&pool)
+            let mut roster = self.roster.clone();
+            roster.expect(shards.iter().flat_map(|(shard, _)| shard.known_drives()));
+            let writes_off = roster.is_any_absent(&pool.drive_ids())
                 || shards.iter().any(|(shard, _)| shard.lacks().is_some());
             if writes_off && !may_write_off {
                 return Ok(None);
             }
-            Ok(Some((Replayed::open_all(shards)?, pool, writes_off)))
+            Ok(Some((Replayed::open_all(shards)?, pool, roster, writes_off)))
         };
         match open() {
-            Ok(Some((stores, pool, writes_off))) => {
-                self.pool = Some(pool);
+            Ok(Some((stores, pool, roster, writes_off))) => {
+                (self.pool, self.roster) = (Some(pool), roster);
                 self.save_roster();
                 self.note_write_offs(writes_off.into());
                 Ok(Some(stores))
@@ -194,9 +196,15 @@ impl Node {
         drives: &BTreeMap<Bay, SimDisk>,
         seed: u64,
     ) -> Result<Pool<SimDisk>, PoolError> {
-        let specs = drives.iter().map(|(bay, disk)| spec(*bay, disk));
-        let specs = specs.filter(|spec| !self.roster.is_former(spec)).collect();
-        Pool::open(specs, self.id.0, self.shard_count, self.config.clone(), seed)
+        let mut drives = drives.clone();
+        loop {
+            let specs = drives.iter().map(|(bay, disk)| spec(*bay, disk)).collect();
+            let config = self.config.clone();
+            match Pool::open(specs, &self.roster, self.id.0, self.shard_count, config, seed) {
+                Err(PoolError::Former(name)) => drives.retain(|bay, _| bay.to_string() != name),
+                opened => return opened,
+            }
+        }
     }
 
     /// The process dies. Returns its shards, whose memory a caller may want to weigh.
@@ -344,7 +352,12 @@ impl Node {
         self.has_forgotten = true;
     }
 
-    /// The same for one drive.
+    /// A stopped node loses its data folder, and none of its drives.
+    pub fn lose_roster(&mut self) {
+        self.roster = Roster::default();
+    }
+
+    /// Gives a stopped node these contents for one drive, or else an empty one.
     pub fn replace_drive(&mut self, bay: Bay, images: Option<&Images>) {
         self.drives[&bay]
             .device()
@@ -389,7 +402,7 @@ impl Node {
     }
 
     fn save_roster(&mut self) {
-        self.roster.follow(self.pool.as_ref().expect("it runs"));
+        self.roster.follow(self.pool.as_ref().expect("it runs").drive_ids());
     }
 
     fn note_write_offs(&mut self, count: u64) {

@@ -22,7 +22,7 @@ use baton_proto::{
 };
 use baton_proto::{Record, SessionId, ShardId, Stamp, State, Time, VolumeId, Writer};
 use baton_store::drive::{Device, FileDevice, Lockstep, Operation, Provisioning};
-use baton_store::{Config, DriveSpec, Pool, Replayed, ShardStore};
+use baton_store::{Config, DriveSpec, Pool, Replayed, Roster, ShardStore};
 use clap::{Parser, ValueEnum};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -185,7 +185,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         device: Hollow(FileDevice::open(&folder)?),
         capacity_bytes: None,
     };
-    let pool = &Pool::open(vec![drive], 1, shards, config, 1)?;
+    let pool = &Pool::open(vec![drive], &Roster::default(), 1, shards, config, 1)?;
     let replayed = thread::scope(|scope| {
         let threads: Vec<_> =
             (0..shards).map(|shard| scope.spawn(move || Replayed::new(pool, shard))).collect();

@@ -18,7 +18,8 @@ use crate::drive::{Device, Queue, read_now};
 use crate::engine::{Engine, References};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
-    Address, DriveNumber, Location, RootHead, Slab, UNIT_BLOCKS, bytes, header, unseal_sector,
+    Address, DriveId, DriveNumber, Location, RootHead, Slab, UNIT_BLOCKS, bytes, header,
+    unseal_sector,
 };
 use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
 use crate::probe::StoredMark;
@@ -120,6 +121,11 @@ impl<D: Device> Replayed<D> {
     /// What opening the store would give up, although it may be intact on some drive.
     pub fn lacks(&self) -> Option<Lack> {
         self.recovery.is_replaced.then_some(Lack::All).or(self.has_lost_data.then_some(Lack::Part))
+    }
+
+    /// The drives that were in the pool when the shard last ran.
+    pub fn known_drives(&self) -> impl Iterator<Item = DriveId> {
+        self.index.drives().values().map(|known| known.id)
     }
 
     /// Drops the shard's store, so that the pool can be opened without it.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::Duration;
 
 use baton_api::{Drive, DriveState, Node, Page, Severity, Status, Volume, VolumeHealth};
 use baton_local::{Role, Shape};
@@ -11,8 +12,10 @@ use baton_node::Config;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
+use crate::failure_domains::delay_disk;
 use crate::harness::{
-    Answer, GIB, Load, MIB, TestCluster, Written, fetch, noise, run, temporary_folder, wait_until,
+    Answer, BATON, GIB, Load, MIB, TestCluster, Written, fetch, noise, run, temporary_folder,
+    wait_until,
 };
 
 const BLOCK: u64 = 4096;
@@ -165,18 +168,18 @@ fn configure(cluster: &baton_local::Cluster, node: &str, edit: impl FnOnce(&mut 
 
 /// Each node has this many folders for drives, of 512 MiB each.
 fn cluster_with(drives: usize, cores_per_node: usize) -> TestCluster {
+    cluster_of(&Shape { cores_per_node, ..Shape::default() }, drives)
+}
+
+fn cluster_of(shape: &Shape, drives: usize) -> TestCluster {
     let capacity_bytes = Some(drives as u64 * 512 * MIB);
-    TestCluster::adjusted(
-        &Shape { cores_per_node, capacity_bytes, ..Shape::default() },
-        |cluster| {
-            for node in cluster.with_role(Role::Node) {
-                configure(cluster, node.name(), |config| {
-                    config.drives =
-                        (0..drives).map(|it| config.data.join(format!("d{it}"))).collect();
-                });
-            }
-        },
-    )
+    TestCluster::adjusted(&Shape { capacity_bytes, ..shape.clone() }, |cluster| {
+        for node in cluster.with_role(Role::Node) {
+            configure(cluster, node.name(), |config| {
+                config.drives = (0..drives).map(|it| config.data.join(format!("d{it}"))).collect();
+            });
+        }
+    })
 }
 
 fn folder(cluster: &TestCluster, number: usize) -> PathBuf {
@@ -481,6 +484,119 @@ fn a_drive_that_returns_after_its_write_off_is_left_untouched_until_it_is_added(
     assert_eq!(digest(&drive), before);
     command(&cluster, "add", &drive);
     wait_until_all_is_well(&cluster);
+    tenants.assert_intact();
+}
+
+/// The leader considers a request four times a second, so by now it has turned this one down.
+#[track_caller]
+fn assert_left_waiting(cluster: &TestCluster, node: &str) {
+    wait_for_problem(cluster, Severity::Warning, &format!("node {node} waits to write off"));
+    thread::sleep(Duration::from_secs(2));
+    assert!(!cluster.api.get(&format!("nodes/{node}")).ok::<Node>().up, "{node} has started");
+}
+
+/// The drive can't be opened from now on, or can again.
+fn swap_plug(drive: &Path) {
+    let (file, away) = (drive.join("logs-3"), drive.with_extension("logs-3"));
+    fs::rename(&file, &away).or_else(|_| fs::rename(&away, &file)).unwrap();
+}
+
+#[test]
+fn a_drive_that_was_written_off_does_not_pass_for_the_pool_when_the_roster_is_lost() {
+    let cluster = cluster_with(2, 1);
+    let tenants = Tenants::fill(&cluster, 1, MIB);
+    let [old, current] = [0, 1].map(|number| folder(&cluster, number));
+    restart(&cluster, || swap_plug(&old));
+    tenants.wait_healthy();
+
+    NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    fs::remove_file(cluster.process("n1").entry().data.join("roster")).unwrap();
+    [&old, &current].iter().for_each(|drive| swap_plug(drive));
+    cluster.process("n1").start().unwrap();
+    assert_left_waiting(&cluster, "n1");
+
+    swap_plug(&current);
+    ["n2", "n3"].iter().for_each(|node| cluster.revive(node));
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn a_blank_drive_beside_one_that_was_written_off_is_not_made_a_new_pool() {
+    let cluster = cluster_with(2, 1);
+    let tenants = Tenants::fill(&cluster, 1, MIB);
+    let [old, current, blank] = [0, 1, 2].map(|number| folder(&cluster, number));
+    restart(&cluster, || swap_plug(&old));
+    tenants.wait_healthy();
+
+    restart(&cluster, || {
+        [&old, &current].iter().for_each(|drive| swap_plug(drive));
+        configure(&cluster, "n1", |config| config.drives.push(blank.clone()));
+        let config = cluster.process("n1").entry().argv.pop().unwrap();
+        let start = format!("timeout 10 {} node run --config {config}", BATON);
+        run(&start).failed(1, "may hold all of this node's data");
+        swap_plug(&current);
+    });
+    tenants.assert_all_on_n1();
+}
+
+#[test]
+fn a_copy_that_a_salvage_has_passed_over_is_written_off_only_on_an_operators_word() {
+    let cluster = cluster_with(2, 1);
+    let mut tenants = Tenants::fill(&cluster, 1, MIB);
+    let (api, logs) = (&cluster.api, folder(&cluster, 0));
+    cluster.process("n3").kill().unwrap();
+    tenants.salt = 1;
+    tenants.write_without_waiting(1);
+    ["n1", "n2"].iter().for_each(|node| cluster.process(node).kill().unwrap());
+    cluster.revive("n3");
+    api.post("volumes/v0/salvage", json!({ "accept_data_loss": true })).ok::<Volume>();
+    cluster.process("n2").empty_data().unwrap();
+    cluster.revive("n2");
+
+    // The later writes are on n1 alone: first before it has heard of the salvage, and then after.
+    for _ in 0..2 {
+        wait_until("n1 was down", || !n1(&cluster).up);
+        swap_plug(&logs);
+        cluster.process("n1").start().unwrap();
+        assert_left_waiting(&cluster, "n1");
+        swap_plug(&logs);
+        tenants.wait_healthy();
+        cluster.process("n1").kill().unwrap();
+    }
+    cluster.revive("n1");
+    tenants.wait_healthy();
+    api.post("volumes/v0/salvage", json!({ "node": "n1", "accept_data_loss": true }))
+        .ok::<Volume>();
+    assert_eq!(api.delete("attachments/v0").status, 204);
+    tenants.wait_healthy();
+    tenants.assert_intact();
+
+    // With nothing set aside, the leader decides again.
+    cluster.baton("volume discard v0").ok();
+    fail_first_drive(&cluster, "n1");
+    tenants.write(1);
+    wait_until("it was written off", || states(&cluster)[0] == DriveState::Failed);
+}
+
+#[test]
+fn a_replica_that_is_being_moved_away_is_kept_until_its_volume_is_whole_elsewhere() {
+    let cluster = cluster_of(&Shape { nodes: 4, racks: 4, ..Shape::default() }, 2);
+    let tenants = Tenants::fill(&cluster, 1, 64 * MIB);
+    let holders = || cluster.api.volume("v0").replicas.into_iter().map(|replica| replica.node);
+    let (old, all): (Vec<_>, _) = (holders().collect(), ["n1", "n2", "n3", "n4"]);
+    let new = all.into_iter().find(|node| !old.iter().any(|old| old == node)).unwrap();
+    delay_disk(&cluster, new, 1000);
+    cluster.api.post(&format!("nodes/{}/remove", old[0]), json!({})).ok::<Node>();
+    wait_until("the move had begun", || holders().any(|node| node == new));
+
+    all.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    wait_until("it was down", || !cluster.api.get(&format!("nodes/{}", old[0])).ok::<Node>().up);
+    let logs = |node: &String| cluster.process(node).entry().data.join("d0");
+    old.iter().for_each(|node| swap_plug(&logs(node)));
+    all.iter().for_each(|node| cluster.process(node).start().unwrap());
+    assert_left_waiting(&cluster, &old[0]);
+
+    old[..2].iter().for_each(|node| swap_plug(&logs(node)));
     tenants.assert_intact();
 }
 

@@ -10,7 +10,8 @@ use baton_proto::{NodeId, Party, ReplicaId, Salvaged, ShardId, VolumeCopy, Volum
 use futures_util::future::{join_all, try_join_all};
 
 use super::known;
-use crate::catalog::rows::{Happening, Move, Volume, event};
+use crate::catalog::Row;
+use crate::catalog::rows::{Happening, Move, Superseded, Volume, VolumeName, event};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::members::Described;
@@ -96,6 +97,31 @@ impl Controller {
             }
         }
         Ok(())
+    }
+
+    /// Strikes off the nodes that no longer hold anything from before a salvage.
+    pub async fn forget_superseded(&self) -> Result<()> {
+        for row in self.catalog.all::<Superseded>("").await? {
+            if self.is_rid_of(&row).await? {
+                let mut transaction = self.catalog.transaction();
+                if transaction.get::<Superseded>(&row.key()).await?.as_ref() == Some(&row) {
+                    transaction.delete(&row);
+                    transaction.commit().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_rid_of(&self, &Superseded { node, id, salvages }: &Superseded) -> Result<bool> {
+        let roster = self.fleet.roster();
+        let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
+        let is_deleted = name.is_some_and(|name| name.deleted);
+        let Some(node) = roster.nodes.get(&node).filter(|_| !is_deleted) else { return Ok(true) };
+        let asked: Vec<_> = node.running_shards().map(|shard| self.copies_on(shard, id)).collect();
+        let is_later = |copy: &VolumeCopy| !copy.is_set_aside && copy.id.salvages() >= salvages;
+        let answers = join_all(asked).await;
+        Ok(answers.iter().all(|copies| copies.as_ref().is_some_and(|it| it.iter().all(is_later))))
     }
 
     /// The filter's node must be up, or its copies would be passed over in silence.
@@ -215,6 +241,14 @@ impl Controller {
         volume.salvages = salvage.count;
         volume.leaving.extend(Some(shard).filter(|it| !volume.placement.shards.contains(it)));
         transaction.put(&volume);
+        let found = plan.ahead.iter().chain(&plan.better).map(|(shard, _)| shard);
+        for shard in volume.placement.shards.iter().chain(&volume.leaving).chain(found) {
+            transaction.put(&Superseded {
+                node: shard.node,
+                id: volume.id,
+                salvages: salvage.count,
+            });
+        }
         transaction.commit().await?;
         self.order(shard, Command::Salvage { volume: volume.id, report_sent, salvage }).await?;
         self.targets.note(volume.id, shard);

@@ -224,6 +224,7 @@ impl Controller {
                 format!("node {name} waits to write off {what}, which may hold the last copy of something"),
                 format!(
                     "Bring back its drives, or the other replicas' nodes, and it goes on by itself. \
+                     If it has a copy from before a salvage, it needs its drives or your word. \
                      To go on without that data: `baton node drive write-off {name} --accept-data-loss`."
                 ),
             ));

@@ -55,6 +55,7 @@ tables! {
     Holding: "certificates", long = true, |row| member_key(&row.member);
     Invitation: "invitations", |row| row.name.clone();
     Salvaged: "salvaged", |row| row.volume.to_string();
+    Superseded: "superseded", |row| format!("{}/{}", row.node, row.id);
     RosterVersion: "roster", |_| String::new();
     Witnessed: "marks", |row| row.node.to_string();
     Presence: "controllers", |row| row.controller.clone();
@@ -118,6 +119,16 @@ pub struct Move {
     pub name: String,
     pub from: Vec<ShardId>,
     pub to: Vec<ShardId>,
+}
+
+/// A node that may hold a copy of a volume from before a salvage. A node that is down knows nothing
+/// of the salvage, and one that can't read its index knows nothing of the copy.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Superseded {
+    pub node: NodeId,
+    pub id: VolumeId,
+    /// The volume's count, with that salvage.
+    pub salvages: u16,
 }
 
 /// An event of a volume's history. Each overwrites the oldest of a few slots, so the history stays

@@ -52,6 +52,7 @@ impl<'a> Auditor<'a> {
             self.audit_shards().await;
             drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
             drop(timeout(AUDIT_TIMEOUT, self.audit_set_aside_copies()).await);
+            drop(timeout(AUDIT_TIMEOUT, self.controller.forget_superseded()).await);
             let mut hosts: Vec<_> = self.controller.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))

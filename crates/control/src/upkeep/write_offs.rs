@@ -1,20 +1,28 @@
 //! Approving the write-offs that lose nothing. `baton_plan::write_off` says why that is so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_plan::write_off::Bar;
-use baton_proto::{NodeId, ShardId};
+use baton_proto::{NodeId, ShardId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use crate::catalog::rows::{Node, Placed, Volume};
+use crate::catalog::rows::{Move, Node, Superseded, Volume};
 use crate::controller::Controller;
 use crate::failure::Result;
 use crate::members::Wanted;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const VOLUMES_AT_ONCE: usize = 32;
+
+/// A volume that the node has a replica of.
+struct Stake {
+    id: VolumeId,
+    name: String,
+    /// Where it is placed, and where it is moving from.
+    shards: BTreeSet<ShardId>,
+}
 
 pub async fn run(controller: &Controller) {
     loop {
@@ -28,44 +36,74 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     let roster = controller.fleet.roster();
     // A catalog that has lost the node has lost its volumes too.
     let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
-    let placed = controller.placed_on(node).await?;
-    let sharing: BTreeSet<_> = placed.iter().flat_map(|it| it.shards).map(|it| it.node).collect();
+    let stakes = stakes(controller, node).await?;
+    let sharing: BTreeSet<_> = stakes.iter().flat_map(|it| &it.shards).map(|it| it.node).collect();
     let others =
         roster.nodes.values().filter(|it| sharing.contains(&it.id()) && it.id() != node.id());
     let if_sound = async |other: &Node| controller.do_drives_work(other).await.then(|| other.id());
     let sound = join_all(others.map(if_sound).collect::<Vec<_>>()).await;
     let sound: BTreeSet<_> = sound.into_iter().flatten().collect();
-    for some in placed.chunks(VOLUMES_AT_ONCE) {
+    for some in stakes.chunks(VOLUMES_AT_ONCE) {
         let checks = some.iter().map(|it| is_whole_elsewhere(controller, it, node.id(), &sound));
         if join_all(checks.collect::<Vec<_>>()).await.iter().any(|whole| *whole != Ok(true)) {
             return Ok(());
         }
     }
+    // This comes last, since a salvage that has just been ordered may be what made a volume whole.
+    if may_hold_earlier_history(controller, node).await? {
+        return Ok(());
+    }
     tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
     controller.approve(node, &wanted).await.map(drop)
 }
 
+/// A replica that is being moved is placed elsewhere already, but it votes until the move ends.
+async fn stakes(controller: &Controller, node: &Node) -> Result<Vec<Stake>> {
+    let placed = controller.placed_on(node).await?.into_iter();
+    let moves = controller.catalog.all::<Move>("").await?.into_iter();
+    let placed = placed.map(|it| (it.id, it.name, it.shards.to_vec()));
+    let moving = moves.map(|it| (it.id, it.name, [it.from, it.to].concat()));
+    let mut stakes = BTreeMap::new();
+    for (id, name, shards) in placed.chain(moving) {
+        let stake = stakes.entry(id).or_insert(Stake { id, name, shards: BTreeSet::new() });
+        stake.shards.extend(shards);
+    }
+    let is_own = |stake: &Stake| stake.shards.iter().any(|shard| shard.node == node.id());
+    Ok(stakes.into_values().filter(is_own).collect())
+}
+
+/// No other copy stands in for one from before a salvage, so only an operator may give that up. The
+/// reports tell of those that a restored catalog has forgotten.
+async fn may_hold_earlier_history(controller: &Controller, node: &Node) -> Result<bool> {
+    let mut sightings = node.running_shards().filter_map(|shard| controller.fleet.sighting(shard));
+    if sightings.any(|it| it.report.set_aside.count > 0) {
+        return Ok(true);
+    }
+    Ok(!controller.catalog.all::<Superseded>(&format!("{}/", node.id())).await?.is_empty())
+}
+
 async fn is_whole_elsewhere(
     controller: &Controller,
-    placed: &Placed,
+    stake: &Stake,
     node: NodeId,
     sound: &BTreeSet<NodeId>,
 ) -> Result<bool> {
-    let copies_on =
-        async |shard: ShardId| controller.copies_on(shard, placed.id).await.unwrap_or_default();
-    let own = placed.shards.into_iter().find(|shard| shard.node == node);
-    let own = copies_on(own.expect("it is placed on the node")).await;
-    let bar = match own.iter().find(|copy| !copy.is_set_aside) {
-        Some(copy) => Bar::of_copy(copy),
+    let on_node = stake.shards.iter().filter(|shard| shard.node == node);
+    let own: Vec<_> = on_node.map(|&shard| controller.copies_on(shard, stake.id)).collect();
+    let own: Option<Vec<_>> = join_all(own).await.into_iter().collect();
+    let bar = match own.iter().flatten().flatten().map(Bar::of_copy).max() {
+        Some(bar) => bar,
         None => {
-            let Some(volume) = controller.catalog.get::<Volume>(&placed.name).await? else {
+            let volume = controller.catalog.get::<Volume>(&stake.name).await?;
+            let Some(volume) = volume.filter(|volume| volume.id == stake.id) else {
                 return Ok(false);
             };
             Bar::of_served(&controller.targets.describe(&volume).await?.description.state)
         }
     };
-    for shard in placed.shards.into_iter().filter(|shard| sound.contains(&shard.node)) {
-        if copies_on(shard).await.iter().any(|copy| bar.is_met_by(copy)) {
+    for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
+        let copies = controller.copies_on(shard, stake.id).await;
+        if copies.iter().flatten().any(|copy| bar.is_met_by(copy)) {
             return Ok(true);
         }
     }

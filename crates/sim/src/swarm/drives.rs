@@ -34,6 +34,8 @@ pub struct DriveActs {
     backups: Vec<Backup>,
     /// In the runs that have outages. They came later still, so they too have dice of their own.
     outages: Option<Dice>,
+    /// A node that loses power in an outage loses its roster too.
+    loses_rosters: bool,
 }
 
 impl DriveActs {
@@ -45,15 +47,16 @@ impl DriveActs {
         let acts = Act::VARIANTS.iter().copied().filter(|_| dice.percent(share)).collect();
         let mut outages = Dice::new(!seed.rotate_left(32));
         let outages = (drives.count > 1 && outages.percent(25)).then_some(outages);
-        Self { dice, drives, acts, backups: Vec::new(), outages }
+        let loses_rosters = Dice::new(!seed.rotate_left(16)).percent(50);
+        Self { dice, drives, acts, backups: Vec::new(), outages, loses_rosters }
     }
 
     pub fn maybe_act(&mut self, world: &mut World, longest: Duration) -> Verdict {
-        let Self { dice, acts, backups, outages, .. } = self;
+        let Self { dice, acts, backups, outages, loses_rosters, .. } = self;
         if let Some(dice) = outages
             && dice.percent(15)
         {
-            outage(world, dice, longest)?;
+            outage(world, dice, longest, *loses_rosters)?;
         }
         let Some(&act) = dice.choose(acts.iter()).filter(|_| dice.percent(30)) else {
             return Ok(());
@@ -114,7 +117,7 @@ impl DriveActs {
 }
 
 /// A drive is unplugged or hangs, on one of a volume's nodes or on all, and then is back intact.
-fn outage(world: &mut World, dice: &mut Dice, longest: Duration) -> Verdict {
+fn outage(world: &mut World, dice: &mut Dice, longest: Duration, loses_rosters: bool) -> Verdict {
     let placement = world.placement(dice.pick(&world.volumes()));
     let struck = if dice.percent(50) { placement.to_vec() } else { vec![dice.pick(&placement)] };
     let (is_hung, is_long) = (dice.percent(50), dice.percent(40));
@@ -126,7 +129,11 @@ fn outage(world: &mut World, dice: &mut Dice, longest: Duration) -> Verdict {
         let ailments = Ailments { is_hung, is_unplugged: !is_hung, ..Ailments::default() };
         world.inflict(Fault::Drive(node, dice.pick(&world.bays(node)), ailments), span);
         if dice.percent(30) && world.may_crash(node) {
-            world.inflict(Fault::PowerOff(node), dice.span(ms(1), longest));
+            let span = dice.span(ms(1), longest);
+            match loses_rosters {
+                true => world.lose_roster(node, span),
+                false => world.inflict(Fault::PowerOff(node), span),
+            }
         }
     }
     world.run_for(if dice.percent(60) { span } else { Duration::ZERO })

@@ -269,6 +269,13 @@ impl World {
         self.replace_drive(self.layout.machine_of(node), bay, None, span);
     }
 
+    /// The node returns after `span` with all its drives, and no record of them.
+    pub fn lose_roster(&mut self, node: Pid, span: Duration) {
+        self.trace.note(self.now, format_args!("FAULT lost roster of {node}"));
+        self.inflict(Fault::PowerOff(node), span);
+        self.node_mut(node).0.lose_roster();
+    }
+
     /// The drives that the backup has an earlier state of, if it may be restored.
     pub fn restorable_bays(&self, backup: &Backup) -> Vec<Bay> {
         let is_current = |it: &ShardBackup| self.losses.disks.get(&it.pid) == Some(&it.disk);

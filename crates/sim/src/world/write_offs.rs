@@ -37,8 +37,11 @@ impl World {
         }
     }
 
+    /// A volume here may be placed on a node that has never joined, and then waits for it to start.
     fn is_whole_without(&self, node: Pid) -> bool {
-        self.volumes().into_iter().all(|volume| self.is_whole_elsewhere(node, volume))
+        let catalog = self.controller.catalog();
+        let mut created = catalog.volumes.iter().filter(|(_, it)| it.is_created);
+        created.all(|(&volume, _)| self.is_whole_elsewhere(node, volume))
     }
 
     /// What a target would say of the volume, if enough of its voters are running to have one.

@@ -91,18 +91,39 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
     Ok(Contents::Blank)
 }
 
-/// One more than the highest shard whose latest root is in use.
+/// One more than the highest shard that may have data.
 pub fn shards_in_use<'a, D: Device + 'a>(devices: impl Iterator<Item = &'a D>) -> u16 {
-    let mut latest = [RootHead::default(); header::SHARDS_MAX as usize];
-    for (device, first) in devices.flat_map(|it| header::roots(0).map(|first| (it, first))) {
-        let all = read_now(device, first, header::SHARDS_MAX);
-        for (latest, shard) in latest.iter_mut().zip(0..) {
-            let head: Option<RootHead> = match &all {
-                Ok(all) => unseal_sector(&all[bytes(shard) as usize..]),
-                Err(_) => read_now(device, first + shard, 1).ok().and_then(|it| unseal_sector(&it)),
-            };
-            *latest = head.unwrap_or_default().max(*latest);
+    let found: Vec<_> = devices.map(|it| header::roots(0).map(|at| read_roots(it, at))).collect();
+    let may_be_in_use = |shard: &usize| {
+        let pairs = found.iter().map(|[first, second]| [first[*shard], second[*shard]]);
+        match pairs.clone().flatten().max() {
+            Some(RootCopy::Sound(latest)) => latest.is_in_use,
+            Some(RootCopy::Unreadable) => true,
+            _ => pairs.into_iter().any(|pair| pair == [RootCopy::Damaged; 2]),
         }
+    };
+    (0..header::SHARDS_MAX as usize).rfind(may_be_in_use).map_or(0, |shard| shard as u16 + 1)
+}
+
+/// In the order of how much they tell.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RootCopy {
+    Unreadable,
+    Damaged,
+    Blank,
+    Sound(RootHead),
+}
+
+/// One copy of every shard's root.
+fn read_roots(device: &impl Device, first: u64) -> Vec<RootCopy> {
+    let judge = |block: &[u8]| match unseal_sector(block) {
+        Some(head) => RootCopy::Sound(head),
+        None if block == [0; BLOCK_BYTES] => RootCopy::Blank,
+        None => RootCopy::Damaged,
+    };
+    let alone = |at| read_now(device, at, 1).map_or(RootCopy::Unreadable, |block| judge(&block));
+    match read_now(device, first, header::SHARDS_MAX) {
+        Ok(all) => all.chunks(BLOCK_BYTES).map(judge).collect(),
+        Err(_) => (first..first + header::SHARDS_MAX).map(alone).collect(),
     }
-    latest.iter().rposition(|head| head.is_in_use).map_or(0, |shard| shard as u16 + 1)
 }

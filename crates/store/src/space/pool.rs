@@ -15,6 +15,7 @@ use super::allocator::Allocator;
 use super::label::{Contents, Format, Label, PoolIdentity, examine, shards_in_use};
 use super::lease::Lease;
 use super::ledger::{Drive, DriveState, Ledger};
+use super::roster::Roster;
 use crate::drive::{Device, Operation, Provisioning};
 use crate::layout::{DriveId, Geometry, UNIT_BYTES, header};
 use crate::{Config, DriveCounts};
@@ -47,6 +48,8 @@ pub enum PoolError {
         "drive {0} is from another life of this node than its other drives; erase whichever is out of date"
     )]
     OtherPool(String),
+    #[error("drive {0} was left untouched: it was written off or removed")]
+    Former(String),
     #[error("drive {0} is in the pool already, or is a copy of one that is")]
     Duplicate(String),
     #[error("none of the node's drives works")]
@@ -119,6 +122,7 @@ impl<D: Device> Pool<D> {
     /// `owner` names the node and its cluster. `seed` must be one that tenants cannot guess.
     pub fn open(
         drives: Vec<DriveSpec<D>>,
+        roster: &Roster,
         owner: u64,
         shards: u16,
         config: Config,
@@ -130,6 +134,9 @@ impl<D: Device> Pool<D> {
         for spec in drives {
             match read_label(&spec, owner) {
                 Err(error @ PoolError::Io(..)) => admin.leave_out(spec.name, &error),
+                Ok(Some(label)) if roster.is_former(label.id) => {
+                    return Err(PoolError::Former(spec.name));
+                }
                 label => found.push((label?, spec)),
             }
         }
@@ -328,10 +335,10 @@ impl<D: Device> Pool<D> {
                     is_draining: false,
                 };
                 ledger.set_joins(label.joins);
-                let others = ledger.drives().filter(|drive| !drive.has_failed);
+                // One that is failing or hung must not keep its replacement out.
+                let others = ledger.drives().filter(|it| !it.has_failed && !it.is_suspect);
                 let others: Vec<_> = others.map(|it| (it.label, it.device.clone())).collect();
                 drop(ledger);
-                // One that is failing must not keep its replacement out.
                 others.iter().for_each(|(label, device)| drop(label.write(device)));
                 label.write(&device).map_err(failure)?;
                 label
@@ -354,11 +361,6 @@ impl<D: Device> Pool<D> {
 impl<D: Device> DriveSpec<D> {
     pub fn is_blank(&self) -> bool {
         matches!(examine(&self.device), Ok(Contents::Blank))
-    }
-
-    pub(super) fn id(&self) -> Option<DriveId> {
-        let Ok(Contents::Labelled(label)) = examine(&self.device) else { return None };
-        Some(label.id)
     }
 
     fn size_bytes(&self) -> u64 {

@@ -7,11 +7,9 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use super::{DriveSpec, Pool};
-use crate::drive::Device;
 use crate::layout::DriveId;
 
-/// One that is lost or old does no harm: a drive that it doesn't name is judged by its label.
+/// One that is lost or old is made up from the shards' indexes, which know of the same drives.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
     current: BTreeSet<DriveId>,
@@ -23,21 +21,24 @@ pub struct Roster {
 pub struct BadRoster(String);
 
 impl Roster {
-    /// Such a drive must be left out when the pool is opened. It may be [added](Pool::add) anew.
-    pub fn is_former<D: Device>(&self, drive: &DriveSpec<D>) -> bool {
-        drive.id().is_some_and(|id| self.former.contains(&id))
+    pub fn is_former(&self, drive: DriveId) -> bool {
+        self.former.contains(&drive)
     }
 
-    /// If so, going on is a write-off.
-    pub fn is_any_absent<D: Device>(&self, pool: &Pool<D>) -> bool {
-        !self.current.is_subset(&pool.drive_ids())
+    /// These are the node's drives too, unless it has given them up.
+    pub fn expect(&mut self, drives: impl IntoIterator<Item = DriveId>) {
+        self.current.extend(drives.into_iter().filter(|id| !self.former.contains(id)));
     }
 
-    /// Gives up the drives that the pool is without. Returns whether anything has changed.
-    pub fn follow<D: Device>(&mut self, pool: &Pool<D>) -> bool {
-        let before = std::mem::replace(&mut self.current, pool.drive_ids());
+    /// If so, going on with those that are `present` is a write-off.
+    pub fn is_any_absent(&self, present: &BTreeSet<DriveId>) -> bool {
+        !self.current.is_subset(present)
+    }
+
+    /// Gives up the drives that are not `present`.
+    pub fn follow(&mut self, present: BTreeSet<DriveId>) {
+        let before = std::mem::replace(&mut self.current, present);
         self.former.extend(before.difference(&self.current));
-        before != self.current
     }
 }
 

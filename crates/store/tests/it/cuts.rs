@@ -7,7 +7,7 @@ use baton_core::store::Store;
 use baton_proto::peer::{Heartbeat, PeerMessage};
 use baton_proto::{BootId, DiskId, Mark, Message, NodeId, Party, Position, ShardId};
 use baton_proto::{Time, VolumeId};
-use baton_store::{Config, Pool, ShardStore};
+use baton_store::{Config, Pool, Roster, ShardStore};
 
 use crate::memory_disk::{MemoryDisk, MemoryQueue, Platter};
 use crate::rig::spec;
@@ -22,7 +22,15 @@ impl Run {
     fn start(platter: Platter, seed: u64) -> Self {
         let disk = MemoryDisk::new(seed);
         disk.drive().platter = platter;
-        let pool = Pool::open(vec![spec(0, disk.clone())], 1, 1, Config::default(), seed).unwrap();
+        let pool = Pool::open(
+            vec![spec(0, disk.clone())],
+            &Roster::default(),
+            1,
+            1,
+            Config::default(),
+            seed,
+        )
+        .unwrap();
         let store = ShardStore::open_all(&pool, [MemoryQueue::default()]).unwrap().remove(0);
         Self(Shard::new(shard(0), store, seed, Time(1)), Time(1), disk)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_core::store::{Flawed, Store};
 use baton_proto::peer::Space;
 use baton_proto::{Blocks, ReplicaId, VolumeId};
-use baton_store::{Config, DriveState, Pool, PoolError, Replayed};
+use baton_store::{Config, DriveState, Pool, PoolError, Replayed, Roster};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
@@ -307,6 +307,32 @@ fn a_drive_that_was_replaced_in_its_absence_does_not_displace_its_successor() {
 }
 
 #[test]
+fn a_drive_whose_number_has_come_round_in_its_absence_does_not_displace_its_successor() {
+    let mut rig = node(1, 2, false);
+    rig.rest(1);
+    let absent = rig.disks.remove(1);
+    let mut rig = rig.lose_power();
+    for seed in 0..253 {
+        rig.pool.add(spec(1, disk(seed, false))).unwrap();
+        rig.pool.set_draining("1", true).unwrap();
+        wait_for_state(&mut rig, 1, DriveState::Drained);
+        rig.pool.remove("1").unwrap();
+    }
+    rig.disks.push(disk(999, false));
+    rig.pool.add(spec(1, rig.disks[1].clone())).unwrap();
+    fill(&mut rig, 0..RUNS);
+    let (successor, used_bytes) = (rig.pool.drive_ids(), rig.pool.status().drives[1].used_bytes);
+    assert!(used_bytes > 0);
+
+    let own_label = absent.drive().platter.blocks[&0].clone();
+    rig.disks.insert(0, absent.clone());
+    let mut rig = rig.lose_power();
+    assert!(absent.drive().platter.blocks[&0] != own_label, "the two had different numbers");
+    assert!(rig.pool.drive_ids().is_superset(&successor));
+    assert_eq!(refused(&mut rig, 0..RUNS), 0);
+}
+
+#[test]
 fn the_root_of_a_drive_that_was_absent_for_a_run_does_not_pass_for_the_newest() {
     let mut rig = node(1, 2, false);
     rig.rest(1);
@@ -328,7 +354,8 @@ fn a_drive_that_holds_someone_elses_data_is_refused_and_no_drive_is_touched() {
         disk
     };
     let of_another_node = disk(1, true);
-    Pool::open(vec![spec(0, of_another_node.clone())], 2, 1, Config::tiny(), 1).unwrap();
+    Pool::open(vec![spec(0, of_another_node.clone())], &Roster::default(), 2, 1, Config::tiny(), 1)
+        .unwrap();
     let of_another_life = node(1, 1, true).disks.remove(0);
     let setup = Setup { seed: 7, ..Setup::default() };
     let rig = Rig::open_with(vec![disk(1, true)], MemoryQueue::default, setup).unwrap();

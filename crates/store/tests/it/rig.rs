@@ -11,7 +11,7 @@ use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index
 use baton_proto::{Outcome, Payload, Record, SessionId, ShardId, Stamp, State, Time};
 use baton_proto::{VolumeId, Writer};
 use baton_store::drive::Queue;
-use baton_store::{Config, DriveSpec, Pool, ShardStore};
+use baton_store::{Config, DriveSpec, Pool, Roster, ShardStore};
 use roaring::RoaringBitmap;
 
 use crate::memory_disk::{Drive, MemoryDisk, MemoryQueue};
@@ -147,7 +147,7 @@ impl<Q: Queue> Rig<Q> {
             .cloned()
             .enumerate()
             .map(|(number, disk)| DriveSpec { capacity_bytes, ..spec(number, disk) });
-        let pool = Pool::open(specs.collect(), 1, shards, config, seed)?;
+        let pool = Pool::open(specs.collect(), &Roster::default(), 1, shards, config, seed)?;
         let queues = std::iter::repeat_with(queue);
         let mut others: BTreeMap<_, _> = (0..).zip(ShardStore::open_all(&pool, queues)?).collect();
         let store = others.remove(&0).unwrap();

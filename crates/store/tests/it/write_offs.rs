@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_core::store::Store;
 use baton_proto::Blocks;
 use baton_store::drive::Operation;
-use baton_store::{Config, DriveState, Lack, Pool, Replayed};
+use baton_store::{Config, DriveState, Lack, Pool, Replayed, Roster};
 
 use crate::memory_disk::{HOMES, LOGS, MemoryDisk, MemoryQueue};
 use crate::pools::{RUNS, VOLUME, disk, fill, filled, node, refused, run, state};
@@ -15,7 +15,8 @@ use crate::rig::{Rig, Setup, block, payload, spec};
 /// What a node does before it asks for approval.
 fn lacks(disks: &[MemoryDisk], shards: u16) -> Vec<Option<Lack>> {
     let specs = disks.iter().cloned().enumerate().map(|(number, disk)| spec(number, disk));
-    let pool = Pool::open(specs.collect(), 1, shards, Config::tiny(), 99).unwrap();
+    let pool =
+        Pool::open(specs.collect(), &Roster::default(), 1, shards, Config::tiny(), 99).unwrap();
     (0..pool.shards()).map(|shard| Replayed::new(&pool, shard).unwrap().lacks()).collect()
 }
 
@@ -77,6 +78,37 @@ fn the_drives_alone_say_how_many_shards_have_data() {
 
     Replayed::erase(&rig.pool, 1).unwrap();
     assert_eq!(open(rig.disks, 1).pool.shards(), 1);
+}
+
+#[test]
+fn a_retiring_shard_whose_roots_are_damaged_is_not_passed_over() {
+    let disks = filled(2, 1, true).lose_power().disks;
+    for root in [2, 515] {
+        disks[0].drive().platter.blocks.get_mut(&root).unwrap()[20] ^= 1;
+    }
+    assert_eq!(lacks(&disks, 1), [None, Some(Lack::All)]);
+}
+
+#[test]
+fn a_log_that_wraps_many_times_beside_a_dead_drive_gives_up_nothing_of_it() {
+    for (dead, loses_power) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut rig = filled(1, 2, false);
+        rig.disks[dead].drive().is_dead = true;
+        for turn in 0..4000 {
+            rig.commit(VOLUME, Blocks { first: 64 * (turn % RUNS) + 60, count: 4 }, 7);
+        }
+        rig.rest(30);
+        assert!(rig.pool.wanted_write_off().is_some());
+        if loses_power {
+            rig = rig.restart(|drive| (drive.is_dead, ()) = (false, drive.lose_power())).unwrap();
+        }
+        rig.disks[dead].drive().is_dead = false;
+        rig.rest(1);
+        assert_eq!(refused(&mut rig, 0..RUNS), 0);
+        for first in (0..RUNS).map(|run| 64 * run + 60) {
+            assert_eq!(rig.read(VOLUME, Blocks { first, count: 4 }), Ok(payload(7, 4)));
+        }
+    }
 }
 
 #[test]
