@@ -423,11 +423,11 @@ filler is removed, with the same limit, and still reads every byte from that nod
 Read by someone who wrote none of it, who agreed that the test was wrong, and found the replacement looser in two ways. It now has what that reader asked for: the volume must
 be degraded while the node is full, and what is written then is new. That version failed once too, and our account above was
 only half right: whether the node counts as full depends on how long its log is at that moment, since it can shrink that. With a pause of 3 s before the
-filler, it stayed healthy. So the test now writes 128 MiB, which no log could make room for. The reader has not seen the result.
+filler, it stayed healthy. So the test now writes 128 MiB, which no log could make room for.
 
 ## Write-offs
 
-A node no longer gives up a drive [unasked](write-offs.md). No outsider has read these yet.
+A node no longer gives up a drive [unasked](write-offs.md).
 
 | Test | Change |
 | --- | --- |
@@ -438,7 +438,7 @@ A node no longer gives up a drive [unasked](write-offs.md). No outsider has read
 
 ## Joining with tokens
 
-These changed with the [way to install](keys.md). Not yet read by anyone else.
+These changed with the [way to install](keys.md).
 
 | Test | Change |
 | --- | --- |
@@ -458,19 +458,21 @@ These changed with the [way to install](keys.md). Not yet read by anyone else.
 | `a_shard_that_is_short_of_cpu_does_not_take_its_link_for_small…` | The same, with a peer lost. | The volume that has lost a replica stays; the other moves once. |
 | `a_target_on_a_full_link_is_given_longer…` | A target 200 ms away outlasts cuts of 400 ms, and is replaced within 2 s of its death. | It is replaced once, and nothing waits over 2 s from the start. A second test keeps the old assertions where all links are slow. |
 | `a_target_that_could_do_without_its_full_link…` | The deleted rule of making way. | Through three bouts, that target moves once, and the one that has lost a replica stays. |
-| `a_third_replicas_small_link_does_not_set_the_pace` | No target changes, and no write is sent twice. | Only the narrow node's targets may change, once. Up to 5% of the bytes may be sent again. |
+| `a_third_replicas_small_link_does_not_set_the_pace` | No target changes, and no write is sent twice. | Only the narrow node's targets may change, once. Up to 2% of the bytes may be sent again. |
 | `a_full_link_that_every_majority_needs_carries_no_write_twice` | One change at most, through a full link and then a crash. | One for each. `targets_leave_a_narrow_link_once` holds the link alone to exactly one. |
 | `queues_of_large_writes_move_in_time…` | One change at most, from either of two faulty nodes. | One for each fault, and no return. |
+
 ## A host's timers
 
-No outsider has read this yet. `a_silent_target_is_reached_through_another_replica_until_it_is_heard_again` asserted that
+`a_silent_target_is_reached_through_another_replica_until_it_is_heard_again` asserted that
 nothing is relayed for 390 ms, which is [the rule that was deleted](host-timers.md). It now asserts the exact messages at 14,
 15 and 20 ms, and the rest is unchanged. What the 390 ms protected has tests of its own:
 `a_target_that_no_path_reaches_is_sent_nothing_twice`, `a_path_whose_answers_have_been_slow_is_given_longer` and
 `a_target_that_is_only_held_up_is_sent_no_write_by_another_path`.
+
 ## One scheduler
 
-These changed with [the scheduler](scheduler.md). No outsider has read them yet.
+These changed with [the scheduler](scheduler.md).
 
 | Test | Change |
 | --- | --- |
@@ -491,3 +493,31 @@ None of these had failed on a fault. They named a mechanism that [gateways](gate
 | `each_shard_joins_before_it_reports…` | Each shard joined, and then reported. | `a_node_joins_before_its_shards_report…`: the node joins first, each shard reports, and there is one connection. |
 | `a_target_is_shed_beside_a_lost_node…`, and three tests of `balance.rs` | They called the balancer of targets, which is gone. | `moves/load_tests.rs` asks the same of the planner in the model: a lost node, a full one, one very busy volume, a light load, and no return. |
 | `a_saved_mark_is_never_lowered`, `each_request_counts_alike…`, and net's tests of listings | | New signatures only. |
+
+## An outsider's verdicts, from the filled file system to gateways
+
+Each was compared with its original by someone who wrote none of them. So was every other change to a test in those commits: the rest are renames and new
+signatures. Each old test was wrong, or named a rule that was withdrawn. **No limit on a stall is looser.** Those that were tightened were run again.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The filled file system, in its last version | As strict. It demands the warning, a degraded volume, and then all 128 MiB of new data from that node alone. | |
+| The drives that are given up; the last drive; the outages | As strict, and the last two are stricter. | |
+| `a_drive_that_was_replaced_in_its_absence…` | **It no longer tested its subject,** and 255 joins take under 0.1 s. | `a_drive_whose_number_has_come_round…` makes them, and checks that the numbers did clash. |
+| The second `init`, for the saved authority | **Looser.** An `init` that overwrote the key and then refused would have passed. | The key must be the same afterwards. |
+| The other tests of joining, and the node's | As strict. | |
+| The two starved shards | Rightly replaced. But a target that stayed could cost no failover, and the move had no limit. | Nothing waits over 0.5 s. The worst was 0.27. |
+| `where_all_links_are_full…` | **Looser, and not listed as that:** the lag was halved to 100 ms. At 200 ms on all links, the failover took 2.03 s. | 200 ms, as in the original. The followers' link recovers as the target dies, since the original's was never slow. |
+| `a_target_that_could_do_without_its_full_link…` | **It had dropped its last act,** a fault on the successor. | That is back, and allows one change. |
+| `a_third_replicas_small_link…` | **Looser than it had to be.** 5% could be sent again, and about 1% is. | 2%. |
+| `queues_of_large_writes…`, `a_full_link_that_every_majority_needs…` | Looser by one change, rightly: there are two faults. The first says which nodes a target may leave. The second only counts, and leans on `targets_leave_a_narrow_link_once`. | |
+| A host's timers | Stricter: it names each message and its time. | |
+| `a_long_queue_of_writes…`, and the tests of `Urge` | As strict. Only a lower bound on a pause has moved. | |
+| `a_returning_node_makes_way…` | Stricter. The least pace is the same, and it now limits the tail, on two kinds of disk. | |
+| `disks_that_are_all_capped…`, `a_part_built_replica…` | As strict. Only their set-up and its guard have changed. | |
+| `a_replica_that_misses_its_volumes_deletion…` | As strict, by reading. Nothing asserts that the order was lost, in either version. | |
+| The balancer's tests | As strict. The model forbids a return in every story, where one test did. | |
+
+The same reader made one change that nobody else has read. In half of the simulator's seeds, a node that loses power in a drive's outage loses its roster too.
+That adds a fault to the recorded seeds 21, 22, 26 and 2541, and changes none of their dice. And the simulator's leader now weighs only the volumes that have been created.
+A real one places none on a node that has never joined, but the simulator does, and seed 1293 then waited for ever.

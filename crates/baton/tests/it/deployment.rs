@@ -84,7 +84,10 @@ impl Site {
         let (machine, init) =
             (self.add_machine(name, "10.0.0.1"), format!("init {name} --address 10.0.0.1"));
         self.set_up(&machine, name, &format!("{init} {options}")).ok();
+        let key = self.path(&format!("{name}/var/lib/baton/credentials/control/ca.key"));
+        let before = fs::read(&key).unwrap();
         self.set_up(&machine, name, &init).failed(4, "already");
+        assert!(fs::read(&key).unwrap() == before, "the cluster's key was overwritten");
         let config = fs::read(self.path(&format!("{name}/etc/baton/control.toml"))).unwrap();
         let config: baton_control::Config = toml::from_slice(&config).unwrap();
         self.token = config.admin_tokens["admin"].clone();

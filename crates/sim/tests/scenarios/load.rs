@@ -97,6 +97,7 @@ fn a_shard_that_is_short_of_cpu_loses_each_target_once_and_its_disk_is_not_blame
         assert_eq!(changes(world), [1, 1, 0]);
         let diagnosis = world.shard(TARGET).and_then(|it| it.report().verdict.diagnosis());
         assert_eq!(diagnosis.map(|it| it.symptom), Some(Symptom::Cpu));
+        assert_stall(world, ms(500));
         Ok(())
     });
 }
@@ -107,6 +108,7 @@ fn a_shard_that_is_short_of_cpu_keeps_the_targets_that_have_lost_a_replica() {
         world.inflict(Fault::Kill(SPARE), FOREVER);
         starve(world, &[TARGET], ms(90), 60)?;
         assert_eq!(changes(world), [1, 0]);
+        assert_stall(world, ms(500));
         Ok(())
     });
 }

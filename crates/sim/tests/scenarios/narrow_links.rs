@@ -127,8 +127,9 @@ fn a_target_on_a_full_link_is_replaced_once_and_its_death_then_stalls_nothing() 
 #[test]
 fn where_all_links_are_full_a_target_is_given_longer_and_is_still_replaced_in_time_if_it_dies() {
     tell(|world| {
-        for (from, to) in [(1, TARGET), (2, TARGET), (1, 2)] {
-            world.inflict(Fault::Lag { from, to, by: ms(100) }, FOREVER);
+        // The link between the followers recovers as the target dies.
+        for (from, to, span) in [(1, TARGET, FOREVER), (2, TARGET, FOREVER), (1, 2, ms(12_000))] {
+            world.inflict(Fault::Lag { from, to, by: ms(200) }, span);
         }
         stutter(world)?;
         assert_eq!(changes(world), [0, 0, 0]);
@@ -154,6 +155,12 @@ fn a_target_that_could_do_without_its_full_link_leaves_it_once_to_those_that_can
                 world.run_for(ms(10_000))?;
                 assert_eq!(changes(world), [1, 0, 0]);
             }
+            let successor = world.targets(LEAD)[1];
+            for from in world.node_pids().filter(|&from| from != successor) {
+                world.inflict(Fault::Lag { from, to: successor, by: ms(100) }, ms(4000));
+            }
+            world.run_for(ms(7000))?;
+            assert_eq!(changes(world), [2, 0, 0], "one change for each fault");
             Ok(())
         },
     );

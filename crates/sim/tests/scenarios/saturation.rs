@@ -77,7 +77,7 @@ fn overload(
     assert!(percent >= goodput_percent, "only {percent}% of the capacity was of use");
     assert!(stall.max(world.take_longest_stall()) < ms(5000), "a request waited too long");
     assert!(recovery < ms(3000), "the backlog lasted {recovery:?} after the load");
-    assert!(copies <= if sick.is_some() { 1.05 } else { 1.0 }, "hosts sent writes again");
+    assert!(copies <= if sick.is_some() { 1.02 } else { 1.0 }, "hosts sent writes again");
     for (volume, earlier) in volumes.into_iter().zip(targets) {
         let targets = &world.targets(volume)[earlier..];
         assert!(targets.len() - 1 <= usize::from(Some(targets[0]) == sick), "a target changed");
