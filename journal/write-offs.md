@@ -64,6 +64,8 @@ Someone who wrote none of it then tried to lose data, and found these. Each has 
 - Without its roster, a node started unasked from a drive that it had written off, if no shard on that drive pointed into the other. That is the two pasts again.
 - A written-off drive counted as "not blank", so a blank one beside it was made a new pool while the real one was away.
 - A retiring shard whose roots were both damaged was taken for one that had never been, and its space was reused.
+- A log left a drive that was unplugged, the drive that it went to was emptied, and the first returned (seed 3806). Nothing on that one could show that the shard had gone back,
+  and its witnesses had crashed, so it voted as its old self. Now every shard takes a new identity at a start that lacks a drive which the node had not given up.
 
 Two more were mended from reading alone. The roster's check read a label apart from the pool's own read, so a drive that failed the first and answered the
 second got in. And adding a drive wrote to the labels of the others, a hung one's too.
@@ -75,7 +77,5 @@ second got in. And adding a drive wrote to the labels of the others, a hung one'
 - A salvage that is ordered and never carried out leaves its nodes' write-offs to an operator, for as long as they hold that volume.
 - The leader goes by the catalog. One that was restored knows nothing of later volumes, nor of a later salvage if the node has been down since.
 - If each of two drives was written off in the other's absence, and the roster is then lost, either may win. Peers find the older out, as they do any old disk.
-- **Seed 3806 fails.** A drive is unplugged, and the log goes on to the other. That one is emptied 0.35 s later, and the first returns. The shard has gone back
-  in time, and nothing on the drive can show it. Its peers had crashed before saving a mark, so it voted as its old self. That is the known limit on old disks, reached
-  with no backup. To close it, a shard would acknowledge nothing after leaving a drive until its witnesses had saved a later mark.
+- A start that lacks a drive renews every shard's identity, and so has each read all its data. A log that moves could instead wait for its witnesses to save a later mark.
 - The simulator's leader knows of neither moves nor salvages. Only the tests on real processes cover those.

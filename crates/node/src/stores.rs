@@ -44,11 +44,12 @@ pub fn open(
             approved = wait(config, credentials, owner, what, &ids)?.then_some(ids);
             continue;
         }
-        drives.save_roster()?;
-        let pool = drives.pool();
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
         let shards = replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?;
         let stores = Replayed::open_all(shards).map_err(Error::Store)?;
+        // Only now do the roots say that writes may be lost, whatever the roster does.
+        drives.save_roster()?;
+        let pool = drives.pool();
         let is_needed =
             |(store, index): &(&Store, u16)| *index < config.cores || !store.volumes().is_empty();
         let needed = stores.iter().zip(0..pool.shards()).rfind(is_needed).map_or(0, |it| it.1 + 1);

@@ -24,7 +24,7 @@ use crate::layout::{
 use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
-use crate::{Config, Pool, ShardStore};
+use crate::{Config, Pool, Roster, ShardStore};
 
 /// What opening a store found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,12 +34,22 @@ pub struct Recovery {
     /// The log is damaged before its end, so changes that were reported flushed are lost. The store
     /// is as it was at some earlier time, and its flushed position says when: an old disk.
     pub cut_short: bool,
+    /// A drive is lost that the node had not given up. A log leaves a drive that fails, and can't say
+    /// so on that drive. So the lost one may have had a later root, and the log's true end.
+    pub may_be_cut_short: bool,
     /// Unapplied writes whose data fails its checksums. They keep their place in the log, and
     /// their blocks count as damaged once they are applied and read.
     pub damaged_entries: u64,
     /// Drives that are gone, empty or old. What they held must be repaired.
     pub lost_drives: u64,
     pub replayed_bytes: u64,
+}
+
+impl Recovery {
+    /// Whether the shard may have lost changes that were reported flushed.
+    pub fn has_lost_writes(&self) -> bool {
+        self.cut_short || self.may_be_cut_short || self.damaged_entries > 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,7 +114,8 @@ impl<D: Device> Replayed<D> {
         };
         if let Some(root) = found {
             replayed.replay(root)?;
-            replayed.check_marks();
+            replayed.recovery.may_be_cut_short = pool.roster().is_any_absent(&pool.drive_ids());
+            replayed.check_marks(pool.roster());
             replayed.load_entries()?;
             replayed.survey();
             replayed.footprint.close();
@@ -113,8 +124,7 @@ impl<D: Device> Replayed<D> {
         }
         let RootHead { run, revision, .. } = replayed.root.head;
         replayed.root.head = RootHead { run: run + 1, revision: revision + 1, is_in_use: true };
-        replayed.root.has_lost_writes |=
-            replayed.recovery.cut_short || replayed.recovery.damaged_entries > 0;
+        replayed.root.has_lost_writes |= replayed.recovery.has_lost_writes();
         Ok(replayed)
     }
 
@@ -213,11 +223,17 @@ impl<D: Device> Replayed<D> {
         Ok(())
     }
 
-    fn check_marks(&mut self) {
+    fn check_marks(&mut self, roster: &Roster) {
         let reached = Mark { run: self.root.head.run, position: self.root.inherited };
         for (&number, known) in self.index.drives() {
             match Standing::of(&self.lease, self.root.salt, number, known) {
-                Standing::Lost => self.loss.drives.push(number),
+                Standing::Lost => {
+                    self.loss.drives.push(number);
+                    self.recovery.may_be_cut_short |= !roster.is_former(known.id);
+                    // It is old. The roster makes a start wait only for one that is absent.
+                    self.has_lost_data |=
+                        self.lease.drive(number).is_some_and(|it| it.id == known.id);
+                }
                 Standing::InDoubt => self.is_in_doubt = true,
                 Standing::Marked(mark) if mark > reached => {
                     (self.recovery.cut_short, self.has_lost_data) = (true, true)

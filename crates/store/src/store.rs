@@ -150,7 +150,7 @@ impl<Q: Queue> Store for ShardStore<Q> {
     /// A damaged entry counts: as a target its replica would pass the damage on, in place of a
     /// write that is then acknowledged.
     fn has_lost_writes(&self) -> bool {
-        self.recovery.cut_short || self.recovery.damaged_entries > 0
+        self.recovery.has_lost_writes()
     }
 
     fn distrust(&mut self) {

@@ -103,6 +103,8 @@ pub struct Pool<D> {
     identity: PoolIdentity,
     /// Tells this opening's write-offs from those of any other.
     boot: u64,
+    /// As it was when the pool was opened.
+    roster: Roster,
     ledger: Arc<Mutex<Ledger<D>>>,
     /// Held through each change to the set of drives.
     admin: Arc<Mutex<Admin>>,
@@ -158,7 +160,8 @@ impl<D: Device> Pool<D> {
         let shards = shards.max(shards_in_use(labelled.map(|(_, spec)| &spec.device)));
         let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
         let boot = Pcg64::seed_from_u64(!seed).random();
-        let pool = Self { config, identity, boot, ledger, admin: Arc::new(Mutex::new(admin)) };
+        let (roster, admin) = (roster.clone(), Arc::new(Mutex::new(admin)));
+        let pool = Self { config, identity, boot, roster, ledger, admin };
         // Those that keep their numbers go first, or another might take one.
         let mut numbers = BTreeSet::new();
         for (label, _) in &mut found {
@@ -298,6 +301,10 @@ impl<D: Device> Pool<D> {
     /// How many stores must be opened. One that was left out would see its space reused.
     pub fn shards(&self) -> u16 {
         self.ledger.lock().shards()
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     pub(crate) fn config(&self) -> &Config {

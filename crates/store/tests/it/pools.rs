@@ -103,7 +103,10 @@ fn an_emptied_drive_costs_what_was_on_it_and_the_shard_whose_log_it_held() {
         let mut rig = filled(2, 3, is_thick);
         rig.disks[1] = disk(9, is_thick);
         let mut rig = rig.lose_power();
-        assert!(!rig.store.has_lost_writes());
+        assert!(!rig.store.recovery().cut_short && rig.store.has_lost_writes());
+        // As a shard does once it has a new identity.
+        rig.store.save_notes(Vec::new());
+        rig.flush();
         let store = &rig.select(1).store;
         assert!(store.volumes().is_empty() && store.flushed().0 == 0);
 
@@ -152,7 +155,7 @@ fn a_drive_that_returns_old_counts_as_empty_without_a_read_to_find_that_out() {
     rig.drive().hold_writes(LOGS..u64::MAX);
     rig.rest(1);
     let mut rig = rig.lose_power();
-    assert_eq!((rig.store.recovery().lost_drives, rig.store.has_lost_writes()), (1, false));
+    assert_eq!((rig.store.recovery().lost_drives, rig.store.has_lost_writes()), (1, true));
     repair(&mut rig, RUNS + 16);
     assert_eq!(rig.lose_power().store.recovery().lost_drives, 0);
 }
@@ -262,7 +265,7 @@ fn a_drive_is_added_and_another_drained_and_removed_while_shards_write_and_resta
         wait_for_state(&mut rig, 1, DriveState::Drained);
 
         // From that moment on, it can be pulled out.
-        rig.pool.remove("1").unwrap();
+        assert!(rig.remove_drive(1));
         rig.disks.remove(1);
         let mut rig = rig.lose_power();
         for shard in 0..2 {

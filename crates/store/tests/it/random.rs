@@ -173,8 +173,8 @@ impl Trial {
     }
 
     fn swap(&mut self, is_thick: bool) {
+        let drained = (0..self.rig.disks.len()).find(|&number| self.rig.remove_drive(number));
         let Rig { pool, disks, .. } = &mut self.rig;
-        let drained = (0..disks.len()).find(|number| pool.remove(&number.to_string()).is_ok());
         self.has_a_drive_left |= drained.is_some();
         let Some(number) = drained.or(Some(disks.len()).filter(|count| *count < 3)) else { return };
         let disk = MemoryDisk::new(self.last_fill);

@@ -45,11 +45,19 @@ pub struct Setup {
     /// Of each drive.
     pub capacity_bytes: Option<u64>,
     pub seed: u64,
+    /// Empty, as if it were lost, until a drive is [removed](Rig::remove_drive).
+    pub roster: Roster,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        Self { config: Config::tiny(), shards: 1, capacity_bytes: None, seed: 0x5eed }
+        Self {
+            config: Config::tiny(),
+            shards: 1,
+            capacity_bytes: None,
+            seed: 0x5eed,
+            roster: Roster::default(),
+        }
     }
 }
 
@@ -130,6 +138,14 @@ impl Rig {
         Self::open_with(self.disks, MemoryQueue::default, setup)
     }
 
+    /// Returns whether the pool let it go.
+    pub fn remove_drive(&mut self, number: usize) -> bool {
+        self.setup.roster.expect(self.pool.drive_ids());
+        let is_removed = self.pool.remove(&number.to_string()).is_ok();
+        self.setup.roster.follow(self.pool.drive_ids());
+        is_removed
+    }
+
     pub fn lose_power(self) -> Self {
         self.restart(Drive::lose_power).unwrap()
     }
@@ -141,13 +157,13 @@ impl<Q: Queue> Rig<Q> {
         queue: impl FnMut() -> Q,
         setup: Setup,
     ) -> Result<Self, OpenError> {
-        let Setup { config, shards, capacity_bytes, seed } = setup.clone();
+        let Setup { config, shards, capacity_bytes, seed, roster } = setup.clone();
         let specs = disks
             .iter()
             .cloned()
             .enumerate()
             .map(|(number, disk)| DriveSpec { capacity_bytes, ..spec(number, disk) });
-        let pool = Pool::open(specs.collect(), &Roster::default(), 1, shards, config, seed)?;
+        let pool = Pool::open(specs.collect(), &roster, 1, shards, config, seed)?;
         let queues = std::iter::repeat_with(queue);
         let mut others: BTreeMap<_, _> = (0..).zip(ShardStore::open_all(&pool, queues)?).collect();
         let store = others.remove(&0).unwrap();

@@ -48,6 +48,22 @@ fn a_start_lacks_a_log_that_is_too_young_to_have_a_checkpoint() {
 }
 
 #[test]
+fn a_drive_that_the_log_has_left_does_not_vouch_for_it_once_the_other_is_lost() {
+    let mut rig = node(1, 2, false);
+    rig.rest(1);
+    rig.disks[0].drive().is_dead = true;
+    rig.commit(VOLUME, Blocks { first: 0, count: 1 }, 1);
+    let applied = rig.store.state(VOLUME).unwrap().applied;
+    rig.disks.truncate(1);
+    // The second start finds no drive missing, and must still know.
+    for _ in 0..2 {
+        rig = rig.restart(|drive| drive.is_dead = false).unwrap();
+        assert!(rig.store.has_lost_writes());
+    }
+    assert!(rig.store.state(VOLUME).unwrap().applied < applied);
+}
+
+#[test]
 fn a_start_lacks_nothing_of_a_drive_that_was_drained() {
     let mut rig = filled(1, 2, false);
     rig.pool.set_draining("1", true).unwrap();
