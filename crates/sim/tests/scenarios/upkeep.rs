@@ -88,3 +88,19 @@ fn a_shard_that_serves_every_volume_sheds_a_target() {
         Ok(())
     });
 }
+
+#[test]
+fn three_shards_that_have_every_busy_volume_give_replicas_to_idle_ones_in_their_racks() {
+    let vms = vec![vec![[0, 1, 2], [1, 2, 0], [2, 0, 1]]; 2];
+    tell_in(&Shape { nodes: 9, vms, ..three_racks() }, |world| {
+        world.keep_up(Some(Upkeep { request_weight: 1000, ..UPKEEP }));
+        let racks_relieved = |world: &World| {
+            (0..3).all(|rack| [rack + 3, rack + 6].into_iter().any(|pid| is_used(world, pid)))
+        };
+        wait(world, ms(60_000), "each rack uses another node", racks_relieved)?;
+        assert!(world.causes_of_moves().iter().all(|&cause| cause == Cause::Hot));
+        assert!(world.are_volumes_spread());
+        assert_stall(world, STALL_MAX);
+        Ok(())
+    });
+}
