@@ -62,6 +62,22 @@ fn targets_are_transferred_and_nothing_is_copied_where_that_is_enough() {
 }
 
 #[test]
+fn a_target_returns_only_after_the_cool_down_even_if_the_loads_are_reversed() {
+    let mut model = Model::new(3, 3);
+    let volume = add_busy(&mut model, 1, 3000, 0)[0];
+    model.node(0).other_work = 20_000;
+    model.node(2).other_work = 10_000;
+    model.run(100);
+    assert_eq!(model.transfers, [(volume, shard(1))]);
+    model.node(0).other_work = 0;
+    model.node(1).other_work = 20_000;
+    model.run(1700);
+    assert_eq!(model.transfers.len(), 1);
+    model.run(200);
+    assert_eq!(model.transfers[1..], [(volume, shard(0))]);
+}
+
+#[test]
 fn neither_one_very_busy_volume_nor_a_light_load_is_passed_around() {
     for (count, reads) in [(1, 30_000), (9, 600)] {
         let mut model = Model::new(12, 3);
