@@ -31,6 +31,8 @@ The numbers are for that fleet, by arithmetic. Only the last option was built.
   summed first. So every controller still knows every shard's load, and its highest volume and generation.
 - **Marks.** The gateway saves them, in one row for each node. The others remember them too, answer with them, and save any that has
   not risen for 3 s. So a mark outlives a gateway that dies before saving it.
+- **Every five minutes or so, a machine visits another controller.** Otherwise a revoked controller that kept running could hide
+  its own revocation from its machines for ever. It can still do so until the next visit, where it used to be half a second.
 - The list of addresses has one entry for each node.
 
 The figures are in [PERFORMANCE.md](../docs/PERFORMANCE.md#ten-times-the-members).

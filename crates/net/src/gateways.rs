@@ -7,6 +7,9 @@
 //!
 //! A controller sends heartbeats only while it has the catalog and hears its peers. So one rule
 //! covers a controller that is dead, stopped or cut off. If none is fit, a machine connects to all.
+//!
+//! A revoked controller might go on sending heartbeats, and keep the news of its revocation from its
+//! machines. So every few minutes a machine visits one of the others, which tells it all the news.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,7 +19,7 @@ use baton_proto::{Identity, Time, checksum};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use crate::NEVER;
+use crate::{NEVER, entropy};
 
 /// A connection that is no longer needed stays for this long, while the other controllers learn of
 /// the better one.
@@ -24,6 +27,8 @@ const LINGER: Duration = Duration::from_secs(2);
 /// How long a controller that is dialled has for its first heartbeat. After a restart it has
 /// thousands of handshakes to get through, and machines that dialled on would only add to them.
 const TRIAL: Duration = GATEWAY_SILENCE.saturating_mul(2);
+/// The mean time between visits. Each costs the controller as much as any new connection.
+const VISIT_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
@@ -42,6 +47,10 @@ pub(crate) struct Gateways {
     /// The best first.
     ranked: Vec<(SocketAddr, State)>,
     review_at: Time,
+    /// `None` while every controller is being dialled.
+    visit_at: Option<Time>,
+    visits: usize,
+    rng: Pcg32,
 }
 
 impl Gateways {
@@ -53,7 +62,8 @@ impl Gateways {
             Pcg32::seed_from_u64(seed.into()).random::<u64>()
         });
         ranked.dedup_by_key(|(address, _)| *address);
-        Self { review_at: if ranked.is_empty() { NEVER } else { Time(0) }, ranked }
+        let review_at = if ranked.is_empty() { NEVER } else { Time(0) };
+        Self { ranked, review_at, visit_at: None, visits: 0, rng: Pcg32::seed_from_u64(entropy()) }
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -112,7 +122,29 @@ impl Gateways {
                 self.review_at = self.review_at.min(end);
             }
         }
+        changes.extend(self.visit(now).map(Change::Dial));
         changes
+    }
+
+    /// Returns the controller to visit, if a visit is due. The unused ones take turns.
+    fn visit(&mut self, now: Time) -> Option<SocketAddr> {
+        let is_unused = |(_, state): &&mut (SocketAddr, State)| matches!(state, State::Unused);
+        let mut unused: Vec<_> = self.ranked.iter_mut().filter(is_unused).collect();
+        if unused.is_empty() {
+            self.visit_at = None;
+            return None;
+        }
+        let next = || now + VISIT_INTERVAL.mul_f32(self.rng.random_range(0.5..1.5));
+        let due = *self.visit_at.get_or_insert_with(next);
+        if now < due {
+            self.review_at = self.review_at.min(due);
+            return None;
+        }
+        let (address, state) = unused.swap_remove(self.visits % unused.len());
+        *state = State::Lingering { until: now + TRIAL };
+        (self.visit_at, self.visits) = (None, self.visits + 1);
+        self.review_at = self.review_at.min(now + TRIAL);
+        Some(*address)
     }
 
     fn trust(&mut self, controller: SocketAddr, until: Time) {
@@ -182,6 +214,19 @@ mod tests {
         gateways.handle_answer(Time(3), first);
         assert_eq!(gateways.review(Time(3)), [Drop(second)]);
         assert_eq!(gateways.poll_timeout(), Time(3) + TRIAL);
+    }
+
+    #[test]
+    fn a_machine_visits_each_other_controller_in_turn_however_well_its_gateway_behaves() {
+        let (mut gateways, [first, second, third]) = host(1);
+        let (mut now, mut changes) = (Time(1), Vec::new());
+        while changes.len() < 5 {
+            assert!(now < Time(0) + 4 * VISIT_INTERVAL, "only {changes:?}");
+            now = now + GATEWAY_SILENCE / 3;
+            gateways.handle_heartbeat(now, first);
+            changes.extend(gateways.review(now));
+        }
+        assert_eq!(changes, [Dial(first), Dial(second), Drop(second), Dial(third), Drop(third)]);
     }
 
     #[test]
