@@ -155,6 +155,8 @@ impl Credit {
 
     /// A request with this patience is waiting for credit.
     pub fn note_refusal(&mut self, patience: Duration) {
+        // One that is due is on its way to the greatest patience, which may yet be enough.
+        let patience = if patience >= PATIENCE { PATIENCE_MAX } else { patience };
         self.spell.refused = self.spell.refused.max(Some(patience));
     }
 

@@ -13,7 +13,7 @@ use baton_proto::health::{Diagnosis, Verdict};
 use super::Latency;
 
 /// A shard is far slower than another if its latency is this many times as long,
-const RATIO: u32 = 4;
+pub const FAR_SLOWER: u32 = 4;
 /// and longer by this much.
 pub const SIGNIFICANT: Duration = Duration::from_millis(5);
 /// The evidence that condemns a shard. A quarter of it makes a suspect.
@@ -38,7 +38,7 @@ pub struct Judge {
 impl Judge {
     /// Takes in that the shard's latency and its peers' have been these for the `span` just past.
     pub fn weigh(&mut self, span: Duration, own: Latency, peers: Duration) {
-        if own.total() >= (peers * RATIO).max(peers + SIGNIFICANT) {
+        if own.total() >= (peers * FAR_SLOWER).max(peers + SIGNIFICANT) {
             self.evidence = (self.evidence + span).min(2 * SICK_AFTER);
             let diagnosis = diagnose(own, peers);
             let worse = self.worst.filter(|worst| worst.latency_us > diagnosis.latency_us);

@@ -25,6 +25,7 @@ use baton_proto::limits::HICCUP;
 use baton_proto::{NodeId, Time};
 
 use self::drive::DriveMonitor;
+pub use self::judge::FAR_SLOWER;
 use self::judge::{Judge, SIGNIFICANT};
 pub use self::link::LinkMonitor;
 use crate::store::DriveSample;

@@ -11,7 +11,7 @@ use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
 use super::group::Group;
 use crate::flow::FETCHES_PER_VOLUME;
 use crate::shard::context::Context;
-use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER, RETRY_POSTPONED_AFTER};
+use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER};
 use crate::store::Ticket;
 
 /// How the repair of an extent ended.
@@ -278,7 +278,7 @@ impl Repair {
         group.has_lost_blocks &= !is_sound;
         self.pass = Pass::None;
         if !is_sound {
-            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { RETRY_POSTPONED_AFTER };
+            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { FETCH_TIME / 4 };
             self.pass = Pass::Due(at);
             group.wake_by(cx, at);
         }

@@ -29,7 +29,7 @@ use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
-use self::tuning::{CALLS_PER_TURN, REPLICAS_PER_TURN};
+use self::tuning::REPLICAS_PER_TURN;
 pub use crate::flow::Memory;
 use crate::replication::{self, Fate, Replica};
 use crate::store::{Store, StoreEvent};
@@ -337,7 +337,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn call_queues(&mut self) {
-        for _ in 0..CALLS_PER_TURN {
+        for _ in 0..REPLICAS_PER_TURN {
             let is_drive_open = self.cx.may_admit_writes();
             let Some(call) = self.cx.scheduler_mut().call(is_drive_open) else { break };
             self.with(call.volume, |replica, cx| replica.handle_call(cx, call));

@@ -22,17 +22,16 @@ impl Backoff {
 
 // Work per turn, so that thousands of elections or repairs never hold up I/O for long.
 
-/// How many replicas are woken by alarms, or counted for a report.
-pub const REPLICAS_PER_TURN: usize = 64;
-/// How many turns the scheduler hands out.
-pub const CALLS_PER_TURN: usize = 512;
+/// How many replicas are woken by alarms, called by the scheduler, or counted for a report.
+pub const REPLICAS_PER_TURN: usize = 128;
 /// Among how many of a volume's requests a copy is looked for. An honest host has fewer in flight,
 /// and to miss one costs only a resend.
 pub const COPIES_SOUGHT_AMONG: usize = 1024;
 
 // Back-pressure.
 
-/// An entry or a read that has waited this long no longer has a claim on the shard's memory.
+/// An entry or a read that has waited this long no longer has a claim on the shard's memory, and a
+/// follower that takes longer to get an entry is not current.
 pub const STUCK_AFTER: Duration = ms(3000);
 /// When memory is short, a refusal is dropped if its volume has this many queries already.
 pub const REFUSALS_KEPT: usize = 64;
@@ -41,8 +40,6 @@ pub const REFUSALS_KEPT: usize = 64;
 
 /// How long a target waits on a follower before it asks again.
 pub const RESEND_AFTER: Backoff = Backoff { first: ms(100), longest: ms(1600) };
-/// A follower that takes longer than this to get an entry is not current.
-pub const LAG_MAX: Duration = ms(3000);
 /// How long a read waits for one follower to confirm the epoch before all are asked.
 pub const HEDGE_AFTER: Duration = ms(5);
 /// How long after its last entry a target tells its followers the commit index, and falls silent.
@@ -68,18 +65,11 @@ pub const IDLE_ELECTIONS: RangeInclusive<Duration> = ms(30)..=ms(300);
 pub const FIRST_WORD_TIME: Duration = ms(400);
 pub const TRANSFER_TIME: Duration = ms(300);
 
-// Slow disks.
-
-/// Beside a disk whose flush has taken this long, even a full one must take the writes under way.
-pub const STALLED_FLUSH_US: u32 = 1_000_000;
-
 // Repair.
 
 /// How long a source is waited for. A read asks the next source after a quarter of this.
 pub const FETCH_TIME: Duration = ms(2000);
-/// When to go over a volume's flaws again, if some replica could not be asked.
-pub const RETRY_POSTPONED_AFTER: Duration = ms(500);
-/// The same, if all were asked and none could help.
+/// When to go over a volume's flaws again, if every replica was asked and none could help.
 pub const RETRY_HOPELESS_AFTER: Duration = ms(60_000);
 /// How long after one of the shard's reports a salvage that names it is still carried out.
 pub const SALVAGE_WITHIN: Duration = ms(3000);

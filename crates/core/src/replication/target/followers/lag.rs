@@ -3,7 +3,7 @@
 
 use baton_proto::{Index, Time};
 
-use crate::shard::tuning::LAG_MAX;
+use crate::shard::tuning::STUCK_AFTER;
 
 /// One entry at a time is timed, from when it was the log's last until the follower has it.
 #[derive(Default)]
@@ -14,13 +14,13 @@ pub struct Lag {
 
 impl Lag {
     pub fn is_long(&self, now: Time) -> bool {
-        self.timed.is_some_and(|(_, since)| self.was_long || now - since > LAG_MAX)
+        self.timed.is_some_and(|(_, since)| self.was_long || now - since > STUCK_AFTER)
     }
 
     /// Called whenever the follower has `matched` more, or the log has a new `last`.
     pub fn note(&mut self, now: Time, matched: Index, last: Index) {
         if self.timed.is_none_or(|(index, _)| index <= matched) {
-            self.was_long = self.timed.is_some_and(|(_, since)| now - since > LAG_MAX);
+            self.was_long = self.timed.is_some_and(|(_, since)| now - since > STUCK_AFTER);
             self.timed = (matched < last).then_some((last, now));
         }
     }

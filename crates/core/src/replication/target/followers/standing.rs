@@ -19,12 +19,10 @@ use raft::ProgressState;
 
 use super::{Follower, Followers};
 use crate::flow::{Class, PathId, QUEUED};
+use crate::health::FAR_SLOWER;
 use crate::replication::group::Group;
 use crate::shard::context::Context;
-use crate::shard::tuning::{RESEND_AFTER, STALLED_FLUSH_US, STUCK_AFTER};
-
-/// A follower falls outside the quorum once it takes this many times as long as the rest.
-const SLOWER_BY: u32 = 4;
+use crate::shard::tuning::{RESEND_AFTER, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -103,7 +101,7 @@ impl Followers {
             || (follower.standing.is_outside() && cx.scheduler().is_backing_off(path));
         let may_do_without = match is_known_to_lag {
             true => self
-                .majority_without(cx, group, path, |_, its| its <= QUEUED.max(delay / SLOWER_BY)),
+                .majority_without(cx, group, path, |_, its| its <= QUEUED.max(delay / FAR_SLOWER)),
             false => self.outrun(cx, group, path, delay),
         };
         if may_do_without {
@@ -121,7 +119,7 @@ impl Followers {
     /// Whether a majority is several times quicker than this path, and could carry more. The first alone
     /// would not do, since under overload any one round trip may be short.
     fn outrun(&self, cx: &Context, group: &Group, path: PathId, delay: Duration) -> bool {
-        let is_ahead = |other, its| its <= delay / SLOWER_BY && cx.scheduler().has_room(other);
+        let is_ahead = |other, its| its <= delay / FAR_SLOWER && cx.scheduler().has_room(other);
         delay > QUEUED && self.majority_without(cx, group, path, is_ahead)
     }
 
@@ -182,6 +180,7 @@ impl Follower {
     }
 }
 
+/// Beside a disk that is not, even a full one must take the writes under way, before they are stuck.
 fn is_flushing(health: Health) -> bool {
-    health.flush_us < STALLED_FLUSH_US
+    Duration::from_micros(health.flush_us.into()) < STUCK_AFTER / 3
 }
