@@ -23,7 +23,7 @@ sender measures, and the receiver grants credit only by acknowledging.
 | --- | --- | --- |
 | Drain the path now and then, as BBR does | 5.4 s | Up to 237 ms: senders did not drain together, and the one that overestimated never drained again |
 | The shortest of the last 5 s | 3.5 s | Over 200 ms within 20 s, on the busier disks of another scenario |
-| **Only when holding back has shortened no round trip, and all are alike** | 3.0 to 3.8 s | |
+| **Only when holding back has shortened no round trip, and most are near the shortest** | 3.0 to 3.8 s | |
 
 Those two were trials within one sitting, and were not committed.
 
@@ -43,14 +43,23 @@ take a disk that is just too slow from everyone. A deadline gives each where it 
 
 | Simulated | Before | After |
 | --- | --- | --- |
-| Small writes beside logs, on disks that are just too slow: p50, p99; large writes done | 19, 65 ms; 409 | 23, 39 ms; 474 |
-| A flood's neighbours: p99 against the calm; the flood's writes | 1.0 times; 290 | 1.5 times; 341 |
-| The longest wait in a VM's queue, over four placements: all disks too slow | 5.1 to 7.1 s | 5.6 to 5.9 s |
-| The same, with a node lost and another's link too small | 4.8 to 6.0 s | 4.0 to 5.1 s |
-| The longest wait on disks offered five times their bandwidth | 2.0 s | **3.0 s** |
-| The same, on a link that every majority needs | 2.4 s | **3.7 s** |
-| 32 MiB in one write, with flushes of 200 ms | 7.4 s | 6.8 s |
+| Small writes beside logs, on disks that are just too slow: p50, p99; large writes done | 19, 65 ms; 409 | 23, 41 ms; 482 |
+| A flood's neighbours: p99 against the calm; the flood's writes | 1.0 times; 290 | 1.2 times; 341 |
+| The longest wait in a VM's queue, over four placements: all disks too slow | 5.1 to 7.1 s | 3.9 to 7.1 s |
+| The same, with a node lost and another's link too small | 4.8 to 6.0 s | 4.1 to 4.6 s |
+| The longest wait on disks offered five times their bandwidth | 2.0 s | **2.8 s** |
+| The same, on a link that every majority needs | 2.4 s | **3.4 s** |
+| 32 MiB in one write, with flushes of 200 ms | 7.4 s | 6.6 s |
 | 4 KiB among nodes 20 ms apart, at depths 1 to 128: the median | | 20.8 to 21.4 ms |
+
+On real processes, on a machine that was busy with other work:
+
+| | Before | After |
+| --- | --- | --- |
+| A rebuild beside 100 writes a second, three runs; `dd` copied a file at 1,000 to 1,300 MiB/s | 32 MiB/s a shard | 559, 1,314 and 1,616 MiB/s |
+| `neighbours/rebuild.toml`: write p99, against `calm.toml`; one pair | | 9.2 against 5.0 ms |
+| The independent check's `narrow-targets-link`: the longest stall | 13.6 s | 3.2 s |
+| One volume at full speed, in five patterns, side by side | | Within 12% either way |
 
 ## What went wrong
 
@@ -62,9 +71,15 @@ take a disk that is just too slow from everyone. A deadline gives each where it 
   its targets stayed behind the hosts' own data. A heartbeat now tells of the queue that its sender's writes keep meeting.
 - **Backing off at the first late answer** would have withheld third copies for a second after each hiccup. It now takes two, sent one after the other.
 
+- **Repair starved on drives that had all become slow,** and a test on real processes failed. To the senders it looked like a queue that never ended,
+  and the round trips were too uneven to be taken for a new base. Repair now goes once in each back-off whatever writes meet.
+- **A due write's wait was taken for distance,** though its patience was still growing. A VM's longest wait varied from 5 to 9 s with the placement.
+- **A lost fetch was waited for four times as long as before,** and three seeds of 7,000 found a volume reported unreadable too late.
+
 Still so:
 
 - Reads on a node, write-back and the scrub don't pass through the queue. The store paces the last two by its own backlog, and credit sees them as delay.
 - A host's disks each have their own credit, so its connection to a shard is not shared by a queue.
+- After every drive has become slow at once, a rebuild crawls for a second or two, until the base has risen.
 - A base of over 250 ms is not believed, and a volume has at most 4 MiB in flight.
 - A path that is first used behind another's queue takes that for its base, until it sees a shorter round trip.

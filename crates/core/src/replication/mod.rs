@@ -179,7 +179,7 @@ impl Replica {
         } else if election.target(cx, group).is_none() {
             election.plan(cx, group);
         }
-        repair.handle_peers_changed(cx, group);
+        repair.handle_peers_changed(cx, group, changed);
     }
 
     /// Some peer is now steadily in touch, which may make a majority.

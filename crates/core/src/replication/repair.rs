@@ -6,7 +6,7 @@
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::planted::Bug;
-use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
+use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, ShardId, Time};
 
 use super::group::Group;
 use crate::flow::FETCHES_PER_VOLUME;
@@ -79,9 +79,19 @@ impl Repair {
     }
 
     /// A source may have gone, or come back.
-    pub fn handle_peers_changed(&mut self, cx: &mut Context, group: &mut Group) {
-        if matches!(self.pass, Pass::Due(_)) {
-            self.look_for_flaws(cx, group);
+    pub fn handle_peers_changed(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        changed: &[ShardId],
+    ) {
+        match self.pass {
+            Pass::Due(_) => self.look_for_flaws(cx, group),
+            // It may now have fewer copies. Its old place in the queue does no harm.
+            Pass::At(_) if sources(group).any(|it| changed.contains(&it.shard)) => {
+                enqueue(cx, group, false)
+            }
+            _ => {}
         }
         for job in &mut self.jobs {
             if let Step::Fetching { from, until } = &mut job.step
@@ -289,8 +299,7 @@ impl Job {
     fn ask(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
         // A target that is not whole holds up its volume, and is not a matter for the background.
         let is_awaited = self.is_awaited || (group.leads() && !group.whole);
-        let may_move_on = is_awaited && self.asked.len() < sources(group).count();
-        let until = cx.now + if may_move_on { FETCH_TIME / 4 } else { FETCH_TIME };
+        let until = cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
         self.step = Step::Fetching { from, until };
         group.tell(cx, from, Body::Fetch { want: self.want.clone(), is_awaited });
         group.wake_by(cx, until);

@@ -67,7 +67,7 @@ pub const TRANSFER_TIME: Duration = ms(300);
 
 // Repair.
 
-/// How long a source is waited for. A read asks the next source after a quarter of this.
+/// How long a source is waited for. A fetch that is awaited stands in no queue, and has a quarter of this.
 pub const FETCH_TIME: Duration = ms(2000);
 /// When to go over a volume's flaws again, if every replica was asked and none could help.
 pub const RETRY_HOPELESS_AFTER: Duration = ms(60_000);
