@@ -81,5 +81,5 @@ Still so:
 - Reads on a node, write-back and the scrub don't pass through the queue. The store paces the last two by its own backlog, and credit sees them as delay.
 - A host's disks each have their own credit, so its connection to a shard is not shared by a queue.
 - After every drive has become slow at once, a rebuild crawls for a second or two, until the base has risen.
-- A base of over 250 ms is not believed, and a volume has at most 4 MiB in flight.
+- A base of over 400 ms is not believed, and a volume has at most 4 MiB in flight.
 - A path that is first used behind another's queue takes that for its base, until it sees a shorter round trip.

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use baton_proto::Time;
-use baton_proto::limits::HICCUP;
+use baton_proto::limits::{HICCUP, SILENCE};
 
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
@@ -182,7 +182,7 @@ impl Credit {
         }
         self.spell.shortest = self.spell.shortest.min(took);
         (self.spell.total, self.spell.count) = (self.spell.total + took, self.spell.count + 1);
-        self.base = Some(self.base.unwrap_or(took).min(took).min(HICCUP));
+        self.base = Some(self.base.unwrap_or(took).min(took).min(SILENCE));
     }
 
     /// A moving average over a few round trips, since acknowledgements come in bursts.

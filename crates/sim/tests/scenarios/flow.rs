@@ -61,7 +61,7 @@ fn a_small_write_takes_one_round_trip_among_distant_nodes_at_any_depth() -> Verd
 
 #[test]
 fn large_writes_fill_a_route_that_has_become_longer() -> Verdict {
-    for round_trip in [ROUND_TRIP, 10 * ROUND_TRIP] {
+    for round_trip in [ROUND_TRIP, 10 * ROUND_TRIP, 19 * ROUND_TRIP] {
         let mut world = cluster(3, &[[0, 1, 2]], 2)?;
         write(&mut world, 1, 4, ms(100))?;
         put_apart(&mut world, round_trip);
