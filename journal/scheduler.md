@@ -43,13 +43,13 @@ take a disk that is just too slow from everyone. A deadline gives each where it 
 
 | Simulated | Before | After |
 | --- | --- | --- |
-| Small writes beside logs, on disks that are just too slow: p50, p99; large writes done | 19, 65 ms; 409 | 23, 41 ms; 482 |
+| Small writes beside logs, on disks that are just too slow: p50, p99; large writes done | 19, 65 ms; 409 | 23, 41 ms; 478 |
 | A flood's neighbours: p99 against the calm; the flood's writes | 1.0 times; 290 | 1.2 times; 341 |
-| The longest wait in a VM's queue, over four placements: all disks too slow | 5.1 to 7.1 s | 3.9 to 7.1 s |
-| The same, with a node lost and another's link too small | 4.8 to 6.0 s | 4.1 to 4.6 s |
-| The longest wait on disks offered five times their bandwidth | 2.0 s | **2.8 s** |
-| The same, on a link that every majority needs | 2.4 s | **3.4 s** |
-| 32 MiB in one write, with flushes of 200 ms | 7.4 s | 6.6 s |
+| The longest wait in a VM's queue, over four placements: all disks too slow | 5.1 to 7.1 s | 3.6 to 6.7 s |
+| The same, with a node lost and another's link too small | 4.8 to 6.0 s | 4.4 to 4.9 s |
+| The longest wait on disks offered five times their bandwidth | 2.0 s | **3.3 s** |
+| The same, on a link that every majority needs | 2.4 s | **3.8 s** |
+| 32 MiB in one write, with flushes of 200 ms | 7.4 s | 6.4 s |
 | 4 KiB among nodes 20 ms apart, at depths 1 to 128: the median | | 20.8 to 21.4 ms |
 
 On real processes, on a machine that was busy with other work:
