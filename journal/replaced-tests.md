@@ -521,3 +521,8 @@ signatures. Each old test was wrong, or named a rule that was withdrawn. **No li
 The same reader made one change that nobody else has read. In half of the simulator's seeds, a node that loses power in a drive's outage loses its roster too.
 That adds a fault to the recorded seeds 21, 22, 26 and 2541, and changes none of their dice. And the simulator's leader now weighs only the volumes that have been created.
 A real one places none on a node that has never joined, but the simulator does, and seed 1293 then waited for ever.
+## A second old disk, before the first was found out
+
+Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
+and gave a second node an old disk. The first was then made a voter, and only afterwards learnt from the catalog that it was old. That is two lost disks at once, which no promise
+covers. Nothing acknowledged was lost. The simulator now waits for an old disk to be found out before it harms another node.

@@ -116,8 +116,10 @@ impl World {
             && !self.nodes.iter().any(Node::is_damaged)
     }
 
+    /// An old disk is lost when it is found out, and so is any replica that it has taken on by then.
     fn has_recovered(&self) -> bool {
-        self.volumes().into_iter().all(|volume| self.has_whole_voters(volume))
+        self.losses.impostors.is_empty()
+            && self.volumes().into_iter().all(|volume| self.has_whole_voters(volume))
             && self.nodes.iter().all(|node| node.drives().all(|it| it.is_at_rest()))
     }
 
