@@ -21,7 +21,7 @@ from pathlib import Path
 from . import apart, judge, record
 from .api import Api
 from .cluster import Cluster
-from .faults import BEYOND_LIMITS, FAULTS, GRACE_S, HEAVY_ONLY
+from .faults import FAULTS, GRACE_S, HEAVY_ONLY
 from .report import Tally, report
 from .run import run
 
@@ -55,8 +55,7 @@ def parse_options():
     add("--full-devices", type=Path, metavar="FILE", help="likewise, times with one device full")
     options = parser.parse_args()
     options.faults = options.faults or [
-        name for name in FAULTS
-        if name not in BEYOND_LIMITS and (options.heavy or name not in HEAVY_ONLY)]
+        name for name in FAULTS if options.heavy or name not in HEAVY_ONLY]
     if unknown := set(options.faults) - set(FAULTS):
         parser.error(f"no such fault: {', '.join(unknown)}")
     return options

@@ -20,8 +20,7 @@ CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
               "outlast-grace", "lose-claims-answer", "grow-unheard", "move-while-full",
-              "crash-loop-agent", "delay-old-agent")
-BEYOND_LIMITS = ("narrow-targets-link",)  # Dealt only when named, since they can break P4.
+              "crash-loop-agent", "delay-old-agent", "narrow-targets-link")
 
 
 def fault(most_changes):

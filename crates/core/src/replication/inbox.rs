@@ -66,8 +66,12 @@ impl Replica {
                 group.follow(cx, epoch, from);
                 group.receive(cx, Envelope { body: Body::TakeOver, ..envelope });
             }
-            (Body::Append { .. }, None)
-                if epoch == group.epoch() && election.is_holding_still(cx, group) => {}
+            // The target repeats what goes unanswered, but tells of a floor only once.
+            (Body::Append { floor, .. }, None)
+                if epoch == group.epoch() && election.is_holding_still(cx, group) =>
+            {
+                group.floor = floor
+            }
             (body @ Body::Append { .. }, _) => {
                 self.handle_append(cx, sender, Envelope { body, ..envelope });
             }
