@@ -58,7 +58,11 @@ impl Trio {
         for (volume, to) in
             [VOLUME, NEIGHBOUR].into_iter().flat_map(|v| (0..3).map(move |to| (v, to)))
         {
-            let command = Command::Create { volume, state: Box::new(State::new(1024, founders)) };
+            let command = Command::Create {
+                volume,
+                state: Box::new(State::new(1024, founders)),
+                unfilled: Default::default(),
+            };
             trio.send(CONTROL, to, Message::Admin(AdminMessage::Command { tag: 0, command }));
         }
         trio.run_ms(20);

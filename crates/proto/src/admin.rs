@@ -4,6 +4,7 @@
 
 use std::net::SocketAddr;
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Health;
@@ -185,8 +186,9 @@ impl Sample {
 pub enum Command {
     /// To a shard: create its replica of a new volume. Every copy of this command must carry the
     /// same state, so the catalog remembers the volume's first members, its founders. It is enough
-    /// for two of them to obey, since either can then set up the third.
-    Create { volume: VolumeId, state: Box<State> },
+    /// for two of them to obey, since either can then set up the third. A clone has yet
+    /// to be filled with the extents of its origin that hold data.
+    Create { volume: VolumeId, state: Box<State>, unfilled: RoaringBitmap },
     /// To a shard: erase the volume, which has been deleted or has all its replicas elsewhere.
     /// `as_of` is the version of the placement that says so. If a later placement has put a replica
     /// here again, the command is stale and does nothing.

@@ -46,6 +46,8 @@ ids! {
     Epoch = "e{}";
     /// Rises with each change of owner, from one counter for the cluster, counted from 1.
     Generation = "g{}";
+    /// A snapshot of one volume or of several, numbered from the same counter as generations.
+    SnapshotId = "s{}";
     /// One run of a host agent on one volume and generation, drawn at random.
     SessionId = "session-{:x}";
     /// A point in a shard's journal. It only grows, also across restarts.

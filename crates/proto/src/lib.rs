@@ -14,6 +14,7 @@ pub mod planted;
 mod record;
 mod request;
 mod salvage;
+mod snapshots;
 mod state;
 mod time;
 
@@ -26,5 +27,6 @@ pub use ownership::*;
 pub use record::*;
 pub use request::*;
 pub use salvage::*;
+pub use snapshots::*;
 pub use state::*;
 pub use time::*;

@@ -30,6 +30,11 @@ pub const REPLICAS: usize = 3;
 /// effect before it was fenced, and must then be told that it did.
 pub const FORMER_MAX: usize = 4;
 
+/// How many snapshots a volume may have, with those that are deleted but still pinned.
+pub const SNAPSHOTS_MAX: usize = 128;
+/// How many exports and unfilled clones a volume's snapshots may have between them.
+pub const PINS_MAX: usize = 4096;
+
 /// How often two shards that share a volume exchange heartbeats.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// Without a round trip for this long, the other end counts as lost.

@@ -23,6 +23,9 @@ pub enum Bug {
     HomeBeforeSettled,
     HomesNotFlushed,
     FreedBeforeSettled,
+    PinKeepsNothing,
+    PatchReachesFrozenLayer,
+    TrimExposesOrigin,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX, VOLUME_BLOCKS_MAX};
-use crate::{Blocks, Generation, Grant, Member, Payload, Placement, SessionId, Stamp};
+use crate::{Blocks, Generation, Grant, Index, Member, Payload, Pin, Placement, SessionId};
+use crate::{SnapshotId, Stamp, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -35,9 +36,16 @@ pub enum Record {
         is_edge: bool,
     },
     /// TRIM and WRITE_ZEROES: at most [`RANGE_BLOCKS_MAX`] blocks.
-    Zero { writer: Writer, blocks: Blocks },
+    Zero {
+        writer: Writer,
+        blocks: Blocks,
+    },
     /// Replaces the grant's session, if it is still `previous`, and so fences that one's writes.
-    Open { grant: Grant, previous: Option<SessionId>, session: SessionId },
+    Open {
+        grant: Grant,
+        previous: Option<SessionId>,
+        session: SessionId,
+    },
     /// Lets a host read, and claim.
     Offer(Grant),
     /// The switch.
@@ -47,11 +55,38 @@ pub enum Record {
     /// Ends an owner's, or a former owner's, access.
     Release(Generation),
     /// Raises the volume's size.
-    Grow { blocks: u64 },
+    Grow {
+        blocks: u64,
+    },
     /// Says where the replicas should be. The target then moves the members there.
     Place(Placement),
     /// One step of that move, from the target alone.
     Members(Vec<Member>),
+    /// Takes a snapshot of this volume alone.
+    Snapshot(Take),
+    /// Takes one at this point in the owner's stream of writes. It has a write's outcome, whether
+    /// or not the snapshot could be taken.
+    Marker {
+        writer: Writer,
+        take: Take,
+    },
+    /// Deletes a snapshot, even one that has yet to be taken.
+    DeleteSnapshot(SnapshotId),
+    Pin(Pin),
+    /// Ends a pin, even one that has yet to arrive.
+    Unpin(Generation),
+    /// Gives a volume that no host has the contents of one of its snapshots. It uses up a
+    /// generation, so that a late copy can't undo a later owner's writes.
+    Revert {
+        snapshot: SnapshotId,
+        generation: Generation,
+    },
+    /// Says where a clone's source is now.
+    Relocate(Placement),
+    /// From the target alone: every replica has all that it needs of the origin of this version.
+    Filled {
+        version: Index,
+    },
 }
 
 /// What applying a record did. It is a function of the log alone.
@@ -78,13 +113,21 @@ pub enum Outcome {
     Opened { next_sequence: u64 },
     /// A former owner can't open a session. Its writes below this number landed. Final.
     Ended { next_sequence: u64 },
+    /// The volume has no such snapshot, or it has been deleted.
+    NoSnapshot,
+    /// The volume has as many snapshots, or pins, as it may.
+    TooMany,
+    /// The volume is still being filled from its origin. Try again later.
+    Busy,
 }
 
 impl Record {
     /// The grant in whose name a host may send this record, if a host may send it at all.
     pub fn grant(&self) -> Option<Grant> {
         match self {
-            Self::Write { writer, .. } | Self::Zero { writer, .. } => Some(writer.grant),
+            Self::Write { writer, .. }
+            | Self::Zero { writer, .. }
+            | Self::Marker { writer, .. } => Some(writer.grant),
             Self::Open { grant, .. } | Self::Claim(grant) => Some(*grant),
             _ => None,
         }
@@ -109,7 +152,7 @@ impl Record {
             }
             Self::Zero { blocks, .. } => (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()),
             Self::Grow { blocks } => *blocks <= VOLUME_BLOCKS_MAX,
-            Self::Place(placement) => placement.is_well_formed(),
+            Self::Place(placement) | Self::Relocate(placement) => placement.is_well_formed(),
             _ => true,
         }
     }

@@ -1,10 +1,11 @@
 //! What hosts and controllers ask of a volume's target.
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
-use crate::{MemberRole, Placement, State, VolumeId};
+use crate::{MemberRole, Placement, SnapshotId, State, VolumeId};
 
 /// The low bits of a host's tag change each time that it resends its requests. So two tags that
 /// differ only in this many low bits belong to copies of one request.
@@ -29,10 +30,16 @@ pub struct Request {
 pub enum Op {
     /// Commit and apply a record. One sender's records enter the log in the order received.
     Commit(Record),
-    /// At most `IO_BLOCKS_MAX` blocks, within one extent.
+    /// At most `IO_BLOCKS_MAX` blocks, within one extent. The grant of a pin reads its snapshot.
     Read { grant: Grant, blocks: Blocks },
     /// Which of at most `RANGE_BLOCKS_MAX` blocks may hold data.
     Allocation { grant: Grant, blocks: Blocks },
+    /// Which of as many were written or trimmed between a pin's `since` and its snapshot.
+    Changes { grant: Grant, blocks: Blocks },
+    /// Which of a snapshot's extents may hold data. Controllers only.
+    Extents { snapshot: SnapshotId },
+    /// How much data each snapshot alone holds. Controllers only.
+    SnapshotSpace,
     /// The committed state, under a confirmed epoch. Controllers only.
     Describe,
     /// A path-failure report. Any replica answers at once with the route that it knows.
@@ -70,8 +77,11 @@ pub enum Answer {
         outcome: Outcome,
     },
     Data(Payload),
-    /// The runs that may hold data, in order. All else reads as zeros.
+    /// The runs that may hold data, or may have changed, in order. No other block does, or has.
     Allocated(Vec<Blocks>),
+    Extents(RoaringBitmap),
+    /// In bytes.
+    SnapshotSpace(Vec<(SnapshotId, u64)>),
     Description(Box<Description>),
     /// Ask the reply's target; if there is none, ask again soon. A record answered in this way
     /// may still take effect. `shards` is where this replica believes the members to be, and is

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Ancestor, Blocks, DiskId, Entry, Epoch, Index, Member, MemberRole, Outcome, Ownership,
-    Placement, RackId, Record, ReplicaId, Salvage, ShardId, Stamp, Writer,
+    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Index, Member, MemberRole, Outcome,
+    Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId, SnapshotId, Snapshots,
+    Stamp, VolumeId, Writer,
 };
 
 /// How many epochs' first entries are remembered.
@@ -20,6 +21,7 @@ pub struct State {
     pub applied: Stamp,
     pub size_blocks: u64,
     pub ownership: Ownership,
+    pub snapshots: Snapshots,
     pub placement: Placement,
     pub members: Vec<Member>,
     /// The highest id that any member has had.
@@ -43,6 +45,7 @@ impl State {
             applied: Stamp::default(),
             size_blocks,
             ownership: Ownership::default(),
+            snapshots: Snapshots::default(),
             placement: Placement { version: 0, shards, racks },
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),
@@ -50,6 +53,11 @@ impl State {
             salvaged_from: None,
             epochs: Vec::new(),
         }
+    }
+
+    /// Makes a new volume a clone of another's snapshot, which must be pinned for it.
+    pub fn cloned_from(self, source: VolumeId, snapshot: SnapshotId, at: Placement) -> Self {
+        Self { snapshots: Snapshots::of_clone(source, snapshot, at), ..self }
     }
 
     /// The state of a volume that goes on from one replica alone, with no owner.
@@ -73,6 +81,7 @@ impl State {
             applied,
             size_blocks: self.size_blocks.max(order.size_blocks),
             ownership,
+            snapshots: self.snapshots.clone(),
             placement: if is_later { &order.placement } else { &self.placement }.clone(),
             members: vec![Member { id, shard, rack, disk, role }],
             last_member: id,
@@ -96,6 +105,7 @@ impl State {
     /// Applies the next committed entry. The blocks of a write change only if it is `Applied`.
     pub fn apply(&mut self, entry: &Entry) -> Outcome {
         self.advance(entry.stamp);
+        let index = entry.stamp.index;
         match &entry.record {
             Record::Noop => Outcome::Applied,
             Record::Write { writer, blocks, .. } | Record::Zero { writer, blocks } => {
@@ -122,6 +132,20 @@ impl State {
                 self.members.clone_from(members);
                 Outcome::Applied
             }
+            Record::Snapshot(take) => self.snapshots.take(*take, index, self.size_blocks),
+            Record::Marker { writer, take } => {
+                let outcome = self.ownership.write(*writer);
+                if outcome == Outcome::Applied {
+                    self.snapshots.take(*take, index, self.size_blocks);
+                }
+                outcome
+            }
+            Record::DeleteSnapshot(id) => self.snapshots.delete(*id, index),
+            Record::Pin(pin) => self.snapshots.pin(*pin),
+            Record::Unpin(generation) => self.snapshots.unpin(*generation, index),
+            Record::Revert { snapshot, generation } => self.revert(*snapshot, *generation),
+            Record::Relocate(placement) => self.snapshots.relocate(placement),
+            Record::Filled { version } => self.snapshots.end_fill(*version, index),
         }
     }
 
@@ -141,6 +165,21 @@ impl State {
 
     fn write(&mut self, writer: Writer, blocks: Blocks) -> Outcome {
         if self.contains(blocks) { self.ownership.write(writer) } else { Outcome::OutOfRange }
+    }
+
+    fn revert(&mut self, snapshot: SnapshotId, generation: Generation) -> Outcome {
+        let Ownership { owner, offered, highest, .. } = &self.ownership;
+        if self.snapshots.was_reverted_by(generation) {
+            return Outcome::Repeated;
+        }
+        if owner.is_some() || offered.is_some() || generation <= *highest {
+            return Outcome::Fenced;
+        }
+        let outcome = self.snapshots.revert(snapshot, generation, self.applied.index);
+        if outcome == Outcome::Applied {
+            self.ownership.withdraw(generation);
+        }
+        outcome
     }
 
     fn advance(&mut self, stamp: Stamp) {

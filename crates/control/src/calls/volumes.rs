@@ -120,7 +120,11 @@ impl Controller {
     ) -> Vec<Option<Result<(), CommandError>>> {
         let state = Box::new(State::new(volume.size_blocks, founders));
         let create = async |shard| {
-            let command = Command::Create { volume: volume.id, state: state.clone() };
+            let command = Command::Create {
+                volume: volume.id,
+                state: state.clone(),
+                unfilled: Default::default(),
+            };
             let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
             answer.map(|result| result.map(drop))
         };

@@ -46,7 +46,7 @@ impl<S: Store + 'static> Shard<S> {
             {
                 return Err(CommandError::NoReplica);
             }
-            Command::Create { volume, state } => self.create(volume, *state)?,
+            Command::Create { volume, state, .. } => self.create(volume, *state)?,
             Command::Remove { volume, as_of: DELETED, .. } => {
                 self.erase(volume);
                 self.discard_all(volume);

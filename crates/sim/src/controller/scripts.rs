@@ -36,7 +36,11 @@ impl Script {
         let mut silent: Vec<_> = state.members.iter().rev().map(|member| member.shard).collect();
         while silent.len() > 1 {
             for shard in std::mem::take(&mut silent) {
-                let create = Command::Create { volume: id, state: Box::new(state.clone()) };
+                let create = Command::Create {
+                    volume: id,
+                    state: Box::new(state.clone()),
+                    unfilled: Default::default(),
+                };
                 if !self.call_briefly(Call::Tell(Party::Shard(shard), create)).await {
                     silent.push(shard);
                 }

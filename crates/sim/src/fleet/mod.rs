@@ -151,7 +151,10 @@ impl Fleet {
         state.ownership.claim(grant);
         for shard in shards {
             let state = Box::new(state.clone());
-            self.command(shard.node.0 as Pid, Command::Create { volume, state });
+            self.command(
+                shard.node.0 as Pid,
+                Command::Create { volume, state, unfilled: Default::default() },
+            );
         }
         self.targets.insert(volume, Vec::new());
         self.logbook.history.add_volume(volume, VOLUME_SECTORS);

@@ -10,16 +10,18 @@ use crate::shard::context::Context;
 pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
     let (grant, is_well_formed) = match op {
         Op::Locate | Op::Inquire | Op::Urge { .. } => return Ok(()),
-        Op::Commit(Record::Noop | Record::Members(_)) => return Err(Refusal::Denied),
+        Op::Commit(Record::Noop | Record::Members(_) | Record::Filled { .. }) => {
+            return Err(Refusal::Denied);
+        }
         Op::Commit(record) => (record.grant(), record.is_well_formed()),
         Op::Read { grant, blocks } => {
             let fits = (1..=IO_BLOCKS_MAX).contains(&blocks.count.into());
             (Some(*grant), fits && blocks.in_one_extent())
         }
-        Op::Allocation { grant, blocks } => {
+        Op::Allocation { grant, blocks } | Op::Changes { grant, blocks } => {
             (Some(*grant), (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()))
         }
-        Op::Describe | Op::Transfer { .. } => (None, true),
+        Op::Describe | Op::Transfer { .. } | Op::Extents { .. } | Op::SnapshotSpace => (None, true),
     };
     match sender {
         Party::Control(_) => {}

@@ -144,7 +144,9 @@ impl Target {
             Op::Commit(Record::Write { .. }) if self.holds_record_of(caller) => {
                 self.dropped_copy = Some(caller)
             }
-            Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
+            Op::Commit(
+                record @ (Record::Write { .. } | Record::Zero { .. } | Record::Marker { .. }),
+            ) => {
                 self.take_write(cx, group, caller, record);
             }
             Op::Commit(record) => self.take_change(cx, group, caller, record),
@@ -164,6 +166,9 @@ impl Target {
                 self.ask(cx, group, caller, Question::Allocation { grant, blocks });
             }
             Op::Describe => self.ask(cx, group, caller, Question::Describe),
+            Op::Changes { .. } | Op::Extents { .. } | Op::SnapshotSpace => {
+                self.ask(cx, group, caller, Question::Refuse(Refusal::Invalid));
+            }
             Op::Locate => group.route_here(cx, caller),
             Op::Inquire if self.holds(caller) => {}
             Op::Inquire => group.route_here(cx, caller),
