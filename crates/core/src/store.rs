@@ -2,7 +2,7 @@
 
 use baton_proto::peer::{Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Outcome, Payload, Position};
-use baton_proto::{ReplicaId, State, Time, VolumeId};
+use baton_proto::{ReplicaId, Snapshot, SnapshotId, State, Time, VolumeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,8 @@ pub trait Store {
     fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position;
     /// Adds the volume, or moves it on to a `state` that is no earlier, dropping its unapplied
     /// entries. Each `changed` extent keeps its blocks, and gains a gap: it may lack the writes
-    /// after the index applied so far, up to and including `state`'s.
+    /// after the index applied so far, up to and including `state`'s. Those of a
+    /// clone that has applied nothing are unfilled instead.
     fn install(
         &mut self,
         volume: VolumeId,
@@ -74,7 +75,32 @@ pub trait Store {
     fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks);
     /// Runs that cover all of `blocks` that may be other than zeros.
     fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
+    /// With its snapshots' data.
     fn used_bytes(&self, volume: VolumeId) -> u64;
+
+    // Snapshots. The store keeps each one that the volume's state does, and frees the space of the
+    // others in the background.
+
+    /// As [`read`](Self::read). It is [`Flawed`] if the snapshot goes meanwhile.
+    fn read_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, blocks: Blocks);
+    /// Gathers a snapshot's whole extent, in which each block that it can't give is damaged or left
+    /// out. Ends in [`StoreEvent::Gathered`].
+    fn gather_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, extent: Extent);
+    fn allocated_in(&self, volume: VolumeId, snapshot: &Snapshot, blocks: Blocks) -> Vec<Blocks>;
+    fn extents_in(&self, volume: VolumeId, snapshot: &Snapshot) -> RoaringBitmap;
+    /// Runs that cover all of `blocks` that were written or trimmed between two snapshots.
+    fn written_between(&self, volume: VolumeId, two: [&Snapshot; 2], blocks: Blocks)
+    -> Vec<Blocks>;
+    /// For each snapshot, in order, the data that would go with it.
+    fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64>;
+
+    // The origin. An extent is unfilled while it has a gap of the origin's version. That alone is
+    // no flaw, but a read that needs those blocks is [`Flawed`] all the same.
+
+    /// The first at or after `from`.
+    fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
+    /// Whether any extent is unfilled, or has another gap.
+    fn has_gaps(&self, volume: VolumeId) -> bool;
 
     // Repair. An extent is flawed while it has a gap, or a block that is damaged or unreadable.
 
@@ -90,6 +116,8 @@ pub trait Store {
     /// Gathers what this replica has of another's want. Ends in [`StoreEvent::Gathered`]. While it
     /// may yet read more, the patch's `applied` is 0, so that it closes no gap and proves no loss.
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
+    /// The volume must have applied the patch's `snapshots_changed_at`.
+    ///
     /// Keeps the higher version of each block, and a good copy over a damaged one. The extent's
     /// gaps lose whatever was asked for and the sender could speak for: the want's gaps, up to
     /// the patch's `applied`, less the patch's own gaps. A gap goes too if every block of the
@@ -98,6 +126,10 @@ pub trait Store {
     /// Zeroes those of the blocks whose version is no higher, ahead of the entry that did so. It may
     /// do nothing if the volume has come that far.
     fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);
+
+    fn is_unfilled(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.next_unfilled(volume, extent) == Some(extent)
+    }
 
     fn is_sound(&self, volume: VolumeId) -> bool {
         self.flawed_extents(volume) == 0 && !self.is_verifying(volume)

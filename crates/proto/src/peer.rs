@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Blocks, BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload};
-use crate::{ReplicaId, Reply, Request, Salvaged, Stamp, State, Time, VolumeId};
+use crate::{ReplicaId, Reply, Request, Salvaged, SnapshotId, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -23,6 +23,26 @@ pub enum PeerMessage {
     },
     /// Sent first on each connection, and in answer to a replica whose history is over.
     Salvaged(Vec<Salvaged>),
+    /// From a replica that is being filled, to one of its origin's.
+    Borrow(Loan),
+    /// All of the extent's blocks; or none, if the lender can't give them now.
+    Lent {
+        loan: Loan,
+        blocks: Vec<Content>,
+    },
+}
+
+/// One extent of a snapshot, for a volume whose origin that is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loan {
+    pub borrower: VolumeId,
+    /// The version that the blocks get there.
+    pub version: Index,
+    pub source: VolumeId,
+    pub snapshot: SnapshotId,
+    /// The entry that took the snapshot.
+    pub index: Index,
+    pub extent: Extent,
 }
 
 /// Liveness for all the volumes that two shards share, and each one's testimony on the other's
@@ -132,6 +152,7 @@ pub enum Body {
     Trimmed {
         blocks: Blocks,
         version: Index,
+        snapshots_changed_at: Index,
     },
     /// From a follower that dropped the append which ended here, and now has the memory for it.
     Resend {
@@ -140,6 +161,10 @@ pub enum Body {
     /// From a candidate, to a founder that missed the volume's creation and is needed for a
     /// majority.
     Introduce(Snapshot),
+    /// To the target: the sender has all the blocks of the origin of this version on its disk.
+    Filled {
+        version: Index,
+    },
 }
 
 /// A follower's answer to an append or a snapshot.
@@ -186,22 +211,29 @@ pub enum Round {
 pub type Gaps = Vec<Range<Index>>;
 
 /// What a replica lacks of one extent.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Want {
     pub extent: Extent,
     /// Send the blocks whose version lies in one of these, or past them all: such a write may have
     /// replaced one in a gap.
     pub gaps: Gaps,
-    /// And these, whatever their version. Blocks are numbered within the extent.
+    /// And these, in every version that is kept. Blocks are numbered within the extent.
     pub damaged: Vec<u8>,
+    /// Leave out the versions before this, for which earlier patches have spoken.
+    pub from: Index,
 }
 
 /// What another replica has of a [`Want`]. A block's version is the index of the entry that
 /// wrote it, and only committed entries give versions. So keeping the higher version of each
-/// block is safe, whoever sent the patch and however late it comes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// block between one snapshot and the next is safe, whoever sent the patch and however late it comes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Patch {
     pub want: Want,
+    /// With snapshots a block has many versions, and a patch may end at one snapshot for want of
+    /// room. The versions from this one on are then to be asked for next.
+    pub more_from: Option<Index>,
+    /// The sender's. Until the receiver has applied this entry, it can't tell what to keep.
+    pub snapshots_changed_at: Index,
     /// The sender knows of no write after this one,
     pub applied: Index,
     /// and may lack those in its own gaps.

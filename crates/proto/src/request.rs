@@ -34,7 +34,8 @@ pub enum Op {
     Read { grant: Grant, blocks: Blocks },
     /// Which of at most `RANGE_BLOCKS_MAX` blocks may hold data.
     Allocation { grant: Grant, blocks: Blocks },
-    /// Which of as many were written or trimmed between a pin's `since` and its snapshot.
+    /// Which of as many were written or trimmed between a pin's `since` and its snapshot. With no
+    /// `since`, all were.
     Changes { grant: Grant, blocks: Blocks },
     /// Which of a snapshot's extents may hold data. Controllers only.
     Extents { snapshot: SnapshotId },

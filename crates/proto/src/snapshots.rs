@@ -62,6 +62,8 @@ pub struct Origin {
     /// A clone's source, and where that was last known to be. A revert has none.
     pub source: Option<(VolumeId, Placement)>,
     pub snapshot: SnapshotId,
+    /// The entry that took it, in its own volume's log.
+    pub index: Index,
     /// The version that its blocks have here, as if this one entry had written them all.
     pub version: Index,
 }
@@ -144,8 +146,17 @@ impl Snapshots {
         self.changed_at
     }
 
-    pub(crate) fn of_clone(source: VolumeId, snapshot: SnapshotId, placement: Placement) -> Self {
-        let origin = Origin { source: Some((source, placement)), snapshot, version: INHERITED };
+    /// No snapshot or pin with a number up to this one can begin.
+    pub fn floor(&self) -> u64 {
+        self.ended.floor
+    }
+
+    pub(crate) fn of_clone(
+        source: (VolumeId, Placement),
+        snapshot: SnapshotId,
+        index: Index,
+    ) -> Self {
+        let origin = Origin { source: Some(source), snapshot, index, version: INHERITED };
         Self { origin: Some(Box::new(origin)), ..Self::default() }
     }
 
@@ -198,15 +209,13 @@ impl Snapshots {
     }
 
     pub(crate) fn revert(&mut self, snapshot: SnapshotId, by: Generation, index: Index) -> Outcome {
-        if self.get(snapshot).is_none() {
-            Outcome::NoSnapshot
-        } else if self.origin.is_some() {
-            Outcome::Busy
-        } else {
-            self.origin = Some(Box::new(Origin { source: None, snapshot, version: index }));
-            (self.reverted_by, self.changed_at) = (by, index);
-            Outcome::Applied
+        let Some(taken) = self.get(snapshot) else { return Outcome::NoSnapshot };
+        if self.origin.is_some() {
+            return Outcome::Busy;
         }
+        let origin = Origin { source: None, snapshot, index: taken.index, version: index };
+        (self.origin, self.reverted_by, self.changed_at) = (Some(Box::new(origin)), by, index);
+        Outcome::Applied
     }
 
     pub(crate) fn relocate(&mut self, to: &Placement) -> Outcome {

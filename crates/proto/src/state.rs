@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Index, Member, MemberRole, Outcome,
-    Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId, SnapshotId, Snapshots,
-    Stamp, VolumeId, Writer,
+    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Grant, Index, Member, MemberRole, Outcome,
+    Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId, Snapshot, SnapshotId,
+    Snapshots, Stamp, VolumeId, Writer,
 };
 
 /// How many epochs' first entries are remembered.
@@ -34,6 +34,12 @@ pub struct State {
     epochs: Vec<Stamp>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub enum Access<'a> {
+    Volume,
+    Snapshot { snapshot: &'a Snapshot, since: Option<&'a Snapshot> },
+}
+
 impl State {
     /// A new volume, whose first target will be the first of these shards.
     pub fn new(size_blocks: u64, founders: [(ShardId, RackId, DiskId); REPLICAS]) -> Self {
@@ -56,8 +62,14 @@ impl State {
     }
 
     /// Makes a new volume a clone of another's snapshot, which must be pinned for it.
-    pub fn cloned_from(self, source: VolumeId, snapshot: SnapshotId, at: Placement) -> Self {
-        Self { snapshots: Snapshots::of_clone(source, snapshot, at), ..self }
+    pub fn cloned_from(
+        self,
+        source: VolumeId,
+        snapshot: SnapshotId,
+        index: Index,
+        at: Placement,
+    ) -> Self {
+        Self { snapshots: Snapshots::of_clone((source, at), snapshot, index), ..self }
     }
 
     /// The state of a volume that goes on from one replica alone, with no owner.
@@ -151,6 +163,16 @@ impl State {
 
     pub fn contains(&self, blocks: Blocks) -> bool {
         blocks.range().end <= self.size_blocks
+    }
+
+    /// What a grant may read, if anything.
+    pub fn access(&self, grant: Grant) -> Option<Access<'_>> {
+        if self.ownership.may_read(grant) {
+            return Some(Access::Volume);
+        }
+        let pin = self.snapshots.pin_of(grant)?;
+        let since = pin.since.and_then(|id| self.snapshots.get_kept(id));
+        Some(Access::Snapshot { snapshot: self.snapshots.get_kept(pin.snapshot)?, since })
     }
 
     pub fn member(&self, id: ReplicaId) -> Option<&Member> {

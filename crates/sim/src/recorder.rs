@@ -6,7 +6,7 @@ use baton_core::shard::is_reserved;
 use baton_core::store::{Store, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::peer::{Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Position};
-use baton_proto::{ReplicaId, Stamp, State, Time, VolumeId};
+use baton_proto::{ReplicaId, Snapshot, SnapshotId, Stamp, State, Time, VolumeId};
 use roaring::RoaringBitmap;
 
 #[derive(Debug)]
@@ -99,6 +99,12 @@ impl<S: Store> Store for Recorder<S> {
         fn unapplied(&self, volume: VolumeId) -> Vec<Entry>;
         fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
         fn used_bytes(&self, volume: VolumeId) -> u64;
+        fn allocated_in(&self, volume: VolumeId, of: &Snapshot, blocks: Blocks) -> Vec<Blocks>;
+        fn extents_in(&self, volume: VolumeId, snapshot: &Snapshot) -> RoaringBitmap;
+        fn written_between(&self, id: VolumeId, two: [&Snapshot; 2], blocks: Blocks) -> Vec<Blocks>;
+        fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64>;
+        fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
+        fn has_gaps(&self, volume: VolumeId) -> bool;
         fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
         fn flawed_extents(&self, volume: VolumeId) -> u64;
         fn is_verifying(&self, volume: VolumeId) -> bool;
@@ -117,6 +123,8 @@ impl<S: Store> Store for Recorder<S> {
         fn save_vote(&mut self, volume: VolumeId, vote: Vote) -> Position;
         fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
         fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks);
+        fn read_snapshot(&mut self, ticket: Ticket, of: VolumeId, id: SnapshotId, blocks: Blocks);
+        fn gather_snapshot(&mut self, ticket: Ticket, of: VolumeId, id: SnapshotId, extent: Extent);
         fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
         fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
         fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);

@@ -145,7 +145,7 @@ impl Fold {
                 }
                 return self.cursor = ExtentKey::default();
             };
-            self.cursor = (key.0, key.1 + 1);
+            self.cursor = (key.0, key.1.next());
             if foldable(engine, key, extent).count() as u64 >= share.max(1) {
                 chosen.push(key);
             }

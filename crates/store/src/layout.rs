@@ -20,7 +20,33 @@ const SUM_BYTES: usize = size_of::<u32>();
 /// The number of a block in a shard's log. It only grows.
 pub type Address = u64;
 
-pub type ExtentKey = (VolumeId, Extent);
+/// A part of a volume's map, numbered in the order begun. Each snapshot begins one.
+pub type Layer = u32;
+pub const BOTTOM: Layer = 0;
+
+/// One extent of one layer. They are ordered by layer first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowId(pub u64);
+
+impl RowId {
+    pub fn new(layer: Layer, extent: Extent) -> Self {
+        Self(u64::from(layer) << Extent::BITS | u64::from(extent))
+    }
+
+    pub fn layer(self) -> Layer {
+        (self.0 >> Extent::BITS) as Layer
+    }
+
+    pub fn extent(self) -> Extent {
+        self.0 as Extent
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+pub type ExtentKey = (VolumeId, RowId);
 
 /// A drive's short name in the pool. A later drive may reuse it.
 pub type DriveNumber = NonZeroU8;

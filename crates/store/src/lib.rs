@@ -23,10 +23,10 @@
 //! | `io` | A shard's operations in flight, and its counts of them. |
 //! | `space` | The pool: the drives, their free space, and how full the node is. |
 //! | `log` | Frames, group commit, segments and the root; reading them back. |
-//! | `index` | Volumes and their maps, as a function of the changes. |
+//! | `index` | Volumes, their maps and the layers of those, as a function of the changes. |
 //! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
 //! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |
-//! | `writeback`, `fold`, `checkpoint`, `scrub`, `probe` | The background tasks. |
+//! | `writeback`, `fold`, `checkpoint`, `scrub`, `sink`, `probe` | The background tasks. |
 //! | `recovery`, `store` | Opening, and the [`Store`](baton_core::store::Store) trait. |
 
 mod bits;
@@ -43,6 +43,7 @@ mod log;
 mod probe;
 mod recovery;
 mod scrub;
+mod sink;
 mod space;
 mod stats;
 mod store;

@@ -15,7 +15,7 @@ use crate::drive::{Device, Queue, read_now};
 use crate::engine::{Engine, References};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
-    Address, DriveNumber, Location, Slab, UNIT_BLOCKS, bytes, header, unseal_sector,
+    Address, BOTTOM, DriveNumber, Location, RowId, Slab, UNIT_BLOCKS, bytes, header, unseal_sector,
 };
 use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
 use crate::probe::StoredMark;
@@ -263,9 +263,9 @@ impl<D: Device> Replayed<D> {
                 volume.replica().unapplied.iter().filter_map(|it| Some((it, it.blocks()?)))
             {
                 logged.units.iter().copied().for_each(&mut add_unit);
-                logged
-                    .places()
-                    .for_each(|(_, place)| add_place(references, (id, blocks.extent()), place));
+                logged.places().for_each(|(_, place)| {
+                    add_place(references, (id, RowId::new(BOTTOM, blocks.extent())), place)
+                });
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
 use crate::jobs::{Jobs, Permit, Task};
-use crate::layout::{ExtentKey, Unit, blocks, bytes};
+use crate::layout::{ExtentKey, RowId, Unit, blocks, bytes};
 
 const ROUND_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const PIECE_BLOCKS: usize = 16;
@@ -74,7 +74,7 @@ impl Scrub {
         self.check_at = now + Duration::from_micros(1_000_000 * PIECE_BLOCKS as u64 / blocks_per_s);
         let mut rest = data.iter().skip_while(|block| key == from && *block < first);
         let piece = rest.by_ref().take(PIECE_BLOCKS).collect();
-        self.cursor = rest.next().map_or(((key.0, key.1 + 1), 0), |next| (key, next));
+        self.cursor = rest.next().map_or(((key.0, key.1.next()), 0), |next| (key, next));
         jobs.start(engine, key, Task::Check(self.checking.clone(), piece));
     }
 
@@ -84,12 +84,14 @@ impl Scrub {
             return false;
         };
         let mut volumes = engine.index().volumes_from(from.0);
-        let first_from = |id: VolumeId| if id == from.0 { from.1 } else { 0 };
+        let first_from = |id: VolumeId| if id == from.0 { from.1.0 } else { 0 };
         let next = volumes.find_map(|(id, it)| {
-            Some((id, it.replica().unverified.range(first_from(id)..).next()?))
+            let mut rows = it.replica().unverified.iter();
+            rows.advance_to(first_from(id));
+            Some((id, RowId(rows.next()?)))
         });
         drop(volumes);
-        self.unverified = next.map(|(volume, extent)| (volume, extent + 1));
+        self.unverified = next.map(|(volume, row)| (volume, row.next()));
         next.into_iter().for_each(|key| {
             jobs.start(engine, key, Task::Check(self.verifying.clone(), Bits::ALL))
         });
@@ -125,7 +127,7 @@ impl Scrub {
                 (self.drain_cursor, self.drain_at) = (ExtentKey::default(), now + DRAIN_REST);
                 return Some(self.drain_at);
             };
-            self.drain_cursor = (key.0, key.1 + 1);
+            self.drain_cursor = (key.0, key.1.next());
             let must_move = |unit: &Unit| !engine.lease().is_active(unit.drive);
             let homes: Vec<_> = extent.row.homes.into_iter().flatten().filter(must_move).collect();
             if extent.row.page.is_some_and(|page| must_move(&{ page.unit })) {

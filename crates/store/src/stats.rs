@@ -19,6 +19,8 @@ pub struct Stats {
     pub written_back_blocks: u64,
     /// Blocks that could not go home, and were logged again.
     pub relogged_blocks: u64,
+    /// Copied, in order to free a deleted snapshot's space.
+    pub sunk_blocks: u64,
     pub written_back_segments: u64,
     pub pages_written: u64,
     pub checkpoints: u64,

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use baton_core::store::{Store, StoreEvent, Ticket, Usage, Vote};
 use baton_proto::peer::{Health, Patch, Space, Want};
+use baton_proto::planted::Bug;
 use baton_proto::{
-    Blocks, Entry, Extent, Index, Outcome, Position, ReplicaId, State, Time, VolumeId,
+    Blocks, Entry, Extent, Index, Outcome, Position, ReplicaId, Snapshot, SnapshotId, State, Time,
+    VolumeId,
 };
 use roaring::RoaringBitmap;
 
@@ -17,9 +19,10 @@ use crate::fold::Fold;
 use crate::index::{Change, Logged, Loss, Volume};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
-use crate::layout::{UNIT_BYTES, bytes};
+use crate::layout::{BOTTOM, ExtentKey, RowId, UNIT_BYTES, bytes};
 use crate::probe::Probes;
 use crate::scrub::Scrub;
+use crate::sink::Sinker;
 use crate::writeback::WriteBack;
 use crate::{Pool, Recovery, Replayed, Stats};
 
@@ -35,6 +38,7 @@ pub struct ShardStore<Q: Queue> {
     fold: Fold,
     checkpointer: Checkpointer,
     scrub: Scrub,
+    sinker: Sinker,
     probes: Probes,
     recovery: Recovery,
     /// Opening found writes to be lost, and the shard has yet to save its notes.
@@ -67,6 +71,7 @@ impl<Q: Queue> ShardStore<Q> {
             fold: Fold::default(),
             checkpointer: Checkpointer::new(engine.log().root().checkpoint.start),
             scrub,
+            sinker: Sinker::default(),
             probes: Probes::new(engine.log_mut().sync()),
             recovery,
             is_loss_unheeded: engine.log().root().has_lost_writes,
@@ -227,27 +232,80 @@ impl<Q: Queue> Store for ShardStore<Q> {
     }
 
     fn apply(&mut self, volume: VolumeId) -> Outcome {
-        self.engine.record(Change::Apply { volume }).expect("there is an entry to apply")
+        let flawed = |store: &Self| store.volume(volume).replica().flaws.extents().len();
+        let was_unfilled = !self.volume(volume).replica().flaws.unfilled().is_empty();
+        let flawed_before = was_unfilled.then(|| flawed(self));
+        let outcome = self.engine.apply(volume);
+        if flawed_before.is_some_and(|before| flawed(self) > before) {
+            self.jobs.report_damage(volume);
+        }
+        outcome
     }
 
     fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks) {
         assert!(blocks.in_one_extent(), "a read lies within one extent");
-        self.jobs.start(&mut self.engine, (volume, blocks.extent()), Task::Read(ticket, blocks));
+        self.jobs.start(
+            &mut self.engine,
+            key(volume, blocks.extent()),
+            Task::Read(ticket, None, blocks),
+        );
     }
 
     fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks> {
-        self.volume(volume).allocated(blocks)
+        self.volume(volume).allocated(blocks, Index::MAX)
     }
 
     fn used_bytes(&self, volume: VolumeId) -> u64 {
         bytes(self.volume(volume).tally().data_blocks)
     }
 
+    fn read_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, blocks: Blocks) {
+        assert!(blocks.in_one_extent(), "a read lies within one extent");
+        let task = Task::Read(ticket, Some(id), blocks);
+        self.jobs.start(&mut self.engine, key(volume, blocks.extent()), task);
+    }
+
+    fn gather_snapshot(
+        &mut self,
+        ticket: Ticket,
+        volume: VolumeId,
+        id: SnapshotId,
+        extent: Extent,
+    ) {
+        self.jobs.start(&mut self.engine, key(volume, extent), Task::GatherSnapshot(ticket, id));
+    }
+
+    fn allocated_in(&self, volume: VolumeId, snapshot: &Snapshot, blocks: Blocks) -> Vec<Blocks> {
+        self.volume(volume).allocated(blocks, snapshot.index + 1)
+    }
+
+    fn extents_in(&self, volume: VolumeId, snapshot: &Snapshot) -> RoaringBitmap {
+        self.volume(volume).extents_with_data(snapshot.index + 1)
+    }
+
+    fn written_between(
+        &self,
+        volume: VolumeId,
+        two: [&Snapshot; 2],
+        blocks: Blocks,
+    ) -> Vec<Blocks> {
+        self.volume(volume).written(blocks, two[0].index + 1..two[1].index + 1)
+    }
+
+    fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64> {
+        self.volume(volume).blocks_held_alone().into_iter().map(bytes).collect()
+    }
+
+    fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
+        self.volume(volume).replica().flaws.unfilled().range(from..).next()
+    }
+
+    fn has_gaps(&self, volume: VolumeId) -> bool {
+        self.volume(volume).replica().flaws.has_any_gap()
+    }
+
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap {
-        let volume = self.volume(volume);
-        let changed = volume.map().extents(0).filter(|(_, extent)| extent.version() > index);
-        changed.map(|(extent, _)| extent).collect::<RoaringBitmap>()
-            | volume.replica().flaws.extents()
+        self.volume(volume).changed_since(index)
     }
 
     fn flawed_extents(&self, volume: VolumeId) -> u64 {
@@ -263,19 +321,28 @@ impl<Q: Queue> Store for ShardStore<Q> {
     fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want> {
         let flawed = self.volume(volume).replica().flaws.extents().range(from..).take(1);
         let extent = flawed.chain(self.jobs.unreadable_extents(volume, from).take(1)).min()?;
-        Some(self.jobs.want(&self.engine, (volume, extent)))
+        Some(self.jobs.want(&self.engine, volume, extent))
     }
 
     fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
-        self.jobs.may_yet_read((volume, extent))
+        self.jobs.may_yet_read(volume, extent)
     }
 
     fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want) {
-        self.jobs.start(&mut self.engine, (volume, want.extent), Task::Gather(ticket, want));
+        self.jobs.start(&mut self.engine, key(volume, want.extent), Task::Gather(ticket, want));
     }
 
     fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch) {
-        self.jobs.start(&mut self.engine, (volume, patch.want.extent), Task::Merge(ticket, patch));
+        assert!(
+            patch.snapshots_changed_at <= self.volume(volume).applied()
+                || Bug::PatchReachesFrozenLayer.is_planted(),
+            "{volume} can't tell which layers the patch's blocks belong in"
+        );
+        self.jobs.start(
+            &mut self.engine,
+            key(volume, patch.want.extent),
+            Task::Merge(ticket, patch),
+        );
     }
 
     /// One that is not ahead has been applied, or lies in a gap that repair will fill.
@@ -299,11 +366,12 @@ impl<Q: Queue> Store for ShardStore<Q> {
         if self.engine.lease().have_drives_changed() {
             self.follow_drives();
         }
-        let Self { engine, jobs, write_back, fold, checkpointer, scrub, probes, .. } = self;
+        let Self { engine, jobs, write_back, fold, checkpointer, scrub, sinker, probes, .. } = self;
         jobs.step(engine, (now - std::mem::replace(&mut self.turned_at, now)).min(REST));
         let tasks = [
             write_back.step(now, engine, jobs),
             scrub.step(now, engine, jobs, fold),
+            sinker.step(now, engine, jobs),
             fold.step(now, engine, jobs),
             probes.step(now, engine),
         ];
@@ -339,4 +407,9 @@ impl<Q: Queue> Store for ShardStore<Q> {
             backlog_bytes: bytes(self.engine.log().backlog_blocks()) as usize,
         }
     }
+}
+
+/// For a job that finds its own layers.
+fn key(volume: VolumeId, extent: Extent) -> ExtentKey {
+    (volume, RowId::new(BOTTOM, extent))
 }

@@ -35,7 +35,15 @@ impl Replica {
             (Body::Patch(patch), _) => self.repairing(cx, |repair, cx, group| {
                 repair.handle_patch(cx, group, from, patch);
             }),
-            (Body::Trimmed { blocks, version }, _) => cx.store.trim(group.volume, blocks, version),
+            (Body::Trimmed { snapshots_changed_at, .. }, _)
+                if snapshots_changed_at > group.applied => {}
+            (Body::Trimmed { blocks, version, .. }, _) => {
+                cx.store.trim(group.volume, blocks, version)
+            }
+            (Body::Filled { version }, Some(target)) => {
+                target.handle_filled(cx, group, from, version)
+            }
+            (Body::Filled { .. }, None) => {}
             (Body::Dismiss, _) => group.fate = Fate::Dismissed,
             (Body::Gone, None) => election.lose(from),
             (Body::Resigned, None) => election.hear_resignation(from, epoch),

@@ -20,12 +20,12 @@ mod target;
 
 use baton_proto::admin::{Report, Takeover};
 use baton_proto::peer::{Body, PeerMessage};
-use baton_proto::{DiskId, Index, Op, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{DiskId, Extent, Index, Op, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::join;
 use self::election::Election;
 use self::group::Group;
-use self::repair::Repair;
+use self::repair::{Repair, Verdict};
 use self::target::Target;
 use crate::shard::context::{Caller, Context};
 use crate::store::StoreEvent;
@@ -126,9 +126,14 @@ impl Replica {
         let Self { group, repair, target, .. } = self;
         match event {
             StoreEvent::Read { ticket, result, .. } => {
-                let flawed = target.as_mut().and_then(|t| t.handle_read(cx, ticket, result));
-                if let Some(extent) = flawed {
-                    repair.fetch_now(cx, group, extent);
+                let flawed = target.as_mut().and_then(|t| t.handle_read(cx, group, ticket, result));
+                match flawed {
+                    // What the origin has comes first, since the other replicas may lack it too.
+                    Some(extent) if cx.store.is_unfilled(group.volume, extent) => {
+                        cx.unfilled.push((group.volume, Some(extent)));
+                    }
+                    Some(extent) => repair.fetch_now(cx, group, extent),
+                    None => {}
                 }
             }
             StoreEvent::Gathered { ticket, patch, .. } => {
@@ -191,6 +196,47 @@ impl Replica {
         }
     }
 
+    /// A borrower waits for this extent, as of the snapshot at `index`. Returns whether there is
+    /// still hope of getting all of it.
+    pub fn mend(&mut self, cx: &mut Context, extent: Extent, index: Index) -> bool {
+        let (volume, origin) = (self.group.volume, self.group.state(cx).snapshots.origin());
+        if origin.is_some_and(|it| it.version < index) && cx.store.is_unfilled(volume, extent) {
+            cx.unfilled.push((volume, Some(extent)));
+            return true;
+        }
+        let is_hopeless = self.repair.is_hopeless(extent);
+        if self.is_active() {
+            self.repairing(cx, |repair, cx, group| repair.fetch_now(cx, group, extent));
+            self.settle(cx);
+        }
+        !is_hopeless
+    }
+
+    /// An attempt to fill this extent from the origin has ended.
+    pub fn handle_borrowed(&mut self, cx: &mut Context, extent: Extent, is_filled: bool) {
+        let verdict = if is_filled { Verdict::Sound } else { Verdict::Postponed };
+        if let Some(target) = &mut self.target {
+            target.handle_repaired(cx, &mut self.group, extent, verdict);
+        }
+        // The origin may have had no good copy of some block.
+        if is_filled && self.is_active() && !cx.store.is_sound(self.group.volume) {
+            self.repair.look_for_flaws(cx, &mut self.group);
+        }
+        self.settle(cx);
+    }
+
+    pub fn report_filled(&mut self, cx: &mut Context, version: Index) {
+        let is_active = self.is_active();
+        let Self { group, election, target, .. } = self;
+        if let Some(target) = target {
+            target.handle_filled(cx, group, group.me, version);
+        } else if let Some(target) = election.target(cx, group).filter(|_| is_active) {
+            group.logged_at = cx.store.sync();
+            group.tell(cx, target.id, Body::Filled { version });
+        }
+        self.settle(cx);
+    }
+
     pub fn repair_next(&mut self, cx: &mut Context) {
         self.repairing(cx, Repair::next);
         self.settle(cx);
@@ -243,7 +289,7 @@ impl Replica {
 
     /// An inactive replica ignores messages and alarms. So it must run no repair, which would never
     /// end, and would keep its share of the shard's few fetches.
-    fn is_active(&self) -> bool {
+    pub fn is_active(&self) -> bool {
         self.vouched_for && !self.halted
     }
 

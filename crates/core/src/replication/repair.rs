@@ -8,6 +8,8 @@ use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
 
+use roaring::RoaringBitmap;
+
 use super::group::Group;
 use crate::shard::context::Context;
 use crate::shard::tuning::{
@@ -33,6 +35,10 @@ struct Job {
     asked: Vec<ReplicaId>,
     answered: usize,
     step: Step,
+    /// The source of the patch in hand has more versions, from this one on.
+    more: Option<(ReplicaId, Index)>,
+    /// The blocks that the source's patches have so far shown to be damaged there too.
+    lost: Vec<u8>,
     /// It is part of the background pass.
     paced: bool,
 }
@@ -62,6 +68,8 @@ pub struct Repair {
     postponed: bool,
     /// Other replicas' fetches, which the store is gathering.
     gathering: Vec<(Ticket, ReplicaId)>,
+    /// The extents whose last repair was hopeless.
+    hopeless: RoaringBitmap,
     /// Ended jobs, for the reads that wait on them.
     pub verdicts: Vec<(Extent, Verdict)>,
 }
@@ -80,6 +88,10 @@ impl Repair {
 
     pub fn is_waiting(&self) -> bool {
         matches!(self.pass, Pass::Due(_))
+    }
+
+    pub fn is_hopeless(&self, extent: Extent) -> bool {
+        self.hopeless.contains(extent)
     }
 
     /// The shard has room for one more background job, and it is this volume's turn.
@@ -140,9 +152,17 @@ impl Repair {
             let job = self.jobs.swap_remove(at);
             return self.end(cx, group, &job, Verdict::Postponed);
         }
+        // Its source has merged versions that we must still keep apart, or the other way round.
+        if patch.snapshots_changed_at > group.applied && !Bug::PatchReachesFrozenLayer.is_planted()
+        {
+            let job = self.jobs.swap_remove(at);
+            return self.proceed(cx, group, job);
+        }
+        job.more = patch.more_from.map(|version| (from, version));
         // A slow answer from an earlier source is as good, or none might ever be in time.
-        job.answered +=
-            usize::from(from == asked && patch.applied >= job.applied && !has_good_copy(&patch));
+        job.answered += usize::from(
+            from == asked && patch.applied >= job.applied && job.learns_nothing_more(&patch),
+        );
         let data = patch.blocks.iter().filter_map(|block| match &block.content {
             Content::Data(payload) => Some(payload.data.len()),
             _ => None,
@@ -187,12 +207,21 @@ impl Repair {
 
     fn start(&mut self, cx: &mut Context, group: &mut Group, extent: Extent, paced: bool) {
         if self.jobs.iter().all(|job| job.want.extent != extent) {
-            let want = Want { extent, gaps: Vec::new(), damaged: Vec::new() };
+            let want = Want { extent, ..Want::default() };
             let step = Step::Merging(0);
             if paced {
                 cx.repairs.note_start(cx.now, cx.budget.is_idle(cx.now));
             }
-            let job = Job { want, applied: 0, asked: Vec::new(), answered: 0, step, paced };
+            let job = Job {
+                want,
+                more: None,
+                lost: Vec::new(),
+                applied: 0,
+                asked: Vec::new(),
+                answered: 0,
+                step,
+                paced,
+            };
             self.proceed(cx, group, job);
         }
     }
@@ -211,6 +240,16 @@ impl Repair {
         else {
             return self.end(cx, group, &job, Verdict::Sound);
         };
+        if let Some((source, version)) = job.more.take() {
+            job.want.from = version;
+            let until = cx.now + FETCH_TIME;
+            job.step = Step::Fetching { from: source, until };
+            group.tell(cx, source, Body::Fetch(job.want.clone()));
+            group.wake_by(cx, until);
+            return self.jobs.push(job);
+        }
+        job.want.from = 0;
+        job.lost.clear();
         if want != job.want {
             job = Job { want, applied: group.applied, asked: Vec::new(), answered: 0, ..job };
         }
@@ -244,6 +283,11 @@ impl Repair {
         cx.repairs.running -= usize::from(job.paced);
         self.postponed |= verdict == Verdict::Postponed;
         group.has_lost_blocks |= verdict == Verdict::Hopeless;
+        match verdict {
+            Verdict::Hopeless => _ = self.hopeless.insert(job.want.extent),
+            Verdict::Sound => _ = self.hopeless.remove(job.want.extent),
+            Verdict::Postponed => {}
+        }
         self.verdicts.push((job.want.extent, verdict));
         self.maybe_end_pass(cx, group);
     }
@@ -290,9 +334,13 @@ fn cost_of_patch(cx: &Context, group: &Group, from: ReplicaId) -> usize {
     }
 }
 
-/// Whether the sender has a block that we found damaged. If we still lack it afterwards, it is our
-/// disk that is failing, and the block is not lost.
-fn has_good_copy(patch: &Patch) -> bool {
-    let mut wanted = patch.blocks.iter().filter(|block| patch.want.damaged.contains(&block.block));
-    patch.gaps.is_empty() && wanted.any(|block| block.content != Content::Damaged)
+impl Job {
+    /// Whether this is the source's last patch, and it has none of the blocks that we found damaged.
+    /// If it has one that we still lack afterwards, our disk is failing, and the block is not lost.
+    fn learns_nothing_more(&mut self, patch: &Patch) -> bool {
+        let damaged = patch.blocks.iter().filter(|block| block.content == Content::Damaged);
+        self.lost.extend(damaged.map(|block| block.block));
+        let has_good_copy = patch.want.damaged.iter().any(|block| !self.lost.contains(block));
+        patch.more_from.is_none() && !(has_good_copy && patch.gaps.is_empty())
+    }
 }

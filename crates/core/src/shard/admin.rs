@@ -46,7 +46,9 @@ impl<S: Store + 'static> Shard<S> {
             {
                 return Err(CommandError::NoReplica);
             }
-            Command::Create { volume, state, .. } => self.create(volume, *state)?,
+            Command::Create { volume, state, unfilled } => {
+                self.create(volume, *state, &unfilled)?
+            }
             Command::Remove { volume, as_of: DELETED, .. } => {
                 self.erase(volume);
                 self.discard_all(volume);
@@ -76,7 +78,12 @@ impl<S: Store + 'static> Shard<S> {
         Ok(Done::Ok)
     }
 
-    fn create(&mut self, volume: VolumeId, state: State) -> Result<(), CommandError> {
+    fn create(
+        &mut self,
+        volume: VolumeId,
+        state: State,
+        unfilled: &RoaringBitmap,
+    ) -> Result<(), CommandError> {
         let cx = self.cx();
         let me = state.members.iter().find(|member| cx.is_home_of(member));
         let me = me.ok_or(CommandError::WrongDisk)?.id;
@@ -84,7 +91,7 @@ impl<S: Store + 'static> Shard<S> {
             return Err(CommandError::NoReplica);
         }
         if cx.store.state(volume).is_none() {
-            cx.store.install(volume, Vote { me, ..Vote::default() }, state, &RoaringBitmap::new());
+            cx.store.install(volume, Vote { me, ..Vote::default() }, state, unfilled);
             self.load(volume);
         }
         Ok(())

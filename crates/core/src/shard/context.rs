@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
-use baton_proto::{Generation, HostId, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Extent, Generation, HostId, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -69,6 +69,8 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
     /// Targets with something to send at the end of this turn.
     pub dirty: Vec<VolumeId>,
+    /// Volumes that have an origin, each with the extent that a read waits for, if one does.
+    pub unfilled: Vec<(VolumeId, Option<Extent>)>,
     /// For the next report.
     pub takeovers: Vec<Takeover>,
     pub last_generation: Generation,
@@ -99,6 +101,7 @@ impl<S: Store> Context<S> {
             farewells: VecDeque::new(),
             alarms: BinaryHeap::new(),
             dirty: Vec::new(),
+            unfilled: Vec::new(),
             unable_to_stand: BTreeSet::new(),
             takeovers: Vec::new(),
             last_generation: Generation::default(),

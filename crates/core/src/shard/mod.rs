@@ -9,6 +9,7 @@ pub(crate) mod budget;
 pub(crate) mod bulk;
 mod census;
 pub(crate) mod context;
+mod fill;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
 pub(crate) mod lane;
@@ -32,6 +33,7 @@ use rustc_hash::FxHashMap;
 
 use self::census::Census;
 use self::context::{Caller, Context, Held};
+use self::fill::Fills;
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
 use self::slowness::Slowness;
@@ -52,6 +54,8 @@ pub struct Stats {
     pub transfers: u64,
     pub snapshots_installed: u64,
     pub repaired_blocks: u64,
+    /// Extents that clones and reverted volumes have taken from their origins.
+    pub filled_extents: u64,
     /// Reads refused because no replica had a good copy.
     pub damaged_reads: u64,
     /// Times that the disk was found to be old.
@@ -67,6 +71,7 @@ pub struct Shard<S> {
     /// Volumes whose data is in the store, but belongs to no member on this disk.
     quarantined: BTreeSet<VolumeId>,
     histories: Histories,
+    fills: Fills,
     controllers: BTreeSet<ControlId>,
     /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
@@ -89,6 +94,7 @@ impl<S: Store + 'static> Shard<S> {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
             histories: Histories::found_in(&store),
+            fills: Fills::default(),
             controllers: BTreeSet::new(),
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
@@ -152,6 +158,7 @@ impl<S: Store + 'static> Shard<S> {
         self.ring_alarms();
         self.call_lines();
         self.start_repairs();
+        self.fill();
         self.take_census();
         while let Some(volume) = self.cx.dirty.pop() {
             self.with(volume, Replica::end_turn);
@@ -170,7 +177,8 @@ impl<S: Store + 'static> Shard<S> {
         let may_admit = cx.may_admit_writes() && cx.budget.own_lane.has_line();
         let call = (may_admit || cx.budget.lanes.may_call()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
-        let others = [alarm, call, census, cx.repairs.next_at(), cx.store.poll_timeout()];
+        let fill = if cx.unfilled.is_empty() { self.fills.next_at() } else { Some(cx.now) };
+        let others = [alarm, call, census, fill, cx.repairs.next_at(), cx.store.poll_timeout()];
         others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 
@@ -255,6 +263,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn unload(&mut self, volume: VolumeId) {
         self.quarantined.remove(&volume);
+        self.fills.forget(volume);
         if let Some(replica) = self.replicas.remove(&volume) {
             replica.retire(&mut self.cx);
         }
@@ -281,6 +290,8 @@ impl<S: Store + 'static> Shard<S> {
                 self.handle_request(Caller::of(&request, party, Some(sender)), request);
             }
             PeerMessage::Salvaged(news) => news.into_iter().for_each(|it| self.hear_of_salvage(it)),
+            PeerMessage::Borrow(loan) => self.lend(sender, loan),
+            PeerMessage::Lent { loan, blocks } => self.handle_lent(sender, loan, blocks),
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
         }
     }
@@ -303,6 +314,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn take_store_events(&mut self) {
         while let Some(event) = self.cx.store.poll_event(self.cx.now) {
+            let Some(event) = self.take_loan_event(event) else { continue };
             let (StoreEvent::Read { volume, .. }
             | StoreEvent::Gathered { volume, .. }
             | StoreEvent::Merged { volume, .. }

@@ -14,13 +14,13 @@ use bytes::Bytes;
 
 use self::page_space::PageSpace;
 use crate::drive::Queue;
+use crate::index::{ALL_VERSIONS, Logged, Sinking, Tally, View, unit_of, whole_units, within};
 use crate::index::{Change, Garbage, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot};
-use crate::index::{Logged, Tally, View, unit_of, whole_units, within};
 use crate::io::{Finished, Io};
 use crate::layout::{
-    Address, DriveNumber, ExtentKey, Location, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
+    Address, BOTTOM, DriveNumber, ExtentKey, Location, RowId, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
 };
-use crate::layout::{blocks, bytes};
+use crate::layout::{Geometry, blocks, bytes};
 use crate::log::{DirectWrite, Log};
 use crate::space::{Demand, LOG_FLOOR_SLABS, Lease};
 use crate::{Config, Stats};
@@ -188,7 +188,7 @@ impl<Q: Queue> Engine<Q> {
         };
         let (blocks, data) = (*blocks, std::mem::take(&mut payload.data));
         self.stats.appended_blocks += u64::from(blocks.count);
-        let key = (volume, blocks.extent());
+        let key = (volume, self.index.volume(volume).row_for(blocks.extent(), EntryIndex::MAX));
         let units = self.take_direct_units(key, whole_units(blocks).len());
         let mut rest = data.clone();
         let head_blocks =
@@ -202,10 +202,29 @@ impl<Q: Queue> Engine<Q> {
         let payloads = [head, rest].into_iter().filter(|part| !part.is_empty()).collect();
         self.record_with(
             Change::Append { volume, entry, units, data },
-            Some(key),
+            Some((volume, RowId::new(BOTTOM, blocks.extent()))),
             payloads,
             direct,
         );
+    }
+
+    /// Applies the first unapplied entry.
+    pub fn apply(&mut self, id: VolumeId) -> Outcome {
+        let volume = self.index.volume(id);
+        let logged = volume.replica().unapplied.front().expect("there is an entry to apply");
+        let row = logged.blocks().map(|it| volume.row_for(it.extent(), logged.entry.stamp.index));
+        // A write is noted under the bottom layer as it is logged, since its own may yet change.
+        if let Some(row) = row.filter(|row| row.layer() != BOTTOM) {
+            let places = logged.places().map(|(_, place)| place);
+            note_places(&mut self.referrers, self.lease.geometry(), (id, row), places);
+        }
+        self.record(Change::Apply { volume: id }).expect("it has been applied")
+    }
+
+    pub fn sink(&mut self, key: ExtentKey, below: RowId, how: Sinking) {
+        let places = self.index.volume(key.0).map().extent(key.1).deltas().map(|(_, it)| it.place);
+        note_places(&mut self.referrers, self.lease.geometry(), (key.0, below), places);
+        self.record(Change::Sink { key, how });
     }
 
     /// Puts blocks that lie in one unit in the log, or in a fresh home if they fill it and `may_go_home`.
@@ -224,8 +243,11 @@ impl<Q: Queue> Engine<Q> {
                 blocks.iter().map(|(block, slot, _)| (*block, slot.at(Place::Home))).collect();
             let data =
                 blocks.iter().map(|(.., data)| &data[..]).collect::<Vec<_>>().concat().into();
-            let direct =
-                DirectWrite { unit, first_block: key.1 << u8::BITS | u32::from(first), data };
+            let direct = DirectWrite {
+                unit,
+                first_block: key.1.extent() << u8::BITS | u32::from(first),
+                data,
+            };
             let homes = vec![(unit_of(first), Some(unit))];
             self.record_with(Change::Put { key, homes, slots }, None, Vec::new(), vec![direct]);
         } else {
@@ -252,8 +274,10 @@ impl<Q: Queue> Engine<Q> {
     pub fn move_entry(&mut self, volume: VolumeId, index: EntryIndex) {
         let stored = self.index.volume(volume);
         let logged = &stored.replica().unapplied[stored.offset(index).expect("it is unapplied")];
-        let (key, data) =
-            (logged.blocks().map(|blocks| (volume, blocks.extent())), logged.data.clone());
+        let (key, data) = (
+            logged.blocks().map(|blocks| (volume, RowId::new(BOTTOM, blocks.extent()))),
+            logged.data.clone(),
+        );
         self.stats.relogged_blocks += blocks(data.len() as u64);
         self.record_with(Change::MoveEntry { volume, index }, key, vec![data], Vec::new());
     }
@@ -531,17 +555,17 @@ impl<Q: Queue> Engine<Q> {
         let whole = baton_proto::Blocks { first: first_block, count: UNIT_BLOCKS as u32 };
         let (extent, at) = (whole.extent(), unit_of(first_block as u8));
         self.move_entries(|logged| logged.units.contains(&unit));
-        let owner = self
-            .index
-            .volumes()
-            .find(|(_, it)| it.map().extent(extent).row.homes[at] == Some(unit));
-        let Some((id, volume)) = owner else { return };
-        let view = volume.view(extent, None);
+        let owner = self.index.volumes().find_map(|(id, volume)| {
+            let mut rows = volume.rows(extent, ALL_VERSIONS);
+            rows.find(|(_, it)| it.row.homes[at] == Some(unit)).map(|(row, _)| (id, row))
+        });
+        let Some((id, row)) = owner else { return };
+        let view = self.index.volume(id).view(row, None);
         let blocks = within(whole, extent).zip(data.chunks(BLOCK_BYTES));
         let blocks = blocks.map(|(block, bytes)| (block, view.slot(block), data.slice_ref(bytes)));
         let blocks: Vec<_> = blocks.filter(|(_, slot, _)| slot.place == Place::Home).collect();
         self.stats.relogged_blocks += blocks.len() as u64;
-        self.put_unit((id, extent), blocks, false, Some(at));
+        self.put_unit((id, row), blocks, false, Some(at));
     }
 
     fn lose(&mut self, loss: Loss) {
@@ -622,6 +646,19 @@ impl<Q: Queue> Engine<Q> {
             return None;
         }
         Some(overdue_at)
+    }
+}
+
+fn note_places(
+    referrers: &mut BTreeMap<u64, Vec<ExtentKey>>,
+    geometry: Geometry,
+    key: ExtentKey,
+    places: impl Iterator<Item = Place>,
+) {
+    for place in places {
+        if let Place::Log(address) = place {
+            note_referrer(referrers, geometry.segment(address), key);
+        }
     }
 }
 

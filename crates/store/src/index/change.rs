@@ -13,7 +13,7 @@ use super::map::{Chunk, Slot};
 use super::page::PagePointer;
 use super::volume::{Loss, Replica};
 use crate::bits::Bits;
-use crate::layout::{Address, DriveId, DriveNumber, ExtentKey, Slab, Unit};
+use crate::layout::{Address, DriveId, DriveNumber, ExtentKey, RowId, Slab, Unit};
 
 /// Some changes have a payload: blocks that follow their frame's header.
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,7 +66,8 @@ pub enum Change {
         slots: Vec<(u8, Slot)>,
     },
     Gaps {
-        key: ExtentKey,
+        volume: VolumeId,
+        extent: Extent,
         gaps: Gaps,
     },
     /// The page is durable, and takes the place of the `folded` blocks' deltas.
@@ -90,6 +91,19 @@ pub enum Change {
     Distrust,
     Verified(ExtentKey),
     Image(Image),
+    /// The row goes, and the row below it takes what is said here. See [`Sinking`].
+    Sink {
+        key: ExtentKey,
+        how: Sinking,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Sinking {
+    /// It takes the place of the row below, of which it hides all.
+    Whole,
+    /// The row below takes these of its homes and slots. It has been given the other blocks already.
+    Parts { homes: Vec<usize>, slots: Vec<(u8, Slot)> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +129,7 @@ pub enum Image {
         drives: Vec<(DriveNumber, KnownDrive)>,
     },
     Volume(VolumeId, Box<Replica>),
-    Chunk(VolumeId, Extent, Arc<Chunk>),
+    Chunk(VolumeId, RowId, Arc<Chunk>),
     /// With the slabs of the log before the checkpoint, and the address from which each holds.
     End(Vec<(Address, Slab)>),
 }

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::bits::Bits;
+use crate::layout::{BOTTOM, Layer, RowId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Flaws {
@@ -16,9 +17,13 @@ pub struct Flaws {
     shared: Vec<(Range<Index>, RoaringBitmap)>,
     /// Gaps of single extents, on top of those.
     single: BTreeMap<Extent, Gaps>,
-    damaged: BTreeMap<Extent, Bits>,
+    damaged: BTreeMap<(Extent, Layer), Bits>,
     /// Every extent that any of the above names.
     extents: RoaringBitmap,
+    /// The version of the volume's origin, and extents with a gap of that version alone. The origin
+    /// keeps those blocks safe, so these extents don't count as flawed.
+    origin: Option<Index>,
+    unfilled: RoaringBitmap,
 }
 
 impl Flaws {
@@ -26,17 +31,42 @@ impl Flaws {
         &self.extents
     }
 
+    pub fn unfilled(&self) -> &RoaringBitmap {
+        &self.unfilled
+    }
+
+    pub fn has_any_gap(&self) -> bool {
+        !(self.shared.is_empty() && self.single.is_empty() && self.unfilled.is_empty())
+    }
+
     pub fn gaps(&self, extent: Extent) -> Gaps {
+        let unfilled = self.origin_gap().filter(|_| self.unfilled.contains(extent));
         if !self.extents.contains(extent) {
-            return Gaps::new();
+            return Gaps::from_iter(unfilled);
         }
         let shared = self.shared.iter().filter(|(_, extents)| extents.contains(extent));
         let single = self.single.get(&extent).into_iter().flatten();
-        union(shared.map(|(gap, _)| gap).chain(single).cloned().collect())
+        union(shared.map(|(gap, _)| gap).chain(single).cloned().chain(unfilled).collect())
     }
 
-    pub fn damaged(&self, extent: Extent) -> Bits {
-        self.damaged.get(&extent).copied().unwrap_or_default()
+    pub fn damaged(&self, row: RowId) -> Bits {
+        self.damaged.get(&(row.extent(), row.layer())).copied().unwrap_or_default()
+    }
+
+    pub fn damaged_in_any_layer(&self, extent: Extent) -> Bits {
+        let rows = self.damaged.range((extent, BOTTOM)..=(extent, Layer::MAX));
+        rows.fold(Bits::NONE, |all, (_, blocks)| all | *blocks)
+    }
+
+    /// What an origin that is gone has left unfilled must come from the other replicas.
+    pub fn set_origin(&mut self, version: Option<Index>, unfilled: RoaringBitmap) {
+        let left = std::mem::replace(&mut self.unfilled, unfilled);
+        self.add_gap(self.origin_gap().unwrap_or_default(), left);
+        self.origin = version;
+    }
+
+    pub fn origin(&self) -> Option<Index> {
+        self.origin
     }
 
     pub fn add_gap(&mut self, gap: Range<Index>, extents: RoaringBitmap) {
@@ -51,18 +81,21 @@ impl Flaws {
             extents.remove(extent);
             !extents.is_empty()
         });
-        if gaps.is_empty() {
-            self.single.remove(&extent);
-        } else {
-            self.single.insert(extent, gaps);
+        self.single.remove(&extent);
+        self.unfilled.remove(extent);
+        match &gaps[..] {
+            [] => {}
+            [only] if self.origin_gap().as_ref() == Some(only) => _ = self.unfilled.insert(extent),
+            _ => _ = self.single.insert(extent, gaps),
         }
         self.review(extent);
     }
 
-    pub fn set_damaged(&mut self, extent: Extent, blocks: Bits) {
+    pub fn set_damaged(&mut self, row: RowId, blocks: Bits) {
+        let key @ (extent, _) = (row.extent(), row.layer());
         let before = match blocks.is_empty() {
-            true => self.damaged.remove(&extent),
-            false => self.damaged.insert(extent, blocks),
+            true => self.damaged.remove(&key),
+            false => self.damaged.insert(key, blocks),
         };
         if before.unwrap_or_default() != blocks {
             self.review(extent);
@@ -70,10 +103,18 @@ impl Flaws {
     }
 
     fn review(&mut self, extent: Extent) {
-        self.extents.insert(extent);
-        if self.gaps(extent).is_empty() && self.damaged(extent).is_empty() {
+        let is_flawed = self.single.contains_key(&extent)
+            || self.shared.iter().any(|(_, extents)| extents.contains(extent))
+            || !self.damaged_in_any_layer(extent).is_empty();
+        if is_flawed {
+            self.extents.insert(extent);
+        } else {
             self.extents.remove(extent);
         }
+    }
+
+    fn origin_gap(&self) -> Option<Range<Index>> {
+        self.origin.map(|version| version..version + 1)
     }
 }
 

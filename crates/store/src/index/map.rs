@@ -6,6 +6,8 @@
 //!
 //! Rows and deltas lie in flat arrays, one pair for each *chunk* of sixteen extents. Chunks are
 //! shared between copies of a map until one of them changes, which makes a frozen copy cheap.
+//!
+//! Each of a volume's [layers](super::layers) has rows of its own.
 
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range, SubAssign};
@@ -16,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::page::PagePointer;
 use crate::bits::Bits;
-use crate::layout::{Address, DriveNumber, EXTENT_UNITS, Unit};
+use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, Layer, RowId, Unit};
 
 const CHUNK_EXTENTS: Extent = u16::BITS;
 
@@ -82,6 +84,8 @@ pub struct Chunk {
     /// A bit for each extent that has a row.
     present: u16,
     rows: Vec<Row>,
+    /// The blocks that each row holds, as data or as zeros. The bottom layer has no need of it.
+    held: Vec<Bits>,
     /// In the order of their blocks.
     deltas: Vec<Delta>,
     /// How many of them each extent has.
@@ -99,22 +103,27 @@ pub struct Tally {
     pub logged: u64,
     /// The blocks of unapplied entries, which can't leave the log yet.
     pub unapplied: u64,
+    pub sinking_layers: u64,
 }
 
 #[derive(Clone, Default)]
 pub struct Map {
-    chunks: BTreeMap<Extent, Arc<Chunk>>,
+    /// By their first rows.
+    chunks: BTreeMap<RowId, Arc<Chunk>>,
     tally: Tally,
 }
 
 #[derive(Clone, Copy)]
 pub struct ExtentRef<'a> {
     pub row: &'a Row,
+    /// The blocks that it hides in the layers below.
+    pub held: &'a Bits,
     deltas: &'a [Delta],
 }
 
 pub struct ExtentMut<'a> {
     pub row: &'a mut Row,
+    pub held: &'a mut Bits,
     deltas: &'a mut Vec<Delta>,
     /// Where its own begin among those, and how many there are.
     start: usize,
@@ -129,44 +138,65 @@ impl Map {
     }
 
     /// An extent that was never written has an empty row.
-    pub fn extent(&self, extent: Extent) -> ExtentRef<'_> {
-        let chunk = self.chunks.get(&(extent / CHUNK_EXTENTS));
-        let found = chunk.and_then(|chunk| chunk.extent(extent % CHUNK_EXTENTS));
-        found.unwrap_or(ExtentRef { row: &NO_ROW, deltas: &[] })
+    pub fn extent(&self, row: RowId) -> ExtentRef<'_> {
+        let held = if row.layer() == BOTTOM { &Bits::ALL } else { &Bits::NONE };
+        self.get(row).unwrap_or(ExtentRef { row: &NO_ROW, held, deltas: &[] })
+    }
+
+    pub fn get(&self, row: RowId) -> Option<ExtentRef<'_>> {
+        let (first, within) = split(row);
+        self.chunks.get(&first)?.extent(within)
     }
 
     /// Those that have rows, from this one on.
-    pub fn extents(&self, from: Extent) -> impl Iterator<Item = (Extent, ExtentRef<'_>)> {
-        let chunks = self.chunks.range(from / CHUNK_EXTENTS..);
-        let all = chunks.flat_map(|(number, chunk)| {
-            chunk.extents().map(move |(within, it)| (number * CHUNK_EXTENTS + within, it))
+    pub fn extents(&self, from: RowId) -> impl Iterator<Item = (RowId, ExtentRef<'_>)> {
+        let all = self.chunks.range(split(from).0..).flat_map(|(first, chunk)| {
+            chunk.extents().map(move |(within, it)| (RowId(first.0 + u64::from(within)), it))
         });
-        all.skip_while(move |(extent, _)| *extent < from)
+        all.skip_while(move |(row, _)| *row < from)
     }
 
-    pub fn edit<T>(&mut self, extent: Extent, change: impl FnOnce(&mut ExtentMut) -> T) -> T {
-        let chunk = Arc::make_mut(self.chunks.entry(extent / CHUNK_EXTENTS).or_default());
-        let within = extent % CHUNK_EXTENTS;
+    /// Those of these extents that have rows in one layer.
+    pub fn extents_in(&self, layer: Layer, range: Range<Extent>) -> impl Iterator<Item = Extent> {
+        let rows = self.extents(RowId::new(layer, range.start)).map(|(row, _)| row);
+        rows.take_while(move |row| *row < RowId::new(layer, range.end)).map(RowId::extent)
+    }
+
+    pub fn edit<T>(&mut self, row: RowId, change: impl FnOnce(&mut ExtentMut) -> T) -> T {
+        let (first, within) = split(row);
+        let chunk = Arc::make_mut(self.chunks.entry(first).or_default());
         match chunk.extent(within) {
             Some(before) => self.tally -= before.tally(),
-            None => chunk.add_row(within),
+            None => chunk.add_row(within, row.layer()),
         }
         let (at, start) = (chunk.row_index(within), chunk.span(within).start);
-        let Chunk { rows, deltas, counts, .. } = chunk;
-        let mut extent =
-            ExtentMut { row: &mut rows[at], deltas, start, count: &mut counts[within as usize] };
+        let (Chunk { rows, held, deltas, counts, .. }, mut all) = (chunk, Bits::ALL);
+        let (held, count) = (held.get_mut(at).unwrap_or(&mut all), &mut counts[within as usize]);
+        let mut extent = ExtentMut { row: &mut rows[at], held, deltas, start, count };
         let result = change(&mut extent);
         self.tally += extent.as_ref().tally();
         result
     }
 
-    pub fn pop_chunk(&mut self) -> Option<(Extent, Arc<Chunk>)> {
+    /// Takes out a row that is above the bottom layer.
+    pub fn remove(&mut self, row: RowId) -> Option<Row> {
+        let (first, within) = split(row);
+        let chunk = Arc::make_mut(self.chunks.get_mut(&first)?);
+        self.tally -= chunk.extent(within)?.tally();
+        let removed = chunk.remove_row(within);
+        if chunk.rows.is_empty() {
+            self.chunks.remove(&first);
+        }
+        Some(removed)
+    }
+
+    pub fn pop_chunk(&mut self) -> Option<(RowId, Arc<Chunk>)> {
         let (number, chunk) = self.chunks.pop_first()?;
         chunk.extents().for_each(|(_, extent)| self.tally -= extent.tally());
         Some((number, chunk))
     }
 
-    pub fn add_chunk(&mut self, number: Extent, chunk: Arc<Chunk>) {
+    pub fn add_chunk(&mut self, number: RowId, chunk: Arc<Chunk>) {
         chunk.extents().for_each(|(_, extent)| self.tally += extent.tally());
         self.chunks.insert(number, chunk);
     }
@@ -174,6 +204,12 @@ impl Map {
     pub fn into_chunks(self) -> impl Iterator<Item = Arc<Chunk>> {
         self.chunks.into_values()
     }
+}
+
+/// The first row of a row's chunk, and its place there.
+fn split(row: RowId) -> (RowId, Extent) {
+    let within = row.extent() % CHUNK_EXTENTS;
+    (RowId::new(row.layer(), row.extent() - within), within)
 }
 
 impl Chunk {
@@ -188,7 +224,8 @@ impl Chunk {
     fn extent(&self, within: Extent) -> Option<ExtentRef<'_>> {
         let row =
             self.rows.get(self.row_index(within)).filter(|_| self.present >> within & 1 == 1)?;
-        Some(ExtentRef { row, deltas: self.deltas.get(self.span(within))? })
+        let held = self.held.get(self.row_index(within)).unwrap_or(&Bits::ALL);
+        Some(ExtentRef { row, held, deltas: self.deltas.get(self.span(within))? })
     }
 
     /// Which of the deltas are this extent's.
@@ -202,10 +239,22 @@ impl Chunk {
         (self.present & ((1 << within) - 1)).count_ones() as usize
     }
 
-    fn add_row(&mut self, within: Extent) {
+    fn add_row(&mut self, within: Extent, layer: Layer) {
+        if layer != BOTTOM {
+            self.held.reserve_exact(1);
+            self.held.insert(self.row_index(within), Bits::NONE);
+        }
         self.rows.reserve_exact(1);
         self.rows.insert(self.row_index(within), Row::default());
         self.present |= 1 << within;
+    }
+
+    fn remove_row(&mut self, within: Extent) -> Row {
+        self.deltas.drain(self.span(within));
+        self.counts[within as usize] = 0;
+        self.present &= !(1 << within);
+        self.held.remove(self.row_index(within));
+        self.rows.remove(self.row_index(within))
     }
 }
 
@@ -239,14 +288,14 @@ impl<'a> ExtentRef<'a> {
             owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
             deltas: self.deltas.len() as u64,
             logged: self.deltas.iter().filter(|delta| delta.is_logged()).count() as u64,
-            unapplied: 0,
+            ..Tally::default()
         }
     }
 }
 
 impl ExtentMut<'_> {
     pub fn as_ref(&self) -> ExtentRef<'_> {
-        ExtentRef { row: self.row, deltas: &self.deltas[self.span()] }
+        ExtentRef { row: self.row, held: self.held, deltas: &self.deltas[self.span()] }
     }
 
     fn span(&self) -> Range<usize> {
@@ -271,6 +320,7 @@ impl ExtentMut<'_> {
                 *self.count += 1;
             }
         }
+        self.held.set(block, true);
         self.row.data.set(block, slot.place != Place::Zeros);
         true
     }
@@ -350,6 +400,7 @@ impl AddAssign for Tally {
         self.deltas += more.deltas;
         self.logged += more.logged;
         self.unapplied += more.unapplied;
+        self.sinking_layers += more.sinking_layers;
     }
 }
 
@@ -361,5 +412,6 @@ impl SubAssign for Tally {
         self.deltas -= less.deltas;
         self.logged -= less.logged;
         self.unapplied -= less.unapplied;
+        self.sinking_layers -= less.sinking_layers;
     }
 }

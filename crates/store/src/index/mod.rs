@@ -3,6 +3,7 @@
 
 mod change;
 mod flaws;
+mod layers;
 mod map;
 mod page;
 mod volume;
@@ -12,14 +13,14 @@ use std::sync::Arc;
 
 use baton_proto::{Outcome, ReplicaId, VolumeId};
 use bytes::Bytes;
-pub use change::{Change, Image, KnownDrive, Mark};
+pub use change::{Change, Image, KnownDrive, Mark, Sinking};
 pub use flaws::difference;
 pub use map::{ExtentRef, Place, Slot, Tally};
 pub use page::{Page, PagePointer};
-pub use volume::{Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
+pub use volume::{ALL_VERSIONS, Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
 
 use self::map::Map;
-use crate::layout::{Address, DriveNumber, ExtentKey};
+use crate::layout::{Address, DriveNumber, ExtentKey, RowId};
 
 /// A clone shares its volumes until they change, so it costs little.
 #[derive(Clone, Default)]
@@ -72,7 +73,8 @@ impl Index {
     /// Every extent that has a row, from this one on.
     pub fn extents(&self, from: ExtentKey) -> impl Iterator<Item = (ExtentKey, ExtentRef<'_>)> {
         self.volumes_from(from.0).flat_map(move |(id, volume)| {
-            let extents = volume.map().extents(if id == from.0 { from.1 } else { 0 });
+            let extents =
+                volume.map().extents(if id == from.0 { from.1 } else { RowId::default() });
             extents.map(move |(extent, it)| ((id, extent), it))
         })
     }
@@ -117,7 +119,7 @@ impl Index {
                 });
                 self.edit(volume, |it| it.put(extent, homes, slots, garbage))?;
             }
-            Change::Gaps { key: (volume, extent), gaps } => {
+            Change::Gaps { volume, extent, gaps } => {
                 self.edit(volume, |it| it.set_gaps(extent, gaps))?
             }
             Change::Page { key: (volume, extent), page, version, folded } => {
@@ -136,6 +138,9 @@ impl Index {
                 self.edit(volume, |it| it.set_verified(extent))?
             }
             Change::Image(_) => {}
+            Change::Sink { key: (volume, row), how } => {
+                self.edit(volume, |it| it.sink(row, how, garbage))??;
+            }
         }
         None
     }

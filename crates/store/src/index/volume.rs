@@ -2,7 +2,8 @@
 //!
 //! A patch or an early trim can give a block a version that is *ahead* of the applied entry. Such a
 //! block never goes home, and its delta is never folded. So an entry that is being applied is newer
-//! than every home and page, and may replace a unit without looking at them.
+//! than every home and page, and may replace a unit without looking at them. No snapshot is
+//! taken or dropped between the applied entry and such a block, so its layer is known.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -11,16 +12,22 @@ use std::sync::Arc;
 use baton_core::store::Vote;
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::Gaps;
-use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, State, union};
+use baton_proto::planted::Bug;
+use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, SnapshotId, State, union};
 use bytes::Bytes;
-use roaring::RoaringBitmap;
+use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
 
+use super::change::Sinking;
 use super::flaws::Flaws;
+use super::layers::Layers;
 use super::map::{Chunk, ExtentMut, ExtentRef, Map, Place, Slot, Tally};
 use super::page::{Page, PagePointer};
 use crate::bits::Bits;
-use crate::layout::{Address, DriveNumber, EXTENT_UNITS, UNIT_BLOCKS, Unit};
+use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
+
+pub const ALL_VERSIONS: Range<Index> = 0..Index::MAX;
+const ALL_EXTENTS: Range<Extent> = 0..Extent::MAX;
 
 #[derive(Clone)]
 pub struct Volume {
@@ -28,6 +35,7 @@ pub struct Volume {
     map: Map,
     /// The sum of the unapplied entries'.
     entries: Tally,
+    sinking_layers: u64,
 }
 
 /// All of a volume but its map.
@@ -37,8 +45,9 @@ pub struct Replica {
     pub state: State,
     pub unapplied: VecDeque<Logged>,
     pub flaws: Flaws,
-    /// Extents whose blocks may have changed on the drives, and have yet to be read and checked.
-    pub unverified: RoaringBitmap,
+    /// Rows whose blocks may have changed on the drives, and have yet to be read and checked.
+    pub unverified: RoaringTreemap,
+    pub layers: Layers,
 }
 
 /// An entry that has yet to be applied. A write's data is held apart from it.
@@ -82,15 +91,23 @@ pub struct View<'a> {
 
 impl Volume {
     pub fn new(vote: Vote, state: State, changed: RoaringBitmap) -> Self {
-        let (unapplied, mut flaws, unverified): (_, Flaws, _) = Default::default();
-        flaws.add_gap(1..state.applied.index + 1, changed);
-        Self::from_parts(Replica { vote, state, unapplied, flaws, unverified }, Map::default())
+        let (unapplied, mut flaws, unverified, layers): (_, Flaws, _, _) = Default::default();
+        match state.snapshots.origin() {
+            Some(origin) if state.applied.index == 0 => {
+                flaws.set_origin(Some(origin.version), changed)
+            }
+            _ => flaws.add_gap(1..state.applied.index + 1, changed),
+        }
+        let replica = Replica { vote, state, unapplied, flaws, unverified, layers };
+        let mut volume = Self::from_parts(replica, Map::default());
+        volume.follow_snapshots(RoaringBitmap::new());
+        volume
     }
 
     pub fn from_parts(replica: Replica, map: Map) -> Self {
         let mut entries = Tally::default();
         replica.unapplied.iter().for_each(|logged| entries += logged.tally());
-        Self { replica, map, entries }
+        Self { sinking_layers: replica.layers.sinking().count() as u64, replica, map, entries }
     }
 
     pub fn into_parts(self) -> (Replica, Map) {
@@ -110,6 +127,7 @@ impl Volume {
     pub fn tally(&self) -> Tally {
         let mut tally = self.map.tally();
         tally += self.entries;
+        tally.sinking_layers = self.sinking_layers;
         tally
     }
 
@@ -117,8 +135,8 @@ impl Volume {
         self.replica.state.applied.index
     }
 
-    pub fn view<'a>(&'a self, extent: Extent, page: Option<&'a Page>) -> View<'a> {
-        View { extent: self.map.extent(extent), page, damaged: self.replica.flaws.damaged(extent) }
+    pub fn view<'a>(&'a self, row: RowId, page: Option<&'a Page>) -> View<'a> {
+        View { extent: self.map.extent(row), page, damaged: self.replica.flaws.damaged(row) }
     }
 
     /// How many unapplied entries come before `index`, if an entry may be put there.
@@ -127,33 +145,116 @@ impl Volume {
         (offset <= self.replica.unapplied.len()).then_some(offset)
     }
 
-    /// The entries whose writes the extent's page speaks for. It is no more than that, so that a
+    /// The entries whose writes the row's page speaks for. It is no more than that, so that a
     /// replica which has missed the writes since can still replace a page that is lost.
-    pub fn span_of_page(&self, extent: Extent) -> Range<Index> {
-        1..self.map.extent(extent).row.version + 1
+    pub fn span_of_page(&self, row: RowId) -> Range<Index> {
+        let first = self.replica.layers.span_of(row.layer()).start.max(1);
+        first..self.map.extent(row).row.version + 1
     }
 
-    pub fn gaps_without_page(&self, extent: Extent) -> Gaps {
+    pub fn gaps_without_pages(
+        &self,
+        extent: Extent,
+        rows: impl IntoIterator<Item = RowId>,
+    ) -> Gaps {
         let mut gaps = self.replica.flaws.gaps(extent);
-        gaps.push(self.span_of_page(extent));
+        gaps.extend(rows.into_iter().map(|row| self.span_of_page(row)));
         union(gaps)
     }
 
-    /// Runs that cover all of `blocks` that may be other than zeros.
-    pub fn allocated(&self, blocks: Blocks) -> Vec<Blocks> {
-        let mut runs = Vec::<Blocks>::new();
-        for extent in &self.known_extents(blocks) {
-            let is_flawed = self.replica.flaws.extents().contains(extent);
-            let data = if is_flawed { Bits::ALL } else { self.map.extent(extent).row.data };
-            for block in within(blocks, extent).filter(|block| data.contains(*block)) {
-                let first = extent * EXTENT_BLOCKS as u32 + u32::from(block);
-                match runs.last_mut() {
-                    Some(run) if run.range().end == u64::from(first) => run.count += 1,
-                    _ => runs.push(Blocks { first, count: 1 }),
-                }
-            }
-        }
-        runs
+    /// Where this version of an extent's blocks belongs.
+    pub fn row_for(&self, extent: Extent, version: Index) -> RowId {
+        let has_row = |layer| self.map.get(RowId::new(layer, extent)).is_some();
+        RowId::new(self.replica.layers.of(version, has_row), extent)
+    }
+
+    /// The span that holds this version, and all later ones.
+    pub fn spans_from(&self, version: Index) -> impl Iterator<Item = Range<Index>> {
+        self.replica.layers.spans().skip_while(move |span| span.end <= version)
+    }
+
+    /// The versions that make up a snapshot, unless it is gone; or with `None` the volume itself.
+    pub fn versions_of(&self, snapshot: Option<SnapshotId>) -> Option<Range<Index>> {
+        let Some(id) = snapshot else { return Some(ALL_VERSIONS) };
+        Some(0..self.replica.state.snapshots.get_kept(id)?.index + 1)
+    }
+
+    /// Where a row sinks to, if it does.
+    pub fn row_below(&self, row: RowId) -> Option<RowId> {
+        let has_row = |layer| self.map.get(RowId::new(layer, row.extent())).is_some();
+        let layer =
+            self.replica.layers.below(row.layer(), has_row).filter(|_| has_row(row.layer()));
+        Some(RowId::new(layer?, row.extent()))
+    }
+
+    pub fn next_sinking(&self, from: RowId) -> Option<RowId> {
+        self.replica.layers.sinking().filter(|layer| *layer >= from.layer()).find_map(|layer| {
+            let first = if layer == from.layer() { from.extent() } else { 0 };
+            Some(RowId::new(layer, self.map.extents_in(layer, first..Extent::MAX).next()?))
+        })
+    }
+
+    /// The extent's rows in some whole spans, highest first.
+    pub fn rows(
+        &self,
+        extent: Extent,
+        versions: Range<Index>,
+    ) -> impl Iterator<Item = (RowId, ExtentRef<'_>)> {
+        let rows = self.replica.layers.within(versions).map(move |layer| RowId::new(layer, extent));
+        rows.filter_map(|row| Some((row, self.map.get(row)?)))
+    }
+
+    /// Shares out blocks among those rows, each to the highest that holds it. The bottom layer
+    /// holds them all, with or without a row.
+    pub fn holders(
+        &self,
+        extent: Extent,
+        blocks: Bits,
+        versions: Range<Index>,
+    ) -> impl Iterator<Item = (RowId, Bits)> {
+        let shares = self.replica.layers.within(versions).scan(blocks, move |rest, layer| {
+            let row = Some(RowId::new(layer, extent)).filter(|_| !rest.is_empty())?;
+            let share = if layer == BOTTOM { *rest } else { *rest & *self.map.extent(row).held };
+            *rest = *rest & !share;
+            Some((row, share))
+        });
+        shares.filter(|(_, share)| !share.is_empty())
+    }
+
+    /// Runs that cover all of `blocks` that may be other than zeros, in the versions before `end`.
+    pub fn allocated(&self, blocks: Blocks, end: Index) -> Vec<Blocks> {
+        self.runs(blocks, 0..end, |extent| self.data(extent, 0..end))
+    }
+
+    /// Runs that cover all of `blocks` that were written or trimmed in some spans above the first.
+    pub fn written(&self, blocks: Blocks, versions: Range<Index>) -> Vec<Blocks> {
+        self.runs(blocks, versions.clone(), |extent| self.held(extent, versions.clone()))
+    }
+
+    pub fn extents_with_data(&self, end: Index) -> RoaringBitmap {
+        let has_data =
+            |it: &Extent| self.may_lack(*it, &(0..end)) || !self.data(*it, 0..end).is_empty();
+        self.known_extents(ALL_EXTENTS, 0..end).into_iter().filter(has_data).collect()
+    }
+
+    pub fn changed_since(&self, index: Index) -> RoaringBitmap {
+        let changed = self.map.extents(RowId::default()).filter(|(_, it)| it.version() > index);
+        let flaws = &self.replica.flaws;
+        changed.map(|(row, _)| row.extent()).collect::<RoaringBitmap>()
+            | flaws.extents()
+            | flaws.unfilled()
+    }
+
+    /// For each snapshot, how many blocks of data were written in the span before it, and replaced
+    /// in the span after it.
+    pub fn blocks_held_alone(&self) -> Vec<u64> {
+        let spans: Vec<_> = self.replica.layers.spans().collect();
+        let count = |two: &[Range<Index>]| {
+            let replaced =
+                |it| (self.data(it, two[0].clone()) & self.held(it, two[1].clone())).len();
+            self.mapped_extents(ALL_EXTENTS, two[1].clone()).into_iter().map(replaced).sum()
+        };
+        spans.windows(2).map(count).collect()
     }
 
     // Changing its log and its state.
@@ -166,12 +267,13 @@ impl Volume {
         self.truncate(0, garbage);
         self.replica.flaws.add_gap(self.applied() + 1..state.applied.index + 1, changed);
         self.replica.state = state;
+        self.follow_snapshots(RoaringBitmap::new());
     }
 
     pub fn append(&mut self, mut logged: Logged, garbage: &mut Vec<Garbage>) -> Option<()> {
         self.truncate(self.offset(logged.entry.stamp.index)?, garbage);
         if let Some(blocks) = logged.blocks() {
-            let homes = &self.map.extent(blocks.extent()).row.homes;
+            let homes = &self.map.extent(self.row_for(blocks.extent(), Index::MAX)).row.homes;
             let units =
                 unit_of(blocks.first as u8)..=unit_of((blocks.first + (blocks.count - 1)) as u8);
             let direct = if logged.units.is_empty() { 0..0 } else { whole_units(blocks) };
@@ -223,10 +325,18 @@ impl Volume {
                     .places()
                     .zip(&payload.sums)
                     .map(|((block, place), &sum)| (block, Slot { version, place, sum }));
-                self.put(blocks.extent(), homes, slots, garbage);
+                self.put(self.row_for(blocks.extent(), version), homes, slots, garbage);
             }
             (Record::Zero { blocks, .. }, Outcome::Applied) => self.zero(*blocks, version, garbage),
-            _ => garbage.extend(logged.units.into_iter().map(Garbage::Unit)),
+            (Record::Write { .. }, _) => {
+                garbage.extend(logged.units.into_iter().map(Garbage::Unit))
+            }
+            (Record::Revert { snapshot, .. }, Outcome::Applied) => {
+                let snapshot = self.replica.state.snapshots.get(*snapshot).expect("it was found");
+                self.follow_snapshots(self.changed_since(snapshot.index));
+            }
+            (Record::Zero { .. }, _) => {}
+            _ => self.follow_snapshots(RoaringBitmap::new()),
         }
         Some(outcome)
     }
@@ -236,12 +346,12 @@ impl Volume {
     /// Replaces some of an extent's homes, and then some of its slots.
     pub fn put(
         &mut self,
-        extent: Extent,
+        row: RowId,
         homes: impl IntoIterator<Item = (usize, Option<Unit>)>,
         slots: impl IntoIterator<Item = (u8, Slot)>,
         garbage: &mut Vec<Garbage>,
     ) {
-        self.edit(extent, garbage, |extent, damaged, garbage| {
+        self.edit(row, garbage, |extent, damaged, garbage| {
             for (at, home) in homes {
                 garbage.extend(
                     std::mem::replace(&mut extent.row.homes[at % EXTENT_UNITS], home)
@@ -257,17 +367,23 @@ impl Volume {
     }
 
     pub fn zero(&mut self, blocks: Blocks, version: Index, garbage: &mut Vec<Garbage>) {
-        for extent in &self.known_extents(blocks) {
+        let mut known = self.known_extents(extents_of(blocks), ALL_VERSIONS);
+        if Bug::TrimExposesOrigin.is_planted() {
+            known -= self.replica.flaws.unfilled();
+        }
+        for extent in known {
+            let row = self.row_for(extent, version);
             let is_whole = within(blocks, extent).len() == EXTENT_BLOCKS as usize;
-            if is_whole && self.map.extent(extent).version() <= version {
-                self.edit(extent, garbage, |extent, _, garbage| {
+            if is_whole && self.map.extent(row).version() <= version {
+                self.edit(row, garbage, |extent, _, garbage| {
                     extent.drop_deltas(Bits::ALL);
                     garbage.extend(extent.row.page.take().map(Garbage::Page));
                     (extent.row.version, extent.row.data) = (version, Bits::NONE);
+                    *extent.held = Bits::ALL;
                 });
             } else {
                 self.put(
-                    extent,
+                    row,
                     None,
                     within(blocks, extent).map(|it| (it, Slot::zeros(version))),
                     garbage,
@@ -283,13 +399,13 @@ impl Volume {
     /// The page holds what these blocks' deltas say.
     pub fn set_page(
         &mut self,
-        extent: Extent,
+        row: RowId,
         page: PagePointer,
         version: Index,
         folded: Bits,
         garbage: &mut Vec<Garbage>,
     ) {
-        self.edit(extent, garbage, |extent, _, garbage| {
+        self.edit(row, garbage, |extent, _, garbage| {
             extent.drop_deltas(folded);
             extent.row.version = version;
             garbage.extend(extent.row.page.replace(page).map(Garbage::Page));
@@ -297,26 +413,55 @@ impl Volume {
     }
 
     /// Only the blocks that have deltas are left. Unless those `replace` the page, it leaves a gap.
-    pub fn drop_page(&mut self, extent: Extent, is_replaced: bool, garbage: &mut Vec<Garbage>) {
+    pub fn drop_page(&mut self, row: RowId, is_replaced: bool, garbage: &mut Vec<Garbage>) {
         if !is_replaced {
-            self.set_gaps(extent, self.gaps_without_page(extent));
+            self.set_gaps(row.extent(), self.gaps_without_pages(row.extent(), [row]));
         }
-        self.edit(extent, garbage, |extent, _, garbage| {
+        self.edit(row, garbage, |extent, _, garbage| {
             let known = extent.as_ref().deltas().map(|(block, _)| block).collect();
             (extent.row.version, extent.row.data) = (0, extent.row.data & known);
+            *extent.held = known;
             garbage.extend(extent.row.page.take().map(Garbage::Page));
         });
     }
 
+    /// `None` unless the row is one that sinks.
+    pub fn sink(&mut self, row: RowId, how: Sinking, garbage: &mut Vec<Garbage>) -> Option<()> {
+        let (below, upper) = (self.row_below(row)?, self.map.get(row)?);
+        let (held, deltas) = (*upper.held, upper.deltas().collect::<Vec<_>>());
+        let (mut upper, damage) = (self.map.remove(row)?, self.replica.flaws.damaged(row));
+        self.replica.flaws.set_damaged(row, Bits::NONE);
+        match how {
+            Sinking::Whole => self.edit(below, garbage, |extent, damaged, _| {
+                extent.drop_deltas(Bits::ALL);
+                std::mem::swap(extent.row, &mut upper);
+                deltas.into_iter().for_each(|(block, slot)| _ = extent.put(block, slot));
+                (*extent.held, *damaged) = (held, damage);
+            }),
+            Sinking::Parts { homes, slots } => {
+                let homes = homes.into_iter().map(|at| (at, upper.homes[at % EXTENT_UNITS].take()));
+                self.put(below, homes, slots, garbage);
+            }
+        }
+        garbage.extend(upper.homes.into_iter().flatten().map(Garbage::Unit));
+        garbage.extend(upper.page.map(Garbage::Page));
+        self.drop_sunk_layers();
+        Some(())
+    }
+
     /// No unapplied entry may have data there.
     pub fn lose(&mut self, loss: &Loss, garbage: &mut Vec<Garbage>) {
-        let is_hit = |(_, extent): &(Extent, ExtentRef)| {
+        let is_hit = |(_, extent): &(RowId, ExtentRef)| {
             extent.row.homes.iter().flatten().any(|unit| loss.has_unit(*unit))
                 || extent.row.page.is_some_and(|page| loss.has_unit(page.unit))
                 || extent.deltas().any(|(_, slot)| loss.has_place(slot.place))
         };
-        for extent in
-            self.map.extents(0).filter(is_hit).map(|(extent, _)| extent).collect::<Vec<_>>()
+        for extent in self
+            .map
+            .extents(RowId::default())
+            .filter(is_hit)
+            .map(|(extent, _)| extent)
+            .collect::<Vec<_>>()
         {
             if self.map.extent(extent).row.page.is_some_and(|page| loss.has_unit(page.unit)) {
                 self.drop_page(extent, false, garbage);
@@ -342,14 +487,15 @@ impl Volume {
     }
 
     pub fn distrust(&mut self) {
-        self.replica.unverified = self.map.extents(0).map(|(extent, _)| extent).collect();
+        self.replica.unverified =
+            self.map.extents(RowId::default()).map(|(row, _)| row.0).collect();
     }
 
-    pub fn set_verified(&mut self, extent: Extent) {
-        self.replica.unverified.remove(extent);
+    pub fn set_verified(&mut self, row: RowId) {
+        self.replica.unverified.remove(row.0);
     }
 
-    pub fn add_chunk(&mut self, number: Extent, chunk: Arc<Chunk>) {
+    pub fn add_chunk(&mut self, number: RowId, chunk: Arc<Chunk>) {
         self.map.add_chunk(number, chunk);
     }
 
@@ -361,12 +507,12 @@ impl Volume {
     /// Every change to an extent goes through here, so a unit is let go as soon as it is all zeros.
     fn edit(
         &mut self,
-        extent: Extent,
+        row: RowId,
         garbage: &mut Vec<Garbage>,
         change: impl FnOnce(&mut ExtentMut, &mut Bits, &mut Vec<Garbage>),
     ) {
-        let mut damaged = self.replica.flaws.damaged(extent);
-        let data = self.map.edit(extent, |extent| {
+        let mut damaged = self.replica.flaws.damaged(row);
+        let data = self.map.edit(row, |extent| {
             change(extent, &mut damaged, garbage);
             for (at, home) in extent.row.homes.iter_mut().enumerate() {
                 garbage.extend(
@@ -375,7 +521,7 @@ impl Volume {
             }
             extent.row.data
         });
-        self.replica.flaws.set_damaged(extent, damaged & data);
+        self.replica.flaws.set_damaged(row, damaged & data);
     }
 
     fn truncate(&mut self, length: usize, garbage: &mut Vec<Garbage>) {
@@ -385,13 +531,71 @@ impl Volume {
         }
     }
 
-    /// The extents under `blocks` that some replica may have data for. The others have never
-    /// been written, so zeroing them needs no record.
-    fn known_extents(&self, blocks: Blocks) -> RoaringBitmap {
-        let range = blocks.extent()..blocks.range().end.div_ceil(EXTENT_BLOCKS) as Extent;
-        let mapped = self.map.extents(range.start).map(|(extent, _)| extent);
-        let mapped = mapped.take_while(|extent| range.contains(extent));
-        mapped.chain(self.replica.flaws.extents().range(range.clone())).collect()
+    /// Brings the layers and the origin in line with the state. A new origin leaves `unfilled`.
+    fn follow_snapshots(&mut self, unfilled: RoaringBitmap) {
+        let Replica { state, flaws, layers, .. } = &mut self.replica;
+        layers.follow(state.snapshots.kept());
+        let origin = state.snapshots.origin().map(|origin| origin.version);
+        if origin != flaws.origin() {
+            flaws.set_origin(origin, unfilled);
+        }
+        self.drop_sunk_layers();
+    }
+
+    fn drop_sunk_layers(&mut self) {
+        let layers = &mut self.replica.layers;
+        layers.drop_sunk(|layer| self.map.extents_in(layer, ALL_EXTENTS).next().is_some());
+        self.sinking_layers = layers.sinking().count() as u64;
+    }
+
+    /// Those in `range` that some replica may have data for. The others have never been written,
+    /// so zeroing them needs no record.
+    fn known_extents(&self, range: Range<Extent>, versions: Range<Index>) -> RoaringBitmap {
+        let (mut known, flaws) =
+            (self.mapped_extents(range.clone(), versions), &self.replica.flaws);
+        known.extend(flaws.extents().range(range.clone()).chain(flaws.unfilled().range(range)));
+        known
+    }
+
+    fn mapped_extents(&self, range: Range<Extent>, versions: Range<Index>) -> RoaringBitmap {
+        let layers = self.replica.layers.within(versions);
+        layers.flat_map(|layer| self.map.extents_in(layer, range.clone())).collect()
+    }
+
+    fn may_lack(&self, extent: Extent, versions: &Range<Index>) -> bool {
+        let gaps = self.replica.flaws.gaps(extent);
+        gaps.iter().any(|gap| gap.start < versions.end && versions.start < gap.end)
+    }
+
+    /// The blocks whose highest version in these spans is not zeros.
+    fn data(&self, extent: Extent, versions: Range<Index>) -> Bits {
+        let shares = self.holders(extent, Bits::ALL, versions);
+        shares.fold(Bits::NONE, |all, (row, share)| all | (share & self.map.extent(row).row.data))
+    }
+
+    fn held(&self, extent: Extent, versions: Range<Index>) -> Bits {
+        self.rows(extent, versions).fold(Bits::NONE, |all, (_, it)| all | *it.held)
+    }
+
+    /// Those of `blocks` that are chosen, and all of each extent that may lack one of the versions.
+    fn runs(
+        &self,
+        blocks: Blocks,
+        versions: Range<Index>,
+        choose: impl Fn(Extent) -> Bits,
+    ) -> Vec<Blocks> {
+        let mut runs = Vec::<Blocks>::new();
+        for extent in self.known_extents(extents_of(blocks), versions.clone()) {
+            let chosen = if self.may_lack(extent, &versions) { Bits::ALL } else { choose(extent) };
+            for block in within(blocks, extent).filter(|block| chosen.contains(*block)) {
+                let first = extent * EXTENT_BLOCKS as u32 + u32::from(block);
+                match runs.last_mut() {
+                    Some(run) if run.range().end == u64::from(first) => run.count += 1,
+                    _ => runs.push(Blocks { first, count: 1 }),
+                }
+            }
+        }
+        runs
     }
 }
 
@@ -496,6 +700,10 @@ pub fn within(blocks: Blocks, extent: Extent) -> impl ExactSizeIterator<Item = u
     let start = u64::from(extent) * EXTENT_BLOCKS;
     let clamp = |block: u64| block.saturating_sub(start).min(EXTENT_BLOCKS) as u16;
     (clamp(blocks.range().start)..clamp(blocks.range().end)).map(|block| block as u8)
+}
+
+fn extents_of(blocks: Blocks) -> Range<Extent> {
+    blocks.extent()..blocks.range().end.div_ceil(EXTENT_BLOCKS) as Extent
 }
 
 /// Which of an extent's units holds this block of it.

@@ -1,7 +1,7 @@
 //! Work on one extent that may have to wait for the drives.
 //!
 //! ```text
-//!  start ──▶ get the page ──▶ choose blocks ──▶ read and check them ──▶ conclude
+//!  start ──▶ get the pages ─▶ choose blocks ──▶ read and check them ──▶ conclude
 //!                ▲                                      │
 //!                └── to mark damage, or to move them ───┘
 //! ```
@@ -10,7 +10,9 @@
 //! Write-back may still overwrite a home meanwhile, once its block has a newer version. So a block
 //! that fails its checksum is damaged only if the index still points to what was read.
 
+mod pages;
 mod patch;
+mod sinking;
 mod unreadable;
 
 use std::collections::VecDeque;
@@ -21,28 +23,31 @@ use std::time::Duration;
 use baton_core::store::{Flawed, StoreEvent, Ticket};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Patch, Space, Want};
-use baton_proto::{Blocks, Extent, Index, Payload, VolumeId, checksum};
+use baton_proto::{Blocks, Extent, Index, Payload, SnapshotId, VolumeId, checksum};
 use bytes::Bytes;
 use lru::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use self::pages::Pages;
 use self::unreadable::Unreadable;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::{Engine, Source};
-use crate::index::{Change, Page, PagePointer, Place, Slot, unit_of, within};
+use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, unit_of, within};
 use crate::io::{Finished, Purpose, run_length};
-use crate::layout::{ExtentKey, Location, Unit};
+use crate::layout::{ExtentKey, Location, RowId, Unit};
 
 /// A large store keeps the pages of one extent in this many in memory.
 const ROWS_PER_CACHED_PAGE: u64 = 96;
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
+/// Those with a ticket look into whichever layers they need, and the others into one row.
 #[expect(dead_code, reason = "a permit is only held")]
 pub enum Task {
-    Read(Ticket, Blocks),
+    Read(Ticket, Option<SnapshotId>, Blocks),
     Gather(Ticket, Want),
+    GatherSnapshot(Ticket, SnapshotId),
     Merge(Ticket, Patch),
     /// Reads these blocks for the sake of finding damage. All of them verify the extent.
     Check(Permit, Bits),
@@ -50,6 +55,10 @@ pub enum Task {
     Vacate(Permit, Vec<Unit>),
     /// The second half of that, once the blocks have been read.
     Rewrite(Permit, Vec<Unit>),
+    /// Gives the row's blocks to the row below.
+    Sink(Permit),
+    /// The second half of that, once those that must be copied have been read.
+    Sunk(Permit),
     /// Ends in [`Jobs::take_loaded`].
     Load(Permit),
 }
@@ -67,6 +76,7 @@ impl Permit {
 struct Job {
     key: ExtentKey,
     task: Task,
+    pages: Pages,
     /// What it has read so far.
     blocks: Vec<Block>,
     /// For a gather: its patch without the blocks, as of when those were chosen.
@@ -75,6 +85,7 @@ struct Job {
 }
 
 struct Block {
+    row: RowId,
     number: u8,
     slot: Slot,
     source: Source,
@@ -92,8 +103,8 @@ enum Fetch {
 
 pub struct Jobs {
     cache: LruCache<PagePointer, Page, FxBuildHasher>,
-    /// By the page that they wait for.
-    waiting: FxHashMap<PagePointer, Vec<Job>>,
+    /// By the page that they wait for, each with that page's row.
+    waiting: FxHashMap<PagePointer, Vec<(Job, RowId)>>,
     reading: FxHashMap<u64, Job>,
     next_job: u64,
     fetches: slab::Slab<Fetch>,
@@ -127,7 +138,10 @@ impl Default for Jobs {
 
 impl Jobs {
     pub fn start<Q: Queue>(&mut self, engine: &mut Engine<Q>, key: ExtentKey, task: Task) {
-        self.resume(engine, Job { key, task, blocks: Vec::new(), outline: None, reads: 0 });
+        self.resume(
+            engine,
+            Job { key, task, pages: Pages::default(), blocks: Vec::new(), outline: None, reads: 0 },
+        );
     }
 
     pub fn step<Q: Queue>(&mut self, engine: &mut Engine<Q>, elapsed: Duration) {
@@ -178,7 +192,7 @@ impl Jobs {
 
     /// The volume may be back before its jobs end, with a history that they are no part of.
     pub fn forget(&mut self, volume: VolumeId) {
-        self.waiting.values_mut().for_each(|jobs| jobs.retain(|job| job.key.0 != volume));
+        self.waiting.values_mut().for_each(|jobs| jobs.retain(|(job, _)| job.key.0 != volume));
         self.reading.retain(|_, job| job.key.0 != volume);
         self.held.retain(|job| job.key.0 != volume);
         self.unreadable.forget(volume);
@@ -194,45 +208,40 @@ impl Jobs {
         self.unreadable.extents(volume, from)
     }
 
-    pub fn may_yet_read(&self, key: ExtentKey) -> bool {
-        self.unreadable.may_yet_read(key, self.uptime)
+    pub fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.unreadable.may_yet_read(volume, extent, self.uptime)
     }
 
     /// What the extent lacks, and what it would lack without the copies that can't be read.
-    pub fn want<Q: Queue>(&self, engine: &Engine<Q>, key @ (id, extent): ExtentKey) -> Want {
+    pub fn want<Q: Queue>(&self, engine: &Engine<Q>, id: VolumeId, extent: Extent) -> Want {
         let volume = engine.index().volume(id);
-        let flaws = &volume.replica().flaws;
-        let gaps = if self.unreadable.has_page(key) {
-            volume.gaps_without_page(extent)
-        } else {
-            flaws.gaps(extent)
-        };
-        Want {
-            extent,
-            gaps,
-            damaged: (flaws.damaged(extent) | self.unreadable.blocks(key)).iter().collect(),
-        }
+        let gaps = volume.gaps_without_pages(extent, self.unreadable.pages(id, extent));
+        let damaged = volume.replica().flaws.damaged_in_any_layer(extent)
+            | self.unreadable.blocks_in_any_layer(id, extent);
+        Want { extent, gaps, damaged: damaged.iter().collect(), from: 0 }
     }
 
-    // Getting the page.
+    // Getting the pages.
 
-    fn resume<Q: Queue>(&mut self, engine: &mut Engine<Q>, job: Job) {
-        let Some(extent) = engine.index().extent(job.key) else { return };
-        let Some(pointer) = extent.row.page else { return self.proceed(engine, job, None) };
-        if let Some(page) = self.cache.get(&pointer).cloned() {
-            return self.proceed(engine, job, Some(page));
+    fn resume<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job) {
+        let Some(volume) = engine.index().get(job.key.0) else { return };
+        let rows = job.rows(volume);
+        for &row in &rows {
+            let page = volume.map().extent(row).row.page;
+            let Some(pointer) = page.filter(|it| !job.pages.have_tried(*it)) else { continue };
+            if let Some(page) = self.cache.get(&pointer) {
+                job.pages.add(pointer, Some(page.clone()));
+                continue;
+            }
+            let is_first = !self.waiting.contains_key(&pointer);
+            self.waiting.entry(pointer).or_default().push((job, row));
+            if is_first {
+                self.read_page(engine, pointer, false);
+            }
+            return;
         }
-        if let Task::Read(_, blocks) = job.task
-            && job.blocks.is_empty()
-            && within(blocks, job.key.1).all(|block| extent.delta(block).is_some())
-        {
-            return self.choose(engine, job, None);
-        }
-        let is_first = !self.waiting.contains_key(&pointer);
-        self.waiting.entry(pointer).or_default().push(job);
-        if is_first {
-            self.read_page(engine, pointer, false);
-        }
+        self.review(volume, &job, &rows);
+        self.proceed(engine, job);
     }
 
     fn read_page<Q: Queue>(
@@ -259,143 +268,195 @@ impl Jobs {
         if let Some(page) = &page {
             self.cache(engine, pointer, page.clone());
         }
-        for job in self.waiting.remove(&pointer).unwrap_or_default() {
-            let key = job.key;
+        for (mut job, row) in self.waiting.remove(&pointer).unwrap_or_default() {
+            let key = (job.key.0, row);
             if engine.index().extent(key).is_none_or(|extent| extent.row.page != Some(pointer)) {
                 self.resume(engine, job);
-            } else if page.is_some() {
-                self.proceed(engine, job, page.clone());
+            } else if page.is_some() || (data.is_none() && replaces_page(engine, &job, row)) {
+                job.pages.add(pointer, page.clone());
+                self.resume(engine, job);
             } else if data.is_some() {
                 engine.stats_mut().damaged_pages += 1;
                 engine.record(Change::DropPage { key, is_replaced: false });
                 self.report_damage(key.0);
                 self.resume(engine, job);
             } else {
-                self.end_without_page(engine, job, pointer);
+                if self.unreadable.add_page(key, pointer, self.uptime) {
+                    self.report_unreadable(engine, key.0);
+                }
+                self.give_up(engine, job);
             }
         }
     }
 
-    fn end_without_page<Q: Queue>(
-        &mut self,
-        engine: &mut Engine<Q>,
-        job: Job,
-        pointer: PagePointer,
-    ) {
-        let key @ (volume, _) = job.key;
-        if let Task::Merge(_, patch) = &job.task
-            && patch::replaces_page(engine.index().volume(volume), patch)
-        {
-            return self.merge(engine, job, None);
-        }
-        if self.unreadable.add_page(key, pointer, self.uptime) {
-            self.report_unreadable(engine, volume);
-        }
-        match job.task {
-            Task::Read(ticket, _) => self.answer_read(ticket, volume, Err(Flawed)),
+    /// A page that it needs can't be read, or its snapshot is gone.
+    fn give_up<Q: Queue>(&mut self, engine: &mut Engine<Q>, job: Job) {
+        let (key @ (volume, _), extent) = (job.key, job.key.1.extent());
+        let nothing = |want| {
+            let is_final = !self.may_yet_read(volume, extent);
+            let applied = if is_final { engine.index().volume(volume).applied() } else { 0 };
+            Patch { want, applied, gaps: Vec::from_iter(Some(1..Index::MAX)), ..Patch::default() }
+        };
+        let event = match job.task {
+            Task::Read(ticket, ..) => StoreEvent::Read { ticket, volume, result: Err(Flawed) },
             Task::Gather(ticket, want) => {
-                let applied = if self.may_yet_read(key) {
-                    0
-                } else {
-                    engine.index().volume(volume).applied()
-                };
-                let patch = Patch {
-                    want,
-                    applied,
-                    gaps: Vec::from_iter(Some(1..Index::MAX)),
-                    blocks: Vec::new(),
-                };
-                self.events.push_back(StoreEvent::Gathered { ticket, volume, patch });
+                StoreEvent::Gathered { ticket, volume, patch: nothing(want) }
             }
-            Task::Merge(ticket, _) => self.events.push_back(StoreEvent::Merged { ticket, volume }),
-            Task::Check(_, blocks) => self.note_checked(engine, key, blocks),
-            Task::Vacate(..) | Task::Rewrite(..) | Task::Load(_) => {}
+            Task::GatherSnapshot(ticket, _) => StoreEvent::Gathered {
+                ticket,
+                volume,
+                patch: nothing(Want { extent, ..Want::default() }),
+            },
+            Task::Merge(ticket, _) => StoreEvent::Merged { ticket, volume },
+            Task::Check(_, blocks) => return self.note_checked(engine, key, blocks),
+            Task::Vacate(..)
+            | Task::Rewrite(..)
+            | Task::Sink(_)
+            | Task::Sunk(_)
+            | Task::Load(_) => return,
+        };
+        self.events.push_back(event);
+    }
+
+    // With the pages.
+
+    /// Forgets the unreadable copies that these rows no longer point to.
+    fn review(&mut self, volume: &Volume, job: &Job, rows: &[RowId]) {
+        for &row in rows.iter().filter(|row| !job.pages.lack(volume, **row)) {
+            self.unreadable.review((job.key.0, row), &job.pages.view(volume, row));
         }
     }
 
-    // With the page.
-
-    fn proceed<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job, page: Option<Page>) {
-        let key = job.key;
-        let view = engine.index().volume(key.0).view(key.1, page.as_ref());
-        self.unreadable.review(key, &view);
+    fn proceed<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job) {
+        let key @ (id, row) = job.key;
+        let volume = engine.index().volume(id);
         let is_unchanged = |it: &Block| {
+            let view = job.pages.view(volume, it.row);
             view.slot(it.number) == it.slot
                 && engine.source(&view, it.number, it.slot.place) == it.source
         };
         job.blocks.retain(is_unchanged);
-        let damaged = job.blocks.iter().filter(|block| block.is_damaged());
-        let slots: Vec<_> =
-            damaged.map(|block| (block.number, block.slot.at(Place::Damaged))).collect();
-        if !slots.is_empty() {
-            engine.stats_mut().damaged_blocks += slots.len() as u64;
-            engine.record(Change::Put { key, homes: Vec::new(), slots });
-            self.report_damage(key.0);
-        }
+        let page = job.pages.of(volume, row).cloned();
+        self.mark_damage(engine, id, &job.blocks);
         match job.task {
-            Task::Merge(..) => self.merge(engine, job, page.as_ref()),
+            Task::Merge(..) => self.merge(engine, job),
             Task::Load(_) => {
                 self.loaded.push((key, engine.index().extent(key).and_then(|it| it.row.page), page))
             }
             Task::Rewrite(_, homes) => vacate(engine, key, page.as_ref(), &homes, job.blocks),
-            _ => self.choose(engine, job, page.as_ref()),
+            Task::Sunk(_) => self.sink(engine, key, page.as_ref(), &job.blocks),
+            _ => self.choose(engine, job),
+        }
+    }
+
+    fn mark_damage<Q: Queue>(&mut self, engine: &mut Engine<Q>, id: VolumeId, blocks: &[Block]) {
+        let damaged: Vec<_> = blocks.iter().filter(|block| block.is_damaged()).collect();
+        for run in damaged.chunk_by(|a, b| a.row == b.row) {
+            let slots = run.iter().map(|it| (it.number, it.slot.at(Place::Damaged))).collect();
+            engine.stats_mut().damaged_blocks += run.len() as u64;
+            engine.record(Change::Put { key: (id, run[0].row), homes: Vec::new(), slots });
+            self.report_damage(id);
         }
     }
 
     /// A full node takes nothing from the patch, and so its extent stays flawed.
-    fn merge<Q: Queue>(&mut self, engine: &mut Engine<Q>, job: Job, page: Option<&Page>) {
+    fn merge<Q: Queue>(&mut self, engine: &mut Engine<Q>, job: Job) {
         if !may_merge(engine) {
-            return self.held.push_back(job);
+            return self.held.push_back(Job { pages: Pages::default(), ..job });
         }
-        let (key, Task::Merge(ticket, patch)) = (job.key, job.task) else {
+        let ((id, _), Task::Merge(ticket, patch)) = (job.key, &job.task) else {
             unreachable!("it is a merge")
         };
         if engine.space() != Space::Exhausted {
-            patch::merge(engine, key, page, self.unreadable.blocks(key), &patch);
-            self.unreadable.review(key, &engine.index().volume(key.0).view(key.1, page));
+            patch::merge(engine, id, &job.pages, &self.unreadable, patch);
+            let volume = engine.index().volume(id);
+            self.review(volume, &job, &job.rows(volume));
         }
-        self.events.push_back(StoreEvent::Merged { ticket, volume: key.0 });
+        self.events.push_back(StoreEvent::Merged { ticket: *ticket, volume: id });
     }
 
-    fn choose<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job, page: Option<&Page>) {
-        let (id, extent) = job.key;
+    /// A copy that can't be read and has changed rows is found out anew.
+    fn sink<Q: Queue>(
+        &mut self,
+        engine: &mut Engine<Q>,
+        key: ExtentKey,
+        page: Option<&Page>,
+        read: &[Block],
+    ) {
+        let below = engine.index().volume(key.0).row_below(key.1);
+        let data = |block| read.iter().find(|it| it.number == block)?.data.clone();
+        if sinking::sink(engine, key, page, data) {
+            below
+                .into_iter()
+                .chain([key.1])
+                .for_each(|row| self.unreadable.forget_row((key.0, row)));
+        }
+    }
+
+    fn choose<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job) {
+        let ((id, row), extent) = (job.key, job.key.1.extent());
         let volume = engine.index().volume(id);
-        let (view, gaps) = (volume.view(extent, page), volume.replica().flaws.gaps(extent));
-        let chosen = match &job.task {
-            Task::Read(ticket, blocks) => {
-                let past_gaps = gaps.last().map_or(0, |gap| gap.end);
-                let is_sound =
-                    |slot: Slot| slot.place != Place::Damaged && slot.version >= past_gaps;
-                if !within(*blocks, extent).all(|block| is_sound(view.slot(block))) {
-                    return self.answer_read(*ticket, id, Err(Flawed));
-                }
-                within(*blocks, extent).collect()
+        let gaps = volume.replica().flaws.gaps(extent);
+        let outline = |want, more_from| Patch {
+            want,
+            more_from,
+            snapshots_changed_at: volume.replica().state.snapshots.changed_at(),
+            applied: volume.applied(),
+            gaps: gaps.clone(),
+            blocks: Vec::new(),
+        };
+        let versions = match job.task {
+            Task::Read(_, snapshot, _) => volume.versions_of(snapshot),
+            Task::GatherSnapshot(_, snapshot) => volume.versions_of(Some(snapshot)),
+            _ => Some(ALL_VERSIONS),
+        };
+        let Some(versions) = versions else { return self.give_up(engine, job) };
+        // A block is sure to be the latest only if it is later than every gap that may hide one.
+        let mut past_gaps = 0;
+        let mut read_through = |blocks| {
+            let last = gaps.iter().rfind(|gap| gap.start < versions.end);
+            past_gaps = last.map_or(0, |gap| gap.end.min(versions.end));
+            volume.holders(extent, blocks, versions.clone()).collect()
+        };
+        let chosen: Vec<_> = match &job.task {
+            Task::Read(.., blocks) => read_through(within(*blocks, extent).collect()),
+            Task::GatherSnapshot(..) => {
+                job.outline = Some(outline(Want { extent, ..Want::default() }, None));
+                read_through(Bits::ALL)
             }
             Task::Gather(_, want) => {
-                job.outline = Some(Patch {
-                    want: want.clone(),
-                    applied: volume.applied(),
-                    gaps,
-                    blocks: Vec::new(),
-                });
-                patch::wanted(want, &view)
+                let (chosen, more_from) = patch::wanted(want, volume, &job.pages);
+                job.outline = Some(outline(want.clone(), more_from));
+                chosen
             }
-            Task::Check(_, blocks) => *blocks & view.extent.row.data,
-            Task::Vacate(_, homes) => view
-                .extent
-                .at_home()
-                .iter()
-                .filter(|it| view.home(*it).is_some_and(|home| homes.contains(&home)))
-                .collect(),
-            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) => {
+            Task::Check(_, blocks) => vec![(row, *blocks & volume.map().extent(row).row.data)],
+            Task::Vacate(_, homes) => {
+                let view = job.pages.view(volume, row);
+                let is_there = |it: &u8| view.home(*it).is_some_and(|home| homes.contains(&home));
+                vec![(row, view.extent.at_home().iter().filter(is_there).collect())]
+            }
+            Task::Sink(_) => match sinking::destination(volume, row) {
+                Some(below) => vec![(row, sinking::copied(volume, row, below))],
+                None => return,
+            },
+            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::Sunk(_) => {
                 unreachable!("they read no blocks")
             }
         };
-        let block = |number| {
-            let slot = view.slot(number);
-            Block::new(number, slot, engine.source(&view, number, slot.place))
-        };
-        job.blocks = chosen.iter().map(block).collect();
+        job.blocks.clear();
+        for (row, numbers) in chosen {
+            let view = job.pages.view(volume, row);
+            job.blocks.extend(numbers.iter().map(|number| {
+                let slot = view.slot(number);
+                let slot = if slot.version < past_gaps { slot.at(Place::Damaged) } else { slot };
+                Block::new(row, number, slot, engine.source(&view, number, slot.place))
+            }));
+        }
+        if let Task::Read(ticket, ..) = job.task
+            && job.blocks.iter().any(|block| block.slot.place == Place::Damaged)
+        {
+            return self.answer_read(ticket, id, Err(Flawed));
+        }
         self.read_blocks(engine, job);
     }
 
@@ -461,8 +522,9 @@ impl Jobs {
             self.reading.insert(id, job);
             return;
         }
-        let key @ (volume, _) = job.key;
+        let key @ (volume, row) = job.key;
         for block in &job.blocks {
+            let key = (volume, block.row);
             if block.data.is_some() {
                 self.unreadable.remove_block(key, block.number);
             } else if block.is_unreadable
@@ -471,20 +533,22 @@ impl Jobs {
                 self.report_unreadable(engine, volume);
             }
         }
-        if job.blocks.iter().any(Block::is_damaged) && !matches!(job.task, Task::Vacate(..)) {
+        if job.blocks.iter().any(Block::is_damaged)
+            && !matches!(job.task, Task::Vacate(..) | Task::Sink(_))
+        {
             return self.resume(engine, job);
         }
         let is_all_read = job.blocks.iter().all(|block| !block.is_unreadable);
         match job.task {
-            Task::Read(ticket, _) => self.answer_read(
+            Task::Read(ticket, ..) => self.answer_read(
                 ticket,
                 volume,
                 is_all_read.then(|| join(job.blocks)).ok_or(Flawed),
             ),
-            Task::Gather(ticket, _) => {
+            Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, _) => {
                 let (mut patch, mut blocks) =
                     (job.outline.expect("its blocks were chosen"), job.blocks);
-                if !is_all_read && self.may_yet_read(key) {
+                if !is_all_read && self.may_yet_read(volume, row.extent()) {
                     blocks.retain(|block| !block.is_unreadable);
                     patch.applied = 0;
                 }
@@ -501,7 +565,8 @@ impl Jobs {
             Task::Vacate(permit, homes) => {
                 self.resume(engine, Job { task: Task::Rewrite(permit, homes), ..job })
             }
-            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) => {
+            Task::Sink(permit) => self.resume(engine, Job { task: Task::Sunk(permit), ..job }),
+            Task::Merge(..) | Task::Load(_) | Task::Rewrite(..) | Task::Sunk(_) => {
                 unreachable!("they read no blocks")
             }
         }
@@ -510,7 +575,7 @@ impl Jobs {
     /// The end of a volume's verification is told as damage is, since it may now count as whole.
     fn note_checked<Q: Queue>(&mut self, engine: &mut Engine<Q>, key: ExtentKey, blocks: Bits) {
         let unverified = &engine.index().volume(key.0).replica().unverified;
-        if blocks == Bits::ALL && unverified.contains(key.1) {
+        if blocks == Bits::ALL && unverified.contains(key.1.0) {
             if unverified.len() == 1 {
                 self.report_damage(key.0);
             }
@@ -528,13 +593,46 @@ impl Jobs {
     }
 }
 
+impl Job {
+    /// The rows that it looks at.
+    fn rows(&self, volume: &Volume) -> Vec<RowId> {
+        let (row, extent) = (self.key.1, self.key.1.extent());
+        let holders = |snapshot, blocks| {
+            let versions = volume.versions_of(snapshot).unwrap_or(0..0);
+            volume.holders(extent, blocks, versions)
+        };
+        match &self.task {
+            // A block with a delta needs no page, unless it has been found damaged.
+            Task::Read(_, snapshot, blocks) => {
+                holders(*snapshot, within(*blocks, extent).collect())
+                    .filter(|(row, share)| {
+                        let extent = volume.map().extent(*row);
+                        !self.blocks.is_empty() || share.iter().any(|it| extent.delta(it).is_none())
+                    })
+                    .map(|(row, _)| row)
+                    .collect()
+            }
+            Task::GatherSnapshot(_, id) => {
+                holders(Some(*id), Bits::ALL).map(|(row, _)| row).collect()
+            }
+            Task::Gather(_, want) => {
+                let first = volume.spans_from(want.from).next().map_or(0, |span| span.start);
+                volume.rows(extent, first..Index::MAX).map(|(row, _)| row).collect()
+            }
+            Task::Merge(_, patch) => patch::rows(volume, patch),
+            Task::Sink(_) | Task::Sunk(_) if sinking::goes_whole(volume, row) => Vec::new(),
+            _ => vec![row],
+        }
+    }
+}
+
 impl Block {
-    fn new(number: u8, slot: Slot, source: Source) -> Self {
+    fn new(row: RowId, number: u8, slot: Slot, source: Source) -> Self {
         let data = match &source {
             Source::Memory(data) if checksum(data) == slot.sum => Some(data.clone()),
             _ => None,
         };
-        Self { number, slot, source, data, is_unreadable: false, is_read_again: false }
+        Self { row, number, slot, source, data, is_unreadable: false, is_read_again: false }
     }
 
     fn location(&self) -> Option<Location> {
@@ -547,6 +645,11 @@ impl Block {
             && self.data.is_none()
             && !self.is_unreadable
     }
+}
+
+fn replaces_page<Q: Queue>(engine: &Engine<Q>, job: &Job, row: RowId) -> bool {
+    matches!(&job.task, Task::Merge(_, patch)
+        if patch::replaces_page(engine.index().volume(job.key.0), row, patch))
 }
 
 fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {
@@ -584,7 +687,8 @@ fn vacate<Q: Queue>(
     }
 }
 
-fn join(blocks: Vec<Block>) -> Payload {
+fn join(mut blocks: Vec<Block>) -> Payload {
+    blocks.sort_by_key(|block| block.number);
     let sums = blocks
         .iter()
         .map(|it| if it.data.is_some() { it.slot.sum } else { checksum(&ZEROS) })

@@ -1,28 +1,56 @@
 //! The two ends of a repair: choosing a patch's blocks, and merging one.
 
+use std::ops::Range;
+
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Want};
-use baton_proto::{Index, Payload, union};
+use baton_proto::{Index, Payload, VolumeId, union};
 use bytes::Bytes;
 
+use super::pages::Pages;
+use super::unreadable::Unreadable;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
-use crate::index::{Change, Page, Place, Slot, View, Volume, difference, unit_of};
-use crate::layout::ExtentKey;
+use crate::index::{Change, Place, Slot, Volume, difference, unit_of};
+use crate::layout::RowId;
 
+/// The blocks of each row that go into a patch, and the first version that there is no room for.
+///
 /// A block that was written in a gap and again since has only its later version left. The receiver
-/// may not have come that far, and must not take its own older one for current. So that goes too.
-pub fn wanted(want: &Want, view: &View) -> Bits {
+/// may not have come that far, and must not take its own older one for current. So that goes too,
+/// unless a snapshot lies between the two.
+pub fn wanted(want: &Want, volume: &Volume, pages: &Pages) -> (Vec<(RowId, Bits)>, Option<Index>) {
     let past_gaps = want.gaps.last().map_or(Index::MAX, |gap| gap.end);
-    let is_new = |slot: &Slot| {
-        slot.version >= past_gaps || want.gaps.iter().any(|gap| gap.contains(&slot.version))
-    };
-    view.slots()
-        .filter(|(_, slot)| is_new(slot))
-        .map(|(block, _)| block)
-        .chain(want.damaged.iter().copied())
-        .collect()
+    let is_new =
+        |version| version >= past_gaps || want.gaps.iter().any(|gap| gap.contains(&version));
+    let damaged: Bits = want.damaged.iter().copied().collect();
+    let (mut chosen, mut count) = (Vec::new(), 0);
+    for span in volume.spans_from(want.from) {
+        let choose = |(row, share): (RowId, Bits)| {
+            let view = pages.view(volume, row);
+            let new =
+                share.iter().filter(|it| span.start < past_gaps && is_new(view.slot(*it).version));
+            (row, new.collect::<Bits>() | (share & damaged))
+        };
+        let more: Vec<_> =
+            volume.holders(want.extent, Bits::ALL, span.clone()).map(choose).collect();
+        count += more.iter().map(|(_, blocks)| blocks.len()).sum::<u64>();
+        if count > EXTENT_BLOCKS {
+            return (chosen, Some(span.start));
+        }
+        chosen.extend(more);
+    }
+    (chosen, None)
+}
+
+/// The rows that a merge looks at, in order.
+pub fn rows(volume: &Volume, patch: &Patch) -> Vec<RowId> {
+    let versions = patch.blocks.iter().map(|block| block.version).chain([patch.want.from]);
+    let mut rows: Vec<_> = versions.map(|it| volume.row_for(patch.want.extent, it)).collect();
+    rows.sort_unstable();
+    rows.dedup();
+    rows
 }
 
 pub fn to_patch(block: u8, slot: Slot, data: Option<Bytes>) -> PatchBlock {
@@ -34,36 +62,71 @@ pub fn to_patch(block: u8, slot: Slot, data: Option<Bytes>) -> PatchBlock {
     PatchBlock { block, version: slot.version, content }
 }
 
-/// Whether merging the patch would bring back all that is lost with the extent's page.
-pub fn replaces_page(volume: &Volume, patch: &Patch) -> bool {
-    let (extent, flaws) = (patch.want.extent, &volume.replica().flaws);
-    let is_no_worse = |block: &PatchBlock| {
-        from_patch(block).1.place != Place::Damaged || flaws.damaged(extent).contains(block.block)
-    };
-    difference(union(vec![volume.span_of_page(extent)]), &spoken_for(patch)).is_empty()
-        && patch.blocks.iter().all(is_no_worse)
+/// Whether merging the patch would bring back all that is lost with a row's page.
+pub fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
+    let damaged = volume.replica().flaws.damaged(row);
+    let is_no_worse =
+        |(block, slot, _): (u8, Slot, _)| slot.place != Place::Damaged || damaged.contains(block);
+    difference(union(vec![volume.span_of_page(row)]), &spoken_for(patch)).is_empty()
+        && blocks_for(volume, row, patch).all(is_no_worse)
 }
 
-/// Keeps the higher version of each block, and of equal versions the better copy.
+/// Keeps the higher version of each block in each row, and of equal versions the better copy.
 ///
-/// If the extent has a page that is not given, the patch [`replaces_page`]. That may only be
-/// unreadable for now, so it goes last: a crash at any point leaves the replica with all that it had.
+/// A page that is not given may only be unreadable for now. The patch must replace it, and it goes
+/// last: a crash at any point leaves the replica with all that it had.
 pub fn merge<Q: Queue>(
     engine: &mut Engine<Q>,
-    key: ExtentKey,
-    page: Option<&Page>,
+    id: VolumeId,
+    pages: &Pages,
+    unreadable: &Unreadable,
+    patch: &Patch,
+) {
+    let (volume, extent) = (engine.index().volume(id), patch.want.extent);
+    let rows = rows(volume, patch);
+    let pageless: Vec<_> = rows.iter().copied().filter(|row| pages.lack(volume, *row)).collect();
+    if !pageless.iter().all(|row| replaces_page(volume, *row, patch)) {
+        return;
+    }
+    for row in rows {
+        merge_row(engine, id, row, pages, unreadable.blocks((id, row)), patch);
+    }
+
+    // This comes after the blocks in the log, so no crash closes a gap without them.
+    let volume = engine.index().volume(id);
+    let before = volume.replica().flaws.gaps(extent);
+    let blocks =
+        volume.replica().state.size_blocks.saturating_sub(u64::from(extent) * EXTENT_BLOCKS);
+    let is_overwritten = |gap: &Range<Index>| {
+        let view = pages.view(volume, volume.row_for(extent, gap.start));
+        view.slots().take(blocks as usize).all(|(_, slot)| slot.version >= gap.end)
+    };
+    let mut gaps = difference(before.clone(), &spoken_for(patch));
+    gaps.retain(|gap| !is_overwritten(gap));
+    if gaps != before {
+        engine.record(Change::Gaps { volume: id, extent, gaps });
+    }
+    for row in pageless {
+        engine.record(Change::DropPage { key: (id, row), is_replaced: true });
+    }
+}
+
+fn merge_row<Q: Queue>(
+    engine: &mut Engine<Q>,
+    id: VolumeId,
+    row: RowId,
+    pages: &Pages,
     unreadable: Bits,
     patch: &Patch,
 ) {
-    let volume = engine.index().volume(key.0);
-    let (view, applied) = (volume.view(key.1, page), volume.applied());
-    let lacks_page = page.is_none() && view.extent.row.page.is_some();
+    let (key, volume) = ((id, row), engine.index().volume(id));
+    let (view, applied) = (pages.view(volume, row), volume.applied());
     let rank =
         |slot: Slot, is_readable: bool| (slot.version, slot.place != Place::Damaged, is_readable);
     let is_better = |(block, slot, _): &(u8, Slot, Bytes)| {
         rank(*slot, true) > rank(view.slot(*block), !unreadable.contains(*block))
     };
-    let mut better: Vec<_> = patch.blocks.iter().map(from_patch).filter(is_better).collect();
+    let mut better: Vec<_> = blocks_for(volume, row, patch).filter(is_better).collect();
     better.sort_by_key(|(block, slot, _)| (*block, !slot.version));
     better.dedup_by_key(|(block, ..)| *block);
 
@@ -85,32 +148,23 @@ pub fn merge<Q: Queue>(
             );
         }
     }
+}
 
-    // This comes after the blocks in the log, so no crash closes a gap without them.
-    let volume = engine.index().volume(key.0);
-    let (view, before) = (volume.view(key.1, page), volume.replica().flaws.gaps(key.1));
-    let blocks =
-        volume.replica().state.size_blocks.saturating_sub(u64::from(key.1) * EXTENT_BLOCKS);
-    let oldest = view
-        .slots()
-        .take(blocks as usize)
-        .map(|(_, slot)| slot.version)
-        .min()
-        .unwrap_or(Index::MAX);
-    let mut gaps = difference(before.clone(), &spoken_for(patch));
-    gaps.retain(|gap| gap.end > oldest);
-    if gaps != before {
-        engine.record(Change::Gaps { key, gaps });
-    }
-    if lacks_page {
-        engine.record(Change::DropPage { key, is_replaced: true });
-    }
+fn blocks_for(
+    volume: &Volume,
+    row: RowId,
+    patch: &Patch,
+) -> impl Iterator<Item = (u8, Slot, Bytes)> {
+    let blocks = patch.blocks.iter();
+    blocks.filter(move |it| volume.row_for(row.extent(), it.version) == row).map(from_patch)
 }
 
 /// The part of the gaps asked for that the patch fills.
 fn spoken_for(patch: &Patch) -> Gaps {
     let mut unspoken = patch.gaps.clone();
+    unspoken.push(0..patch.want.from);
     unspoken.push(patch.applied.saturating_add(1)..Index::MAX);
+    unspoken.extend(patch.more_from.map(|first| first..Index::MAX));
     difference(patch.want.gaps.clone(), &unspoken)
 }
 

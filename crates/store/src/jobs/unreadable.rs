@@ -11,14 +11,14 @@ use baton_proto::{Extent, VolumeId};
 
 use crate::bits::Bits;
 use crate::index::{PagePointer, Slot, View};
-use crate::layout::ExtentKey;
+use crate::layout::{BOTTOM, ExtentKey, Layer, RowId};
 
 /// For this long, whoever needs the copy waits for it. That outlasts the reset of a drive.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Times are the store's uptime, which a jump of the clock doesn't advance.
 #[derive(Default)]
-pub struct Unreadable(BTreeMap<ExtentKey, Copies>);
+pub struct Unreadable(BTreeMap<(VolumeId, Extent, Layer), Copies>);
 
 /// Each with the time of its first failure.
 #[derive(Default)]
@@ -34,25 +34,36 @@ impl Copies {
 }
 
 impl Unreadable {
+    /// In order, each once.
     pub fn extents(&self, volume: VolumeId, from: Extent) -> impl Iterator<Item = Extent> {
-        self.0.range((volume, from)..=(volume, Extent::MAX)).map(|((_, extent), _)| *extent)
+        let first_from = move |from| {
+            let mut rows = self.0.range((volume, from, BOTTOM)..=(volume, Extent::MAX, Layer::MAX));
+            rows.next().map(|((_, extent, _), _)| *extent)
+        };
+        std::iter::successors(first_from(from), move |extent| first_from(extent + 1))
     }
 
     pub fn blocks(&self, key: ExtentKey) -> Bits {
-        self.0.get(&key).into_iter().flat_map(|copies| copies.blocks.keys().copied()).collect()
+        self.0.get(&by_extent(key)).into_iter().flat_map(|it| it.blocks.keys().copied()).collect()
     }
 
-    pub fn has_page(&self, key: ExtentKey) -> bool {
-        self.0.get(&key).is_some_and(|copies| copies.page.is_some())
+    pub fn blocks_in_any_layer(&self, volume: VolumeId, extent: Extent) -> Bits {
+        self.rows(volume, extent).flat_map(|(_, copies)| copies.blocks.keys().copied()).collect()
     }
 
-    pub fn may_yet_read(&self, key: ExtentKey, now: Duration) -> bool {
-        self.0.get(&key).and_then(Copies::latest).is_some_and(|since| now < since + PATIENCE)
+    /// The extent's rows whose pages can't be read.
+    pub fn pages(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = RowId> {
+        self.rows(volume, extent).filter(|(_, copies)| copies.page.is_some()).map(|(row, _)| row)
+    }
+
+    pub fn may_yet_read(&self, volume: VolumeId, extent: Extent, now: Duration) -> bool {
+        let mut failures = self.rows(volume, extent).filter_map(|(_, copies)| copies.latest());
+        failures.any(|since| now < since + PATIENCE)
     }
 
     /// Returns whether that is news.
     pub fn add_page(&mut self, key: ExtentKey, page: PagePointer, now: Duration) -> bool {
-        let known = &mut self.0.entry(key).or_default().page;
+        let known = &mut self.0.entry(by_extent(key)).or_default().page;
         let is_news = known.is_none_or(|(known, _)| known != page);
         if is_news {
             *known = Some((page, now));
@@ -62,7 +73,7 @@ impl Unreadable {
 
     /// Likewise.
     pub fn add_block(&mut self, key: ExtentKey, block: u8, slot: Slot, now: Duration) -> bool {
-        let blocks = &mut self.0.entry(key).or_default().blocks;
+        let blocks = &mut self.0.entry(by_extent(key)).or_default().blocks;
         let is_news = blocks.get(&block).is_none_or(|(known, _)| *known != slot);
         if is_news {
             blocks.insert(block, (slot, now));
@@ -82,15 +93,28 @@ impl Unreadable {
         });
     }
 
+    pub fn forget_row(&mut self, key: ExtentKey) {
+        self.0.remove(&by_extent(key));
+    }
+
     pub fn forget(&mut self, volume: VolumeId) {
         self.0.retain(|key, _| key.0 != volume);
     }
 
+    fn rows(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = (RowId, &Copies)> {
+        let rows = self.0.range((volume, extent, BOTTOM)..=(volume, extent, Layer::MAX));
+        rows.map(move |((.., layer), copies)| (RowId::new(*layer, extent), copies))
+    }
+
     fn edit(&mut self, key: ExtentKey, change: impl FnOnce(&mut Copies)) {
-        let Some(copies) = self.0.get_mut(&key) else { return };
+        let Some(copies) = self.0.get_mut(&by_extent(key)) else { return };
         change(copies);
         if copies.latest().is_none() {
-            self.0.remove(&key);
+            self.0.remove(&by_extent(key));
         }
     }
+}
+
+fn by_extent((volume, row): ExtentKey) -> (VolumeId, Extent, Layer) {
+    (volume, row.extent(), row.layer())
 }

@@ -89,7 +89,7 @@ fn a_damaged_block_is_refused_remembered_and_repaired() {
     rig.flush();
 
     let mut rig = rig.lose_power();
-    let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1] };
+    let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1], from: 0 };
     assert_eq!(rig.store.next_flaw(VOLUME, 0), Some(want));
     repair(&mut rig, &mut with_two_writes());
     assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
@@ -163,7 +163,8 @@ fn a_patch_that_waits_for_a_page_is_not_merged_into_a_later_replica_of_the_volum
     let [mut rig, mut given_up, mut salvaged] = [(); 3].map(|()| with_two_writes());
     pass_a_checkpoint(&mut rig);
     given_up.write(VOLUME, FIRST, 30);
-    let patch = given_up.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![1] });
+    let patch =
+        given_up.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![1], from: 0 });
     let mut rig = rig.lose_power();
     let ticket = rig.ticket();
     rig.store.merge(ticket, VOLUME, patch);

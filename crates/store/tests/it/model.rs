@@ -140,7 +140,8 @@ impl Model {
         let mut model = Self::outline(&rig.store);
         for (id, volume) in &mut model.volumes {
             for extent in 0..EXTENTS {
-                let all = Want { extent, gaps: Vec::new(), damaged: (0..=u8::MAX).collect() };
+                let all =
+                    Want { extent, gaps: Vec::new(), damaged: (0..=u8::MAX).collect(), from: 0 };
                 let patch = rig.gather(*id, all);
                 volume.blocks.extend(versions(&patch).filter(|(_, (version, _))| *version > 0));
             }

@@ -233,8 +233,11 @@ fn a_restart_never_sends_an_old_block_home_over_a_newer_one() {
 fn a_block_that_is_ahead_of_the_applied_entry_outlasts_the_replacement_of_its_unit() {
     let (mut rig, _) = at_home();
     let ahead = PatchBlock { block: 0, version: 1000, content: Content::Data(payload(30, 1)) };
-    let want = Want { extent: 0, gaps: Vec::new(), damaged: Vec::new() };
-    rig.merge(VOLUME, Patch { want, applied: 0, gaps: Vec::new(), blocks: vec![ahead] });
+    let want = Want { extent: 0, gaps: Vec::new(), damaged: Vec::new(), from: 0 };
+    rig.merge(
+        VOLUME,
+        Patch { want, applied: 0, gaps: Vec::new(), blocks: vec![ahead], ..Patch::default() },
+    );
     rig.rest(8);
     rig.commit(VOLUME, unit(0), 100);
     assert_eq!(tear(rig).read(VOLUME, Blocks { first: 0, count: 1 }), Ok(payload(30, 1)));

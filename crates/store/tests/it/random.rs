@@ -247,9 +247,19 @@ impl Trial {
                 });
                 let blocks = blocks.collect();
                 let flaw = self.rig.store.next_flaw(id, extent).filter(|w| w.extent == extent);
-                let want = flaw.unwrap_or(Want { extent, gaps: Vec::new(), damaged: Vec::new() });
+                let want =
+                    flaw.unwrap_or(Want { extent, gaps: Vec::new(), damaged: Vec::new(), from: 0 });
                 let gap = back(lacking.end)..back(lacking.start);
-                self.merge(id, Patch { want, applied: back(behind), gaps: vec![gap], blocks });
+                self.merge(
+                    id,
+                    Patch {
+                        want,
+                        applied: back(behind),
+                        gaps: vec![gap],
+                        blocks,
+                        ..Patch::default()
+                    },
+                );
             }
         }
     }
@@ -261,7 +271,8 @@ impl Trial {
 
     fn gather(&mut self, id: VolumeId, extent: Extent, gap: Range<Index>) {
         let start = gap.start.min(gap.end);
-        let patch = self.rig.gather(id, Want { extent, gaps: vec![gap], damaged: Vec::new() });
+        let patch =
+            self.rig.gather(id, Want { extent, gaps: vec![gap], damaged: Vec::new(), from: 0 });
         let volume = &self.model.volumes[&id];
         let blocks = volume.blocks.range(extent * 256..(extent + 1) * 256);
         let expected = blocks.filter(|(_, (version, _))| *version >= start);

@@ -48,7 +48,10 @@ fn a_gap_that_nobody_can_fill_goes_once_every_block_has_been_written_since() {
     for (first, count, flawed) in [(0, 255, 1), (255, 1, 0)] {
         rig.zero(VOLUME, Blocks { first, count });
         let want = rig.store.next_flaw(VOLUME, 0).unwrap();
-        rig.merge(VOLUME, Patch { want, applied: 0, gaps: Vec::new(), blocks: Vec::new() });
+        rig.merge(
+            VOLUME,
+            Patch { want, applied: 0, gaps: Vec::new(), blocks: Vec::new(), ..Patch::default() },
+        );
         assert_eq!(rig.store.flawed_extents(VOLUME), flawed);
     }
 }

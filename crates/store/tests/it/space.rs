@@ -363,8 +363,11 @@ fn an_idle_store_comes_to_rest_though_an_entry_is_unapplied_or_a_block_is_ahead(
     };
     let ahead = |rig: &mut Rig| {
         let block = PatchBlock { block: 0, version: 1000, content: Content::Data(payload(1, 1)) };
-        let want = Want { extent: 0, gaps: Vec::new(), damaged: Vec::new() };
-        rig.merge(VOLUME, Patch { want, applied: 0, gaps: Vec::new(), blocks: vec![block] });
+        let want = Want { extent: 0, gaps: Vec::new(), damaged: Vec::new(), from: 0 };
+        rig.merge(
+            VOLUME,
+            Patch { want, applied: 0, gaps: Vec::new(), blocks: vec![block], ..Patch::default() },
+        );
     };
     for prepare in [unapplied, ahead] {
         let mut rig = Rig::tiny();

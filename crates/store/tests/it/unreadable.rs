@@ -133,7 +133,7 @@ fn wherever_the_log_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_close
     [&mut rig, &mut peer].into_iter().for_each(|rig| rig.write(VOLUME, SECOND, 6000));
     rig.flush();
     let blocks = |rig: &mut Rig| {
-        let all = Want { extent: 0, gaps: Vec::new(), damaged: (0..=u8::MAX).collect() };
+        let all = Want { extent: 0, gaps: Vec::new(), damaged: (0..=u8::MAX).collect(), from: 0 };
         rig.gather(VOLUME, all).blocks
     };
     let (old, new) = (blocks(&mut rig), blocks(&mut peer));
@@ -162,7 +162,7 @@ fn wherever_the_log_ends_in_a_pages_replacement_no_copy_is_lost_and_no_gap_close
 #[test]
 fn another_replica_is_told_that_a_block_is_bad_only_once_it_has_long_been_unreadable() {
     let mut rig = with_unreadable_block();
-    let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1] };
+    let want = Want { extent: 0, gaps: Vec::new(), damaged: vec![1], from: 0 };
     let patch = rig.gather(VOLUME, want.clone());
     assert_eq!((patch.applied, patch.blocks.len()), (0, 0));
     rig.turn(Duration::from_secs(31));
@@ -179,7 +179,7 @@ fn a_block_is_waited_for_however_long_its_neighbour_has_been_unreadable() {
         let disk = &mut *rig.drive();
         disk.unreadable = Some(disk.find(&block(21))[0]);
     }
-    let patch = rig.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![5] });
+    let patch = rig.gather(VOLUME, Want { extent: 0, gaps: Vec::new(), damaged: vec![5], from: 0 });
     assert_eq!((patch.applied, patch.blocks.len()), (0, 0));
 }
 

@@ -56,6 +56,7 @@ impl Group {
         let (members, applied) = (state.members.clone(), state.applied.index);
         let placed = state.placement.shards;
         cx.last_generation = cx.last_generation.max(state.ownership.highest);
+        cx.unfilled.extend(state.snapshots.origin().map(|_| (volume, None)));
         let flushed_at = cx.store.sync();
         Some(Self {
             volume,
@@ -202,6 +203,10 @@ impl Group {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
             Some(&(Record::Offer(Grant { generation, .. }) | Record::Withdraw(generation))) => {
                 cx.last_generation = cx.last_generation.max(generation);
+            }
+            Some(&Record::Revert { generation, .. }) => {
+                cx.last_generation = cx.last_generation.max(generation);
+                cx.unfilled.push((self.volume, None));
             }
             Some(Record::Place(_)) => {
                 self.placed = self.state(cx).placement.shards;

@@ -6,6 +6,7 @@
 
 mod checks;
 mod copies;
+mod filled;
 mod followers;
 mod members;
 mod queries;
@@ -13,7 +14,7 @@ mod stuck;
 mod transfer;
 mod writes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
@@ -25,6 +26,7 @@ use baton_proto::{
 
 pub use self::checks::check;
 use self::checks::has_seen;
+use self::filled::Filled;
 use self::followers::Followers;
 use self::members::Reshaping;
 use self::queries::{Queries, Question};
@@ -52,6 +54,7 @@ pub struct Target {
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
+    filled: Filled,
     transfer: Option<Transfer>,
     /// How many target transfers have come to nothing, and when another may begin. Each holds up I/O.
     failed_transfers: usize,
@@ -87,6 +90,7 @@ impl Target {
             followers: Followers::new(cx.now, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
+            filled: Filled::default(),
             transfer: None,
             failed_transfers: 0,
             next_transfer: cx.now,
@@ -152,7 +156,7 @@ impl Target {
             Op::Commit(record) => self.take_change(cx, group, caller, record),
             // No memory is set aside for data that will never be read.
             Op::Read { grant, .. } | Op::Allocation { grant, .. }
-                if self.is_ready(group) && !group.state(cx).ownership.may_read(grant) =>
+                if self.is_ready(group) && group.state(cx).access(grant).is_none() =>
             {
                 self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
             }
@@ -166,9 +170,11 @@ impl Target {
                 self.ask(cx, group, caller, Question::Allocation { grant, blocks });
             }
             Op::Describe => self.ask(cx, group, caller, Question::Describe),
-            Op::Changes { .. } | Op::Extents { .. } | Op::SnapshotSpace => {
-                self.ask(cx, group, caller, Question::Refuse(Refusal::Invalid));
+            Op::Changes { grant, blocks } => {
+                self.ask(cx, group, caller, Question::Changes { grant, blocks });
             }
+            Op::Extents { snapshot } => self.ask(cx, group, caller, Question::Extents(snapshot)),
+            Op::SnapshotSpace => self.ask(cx, group, caller, Question::SnapshotSpace),
             Op::Locate => group.route_here(cx, caller),
             Op::Inquire if self.holds(caller) => {}
             Op::Inquire => group.route_here(cx, caller),
@@ -332,7 +338,8 @@ fn is_from_its_host(cx: &Context, group: &Group, caller: Caller) -> bool {
 
 /// Tells the volume's hosts where it is served, so that none has to wait for its own next try.
 fn announce(cx: &mut Context, group: &Group) {
-    let hosts: Vec<_> = group.state(cx).ownership.hosts().collect();
+    let state = group.state(cx);
+    let hosts: BTreeSet<_> = state.ownership.hosts().chain(state.snapshots.hosts()).collect();
     for host in hosts {
         let (volume, epoch, shards) = (group.volume, group.epoch(), group.shards());
         cx.send(Party::Host(host), Message::Serving { volume, epoch, shards });

@@ -8,7 +8,10 @@ use std::cmp::Reverse;
 
 use baton_proto::peer::Body;
 use baton_proto::planted::Bug;
-use baton_proto::{Answer, Blocks, Description, Extent, Grant, Payload, Refusal, Time};
+use baton_proto::{
+    Access, Answer, Blocks, Description, Extent, Grant, Payload, Refusal, Snapshot, SnapshotId,
+    State, Time,
+};
 
 use super::Target;
 use super::followers::Follower;
@@ -28,6 +31,12 @@ pub enum Question {
         grant: Grant,
         blocks: Blocks,
     },
+    Changes {
+        grant: Grant,
+        blocks: Blocks,
+    },
+    Extents(SnapshotId),
+    SnapshotSpace,
     Describe,
     /// A refusal is final too, so a deposed target must not give one.
     Refuse(Refusal),
@@ -139,6 +148,7 @@ impl Target {
     pub fn handle_read(
         &mut self,
         cx: &mut Context,
+        group: &Group,
         ticket: Ticket,
         result: Result<Payload, Flawed>,
     ) -> Option<Extent> {
@@ -147,9 +157,10 @@ impl Target {
                 Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
                 _ => None,
             })?;
+        let is_unfilled = |extent| cx.store.is_unfilled(group.volume, extent);
         query.work = match result {
             Ok(payload) => Work::Done(Answer::Data(payload)),
-            Err(Flawed) if last_try => {
+            Err(Flawed) if last_try && !query.question.extent().is_some_and(is_unfilled) => {
                 cx.stats.damaged_reads += 1;
                 Work::Done(Answer::Refused(Refusal::Damaged))
             }
@@ -166,14 +177,14 @@ impl Target {
         verdict: Verdict,
     ) {
         for query in &mut self.queries.pending {
-            let (Work::Repairing, Question::Read { blocks, .. }) = (&query.work, query.question)
+            let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
                 continue;
             };
             if blocks.extent() == extent {
                 query.work = match verdict {
                     Verdict::Postponed => Work::Postponed,
-                    _ => read(cx, group, blocks, verdict == Verdict::Hopeless),
+                    _ => read(cx, group, grant, blocks, verdict == Verdict::Hopeless),
                 };
             }
         }
@@ -270,21 +281,30 @@ impl Target {
     }
 
     fn begin(&self, cx: &mut Context, group: &Group, question: Question) -> Work {
-        let state = group.state(cx);
+        let (volume, state) = (group.volume, group.state(cx));
         Work::Done(match question {
-            Question::Read { grant, .. } | Question::Allocation { grant, .. }
-                if !state.ownership.may_read(grant) =>
-            {
-                Answer::Refused(Refusal::Fenced)
-            }
-            Question::Read { blocks, .. } | Question::Allocation { blocks, .. }
-                if !state.contains(blocks) =>
-            {
-                Answer::Refused(Refusal::Invalid)
-            }
-            Question::Read { blocks, .. } => return read(cx, group, blocks, false),
-            Question::Allocation { blocks, .. } => {
-                Answer::Allocated(cx.store.allocated(group.volume, blocks))
+            Question::Read { grant, blocks } => return read(cx, group, grant, blocks, false),
+            Question::Allocation { grant, blocks } => match access(state, grant, blocks) {
+                Ok(Access::Volume) => Answer::Allocated(cx.store.allocated(volume, blocks)),
+                Ok(Access::Snapshot { snapshot, .. }) => {
+                    Answer::Allocated(cx.store.allocated_in(volume, snapshot, blocks))
+                }
+                Err(refusal) => Answer::Refused(refusal),
+            },
+            Question::Changes { grant, blocks } => match access(state, grant, blocks) {
+                Ok(Access::Snapshot { snapshot, since: Some(since) }) => {
+                    Answer::Allocated(cx.store.written_between(volume, [since, snapshot], blocks))
+                }
+                Ok(_) => Answer::Allocated(vec![blocks]),
+                Err(refusal) => Answer::Refused(refusal),
+            },
+            Question::Extents(id) => match state.snapshots.get_kept(id) {
+                Some(snapshot) => Answer::Extents(cx.store.extents_in(volume, snapshot)),
+                None => Answer::Refused(Refusal::Invalid),
+            },
+            Question::SnapshotSpace => {
+                let ids = state.snapshots.kept().iter().map(|snapshot| snapshot.id);
+                Answer::SnapshotSpace(ids.zip(cx.store.bytes_held_alone(volume)).collect())
             }
             Question::Describe => Answer::Description(Box::new(Description {
                 state: state.clone(),
@@ -298,8 +318,24 @@ impl Target {
     }
 }
 
-fn read(cx: &mut Context, group: &Group, blocks: Blocks, last_try: bool) -> Work {
+/// What the grant reads, if it may read these blocks.
+fn access(state: &State, grant: Grant, blocks: Blocks) -> Result<Access<'_>, Refusal> {
+    let access = state.access(grant).ok_or(Refusal::Fenced)?;
+    let size_blocks = match access {
+        Access::Volume => state.size_blocks,
+        Access::Snapshot { snapshot, .. } => snapshot.size_blocks,
+    };
+    if blocks.range().end <= size_blocks { Ok(access) } else { Err(Refusal::Invalid) }
+}
+
+fn read(cx: &mut Context, group: &Group, grant: Grant, blocks: Blocks, last_try: bool) -> Work {
     let ticket = cx.ticket();
-    cx.store.read(ticket, group.volume, blocks);
+    match access(group.state(cx), grant, blocks) {
+        Ok(Access::Volume) => cx.store.read(ticket, group.volume, blocks),
+        Ok(Access::Snapshot { snapshot: &Snapshot { id, .. }, .. }) => {
+            cx.store.read_snapshot(ticket, group.volume, id, blocks);
+        }
+        Err(refusal) => return Work::Done(Answer::Refused(refusal)),
+    }
     Work::Reading { ticket, last_try }
 }

@@ -163,10 +163,13 @@ impl Target {
     }
 }
 
-/// Only writes do, and not the edge of a trim: that is one block, in place of another.
+/// Only writes do, and not the edge of a trim: that is one block, in place of another, unless a
+/// snapshot keeps the other.
 fn needs_room(cx: &Context, group: &Group, record: &Record) -> bool {
     let Record::Write { blocks, is_edge, .. } = record else { return false };
-    !is_edge || cx.store.allocated(group.volume, *blocks).is_empty()
+    !is_edge
+        || !group.state(cx).snapshots.kept().is_empty()
+        || cx.store.allocated(group.volume, *blocks).is_empty()
 }
 
 /// Whether far more waits to be committed than writes alone could have put in the log.

@@ -206,12 +206,13 @@ impl Followers {
 
     /// It has just been applied. Those that are spared the log need it most.
     pub fn tell_of_trim(&self, cx: &mut Context, group: &Group, blocks: Blocks) {
+        let snapshots_changed_at = group.state(cx).snapshots.changed_at();
         for follower in &self.all {
             if follower.is_spared(cx) && follower.progress(group).next_idx <= group.applied {
                 group.tell(
                     cx,
                     follower.member.id,
-                    Body::Trimmed { blocks, version: group.applied },
+                    Body::Trimmed { blocks, version: group.applied, snapshots_changed_at },
                 );
             }
         }

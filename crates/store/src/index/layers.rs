@@ -1,0 +1,97 @@
+//! Which layer of a volume's map each version belongs in.
+//!
+//! A snapshot begins a new, empty layer, and so freezes those below it. Each layer has rows, homes
+//! and pages of its own, and holds only the blocks that were written while it was on top. A read
+//! takes each block from the highest layer that holds it.
+//!
+//! ```text
+//!  layer 3   . . X . . .     the volume
+//!  ─────────────────────     a snapshot
+//!  layer 2   . X . . X .     its snapshot is gone: it sinks into layer 1, a row at a time
+//!  layer 1   . X X . . .
+//!  ─────────────────────     a snapshot
+//!  layer 0   X X X X X X     all that a volume without snapshots has
+//! ```
+//!
+//! The versions between two snapshots are a *span*. Only the highest of each block's is needed.
+
+use std::ops::Range;
+
+use baton_proto::{Index, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{BOTTOM, Layer};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Layers {
+    /// Those above the bottom, lowest first.
+    uppers: Vec<Upper>,
+    /// The last to be begun. Its number is never used again.
+    last: Layer,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Upper {
+    layer: Layer,
+    /// The index of the snapshot that began it.
+    base: Index,
+    is_sinking: bool,
+}
+
+impl Layers {
+    /// Begins a layer for each new snapshot, and lets those sink whose snapshots are gone.
+    pub fn follow(&mut self, snapshots: &[Snapshot]) {
+        for upper in &mut self.uppers {
+            upper.is_sinking = snapshots.binary_search_by_key(&upper.base, |it| it.index).is_err();
+        }
+        let top = self.uppers.last().map_or(0, |upper| upper.base);
+        for snapshot in snapshots.iter().filter(|snapshot| snapshot.index > top) {
+            self.last += 1;
+            self.uppers.push(Upper { layer: self.last, base: snapshot.index, is_sinking: false });
+        }
+    }
+
+    pub fn drop_sunk(&mut self, has_rows: impl Fn(Layer) -> bool) {
+        self.uppers.retain(|upper| !upper.is_sinking || has_rows(upper.layer));
+    }
+
+    /// Lowest first.
+    pub fn sinking(&self) -> impl Iterator<Item = Layer> {
+        self.uppers.iter().filter(|upper| upper.is_sinking).map(|upper| upper.layer)
+    }
+
+    /// The layers of some whole spans, highest first.
+    pub fn within(&self, versions: Range<Index>) -> impl Iterator<Item = Layer> + Clone {
+        let count_below = |version| self.uppers.partition_point(|upper| upper.base + 1 < version);
+        let uppers =
+            self.uppers[count_below(versions.start)..count_below(versions.end)].iter().rev();
+        uppers.map(|upper| upper.layer).chain((versions.start == 0).then_some(BOTTOM))
+    }
+
+    /// In order. The last never ends.
+    pub fn spans(&self) -> impl Iterator<Item = Range<Index>> {
+        let frozen = self.uppers.iter().filter(|upper| !upper.is_sinking);
+        let ends = frozen.map(|upper| upper.base + 1).chain([Index::MAX]);
+        ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+    }
+
+    pub fn span_of(&self, layer: Layer) -> Range<Index> {
+        let first = self.upper(layer).map_or(0, |upper| upper.base + 1);
+        self.spans().find(|span| span.contains(&first)).expect("the spans leave nothing out")
+    }
+
+    /// Where a version of one extent goes. A sinking layer takes it only while it has a row there.
+    pub fn of(&self, version: Index, has_row: impl Fn(Layer) -> bool) -> Layer {
+        let mut earlier = self.uppers.iter().rev().skip_while(|upper| upper.base >= version);
+        earlier.find(|it| !it.is_sinking || has_row(it.layer)).map_or(BOTTOM, |upper| upper.layer)
+    }
+
+    /// Where one extent of this layer sinks to, if the layer is sinking.
+    pub fn below(&self, layer: Layer, has_row: impl Fn(Layer) -> bool) -> Option<Layer> {
+        self.upper(layer).filter(|upper| upper.is_sinking).map(|upper| self.of(upper.base, has_row))
+    }
+
+    fn upper(&self, layer: Layer) -> Option<&Upper> {
+        self.uppers.iter().find(|upper| upper.layer == layer)
+    }
+}

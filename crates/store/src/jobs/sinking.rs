@@ -1,0 +1,64 @@
+//! Sinking one row into the row below it.
+//!
+//! Most blocks stay where they are, and only change rows. Data is copied only where both rows have
+//! blocks at home in the same unit: the upper row's then go through the log to the lower's home.
+
+use bytes::Bytes;
+
+use crate::bits::Bits;
+use crate::drive::Queue;
+use crate::engine::Engine;
+use crate::index::{Page, Place, Sinking, Volume, unit_of};
+use crate::layout::{EXTENT_UNITS, ExtentKey, RowId};
+
+/// Where the row goes, if it may go now.
+pub fn destination(volume: &Volume, row: RowId) -> Option<RowId> {
+    volume.row_below(row).filter(|_| !volume.replica().unverified.contains(row.0))
+}
+
+/// Whether it can take the place of the row below, with no need of a page or a block.
+pub fn goes_whole(volume: &Volume, row: RowId) -> bool {
+    let hides_all = *volume.map().extent(row).held == Bits::ALL;
+    volume.row_below(row).is_none_or(|below| hides_all || volume.map().get(below).is_none())
+}
+
+/// The blocks that must be copied.
+pub fn copied(volume: &Volume, row: RowId, below: RowId) -> Bits {
+    let upper = volume.map().extent(row);
+    let left = volume.map().extent(below).at_home() & !*upper.held;
+    upper.at_home().iter().filter(|block| left.has_any_of_group(unit_of(*block))).collect()
+}
+
+/// Returns whether the row is gone. It stays unless there is `data` for each block to be copied.
+pub fn sink<Q: Queue>(
+    engine: &mut Engine<Q>,
+    key @ (id, row): ExtentKey,
+    page: Option<&Page>,
+    data: impl Fn(u8) -> Option<Bytes>,
+) -> bool {
+    let volume = engine.index().volume(id);
+    let Some(below) = destination(volume, row) else { return false };
+    if goes_whole(volume, row) {
+        engine.sink(key, below, Sinking::Whole);
+        return true;
+    }
+    let (view, copied) = (volume.view(row, page), copied(volume, row, below));
+    let held = view.slots().filter(|(block, _)| view.extent.held.contains(*block));
+    let (copies, slots): (Vec<_>, Vec<_>) =
+        held.partition(|(block, slot)| copied.contains(*block) && slot.place == Place::Home);
+    let copies = copies.into_iter().map(|(block, slot)| Some((block, slot, data(block)?)));
+    let Some(copies) = copies.collect::<Option<Vec<_>>>() else { return false };
+    if !copies.is_empty() && !engine.has_log_room() {
+        return false;
+    }
+    let staying = view.extent.at_home() & !copied;
+    let homes = (0..EXTENT_UNITS).filter(|unit| staying.has_any_of_group(*unit)).collect();
+
+    // No snapshot lies between the two rows, so a crash may leave any of these copies below.
+    for unit in copies.chunk_by(|a, b| unit_of(a.0) == unit_of(b.0)) {
+        engine.stats_mut().sunk_blocks += unit.len() as u64;
+        engine.put_unit((id, below), unit.to_vec(), false, None);
+    }
+    engine.sink(key, below, Sinking::Parts { homes, slots });
+    true
+}
