@@ -139,7 +139,24 @@ impl Client {
     }
 
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<Volume, Error> {
-        self.post("volumes", &NewVolume { name: name.to_owned(), size_bytes }).await
+        let (name, size_bytes) = (name.to_owned(), Some(size_bytes));
+        self.post("volumes", &NewVolume { name, size_bytes, from: None }).await
+    }
+
+    /// Without `size_bytes`, the clone is as large as its snapshot.
+    pub async fn clone_volume(
+        &self,
+        name: &str,
+        from: Origin,
+        size_bytes: Option<u64>,
+    ) -> Result<Volume, Error> {
+        let new = NewVolume { name: name.to_owned(), size_bytes, from: Some(from) };
+        self.post("volumes", &new).await
+    }
+
+    pub async fn revert(&self, volume: &str, snapshot: &str) -> Result<Volume, Error> {
+        let revert = Revert { snapshot: snapshot.to_owned() };
+        self.post(&path!("volumes/{}/revert", volume), &revert).await
     }
 
     pub async fn volume(&self, name: &str) -> Result<Volume, Error> {
@@ -230,6 +247,38 @@ impl Client {
 
     pub async fn abort_migration(&self, id: &str) -> Result<Migration, Error> {
         self.call(Method::POST, &path!("migrations/{}/abort", id)).await
+    }
+
+    pub async fn take_snapshot(
+        &self,
+        name: &str,
+        volumes: &[impl AsRef<str>],
+    ) -> Result<Snapshot, Error> {
+        let volumes = volumes.iter().map(|volume| volume.as_ref().to_owned()).collect();
+        self.post("snapshots", &NewSnapshot { name: name.to_owned(), volumes }).await
+    }
+
+    pub async fn snapshot(&self, name: &str) -> Result<Snapshot, Error> {
+        self.call(Method::GET, &path!("snapshots/{}", name)).await
+    }
+
+    pub async fn delete_snapshot(&self, name: &str) -> Result<(), Error> {
+        self.delete(&path!("snapshots/{}", name)).await
+    }
+
+    pub async fn export_snapshot(
+        &self,
+        name: &str,
+        host: &str,
+        since: Option<&str>,
+    ) -> Result<SnapshotExport, Error> {
+        let new = NewSnapshotExport { host: host.to_owned(), since: since.map(str::to_owned) };
+        self.post(&path!("snapshots/{}/exports", name), &new).await
+    }
+
+    /// Closes all of the snapshot's exports on that host.
+    pub async fn unexport_snapshot(&self, name: &str, host: &str) -> Result<(), Error> {
+        self.delete(&path!("snapshots/{}/exports/{}", name, host)).await
     }
 
     pub async fn node(&self, name: &str) -> Result<Node, Error> {
@@ -386,5 +435,5 @@ macro_rules! listed {
 
 listed! {
     Volume = "volumes", Attachment = "attachments", Migration = "migrations",
-    Node = "nodes", Host = "hosts", Revocation = "revocations"
+    Snapshot = "snapshots", Node = "nodes", Host = "hosts", Revocation = "revocations"
 }

@@ -4,12 +4,14 @@ mod attachment;
 mod client;
 mod cluster;
 mod error;
+mod snapshot;
 mod volume;
 
 pub use attachment::*;
 pub use client::*;
 pub use cluster::*;
 pub use error::*;
+pub use snapshot::*;
 pub use volume::*;
 
 use serde::{Deserialize, Serialize};

@@ -3,14 +3,17 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::words;
+use crate::{Origin, words};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewVolume {
     pub name: String,
-    /// A positive multiple of 4 KiB.
-    pub size_bytes: u64,
+    /// A positive multiple of 4 KiB. A clone may leave it out, or be larger than its snapshot.
+    pub size_bytes: Option<u64>,
+    /// Makes it a clone, which starts with that snapshot's data.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from: Option<Origin>,
 }
 
 /// A volume as its replicas describe it. While it is unavailable they can't, and `owner`,
@@ -38,6 +41,12 @@ pub struct Volume {
     pub reason: Option<String>,
     pub attachment: Option<String>,
     pub limits: Limits,
+    /// What it was cloned from. That snapshot may have been deleted since.
+    #[serde(default)]
+    pub from: Option<Origin>,
+    /// It is a clone that still reads some blocks from its snapshot, and is copying them.
+    #[serde(default)]
+    pub filling: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -27,8 +27,8 @@ pub enum Error {
     Bench(#[from] baton_bench::Error),
     #[error("interrupted")]
     Interrupted,
-    #[error("qemu-img failed: {0}")]
-    QemuImg(String),
+    #[error("{0} failed: {1}")]
+    Tool(&'static str, String),
     #[error("{path}: {cause}")]
     File { path: PathBuf, cause: io::Error },
     #[error(transparent)]

@@ -1,30 +1,25 @@
 //! Import and export: a volume is attached to this machine for a while, and qemu-img copies it.
 
 use std::ffi::OsStr;
-use std::io::ErrorKind;
+use std::fs;
 use std::path::{self, Path, PathBuf};
-use std::process::Stdio;
-use std::{fs, io};
 
-use baton_api::{Client, Code, Volume, socket_of};
+use baton_api::{Client, Code, Volume};
 use baton_proto::limits::BLOCK_BYTES;
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::{Child, Command};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::error::Error;
-use crate::output::Output;
-use crate::size;
-
-const COUNT: &str = "{bytes} of {total_bytes}";
+use crate::output::{BYTES, Output};
+use crate::tool::{Interruptions, QEMU_IMG, check_in_reach};
+use crate::{backup, size};
 
 #[derive(clap::Args)]
 pub struct Import {
     /// The new volume
     name: String,
-    /// The file to read
+    /// The file to read. Of a chain of backups, the last
     image: PathBuf,
     /// The host agent that runs on this machine
     #[arg(long)]
@@ -79,6 +74,9 @@ impl Import {
         // qemu-img takes what comes before a colon in a relative path for a protocol.
         let image = path::absolute(&self.image).map_err(Error::file(&self.image))?;
         let ImageInfo { format, virtual_size } = inspect(&image, self.format).await?;
+        if let Format::Qcow2 = format {
+            backup::check_chain(&image).await?;
+        }
         let size = self.size.unwrap_or(virtual_size.next_multiple_of(BLOCK_BYTES as u64));
         if size < virtual_size {
             return Err(Error::Usage(format!("the image needs {}", size::show(virtual_size))));
@@ -92,7 +90,7 @@ impl Import {
             }
         }
         let volume = api.create_volume(&self.name, size).await?;
-        let bar = out.progress(format!("importing {}", self.name), virtual_size, COUNT);
+        let bar = out.progress(format!("importing {}", self.name), virtual_size, BYTES);
         let copy = async |uri: &str| {
             let options = ["-n", "--target-is-zero", "-W", "-f", format.name(), "-O", "raw"];
             convert(&options, image.as_os_str(), uri.as_ref(), &bar).await
@@ -117,7 +115,7 @@ impl Export {
         let named_qcow2 = image.extension().is_some_and(|extension| extension == "qcow2");
         let format = self.format.unwrap_or(if named_qcow2 { Format::Qcow2 } else { Format::Raw });
         let volume = api.volume(&self.name).await?;
-        let bar = out.progress(format!("exporting {}", self.name), volume.size_bytes, COUNT);
+        let bar = out.progress(format!("exporting {}", self.name), volume.size_bytes, BYTES);
         // Half an image must never pass for a backup.
         let draft = image.with_added_extension("partial");
         let copy = async |uri: &str| {
@@ -138,19 +136,13 @@ async fn while_attached(
     host: &str,
     copy: impl AsyncFnOnce(&str) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let interruptions = Interruptions::catch()?;
     let name = format!("qemu-img-{}-v{}", std::process::id(), volume.id);
     let attachment = api.attach(&name, host, &[&volume.name]).await?;
     let uri = &attachment.exports[&volume.name];
-    let copied = if socket_of(uri).is_some_and(|socket| Path::new(socket).exists()) {
-        tokio::select! {
-            copied = copy(uri) => copied,
-            _ = interrupt.recv() => Err(Error::Interrupted),
-            _ = terminate.recv() => Err(Error::Interrupted),
-        }
-    } else {
-        Err(Error::Usage(format!("can't reach {uri}; run this on {host}, as a user who may")))
+    let copied = match check_in_reach(uri, host) {
+        Ok(()) => interruptions.cut_short(copy(uri)).await,
+        unreachable => unreachable,
     };
     let detached = api.detach(&name).await;
     copied.and(detached.map_err(Error::from))
@@ -158,9 +150,8 @@ async fn while_attached(
 
 async fn inspect(image: &Path, format: Option<Format>) -> Result<ImageInfo, Error> {
     let format = format.into_iter().flat_map(|format| ["-f", format.name()]);
-    let child =
-        spawn(Command::new("qemu-img").args(["info", "--output=json"]).args(format).arg(image))?;
-    serde_json::from_slice(&finish(child).await?)
+    let info = QEMU_IMG.run(|it| it.args(["info", "--output=json"]).args(format).arg(image)).await?;
+    serde_json::from_slice(&info)
         .map_err(|_| Error::Usage(format!("{} is neither raw nor qcow2", image.display())))
 }
 
@@ -171,14 +162,14 @@ async fn convert(
     bar: &ProgressBar,
 ) -> Result<(), Error> {
     let mut child =
-        spawn(Command::new("qemu-img").args(["convert", "-p"]).args(options).args([from, to]))?;
+        QEMU_IMG.spawn(|it| it.args(["convert", "-p"]).args(options).args([from, to]))?;
     let mut updates = BufReader::new(child.stdout.take().expect("stdout is piped")).split(b'\r');
     while let Some(update) = updates.next_segment().await? {
         if let (Some(percent), Some(length)) = (percent_in(&update), bar.length()) {
             bar.set_position((length as f64 * percent / 100.0) as u64);
         }
     }
-    finish(child).await?;
+    QEMU_IMG.finish(child).await?;
     bar.finish();
     Ok(())
 }
@@ -186,25 +177,6 @@ async fn convert(
 /// Reads `    (12.50/100%)`.
 fn percent_in(update: &[u8]) -> Option<f64> {
     str::from_utf8(update).ok()?.trim().strip_prefix('(')?.strip_suffix("/100%)")?.parse().ok()
-}
-
-fn spawn(command: &mut Command) -> Result<Child, Error> {
-    let command = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    command.kill_on_drop(true).spawn().map_err(|error: io::Error| match error.kind() {
-        ErrorKind::NotFound => {
-            Error::QemuImg("it is not installed; Debian has it in qemu-utils".into())
-        }
-        _ => Error::QemuImg(error.to_string()),
-    })
-}
-
-async fn finish(child: Child) -> Result<Vec<u8>, Error> {
-    let output = child.wait_with_output().await?;
-    if !output.status.success() {
-        let complaint = String::from_utf8_lossy(&output.stderr).replace("qemu-img: ", "");
-        return Err(Error::QemuImg(format!("{} ({})", complaint.trim(), output.status)));
-    }
-    Ok(output.stdout)
 }
 
 #[cfg(test)]

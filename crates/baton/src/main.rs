@@ -2,6 +2,7 @@
 
 mod allocator;
 mod attachment;
+mod backup;
 mod bench;
 mod cert;
 mod drive;
@@ -16,7 +17,9 @@ mod output;
 mod remote;
 mod role;
 mod size;
+mod snapshot;
 mod status;
+mod tool;
 mod up;
 mod volume;
 
@@ -59,6 +62,8 @@ enum Command {
     Status(Remote),
     /// Create, inspect and change volumes
     Volume(volume::Volumes),
+    /// Take, export and back up snapshots of volumes and of whole VMs
+    Snapshot(snapshot::Snapshots),
     /// Give a VM its volumes on a host
     Attachment(attachment::Attachments),
     /// Move a VM's volumes to another host
@@ -109,6 +114,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Up(up) => up.run(),
         Command::Status(remote) => remote.call(status::show),
         Command::Volume(volumes) => volumes.run(),
+        Command::Snapshot(snapshots) => snapshots.run(),
         Command::Attachment(attachments) => attachments.run(),
         Command::Migration(migrations) => migrations.run(),
         Command::Node(nodes) => nodes.run(),

@@ -9,6 +9,9 @@ use serde::Serialize;
 
 use crate::error::Error;
 
+/// How a progress bar spells its position, if that is in bytes.
+pub const BYTES: &str = "{bytes} of {total_bytes}";
+
 #[derive(Clone, Copy)]
 pub struct Output {
     pub json: bool,

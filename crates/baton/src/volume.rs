@@ -1,7 +1,7 @@
 //! `baton volume`
 
 use baton_api::{Client, Copies, CopyFilter, Event, Limits, Replica, Salvage, Volume};
-use baton_api::{VolumeChange, VolumeCopy};
+use baton_api::{Origin, VolumeChange, VolumeCopy};
 
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
@@ -11,6 +11,7 @@ use crate::{image, size};
 const EXAMPLES: &str = "\
 Examples:
   baton volume create db-data --size 500G
+  baton volume create db-test --from monday/db-data
   baton volume show db-data
   baton volume grow db-data --size 1T
   baton volume limit db-data --iops 5000 --bandwidth 200M
@@ -31,9 +32,12 @@ enum Verb {
     /// Create a thin volume, with three replicas in three racks
     Create {
         name: String,
-        /// A multiple of 4K, such as 20G
-        #[arg(long, value_parser = size::parse)]
-        size: u64,
+        /// A multiple of 4K, such as 20G [default for a clone: its snapshot's]
+        #[arg(long, value_parser = size::parse, required_unless_present = "from")]
+        size: Option<u64>,
+        /// Make it a clone, usable at once. Name the volume if the snapshot has several
+        #[arg(long, value_name = "SNAPSHOT[/VOLUME]")]
+        from: Option<String>,
     },
     /// List every volume
     #[command(alias = "ls")]
@@ -44,6 +48,14 @@ enum Verb {
     /// Delete a volume that is not attached, and all its data
     #[command(alias = "rm")]
     Delete { name: String },
+    /// Put a volume that is not attached back as it was in one of its snapshots
+    ///
+    /// What was written since is lost, unless another snapshot has it. All snapshots stay.
+    Revert {
+        name: String,
+        #[arg(long, alias = "snapshot", value_name = "SNAPSHOT")]
+        to: String,
+    },
     /// Make a volume larger, even while it is attached
     Grow {
         name: String,
@@ -64,7 +76,7 @@ enum Verb {
     },
     /// List a volume's changes of owner, target and placement, with the reason for each
     History { name: String },
-    /// Create a volume from a raw or qcow2 image
+    /// Create a volume from a raw or qcow2 image, or from a chain of backups
     Import(image::Import),
     /// Write a volume that is not attached to a raw or qcow2 image
     Export(image::Export),
@@ -128,7 +140,13 @@ impl Volumes {
 impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         match self {
-            Self::Create { name, size } => out.one(api.create_volume(&name, size).await?),
+            Self::Create { name, size, from: Some(from) } => {
+                out.one(api.clone_volume(&name, origin(api, &from).await?, size).await?)
+            }
+            Self::Create { name, size, from: None } => {
+                out.one(api.create_volume(&name, size.expect("clap requires it")).await?)
+            }
+            Self::Revert { name, to } => out.one(api.revert(&name, &to).await?),
             Self::List => out.list(api.all::<Volume>().await?),
             Self::Show { name } => out.show(&api.volume(&name).await?, describe),
             Self::Delete { name } => {
@@ -183,6 +201,16 @@ impl Verb {
     }
 }
 
+async fn origin(api: &Client, from: &str) -> Result<Origin, Error> {
+    if let Some((snapshot, volume)) = from.split_once('/') {
+        return Ok(Origin { snapshot: snapshot.into(), volume: volume.into() });
+    }
+    match &api.snapshot(from).await?.volumes[..] {
+        [volume] => Ok(Origin { snapshot: from.into(), volume: volume.clone() }),
+        all => Err(Error::Usage(format!("give {from}/VOLUME, with one of {}", all.join(", ")))),
+    }
+}
+
 fn list_copies(Copies { copies, silent }: &Copies) -> String {
     match &silent[..] {
         [] => table(copies),
@@ -194,11 +222,14 @@ fn describe(volume: &Volume) -> String {
     let Volume { health, generation, epoch, limits, .. } = volume;
     let reason = volume.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let bandwidth = limits.bytes_per_s.map(|bytes| format!("{}/s", size::show(bytes)));
+    let filling = if volume.filling { ", which it is still copying" } else { "" };
+    let from = volume.from.as_ref().map(|it| format!("{}/{}{filling}", it.snapshot, it.volume));
     let facts = fields([
         ("name", format!("{} (v{})", volume.name, volume.id)),
         ("size", size::show(volume.size_bytes)),
         ("used", size::show(volume.used_bytes)),
         ("health", format!("{health}{reason}")),
+        ("cloned from", or_dash(from)),
         ("attachment", or_dash(volume.attachment.as_ref())),
         (
             "owner",

@@ -16,6 +16,17 @@ pub struct History {
     pub handoffs: Vec<Range<Micros>>,
     /// Connections that a living agent closed on the owner.
     pub hangups: u64,
+    /// Those that have been read.
+    pub snapshots: Vec<Snapshot>,
+}
+
+/// A snapshot of all the VM's disks.
+pub struct Snapshot {
+    pub name: String,
+    /// From before the call was made until after its answer came.
+    pub call: Range<Micros>,
+    /// What was read from it: a disk, a unit of that disk, and its value.
+    pub sample: Vec<(usize, u64, Seen)>,
 }
 
 /// The VM's stay on one host, under one generation. An aborted destination has one too.

@@ -70,6 +70,15 @@ pub enum Order {
         hosts: Vec<usize>,
         state: ProcessState,
     },
+    /// Answered with the time, as the VMs' records have it.
+    Time,
+    /// Read some of a snapshot from each disk's export, and keep that for the verdict.
+    Sample {
+        vm: usize,
+        name: String,
+        call: Range<Micros>,
+        exports: Vec<String>,
+    },
     /// These four are answered at once, and done when nothing is pending.
     Fill,
     Age {
@@ -119,6 +128,7 @@ pub enum Answer {
     Done,
     Failed(String),
     Clock(i64),
+    Time(Micros),
     Services(Vec<Service>),
     Progress(Box<Progress>),
     Verdict(Box<Tally>, Vec<Violation>),

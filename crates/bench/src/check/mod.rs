@@ -9,10 +9,12 @@
 //! | P5 Safe abort | after an abort the source is refused, or is not the owner | `fence`, `run::moves` |
 //! | P6 Whole VMs | the source writes one disk after another has switched | `fence`, `run::moves` |
 //! | P7 No amnesia | a read returns damaged or misplaced data (lost data breaks P1 or P3) | `data` |
+//! | P8 True snapshots | no one instant of its call explains what a snapshot holds | `snapshots` |
 
 mod data;
 pub mod epochs;
 mod fence;
+mod snapshots;
 pub mod stalls;
 #[cfg(test)]
 mod tests;
@@ -34,6 +36,7 @@ pub enum Promise {
     P5,
     P6,
     P7,
+    P8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +68,8 @@ pub fn check(history: &History, context: &Context) -> Vec<Violation> {
         stalls::check(&mut case);
         case.violations
     };
-    history.disks.iter().flat_map(check_disk).collect()
+    let snapshots = snapshots::check(history, &switches, context);
+    history.disks.iter().flat_map(check_disk).chain(snapshots).collect()
 }
 
 /// One disk under examination, and what has been found against it.

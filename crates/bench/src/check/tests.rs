@@ -10,7 +10,7 @@ use super::stalls::{Effect, Outage};
 use super::*;
 use crate::clock::SECOND;
 use crate::history::Outcome::{self, Closed, Done, Fenced, Resent, Unanswered};
-use crate::history::{Kind, Path, Purpose, Seen, Tenure};
+use crate::history::{Kind, Path, Purpose, Seen, Snapshot, Tenure};
 use crate::traffic::{self, Access};
 
 struct Story {
@@ -67,6 +67,13 @@ impl Story {
         self
     }
 
+    /// What a snapshot holds at the start of each disk.
+    fn snapshot(&mut self, call: Range<u64>, seen: [Seen; 2]) -> &mut Self {
+        let (call, sample) = (call.start * SECOND..call.end * SECOND, [0, 1].map(|it| (it, 0, seen[it])));
+        self.history.snapshots = vec![Snapshot { name: "s".into(), call, sample: sample.into() }];
+        self
+    }
+
     fn outage(
         &mut self,
         span: Range<u64>,
@@ -98,6 +105,37 @@ fn a_read_of_overwritten_data_names_both_writes_and_the_read() {
     let [violation] = &story.read(5..6, old).violations()[..] else { panic!() };
     assert_eq!((violation.promise, violation.operations.len()), (P3, 3));
     assert!(violation.operations[2].starts_with("a #2: Read of 4096 bytes at 0 (Load) from h1"));
+}
+
+#[test]
+fn a_snapshot_is_both_disks_at_one_instant_of_its_call() {
+    let mut story = Story::new();
+    let a1 = story.on(0, 0).write(1..2, Done);
+    let b1 = story.on(0, 1).write(3..4, Done);
+    let a2 = story.on(0, 0).write(11..12, Done);
+    let b2 = story.on(0, 1).write(13..14, Done);
+    let a3 = story.on(0, 0).write(21..22, Done);
+    for true_one in [[a1, b1], [a2, b1], [a2, b2]] {
+        assert_eq!(story.snapshot(10..20, true_one).breaks(), []);
+    }
+    for (false_one, flaw) in [
+        ([a1, Seen::Zeros], "acknowledged before the call"),
+        ([a3, b2], "sent after the answer"),
+        ([a1, b2], "has a write, and lacks one"),
+        ([a2, Seen::Damaged], "no owner wrote"),
+    ] {
+        let [violation] = &story.snapshot(10..20, false_one).violations()[..] else { panic!() };
+        assert!(violation.promise == P8 && violation.what.contains(flaw), "{violation:?}");
+    }
+}
+
+#[test]
+fn a_snapshot_may_have_or_lack_any_write_that_was_in_flight() {
+    let mut story = Story::new();
+    let [a, b] = [0, 1].map(|disk| story.on(0, disk).write(1..30, Done));
+    for seen in [[a, b], [a, Seen::Zeros], [Seen::Zeros, b], [Seen::Zeros; 2]] {
+        assert_eq!(story.snapshot(10..20, seen).breaks(), []);
+    }
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub struct Findings {
     pub happenings: Vec<Happening>,
     pub moves: Moves,
     pub move_us: Spread,
+    pub snapshot_us: Spread,
     /// When each new target first answered a host, if it did.
     pub target_changes: Vec<Option<Micros>>,
     pub max_target_changes: usize,
@@ -67,6 +68,7 @@ pub struct Report {
     handoff_us: Quantiles<u64>,
     move_ms: Quantiles<f64>,
     moves: Moves,
+    snapshot_ms: Quantiles<f64>,
     stall_ms: Quantiles<f64>,
     target_changes: usize,
     max_target_changes: usize,
@@ -192,6 +194,7 @@ impl Report {
             handoff_us: Quantiles::in_us(&handoff_us),
             move_ms: Quantiles::in_ms(&findings.move_us),
             moves: findings.moves,
+            snapshot_ms: Quantiles::in_ms(&findings.snapshot_us),
             stall_ms: Quantiles::in_ms(&tally.stalls),
             target_changes: findings.target_changes.len(),
             max_target_changes: findings.max_target_changes,

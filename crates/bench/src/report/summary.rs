@@ -52,6 +52,7 @@ impl Report {
         row(f, "read", &self.all.read_us, from_us)?;
         row(f, "handoff", &self.handoff_us, from_us)?;
         row(f, "a move's calls", &self.move_ms, |ms| ms)?;
+        row(f, "a snapshot's call", &self.snapshot_ms, |ms| ms)?;
         row(f, "a disk's stall", &self.stall_ms, |ms| ms)?;
         row(f, "driver's lateness", &self.driver.lateness_us, from_us)
     }

@@ -1,5 +1,5 @@
 //! Playing the workload's events: choosing the hosts and nodes of each, and carrying out drains,
-//! churn and pileups. The other events are in `faults` and `maintenance`.
+//! churn and pileups. The other events are in `faults`, `maintenance` and `snapshots`.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -86,6 +86,9 @@ impl Run {
             Action::Pileup { republish, ownership } => {
                 self.pileup(scene, republish, ownership).await?;
             }
+            Action::Snapshot { per_s, keep_s } => {
+                self.snapshots(scene, per_s, Duration::from_secs_f64(keep_s)).await;
+            }
             Action::Restart { .. } => self.restart_in_turn(&scene.nodes).await?,
             _ => fault_end = Some(self.inflict(scene).await?),
         }
@@ -150,7 +153,7 @@ impl Run {
     }
 
     /// Starts `count` things evenly over a span from now, and waits for them all.
-    async fn spread<F: Future>(
+    pub async fn spread<F: Future>(
         &self,
         count: usize,
         over: Micros,

@@ -40,6 +40,8 @@ pub struct Vm {
     /// Moves that wait for their turn.
     pub queued: Cell<usize>,
     pub moves: Cell<usize>,
+    /// How many it has now.
+    pub snapshots: Cell<usize>,
 }
 
 #[derive(Default)]

@@ -17,6 +17,7 @@ mod moves;
 mod network;
 mod old_disks;
 mod scratch;
+mod snapshots;
 mod stage;
 mod targets;
 mod watch;

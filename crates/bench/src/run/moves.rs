@@ -111,7 +111,7 @@ impl Run {
     }
 }
 
-async fn until(holds: impl Fn() -> bool) {
+pub async fn until(holds: impl Fn() -> bool) {
     while !holds() {
         tokio::time::sleep(POLL).await;
     }

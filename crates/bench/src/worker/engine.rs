@@ -16,11 +16,12 @@ use rustc_hash::FxHashMap;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use super::Answers;
+use super::sample::{self, Sample};
 use super::vm::Vm;
 use super::wires::Wires;
 use crate::check::{self, Context};
 use crate::clock::{Micros, SECOND};
-use crate::history::{Kind, Purpose};
+use crate::history::{Kind, Purpose, Snapshot};
 use crate::protocol::{Answer, Call, Order, Plan, ProcessState, Progress};
 use crate::stamp::Stamper;
 use crate::tally::Tally;
@@ -40,6 +41,7 @@ const RECEIVE_BYTES: usize = 256 * 1024;
 pub enum Input {
     Order(Call, Order),
     Dialled { vm: usize, disk: usize, tenure: u32, stream: UnixStream },
+    Sampled { vm: usize, call: Call, snapshot: Snapshot },
 }
 
 #[derive(Clone)]
@@ -181,6 +183,10 @@ impl Engine {
                 let (vm, wires) = self.vm(vm);
                 vm.connect(disk, tenure, stream, wires);
             }
+            Input::Sampled { vm, call, snapshot } => {
+                self.vm(vm).0.history.snapshots.push(snapshot);
+                self.wires.answer(call, Answer::Done);
+            }
             Input::Order(call, order) => {
                 if let Some(answer) = self.obey(call, order) {
                     self.wires.answer(call, answer);
@@ -205,6 +211,11 @@ impl Engine {
                 return None;
             }
             Order::Host { hosts, state } => self.change_hosts(&hosts, state),
+            Order::Time => return Some(Answer::Time(self.wires.clock.now())),
+            Order::Sample { vm, name, call: span, exports } => {
+                self.sample(call, vm, Snapshot { name, call: span, sample: Vec::new() }, exports);
+                return None;
+            }
             Order::Fill => self.plan_sweep(SWEEP_DEPTH, |vm, disk| {
                 let runs = 0..vm.mix.class.working_set_mib;
                 runs.map(|run| vm.disks[disk].pattern.fill(run)).collect()
@@ -238,6 +249,23 @@ impl Engine {
             Order::Judge(context) => return Some(self.judge(&context)),
         }
         Some(Answer::Done)
+    }
+
+    /// The reading blocks, so it is done on another thread.
+    fn sample(&mut self, call: Call, id: usize, mut snapshot: Snapshot, exports: Vec<String>) {
+        let rng = &mut traffic::stream(self.plan.seed, &snapshot.name, id);
+        let (vm, wires) = self.vm(id);
+        let disks = vm.history.disks.iter().zip(&vm.disks);
+        let samples: Vec<_> =
+            disks.map(|(history, disk)| Sample::of(history, disk.tag, &snapshot.call, rng)).collect();
+        let (engine, answers) = (wires.engine.clone(), wires.answers.clone());
+        wires.runtime.spawn_blocking(move || match sample::read(&samples, &exports) {
+            Ok(sample) => {
+                snapshot.sample = sample;
+                engine.send(Input::Sampled { vm: id, call, snapshot });
+            }
+            Err(error) => drop(answers.send((call, Answer::Failed(error.to_string())))),
+        });
     }
 
     fn change_hosts(&mut self, hosts: &[usize], state: ProcessState) {

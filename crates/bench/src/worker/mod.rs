@@ -6,6 +6,7 @@
 mod connection;
 mod engine;
 mod moving;
+mod sample;
 mod vm;
 mod wires;
 

@@ -35,6 +35,11 @@ pub enum Action {
         #[serde(default)]
         abort_share: f64,
     },
+    Snapshot {
+        per_s: f64,
+        #[serde(default)]
+        keep_s: f64,
+    },
     Zombie {
         hosts: usize,
     },
@@ -139,6 +144,9 @@ impl Event {
             Action::Churn { per_s, overlap_s, abort_share } => {
                 amount("per_s", per_s).and(touches(per_s > 0.0)).and(moves(overlap_s, abort_share))
             }
+            Action::Snapshot { per_s, keep_s } => amount("per_s", per_s)
+                .and(amount("keep_s", keep_s))
+                .and(touches(per_s > 0.0 && workload.vms.iter().any(|class| class.iops > 0.0))),
             Action::Zombie { .. } => touches(hosts > 0).and(may_move()),
             Action::Cut { .. } => touches(nodes > usize::from(hosts == 0)),
             Action::Restart { .. } | Action::FailDrive { .. } => {
@@ -186,7 +194,7 @@ impl Action {
 
     /// Whether it needs power over the cluster's processes, and not just its API.
     pub fn is_fault(&self) -> bool {
-        !matches!(self, Self::Drain { .. } | Self::Churn { .. } | Self::Pileup { .. })
+        !matches!(self, Self::Drain { .. } | Self::Churn { .. } | Self::Snapshot { .. } | Self::Pileup { .. })
     }
 
     pub fn drops_packets(&self) -> bool {

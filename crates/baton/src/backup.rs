@@ -1,0 +1,322 @@
+//! Backups: each of a snapshot's volumes as a qcow2 file, `VOLUME@SNAPSHOT.qcow2`. An incremental
+//! one holds only the clusters that changed, and has the earlier backup as its backing file.
+//!
+//! A file starts as an empty overlay on the snapshot's export. qemu-io reads the wanted clusters
+//! with copy-on-read, which stores them in the overlay. The export is then swapped for the earlier
+//! backup, or for nothing.
+//!
+//! A snapshot's name can be used again, and a file can be overwritten. So each file has a label
+//! that says which snapshot it holds, and another for the one that it builds on. qcow2 has no field
+//! for such text, so the labels are the names of empty bitmaps.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{self, Path, PathBuf};
+use std::process::Stdio;
+
+use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
+use baton_proto::union;
+use indicatif::ProgressBar;
+use serde::Serialize;
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use crate::error::Error;
+use crate::output::{BYTES, Output, Row};
+use crate::size;
+use crate::tool::{Interruptions, NBDINFO, QEMU_IMG, QEMU_IO, check_in_reach};
+
+const CLUSTER_BYTES: u64 = 64 << 10;
+/// Long enough for the agent to keep many reads in flight.
+const READ_BYTES_MAX: u64 = 8 << 20;
+const ZERO_BYTES_MAX: u64 = 1 << 30;
+
+const HOLDS: &str = "baton holds ";
+const BUILDS_ON: &str = "baton builds on ";
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// The snapshot
+    name: String,
+    /// Where to write VOLUME@SNAPSHOT.qcow2, for each of its volumes
+    folder: PathBuf,
+    /// The host agent that runs on this machine
+    #[arg(long)]
+    host: String,
+    /// Write only what changed since this earlier snapshot, whose backup must be in the folder
+    #[arg(long, value_name = "SNAPSHOT")]
+    since: Option<String>,
+}
+
+/// One volume's file.
+#[derive(Serialize)]
+struct Image {
+    volume: String,
+    path: PathBuf,
+    /// The name of its backing file.
+    base: Option<String>,
+    /// The data in it.
+    copied_bytes: u64,
+    #[serde(skip)]
+    labels: Vec<String>,
+}
+
+/// What qemu-io is to do, in whole clusters.
+#[derive(Debug, PartialEq)]
+enum Step {
+    Copy(Range<u64>),
+    Zero(Range<u64>),
+}
+
+impl Backup {
+    pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
+        // qemu-img takes what comes before a colon in a relative path for a protocol.
+        let folder = path::absolute(&self.folder).map_err(Error::file(&self.folder))?;
+        let snapshot = api.snapshot(&self.name).await?;
+        let since = match &self.since {
+            Some(since) => Some(api.snapshot(since).await?),
+            None => None,
+        };
+        let mut images = Vec::new();
+        for disk in &snapshot.disks {
+            images.push(Image::plan(&folder, &snapshot, disk, since.as_ref()).await?);
+        }
+        fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
+
+        let interruptions = Interruptions::catch()?;
+        let export = api.export_snapshot(&self.name, &self.host, self.since.as_deref()).await?;
+        let copied = interruptions.cut_short(self.copy(&export, &mut images, out)).await;
+        // An export that was there before is somebody else's, and one call closes them all.
+        let closed = match snapshot.exported.iter().any(|export| export.host == self.host) {
+            true => Ok(()),
+            false => api.unexport_snapshot(&self.name, &self.host).await,
+        };
+        // Half an image must never pass for a backup.
+        copied.inspect_err(|_| images.iter().for_each(|it| drop(fs::remove_file(it.draft()))))?;
+        images.iter().try_for_each(Image::publish)?;
+        sync(&folder)?;
+        closed?;
+        out.list(images)
+    }
+
+    async fn copy(
+        &self,
+        export: &SnapshotExport,
+        images: &mut [Image],
+        out: Output,
+    ) -> Result<(), Error> {
+        let mut plans = Vec::new();
+        for image in images.iter_mut() {
+            let uri = &export.exports[&image.volume];
+            check_in_reach(uri, &self.host)?;
+            let steps = self.steps(uri).await?;
+            image.copied_bytes = steps.iter().map(Step::copied_bytes).sum();
+            plans.push((uri, steps));
+        }
+        let total = images.iter().map(|image| image.copied_bytes).sum();
+        let bar = out.progress(format!("backing up {}", self.name), total, BYTES);
+        for (image, (uri, steps)) in images.iter().zip(plans) {
+            image.write(uri, &steps, &bar).await?;
+        }
+        bar.finish();
+        Ok(())
+    }
+
+    async fn steps(&self, uri: &str) -> Result<Vec<Step>, Error> {
+        const HOLE: u32 = 1;
+        const DIRTY: u32 = 1;
+        let data = clusters(uri, "base:allocation", |state| state & HOLE == 0).await?;
+        let Some(since) = &self.since else { return Ok(steps(&data, &data)) };
+        let context = format!("qemu:dirty-bitmap:{since}");
+        Ok(steps(&clusters(uri, &context, |state| state & DIRTY != 0).await?, &data))
+    }
+}
+
+impl Image {
+    async fn plan(
+        folder: &Path,
+        snapshot: &Snapshot,
+        SnapshotDisk { volume, .. }: &SnapshotDisk,
+        since: Option<&Snapshot>,
+    ) -> Result<Self, Error> {
+        let file = |snapshot: &Snapshot| format!("{volume}@{}.qcow2", snapshot.name);
+        let identity = |of: &Snapshot| format!("{volume}@{} of {}", of.name, of.created);
+        let path = folder.join(file(snapshot));
+        if path.exists() {
+            let path = path.display();
+            return Err(Error::Conflict(format!("{path} exists; back up to another folder")));
+        }
+        let mut labels = vec![format!("{HOLDS}{}", identity(snapshot))];
+        if let Some(since) = since {
+            let base = folder.join(file(since));
+            if !base.exists() || check_chain(&base).await? != Some(identity(since)) {
+                return Err(Error::Conflict(format!(
+                    "{} is not a backup of the snapshot {} that the cluster has; leave out --since",
+                    base.display(),
+                    since.name
+                )));
+            }
+            labels.push(format!("{BUILDS_ON}{}", identity(since)));
+        }
+        Ok(Self { volume: volume.clone(), path, base: since.map(file), copied_bytes: 0, labels })
+    }
+
+    fn draft(&self) -> PathBuf {
+        self.path.with_added_extension("partial")
+    }
+
+    async fn write(&self, uri: &str, steps: &[Step], bar: &ProgressBar) -> Result<(), Error> {
+        let (draft, cluster) = (self.draft(), format!("cluster_size={CLUSTER_BYTES}"));
+        let overlay = ["create", "-f", "qcow2", "-o", &cluster, "-F", "raw", "-b", uri];
+        QEMU_IMG.run(|it| it.args(overlay).arg(&draft)).await?;
+        carry_out(steps, &draft, bar).await?;
+        let base = match &self.base {
+            Some(base) => vec!["-F", "qcow2", "-b", base],
+            None => vec!["-b", ""],
+        };
+        QEMU_IMG.run(|it| it.args(["rebase", "-u", "-f", "qcow2"]).args(base).arg(&draft)).await?;
+        for label in &self.labels {
+            let add = ["bitmap", "--add", "--disable", "-f", "qcow2"];
+            QEMU_IMG.run(|it| it.args(add).arg(&draft).arg(label)).await?;
+        }
+        sync(&draft)
+    }
+
+    fn publish(&self) -> Result<(), Error> {
+        fs::rename(self.draft(), &self.path).map_err(Error::file(&self.path))
+    }
+}
+
+/// Checks that each backup in a qcow2 chain lies on the very one that it was made against. Returns
+/// the snapshot that the chain holds, if it is a backup.
+pub async fn check_chain(top: &Path) -> Result<Option<String>, Error> {
+    let info = ["info", "--output=json", "--backing-chain", "-f", "qcow2"];
+    let chain = QEMU_IMG.run(|it| it.args(info).arg(top)).await?;
+    let chain: Vec<Value> = serde_json::from_slice(&chain).map_err(|it| QEMU_IMG.failed(it))?;
+    let label = |image: &Value, kind: &str| {
+        let mut bitmaps = image["format-specific"]["data"]["bitmaps"].as_array()?.iter();
+        bitmaps.find_map(|bitmap| Some(bitmap["name"].as_str()?.strip_prefix(kind)?.to_owned()))
+    };
+    for pair in chain.windows(2) {
+        if let Some(wanted) = label(&pair[0], BUILDS_ON)
+            && label(&pair[1], HOLDS).as_ref() != Some(&wanted)
+        {
+            let [upper, lower] = [&pair[0]["filename"], &pair[1]["filename"]];
+            let why = format!("{upper} builds on {wanted}, but {lower} holds something else");
+            return Err(Error::Conflict(why));
+        }
+    }
+    Ok(chain.first().and_then(|top| label(top, HOLDS)))
+}
+
+/// The clusters in which some block has a state that `counts`, in one of an export's contexts.
+async fn clusters(
+    uri: &str,
+    context: &str,
+    counts: impl Fn(u32) -> bool,
+) -> Result<Vec<Range<u64>>, Error> {
+    let map = NBDINFO.run(|it| it.arg(format!("--map={context}")).arg(uri)).await?;
+    let extent = |line: &str| {
+        let mut words = line.split_whitespace();
+        let (offset, length): (u64, u64) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        Some((offset..offset + length, words.next()?.parse::<u32>().ok()?))
+    };
+    let extents: Option<Vec<_>> = String::from_utf8_lossy(&map).lines().map(extent).collect();
+    let extents = extents.ok_or_else(|| NBDINFO.failed("its map is not as expected"))?;
+    let size = extents.last().map_or(0, |(last, _)| last.end);
+    let widen = |(run, _): (Range<u64>, _)| {
+        run.start / CLUSTER_BYTES * CLUSTER_BYTES..run.end.next_multiple_of(CLUSTER_BYTES).min(size)
+    };
+    Ok(union(extents.into_iter().filter(|(_, state)| counts(*state)).map(widen).collect()))
+}
+
+/// What is `wanted` is copied where it has `data`, and zeroed elsewhere. Both are in order.
+fn steps(wanted: &[Range<u64>], data: &[Range<u64>]) -> Vec<Step> {
+    let mut steps = Vec::new();
+    for run in wanted {
+        let mut at = run.start;
+        while at < run.end {
+            let next = data.get(data.partition_point(|data| data.end <= at));
+            let (step, end): (fn(_) -> _, _) = match next {
+                Some(data) if data.start <= at => (Step::Copy, data.end.min(at + READ_BYTES_MAX)),
+                _ => (Step::Zero, next.map_or(u64::MAX, |it| it.start).min(at + ZERO_BYTES_MAX)),
+            };
+            steps.push(step(at..end.min(run.end)));
+            at = end;
+        }
+    }
+    steps
+}
+
+async fn carry_out(steps: &[Step], overlay: &Path, bar: &ProgressBar) -> Result<(), Error> {
+    let options = ["--copy-on-read", "-f", "qcow2", "-t", "writeback"];
+    let mut child = QEMU_IO.spawn(|it| it.args(options).arg(overlay).stdin(Stdio::piped()))?;
+    let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+    let script: String = steps.iter().map(Step::command).collect();
+    // If qemu-io has gone, its own complaint says more than a broken pipe.
+    let feed = async move { Ok(drop(input.write_all(script.as_bytes()).await)) };
+    let follow = async {
+        let (mut lines, mut left) = (BufReader::new(output).lines(), steps.iter());
+        while let Some(line) = lines.next_line().await? {
+            if line.contains(" failed: ") {
+                return Err(QEMU_IO.failed(line.trim_start_matches("qemu-io> ")));
+            } else if line.contains(" bytes at offset ") {
+                bar.inc(left.next().map_or(0, Step::copied_bytes));
+            }
+        }
+        Ok(left.len())
+    };
+    let ((), left) = tokio::try_join!(feed, follow)?;
+    QEMU_IO.finish(child).await?;
+    if left == 0 { Ok(()) } else { Err(QEMU_IO.failed(format!("it skipped {left} requests"))) }
+}
+
+fn sync(path: &Path) -> Result<(), Error> {
+    File::open(path).and_then(|file| file.sync_all()).map_err(Error::file(path))
+}
+
+impl Step {
+    fn copied_bytes(&self) -> u64 {
+        match self {
+            Self::Copy(bytes) => bytes.end - bytes.start,
+            Self::Zero(_) => 0,
+        }
+    }
+
+    fn command(&self) -> String {
+        match self {
+            Self::Copy(Range { start, end }) => format!("read {start} {}\n", end - start),
+            Self::Zero(Range { start, end }) => format!("write -z {start} {}\n", end - start),
+        }
+    }
+}
+
+impl Row for Image {
+    const HEADER: &[&str] = &["VOLUME", "FILE", "COPIED", "BUILDS ON"];
+
+    fn cells(&self) -> Vec<String> {
+        let (path, base) = (self.path.display(), crate::output::or_dash(self.base.as_ref()));
+        vec![self.volume.clone(), path.to_string(), size::show(self.copied_bytes), base]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Step::{Copy, Zero};
+    use super::*;
+
+    #[test]
+    fn a_change_is_copied_where_there_is_data_and_zeroed_where_it_was_trimmed() {
+        let found = steps(&[10..50, 70..80], &[0..20, 30..40, 60..65]);
+        assert_eq!(found, [Copy(10..20), Zero(20..30), Copy(30..40), Zero(40..50), Zero(70..80)]);
+    }
+
+    #[test]
+    fn long_runs_are_cut() {
+        let (read, zero) = (READ_BYTES_MAX, ZERO_BYTES_MAX);
+        let found = steps(&[0..read + 1, 2 * zero..3 * zero + 1], &[0..zero, 4 * zero..5 * zero]);
+        let zeros = [Zero(2 * zero..3 * zero), Zero(3 * zero..3 * zero + 1)];
+        assert_eq!(found[..2], [Copy(0..read), Copy(read..read + 1)]);
+        assert_eq!(found[2..], zeros);
+    }
+}

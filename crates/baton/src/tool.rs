@@ -1,0 +1,89 @@
+//! The stock programs that copy and map disks for us: qemu-img, qemu-io and nbdinfo.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::process::Stdio;
+
+use baton_api::socket_of;
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::error::Error;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tool {
+    pub name: &'static str,
+    package: &'static str,
+}
+
+pub const QEMU_IMG: Tool = Tool { name: "qemu-img", package: "qemu-utils" };
+pub const QEMU_IO: Tool = Tool { name: "qemu-io", package: "qemu-utils" };
+pub const NBDINFO: Tool = Tool { name: "nbdinfo", package: "libnbd-bin" };
+
+impl Tool {
+    /// Runs it to its end, and returns what it printed.
+    pub async fn run(
+        self,
+        arguments: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Result<Vec<u8>, Error> {
+        self.finish(self.spawn(arguments)?).await
+    }
+
+    /// It is killed if the child is dropped.
+    pub fn spawn(
+        self,
+        arguments: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Result<Child, Error> {
+        let mut command = Command::new(self.name);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        arguments(command.kill_on_drop(true)).spawn().map_err(|error| match error.kind() {
+            ErrorKind::NotFound => {
+                self.failed(format!("it is not installed; Debian has it in {}", self.package))
+            }
+            _ => self.failed(error),
+        })
+    }
+
+    pub async fn finish(self, child: Child) -> Result<Vec<u8>, Error> {
+        let output = child.wait_with_output().await?;
+        if !output.status.success() {
+            let complaint = String::from_utf8_lossy(&output.stderr);
+            let complaint = complaint.replace(&format!("{}: ", self.name), "");
+            return Err(self.failed(format!("{} ({})", complaint.trim(), output.status)));
+        }
+        Ok(output.stdout)
+    }
+
+    pub fn failed(self, why: impl ToString) -> Error {
+        Error::Tool(self.name, why.to_string())
+    }
+}
+
+/// Catches SIGINT and SIGTERM from now on, so that a command can close the exports that it opened.
+pub struct Interruptions([Signal; 2]);
+
+impl Interruptions {
+    pub fn catch() -> Result<Self, Error> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    pub async fn cut_short(
+        self,
+        work: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        let Self([mut interrupt, mut terminate]) = self;
+        tokio::select! {
+            done = work => done,
+            _ = interrupt.recv() => Err(Error::Interrupted),
+            _ = terminate.recv() => Err(Error::Interrupted),
+        }
+    }
+}
+
+/// An export is a socket on its host's own machine.
+pub fn check_in_reach(uri: &str, host: &str) -> Result<(), Error> {
+    match socket_of(uri).is_some_and(|socket| Path::new(socket).exists()) {
+        true => Ok(()),
+        false => Err(Error::Usage(format!("can't reach {uri}; run this on {host}, as a user who may"))),
+    }
+}
