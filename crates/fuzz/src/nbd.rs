@@ -15,7 +15,7 @@ const SIZE_BLOCKS: u64 = 1 << 20;
 
 pub fn run(mut input: &[u8]) {
     let size_bytes = SIZE_BLOCKS * BLOCK_BYTES as u64;
-    let disks = [Offered { name: "disk".into(), volume: VOLUME, size_bytes }];
+    let disks = [Offered { name: "disk".into(), volume: VOLUME, size_bytes, snapshot: None }];
     let mut out = BytesMut::new();
     let mut handshake = Handshake::greet(&mut out);
     loop {
@@ -73,7 +73,7 @@ fn agent() -> Agent {
     let volumes =
         vec![ExportedVolume { id: VOLUME, name, size_blocks: SIZE_BLOCKS, shards, limits }];
     let mut agent = Agent::new(0, Time(0));
-    let export = Export { attachment: "vm".into(), grant: GRANT, claimed: true, volumes };
+    let export = Export { attachment: "vm".into(), grant: GRANT, claimed: true, volumes, snapshot: None };
     agent.export(Time(0), export).expect("the export is sound");
     agent.handle_link(Time(0), Party::Shard(shard_id(0)), Link::Up);
     agent

@@ -188,6 +188,7 @@ mod tests {
             grant: Grant { generation: Generation(generation), host: HostId(u64::MAX) },
             claimed: true,
             volumes: Vec::new(),
+            snapshot: None,
         }
     }
 

@@ -1,9 +1,9 @@
-//! Controllers' commands: which attachments this host serves.
+//! Controllers' commands: which attachments and snapshots this host serves, and when to mark disks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use baton_core::agent::{Agent, Standing};
+use baton_core::agent::{Agent, DiskKey, Standing};
 use baton_proto::admin::{Command, CommandError, Done, Export};
 use baton_proto::{Generation, HostId, Party, Time};
 use tracing::error;
@@ -31,12 +31,15 @@ pub struct Exports {
     archive: Archive,
     saved: Revision,
     waiting: Vec<Waiting>,
+    /// Who waits for each order's markers.
+    marking: BTreeMap<u64, Caller>,
+    last_order: u64,
     answers: VecDeque<(Caller, Result<Done, CommandError>)>,
 }
 
 impl Exports {
     pub fn new(host: HostId, archive: Archive) -> Self {
-        Self { host, archive, saved: 0, waiting: Vec::new(), answers: VecDeque::new() }
+        Self { host, archive, saved: 0, waiting: Vec::new(), marking: BTreeMap::new(), last_order: 0, answers: VecDeque::new() }
     }
 
     /// Serves again what an earlier run saved.
@@ -76,6 +79,15 @@ impl Exports {
                 Ok(Done::Ok)
             }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
+            Command::Mark { snapshot, disks } => {
+                let key = |(volume, generation)| DiskKey { volume, generation };
+                let disks: Vec<_> = disks.into_iter().map(key).collect();
+                self.last_order += 1;
+                match agent.mark(now, self.last_order, snapshot, &disks) {
+                    Ok(()) => return self.marking.extend([(self.last_order, caller)]),
+                    Err(error) => Err(error),
+                }
+            }
             _ => Err(CommandError::Unsupported),
         };
         self.answers.push_back((caller, result));
@@ -84,6 +96,10 @@ impl Exports {
     /// The generation's placement has changed.
     pub fn note_moved(&self, generation: Generation, agent: &Agent) {
         self.archive.note(generation, agent.exported(generation));
+    }
+
+    pub fn note_marked(&mut self, order: u64) {
+        self.answers.extend(self.marking.remove(&order).map(|caller| (caller, Ok(Done::Ok))));
     }
 
     pub fn take_in_news(&mut self, frontend: &mut Frontend) -> io::Result<()> {
@@ -99,6 +115,7 @@ impl Exports {
     /// The controller's connection has closed, and it will ask again.
     pub fn forget(&mut self, controller: Party) {
         self.waiting.retain(|waiting| waiting.caller.0 != controller);
+        self.marking.retain(|_, caller| caller.0 != controller);
     }
 
     /// Answers the commands that need wait no longer.

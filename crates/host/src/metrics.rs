@@ -71,7 +71,7 @@ impl Metrics {
         });
         let [window_bytes, attachments, clients] = [
             ("window_bytes", "What is held for requests that have no answer yet"),
-            ("attachments", "Attachments exported"),
+            ("attachments", "Attachments and snapshots exported"),
             ("clients", "NBD connections"),
         ]
         .map(|(name, help)| {

@@ -90,6 +90,7 @@ impl Server {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
                 agent::Event::Moved(generation) => self.exports.note_moved(generation, &self.agent),
+                agent::Event::Marked { id } => self.exports.note_marked(id),
             }
         }
         self.send(now);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::peer::Health;
 use crate::{
     BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ReplicaId, Salvage, Salvaged,
-    ShardId, State, Time, VolumeCopy, VolumeId,
+    ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
@@ -210,6 +210,9 @@ pub enum Command {
     Unexport { generation: Generation },
     /// To a host: the generations that it exports.
     Exports,
+    /// To the host that owns these disks: put a marker in each one's stream of writes, at one
+    /// instant. It is answered once each has landed or never will; the volumes can tell which.
+    Mark { snapshot: SnapshotId, disks: Vec<(VolumeId, Generation)> },
     /// To a node, through any shard's driver. It is answered with the drives as they then are.
     Drive(DriveCommand),
 }
@@ -248,15 +251,24 @@ pub enum CommandError {
     Refused(String),
 }
 
-/// One VM's volumes on one host, under one generation.
+/// One VM's volumes on one host, under one generation; or one snapshot's, under a pin's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
+    /// Or the snapshot's name.
     pub attachment: String,
     pub grant: Grant,
     /// Every claim is known to be committed, so the first write need not make them.
     pub claimed: bool,
     /// The first is the lead volume.
     pub volumes: Vec<ExportedVolume>,
+    pub snapshot: Option<ExportedSnapshot>,
+}
+
+/// Makes an export read-only, with no session and no claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportedSnapshot {
+    /// The name of the earlier snapshot with which the pin compares it.
+    pub since: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

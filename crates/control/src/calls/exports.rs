@@ -65,7 +65,7 @@ impl Controller {
             limits: volume.limits,
         };
         let volumes = volumes.iter().map(exported).collect();
-        Export { attachment: attachment.to_owned(), grant, claimed, volumes }
+        Export { attachment: attachment.to_owned(), grant, claimed, volumes, snapshot: None }
     }
 
     /// Returns the path of the export's socket.

@@ -9,8 +9,10 @@
 //!
 //! An abort also goes to the lead volume first. So if it races with the switch, the order in that
 //! one log decides which of them wins, and the VM's disks never end up on different hosts.
+//!
+//! An exported snapshot is an attachment whose disks take no write, and so never claim anything.
 
-use baton_proto::admin::{CommandError, Export};
+use baton_proto::admin::{CommandError, Export, ExportedSnapshot};
 use baton_proto::limits::VOLUME_BLOCKS_MAX;
 use baton_proto::{Grant, Time, VolumeId};
 
@@ -23,6 +25,7 @@ pub struct Attachment {
     /// A controller has said that every claim is committed. Only that is saved: after a restart the
     /// agent repeats any claims that it had made itself.
     claimed: bool,
+    snapshot: Option<ExportedSnapshot>,
     /// The switch is over, one way or the other.
     settled: bool,
     /// The first is the lead volume.
@@ -47,8 +50,8 @@ impl Attachment {
 
     /// It has no disks until its first [`update`](Self::update).
     pub fn new(export: &Export) -> Self {
-        let name = export.attachment.clone();
-        Self { name, grant: export.grant, claimed: false, settled: false, disks: Vec::new() }
+        let (name, snapshot) = (export.attachment.clone(), export.snapshot.clone());
+        Self { name, grant: export.grant, snapshot, claimed: false, settled: false, disks: Vec::new() }
     }
 
     pub fn update(&mut self, cx: &mut Context, export: Export) {
@@ -58,6 +61,7 @@ impl Attachment {
         for volume in export.volumes {
             let mut disk = match former.iter().position(|disk| disk.volume() == volume.id) {
                 Some(index) => former.swap_remove(index),
+                None if self.snapshot.is_some() => Disk::read_only(cx, self.grant, &volume),
                 None => Disk::new(cx, self.grant, &volume),
             };
             disk.update(cx, &volume);
@@ -75,6 +79,7 @@ impl Attachment {
             grant: self.grant,
             claimed: self.claimed,
             volumes: self.disks.iter().map(Disk::exported).collect(),
+            snapshot: self.snapshot.clone(),
         }
     }
 

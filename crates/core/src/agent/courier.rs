@@ -264,12 +264,13 @@ fn is_final(op: &Op, answer: &Answer) -> bool {
         // The agent checks each range itself, so this is a `Grow` that has yet to be committed.
         (_, Answer::Committed { outcome: Outcome::OutOfRange, .. }) => false,
         (_, Answer::Committed { outcome: Outcome::Early, .. }) => false,
-        (Op::Commit(Record::Open { .. } | Record::Claim(_)), Answer::Refused(refusal)) => {
+        // No write can follow these until they have landed, so nothing less than the fence ends them.
+        (Op::Commit(Record::Open { .. } | Record::Claim(_) | Record::Marker { .. }), Answer::Refused(refusal)) => {
             matches!(refusal, Refusal::Fenced | Refusal::Forgotten | Refusal::Denied)
         }
         (Op::Commit(_), Answer::Committed { .. })
         | (Op::Read { .. }, Answer::Data(_))
-        | (Op::Allocation { .. }, Answer::Allocated(_))
+        | (Op::Allocation { .. } | Op::Changes { .. }, Answer::Allocated(_))
         | (_, Answer::Refused(_)) => true,
         _ => false,
     }

@@ -33,6 +33,11 @@ pub enum Io {
         offset: u64,
         length: u64,
     },
+    /// Of an exported snapshot: the same, and which bytes have changed since the earlier one.
+    Changes {
+        offset: u64,
+        length: u64,
+    },
     /// Answered at once, since each write is durable before it is acknowledged.
     Flush,
 }
@@ -43,6 +48,11 @@ pub enum Completion {
     Data(Bytes),
     /// The runs of bytes that may hold data: in order, apart, and within the range asked about.
     Allocated(Vec<Range<u64>>),
+    /// The same, and likewise the runs that were written or trimmed.
+    Changes {
+        allocated: Vec<Range<u64>>,
+        changed: Vec<Range<u64>>,
+    },
 }
 
 /// A failure that no retry or failover would cure. A write that fails may have landed in part, but
@@ -70,6 +80,10 @@ pub enum Event {
     /// A volume of this generation has moved to other shards. Save its export again, so that a
     /// restarted agent can find it.
     Moved(Generation),
+    /// Each of a snapshot's markers has landed, or has been fenced or dropped.
+    Marked {
+        id: u64,
+    },
 }
 
 /// Where an attachment's sessions stand.

@@ -31,6 +31,8 @@ pub enum Part {
     Changed,
     Data(Blocks, Bytes),
     Allocated(Vec<Blocks>),
+    /// Runs that differ from an earlier snapshot's.
+    Differing(Vec<Blocks>),
 }
 
 enum Gathered {
@@ -38,7 +40,7 @@ enum Gathered {
     /// A read of one piece, which needs no copy.
     Whole(Bytes),
     Parts(BytesMut),
-    Runs(Vec<Range<u64>>),
+    Runs { allocated: Vec<Range<u64>>, changed: Option<Vec<Range<u64>>> },
 }
 
 /// What becomes of a write that has landed, which depends on how the switch ends.
@@ -168,25 +170,37 @@ impl Job {
                     *gathered = Gathered::Parts(buffer);
                 }
             }
-            Ok(Part::Allocated(runs)) => {
-                let runs = runs.into_iter().map(|run| intersection(&self.bytes, &bytes_of(run)));
-                let runs = runs.filter(|run| !run.is_empty());
-                match gathered {
-                    Gathered::Runs(all) => all.extend(runs),
-                    _ => *gathered = Gathered::Runs(runs.collect()),
-                }
+            Ok(Part::Allocated(runs)) => gathered.runs().0.extend(clip(runs, &self.bytes)),
+            Ok(Part::Differing(runs)) => {
+                gathered.runs().1.get_or_insert_default().extend(clip(runs, &self.bytes));
             }
         }
     }
 }
 
+fn clip(runs: Vec<Blocks>, bytes: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    runs.into_iter().map(|run| intersection(bytes, &bytes_of(run)))
+}
+
 impl Gathered {
+    /// The allocated runs so far, and the changed ones.
+    fn runs(&mut self) -> (&mut Vec<Range<u64>>, &mut Option<Vec<Range<u64>>>) {
+        if let Self::Nothing = self {
+            *self = Self::Runs { allocated: Vec::new(), changed: None };
+        }
+        let Self::Runs { allocated, changed } = self else { unreachable!("a job has one kind") };
+        (allocated, changed)
+    }
+
     fn finish(self) -> Completion {
         match self {
             Self::Nothing => Completion::Ok,
             Self::Whole(data) => Completion::Data(data),
             Self::Parts(buffer) => Completion::Data(buffer.freeze()),
-            Self::Runs(runs) => Completion::Allocated(union(runs)),
+            Self::Runs { allocated, changed: None } => Completion::Allocated(union(allocated)),
+            Self::Runs { allocated, changed: Some(changed) } => {
+                Completion::Changes { allocated: union(allocated), changed: union(changed) }
+            }
         }
     }
 }

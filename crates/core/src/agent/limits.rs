@@ -79,6 +79,9 @@ pub const SHARDS_MAX: usize = 8;
 /// How long a limited disk may save up its allowance.
 pub const BURST: Duration = Duration::from_millis(100);
 
+/// How many markers a disk may have in flight. Controllers keep asking while its volume is away.
+pub const MARKERS_MAX: usize = 64;
+
 pub const UNEXPORTED_MAX: usize = 4096;
 pub const TARGET_ROWS_MAX: usize = 16 * 1024;
 

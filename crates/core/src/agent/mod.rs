@@ -14,6 +14,7 @@ mod disk;
 mod io;
 mod job;
 mod limits;
+mod markers;
 mod paths;
 mod piece;
 mod route;
@@ -26,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_proto::admin::{CommandError, Export};
 use baton_proto::planted::Bug;
-use baton_proto::{Generation, Link, Message, Output, Party, Time, VolumeId};
+use baton_proto::{Generation, Link, Message, Output, Party, SnapshotId, Take, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
@@ -36,6 +37,7 @@ use self::disk::Disk;
 pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
 pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
 use self::limits::{STALL, TIDY_INTERVAL, UNEXPORTED_MAX};
+use self::markers::Markers;
 use self::paths::Paths;
 pub use self::targets::TargetRow;
 use self::targets::Targets;
@@ -62,10 +64,19 @@ struct Context {
     rng: Pcg64Mcg,
     paths: Paths,
     events: VecDeque<Event>,
+    markers: Markers,
     targets: Targets,
     stats: Stats,
     /// Some disk's set of shards has changed since the last turn.
     shards_changed: bool,
+}
+
+impl Context {
+    fn finish_marker(&mut self, id: u64) {
+        if self.markers.finish_one(id) {
+            self.events.push_back(Event::Marked { id });
+        }
+    }
 }
 
 impl Agent {
@@ -84,6 +95,7 @@ impl Agent {
                 rng: Pcg64Mcg::seed_from_u64(seed),
                 paths: Paths::default(),
                 events: VecDeque::new(),
+                markers: Markers::default(),
                 targets: Targets::default(),
                 stats: Stats::default(),
                 shards_changed: false,
@@ -148,6 +160,33 @@ impl Agent {
         };
         disk.submit(&mut self.cx, id, io);
         self.touched.push(key.generation);
+    }
+
+    /// Puts a marker for the snapshot in each disk's stream of writes, or in none. Their generations
+    /// must own them. Unless it fails, it ends in one [`Event::Marked`] with this `id`.
+    pub fn mark(
+        &mut self,
+        now: Time,
+        id: u64,
+        snapshot: SnapshotId,
+        disks: &[DiskKey],
+    ) -> Result<(), CommandError> {
+        self.cx.now = now;
+        if disks.is_empty() {
+            return Err(CommandError::Refused("a snapshot needs a disk".to_owned()));
+        }
+        for &key in disks {
+            self.disk(key).ok_or(CommandError::Fenced)?.check_markable()?;
+        }
+        let take = Take { id: snapshot, cut: self.cx.rng.random() };
+        self.cx.markers.begin(id, disks.len());
+        for key in disks {
+            let attachment = self.attachments.get_mut(&key.generation);
+            let disk = attachment.and_then(|attachment| attachment.disk_mut(key.volume));
+            disk.expect("it was just found").send_marker(id, take);
+            self.touched.push(key.generation);
+        }
+        Ok(())
     }
 
     pub fn handle_message(&mut self, now: Time, from: Party, message: Message) {

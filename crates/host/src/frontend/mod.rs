@@ -104,6 +104,7 @@ impl Frontend {
             name: volume.name.clone(),
             volume: volume.id,
             size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
+            snapshot: export.snapshot.clone(),
         });
         let disks: Vec<_> = disks.collect();
         self.keep_clients_of(generation, &disks);

@@ -2,11 +2,12 @@
 
 use baton_core::agent::{IO_BYTES_MAX, SECTOR_BYTES};
 use baton_proto::VolumeId;
+use baton_proto::admin::ExportedSnapshot;
 use baton_proto::limits::BLOCK_BYTES;
 use bytes::{Buf, BufMut, BytesMut};
 
 use super::ProtocolError;
-use super::transmission::{ALLOCATION_CONTEXT_ID, Terms};
+use super::transmission::{Context, Terms};
 
 const GREETING_MAGIC: &[u8] = b"NBDMAGIC";
 const OPTION_MAGIC: &[u8] = b"IHAVEOPT";
@@ -14,7 +15,6 @@ const REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
 const OPTION_HEADER_BYTES: usize = 16;
 /// Room for a few strings of the protocol's greatest length, which is 4,096.
 const OPTION_BYTES_MAX: u32 = 16 * 1024;
-const ALLOCATION_CONTEXT: &[u8] = b"base:allocation";
 
 const FLAG_FIXED_NEWSTYLE: u32 = 1 << 0;
 const FLAG_NO_ZEROES: u32 = 1 << 1;
@@ -45,6 +45,16 @@ pub struct Offered {
     pub name: String,
     pub volume: VolumeId,
     pub size_bytes: u64,
+    pub snapshot: Option<ExportedSnapshot>,
+}
+
+impl Offered {
+    /// What block status can tell of it, by the names that QEMU's own server uses.
+    fn contexts(&self) -> impl Iterator<Item = (Context, String)> {
+        let since = self.snapshot.as_ref().and_then(|snapshot| snapshot.since.as_ref());
+        let changes = since.map(|since| (Context::Changes, format!("qemu:dirty-bitmap:{since}")));
+        [(Context::Allocation, "base:allocation".to_owned())].into_iter().chain(changes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,8 +134,8 @@ pub struct Handshake {
     /// `None` until they arrive.
     client_flags: Option<u32>,
     structured: bool,
-    /// The disk for which block status has been agreed.
-    allocation: Option<VolumeId>,
+    /// The contexts of block status that have been agreed, and for which disk.
+    contexts: Vec<(VolumeId, Context)>,
 }
 
 impl Handshake {
@@ -133,7 +143,7 @@ impl Handshake {
         out.put_slice(GREETING_MAGIC);
         out.put_slice(OPTION_MAGIC);
         out.put_u16((FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES) as u16);
-        Self { client_flags: None, structured: false, allocation: None }
+        Self { client_flags: None, structured: false, contexts: Vec::new() }
     }
 
     /// Takes the first message off `input` and answers it, once all of it is there.
@@ -207,18 +217,21 @@ impl Handshake {
     fn match_contexts(&mut self, disk: Option<&Offered>, queries: &[&[u8]], mut replies: Replies) {
         let selects = replies.code == OPT_SET_META_CONTEXT;
         if selects {
-            self.allocation = None;
+            self.contexts.clear();
             if !self.structured {
                 return replies.send(REP_ERR_INVALID, &[b"block status needs structured replies"]);
             }
         }
         let Some(disk) = disk else { return replies.refuse_name() };
-        let lists_all = !selects && (queries.is_empty() || queries.contains(&&b"base:"[..]));
-        if lists_all || queries.contains(&ALLOCATION_CONTEXT) {
-            let id = if selects { ALLOCATION_CONTEXT_ID } else { 0 };
-            replies.send(REP_META_CONTEXT, &[&id.to_be_bytes(), ALLOCATION_CONTEXT]);
-            if selects {
-                self.allocation = Some(disk.volume);
+        for (context, name) in disk.contexts() {
+            let name = name.as_bytes();
+            // A list may also be of all contexts, or of all in a namespace.
+            let is_within = |query: &&[u8]| query.ends_with(b":") && name.starts_with(query);
+            let is_listed = !selects && (queries.is_empty() || queries.iter().any(is_within));
+            if is_listed || queries.contains(&name) {
+                let id = if selects { context as u32 } else { 0 };
+                replies.send(REP_META_CONTEXT, &[&id.to_be_bytes(), name]);
+                self.contexts.extend(selects.then_some((disk.volume, context)));
             }
         }
         replies.send(REP_ACK, &[]);
@@ -229,7 +242,9 @@ impl Handshake {
             volume: disk.volume,
             size_bytes: disk.size_bytes,
             structured: self.structured,
-            allocation: self.allocation == Some(disk.volume),
+            is_read_only: disk.snapshot.is_some(),
+            allocation: self.contexts.contains(&(disk.volume, Context::Allocation)),
+            changes: self.contexts.contains(&(disk.volume, Context::Changes)),
         }
     }
 }

@@ -9,8 +9,7 @@ use bytes::{Buf, BufMut, Bytes};
 use super::{Outbox, ProtocolError};
 
 pub const REQUEST_BYTES: usize = 28;
-pub const ALLOCATION_CONTEXT_ID: u32 = 1;
-/// Block status may answer for a prefix, and this one keeps the reply to 2 MiB at the very worst.
+/// Block status may answer for a prefix, and this one keeps each context to 2 MiB at the worst.
 const STATUS_BYTES_MAX: u32 = 1 << 30;
 
 const REQUEST_MAGIC: u32 = 0x2560_9513;
@@ -18,6 +17,7 @@ const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
 const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
 
 const HAS_FLAGS: u16 = 1 << 0;
+const READ_ONLY: u16 = 1 << 1;
 const SEND_FLUSH: u16 = 1 << 2;
 const SEND_FUA: u16 = 1 << 3;
 const SEND_TRIM: u16 = 1 << 5;
@@ -36,8 +36,24 @@ const CHUNK_DATA: u16 = 1;
 const CHUNK_BLOCK_STATUS: u16 = 5;
 const CHUNK_ERROR: u16 = 1 << 15 | 1;
 
-const STATE_DATA: u32 = 0;
-const STATE_HOLE_OF_ZEROS: u32 = 0b11;
+/// A kind of block status, with its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Context {
+    Allocation = 1,
+    Changes = 2,
+}
+
+impl Context {
+    /// The state of the runs that the agent reports, and of all else.
+    fn states(self) -> [u32; 2] {
+        const HOLE_OF_ZEROS: u32 = 0b11;
+        const DIRTY: u32 = 1;
+        match self {
+            Self::Allocation => [0, HOLE_OF_ZEROS],
+            Self::Changes => [DIRTY, 0],
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -117,15 +133,19 @@ pub struct Terms {
     pub volume: VolumeId,
     pub size_bytes: u64,
     pub structured: bool,
-    /// The client may ask for block status.
+    /// It is a snapshot.
+    pub is_read_only: bool,
+    /// The contexts that block status answers with.
     pub allocation: bool,
+    pub changes: bool,
 }
 
 impl Terms {
-    /// Never read-only, not even before the switch: QEMU would refuse to start on it.
+    /// A VM's disk is never read-only, not even before the switch: QEMU would refuse to start on it.
     pub(super) fn flags(&self) -> u16 {
-        let flags = HAS_FLAGS | SEND_FLUSH | SEND_FUA | SEND_TRIM | CAN_MULTI_CONN;
-        flags | SEND_WRITE_ZEROES | SEND_FAST_ZERO | if self.structured { SEND_DF } else { 0 }
+        let changes = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
+        let access = if self.is_read_only { READ_ONLY } else { changes };
+        HAS_FLAGS | SEND_FLUSH | CAN_MULTI_CONN | access | if self.structured { SEND_DF } else { 0 }
     }
 
     /// What the request asks of the agent.
@@ -140,6 +160,9 @@ impl Terms {
             Command::Read => Ok(Io::Read { offset, length }),
             Command::Write => Ok(Io::Write { offset, data }),
             Command::Trim | Command::WriteZeroes => Ok(Io::Zero { offset, length }),
+            Command::BlockStatus if self.changes => {
+                Ok(Io::Changes { offset, length: status_bytes(request).end - offset })
+            }
             Command::BlockStatus if self.allocation => {
                 Ok(Io::Status { offset, length: status_bytes(request).end - offset })
             }
@@ -154,7 +177,7 @@ impl Terms {
             Ok(Completion::Ok) => simple(request, 0, out),
             Ok(Completion::Data(data)) => {
                 if structured {
-                    chunk(request, CHUNK_DATA, 8 + data.len(), out);
+                    chunk(request, CHUNK_FLAG_DONE, CHUNK_DATA, 8 + data.len(), out);
                     out.tail.put_u64(request.offset);
                 } else {
                     simple(request, 0, out);
@@ -162,16 +185,16 @@ impl Terms {
                 out.push(data);
             }
             Ok(Completion::Allocated(runs)) => {
-                let mut extents = extents(status_bytes(request), &runs);
-                if request.flags & COMMAND_FLAG_REQ_ONE != 0 {
-                    extents.truncate(1);
+                status(request, CHUNK_FLAG_DONE, Context::Allocation, &runs, out);
+            }
+            Ok(Completion::Changes { allocated, changed }) => {
+                if self.allocation {
+                    status(request, 0, Context::Allocation, &allocated, out);
                 }
-                chunk(request, CHUNK_BLOCK_STATUS, 4 + 8 * extents.len(), out);
-                out.tail.put_u32(ALLOCATION_CONTEXT_ID);
-                extents.into_iter().flatten().for_each(|field| out.tail.put_u32(field));
+                status(request, CHUNK_FLAG_DONE, Context::Changes, &changed, out);
             }
             Err(errno) if structured => {
-                chunk(request, CHUNK_ERROR, 6, out);
+                chunk(request, CHUNK_FLAG_DONE, CHUNK_ERROR, 6, out);
                 out.tail.put_u32(errno as u32);
                 out.tail.put_u16(0);
             }
@@ -184,13 +207,22 @@ fn status_bytes(request: &Request) -> Range<u64> {
     request.offset..request.offset + u64::from(request.length.min(STATUS_BYTES_MAX))
 }
 
-/// The length and state of each run, and of each hole around them.
-fn extents(bytes: Range<u64>, runs: &[Range<u64>]) -> Vec<[u32; 2]> {
-    let ends =
-        runs.iter().flat_map(|run| [(run.start, STATE_HOLE_OF_ZEROS), (run.end, STATE_DATA)]);
+fn status(request: &Request, flags: u16, context: Context, runs: &[Range<u64>], out: &mut Outbox) {
+    let mut extents = extents(status_bytes(request), runs, context.states());
+    if request.flags & COMMAND_FLAG_REQ_ONE != 0 {
+        extents.truncate(1);
+    }
+    chunk(request, flags, CHUNK_BLOCK_STATUS, 4 + 8 * extents.len(), out);
+    out.tail.put_u32(context as u32);
+    extents.into_iter().flatten().for_each(|field| out.tail.put_u32(field));
+}
+
+/// The length and state of each run, and of each gap around them.
+fn extents(bytes: Range<u64>, runs: &[Range<u64>], [in_run, in_gap]: [u32; 2]) -> Vec<[u32; 2]> {
+    let ends = runs.iter().flat_map(|run| [(run.start, in_gap), (run.end, in_run)]);
     let mut start = bytes.start;
     let extent = |(end, state)| [(end - std::mem::replace(&mut start, end)) as u32, state];
-    let extents = ends.chain([(bytes.end, STATE_HOLE_OF_ZEROS)]).map(extent);
+    let extents = ends.chain([(bytes.end, in_gap)]).map(extent);
     extents.filter(|&[length, _]| length > 0).collect()
 }
 
@@ -200,9 +232,9 @@ fn simple(request: &Request, error: u32, out: &mut Outbox) {
     out.tail.put_u64(request.cookie);
 }
 
-fn chunk(request: &Request, kind: u16, length: usize, out: &mut Outbox) {
+fn chunk(request: &Request, flags: u16, kind: u16, length: usize, out: &mut Outbox) {
     out.tail.put_u32(STRUCTURED_REPLY_MAGIC);
-    out.tail.put_u16(CHUNK_FLAG_DONE);
+    out.tail.put_u16(flags);
     out.tail.put_u16(kind);
     out.tail.put_u64(request.cookie);
     out.tail.put_u32(length as u32);

@@ -84,7 +84,7 @@ impl Catalog {
             limits: self.volumes[id].limits,
         };
         let volumes = self.vms[vm].volumes.iter().map(exported).collect();
-        Export { attachment: vm.to_string(), grant, claimed, volumes }
+        Export { attachment: vm.to_string(), grant, claimed, volumes, snapshot: None }
     }
 
     pub fn moves(&self) -> impl Iterator<Item = (VolumeId, moves::Move)> {

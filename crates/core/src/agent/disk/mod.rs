@@ -40,6 +40,8 @@ pub enum Errand {
     Claim,
     Read(JobKey, Purpose),
     Write(JobKey),
+    /// With the id of its order.
+    Marker(u64),
 }
 
 pub struct Disk {
@@ -67,12 +69,28 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(cx: &mut Context, grant: Grant, volume: &ExportedVolume) -> Self {
-        let mut disk = Self {
+        let mut disk = Self::with_session(Session::new(cx), cx, grant, volume);
+        disk.send_open(None);
+        disk
+    }
+
+    /// A snapshot's. The grant is that of a pin.
+    pub fn read_only(cx: &mut Context, grant: Grant, volume: &ExportedVolume) -> Self {
+        Self::with_session(Session::none(), cx, grant, volume)
+    }
+
+    fn with_session(
+        session: Session,
+        cx: &mut Context,
+        grant: Grant,
+        volume: &ExportedVolume,
+    ) -> Self {
+        Self {
             name: volume.name.clone(),
             grant,
             size_blocks: volume.size_blocks,
             claim: Claim::Unsent,
-            session: Session::new(cx),
+            session,
             jobs: Jobs::new(),
             throttle: Throttle::default(),
             throttled: VecDeque::new(),
@@ -83,9 +101,7 @@ impl Disk {
             lacks_room: false,
             courier: Courier::new(cx, Route::new(volume.id, &volume.shards)),
             backlog: Backlog::new(cx.now),
-        };
-        disk.send_open(None);
-        disk
+        }
     }
 
     pub fn update(&mut self, cx: &mut Context, volume: &ExportedVolume) {
@@ -97,6 +113,7 @@ impl Disk {
     /// Drops its jobs unanswered.
     pub fn close(self, cx: &mut Context) {
         cx.stats.window_bytes -= self.jobs.window_bytes();
+        self.markers().for_each(|id| cx.finish_marker(id));
     }
 
     pub fn volume(&self) -> VolumeId {
@@ -123,9 +140,12 @@ impl Disk {
 
     pub fn submit(&mut self, cx: &mut Context, id: u64, io: Io) {
         let (offset, length, data_bytes) = match &io {
+            Io::Write { .. } | Io::Zero { .. } if self.session.is_none() => {
+                return cx.events.push_back(Event::Done { id, result: Err(IoError::Fenced) });
+            }
             Io::Read { offset, length } => (*offset, *length, *length),
             Io::Write { offset, data } => (*offset, data.len() as u64, data.len() as u64),
-            Io::Zero { offset, length } | Io::Status { offset, length } => (*offset, *length, 0),
+            Io::Zero { offset, length } | Io::Status { offset, length } | Io::Changes { offset, length } => (*offset, *length, 0),
             Io::Flush => {
                 return cx.events.push_back(Event::Done { id, result: Ok(Completion::Ok) });
             }
@@ -231,6 +251,7 @@ impl Disk {
                 self.finish_read(cx, job, flight.op, purpose, reply.answer);
             }
             Errand::Write(_) => self.finish_write(cx, flight, &reply.answer),
+            Errand::Marker(id) => cx.finish_marker(id),
         }
         None
     }
@@ -284,6 +305,10 @@ impl Disk {
             Io::Status { .. } => {
                 let ops = piece::ranges(&bytes).map(|blocks| Op::Allocation { grant, blocks });
                 self.reads.extend(ops.map(|op| (job, op)));
+            }
+            Io::Changes { .. } => {
+                let ask = |blocks| [Op::Allocation { grant, blocks }, Op::Changes { grant, blocks }];
+                self.reads.extend(piece::ranges(&bytes).flat_map(ask).map(|op| (job, op)));
             }
             Io::Write { data, .. } => piece::changes(&bytes, Some(data), write),
             Io::Zero { .. } => piece::changes(&bytes, None, write),

@@ -37,10 +37,13 @@ impl Disk {
         mut purpose: Purpose,
         answer: Answer,
     ) {
-        let (Op::Read { blocks, .. } | Op::Allocation { blocks, .. }) = op else {
+        let (Op::Read { blocks, .. } | Op::Allocation { blocks, .. } | Op::Changes { blocks, .. }) = op else {
             unreachable!("only reads have a purpose");
         };
         let data = match answer {
+            Answer::Allocated(runs) if matches!(op, Op::Changes { .. }) => {
+                return self.jobs.finish_piece(cx, job, Ok(Part::Differing(runs)));
+            }
             Answer::Allocated(runs) => {
                 return self.jobs.finish_piece(cx, job, Ok(Part::Allocated(runs)));
             }

@@ -30,6 +30,8 @@ pub struct Session {
 
 #[derive(Clone, Copy)]
 enum Phase {
+    /// A snapshot's disk, which is only read, has no session.
+    None,
     Opening,
     Open { next_sequence: u64 },
     Draining(IoError),
@@ -42,11 +44,20 @@ impl Session {
         Self { id, phase: Phase::Opening, abandoned: Vec::new(), is_fenced: false }
     }
 
+    pub fn none() -> Self {
+        let id = SessionId::default();
+        Self { id, phase: Phase::None, abandoned: Vec::new(), is_fenced: false }
+    }
+
+    pub fn is_none(&self) -> bool {
+        matches!(self.phase, Phase::None)
+    }
+
     pub fn standing(&self) -> Standing {
         match self.phase {
             _ if self.is_fenced => Standing::Fenced,
             Phase::Opening => Standing::Opening,
-            Phase::Open { .. } | Phase::Draining(_) | Phase::Reopening(_) => Standing::Open,
+            _ => Standing::Open,
         }
     }
 
@@ -110,7 +121,7 @@ impl Disk {
             _ if self.session.is_fenced || self.claim == Claim::Refused => Err(IoError::Fenced),
             Phase::Open { .. } => Ok(()),
             Phase::Draining(error) | Phase::Reopening(error) => Err(error),
-            Phase::Opening => unreachable!("nothing is read before a session is open"),
+            Phase::None | Phase::Opening => unreachable!("no write starts without a session"),
         }
     }
 

@@ -5,16 +5,18 @@
 //! covers the block, the latest such write has those contents. Otherwise the block is read, and no
 //! other write to it is given a number until the read is done.
 
+use baton_proto::admin::CommandError;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Answer, Blocks, Op, Outcome, Payload, Record, Refusal};
+use baton_proto::{Answer, Blocks, Op, Outcome, Payload, Record, Refusal, Take};
 use bytes::Bytes;
 
 use super::reads::Purpose;
 use super::{Claim, Disk, Errand, took_effect};
 use crate::agent::courier::Flight;
 use crate::agent::job::{JobKey, Part};
+use crate::agent::limits::MARKERS_MAX;
 use crate::agent::piece::{Change, Partial};
-use crate::agent::{Context, IoError};
+use crate::agent::{Context, IoError, Standing};
 
 /// A piece of a client's write or zeroing.
 pub struct Write {
@@ -124,6 +126,28 @@ impl Disk {
                 stopped.for_each(|write| self.jobs.finish_piece(cx, write.job, Err(error)));
             }
         }
+    }
+
+    pub fn check_markable(&self) -> Result<(), CommandError> {
+        match self.standing() {
+            Standing::Fenced => Err(CommandError::Fenced),
+            _ if self.session.is_open() && self.markers().count() < MARKERS_MAX => Ok(()),
+            _ => Err(CommandError::Failed(format!("it is waiting for volume {}", self.name))),
+        }
+    }
+
+    /// A marker waits for no room in flight, so that all disks can number theirs at one instant.
+    pub fn send_marker(&mut self, order: u64, take: Take) {
+        let writer = self.session.next_writer(self.grant);
+        self.courier.post(Op::Commit(Record::Marker { writer, take }), Errand::Marker(order));
+    }
+
+    /// The orders of the markers in flight.
+    pub(super) fn markers(&self) -> impl Iterator<Item = u64> {
+        self.courier.flights().filter_map(|flight| match flight.errand {
+            Errand::Marker(order) => Some(order),
+            _ => None,
+        })
     }
 
     pub(super) fn refuse_writes(&mut self, cx: &mut Context) {

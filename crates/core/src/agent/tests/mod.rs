@@ -4,6 +4,7 @@
 mod limits;
 mod routing;
 mod sessions;
+mod snapshots;
 mod switch;
 mod writes;
 
@@ -54,6 +55,7 @@ struct Story {
     alive: Vec<u64>,
     last_id: u64,
     done: Vec<(u64, Result<Completion, IoError>)>,
+    marked: Vec<u64>,
 }
 
 impl Story {
@@ -76,7 +78,7 @@ impl Story {
         let mut story = Self {
             agent: Agent::new(0, now),
             volumes: volumes.iter().map(|volume| (volume.id, empty())).collect(),
-            export: Export { attachment: "vm".into(), grant: GRANT, claimed: false, volumes },
+            export: Export { attachment: "vm".into(), grant: GRANT, claimed: false, volumes, snapshot: None },
             now,
             epoch: Epoch(1),
             target: shard(1),
@@ -84,6 +86,7 @@ impl Story {
             alive: vec![1, 2, 3],
             last_id: 0,
             done: Vec::new(),
+            marked: Vec::new(),
         };
         story.commit_on_all(&Record::Offer(GRANT));
         story.restart();
@@ -171,8 +174,10 @@ impl Story {
             }
         }
         while let Some(event) = self.agent.poll_event() {
-            if let Event::Done { id, result } = event {
-                self.done.push((id, result));
+            match event {
+                Event::Done { id, result } => self.done.push((id, result)),
+                Event::Marked { id } => self.marked.push(id),
+                Event::Moved(_) => {}
             }
         }
     }
@@ -318,10 +323,12 @@ fn describe(to: ShardId, request: &Request) -> String {
         Op::Commit(Record::Zero { writer, blocks }) => {
             format!("zero#{} {}", writer.sequence, span(blocks))
         }
+        Op::Commit(Record::Marker { writer, .. }) => format!("marker#{}", writer.sequence),
         Op::Commit(Record::Open { .. }) => "open".into(),
         Op::Commit(Record::Claim(_)) => "claim".into(),
         Op::Read { blocks, .. } => format!("read {}", span(blocks)),
         Op::Allocation { blocks, .. } => format!("status {}", span(blocks)),
+        Op::Changes { blocks, .. } => format!("changes {}", span(blocks)),
         Op::Locate => "locate".into(),
         Op::Inquire => "inquire".into(),
         Op::Urge { .. } => "urge".into(),
