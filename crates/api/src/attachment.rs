@@ -10,6 +10,10 @@ use crate::words;
 /// Each volume's NBD URI: `nbd+unix:///VOLUME?socket=PATH`.
 pub type Exports = BTreeMap<String, String>;
 
+pub fn uri(volume: &str, socket: &str) -> String {
+    format!("nbd+unix:///{volume}?socket={socket}")
+}
+
 /// The path of the socket in an export's URI.
 pub fn socket_of(uri: &str) -> Option<&str> {
     uri.split_once("?socket=").map(|(_, socket)| socket)

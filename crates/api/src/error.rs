@@ -30,6 +30,7 @@ words! {
         /// The name is taken by something with other arguments.
         Exists = "exists",
         Attached = "attached",
+        Exported = "exported",
         Migrating = "migrating",
         Aborted = "aborted",
         AlreadySwitched = "already_switched",
@@ -52,6 +53,7 @@ impl Code {
             Self::NotFound => 404,
             Self::Exists
             | Self::Attached
+            | Self::Exported
             | Self::Migrating
             | Self::Aborted
             | Self::AlreadySwitched

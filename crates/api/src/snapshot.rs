@@ -1,7 +1,5 @@
 //! Snapshots, their exports, and the volumes that are made from them.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -43,7 +41,7 @@ pub struct SnapshotDisk {
     /// The volume's size at the time.
     pub size_bytes: u64,
     /// What deleting it would free on each replica: the space that neither the volume nor another
-    /// snapshot shares. Null while the volume is unavailable.
+    /// snapshot shares. Null in the answer to a `POST`, and while the volume is unavailable.
     pub held_bytes: Option<u64>,
 }
 

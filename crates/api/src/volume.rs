@@ -44,7 +44,7 @@ pub struct Volume {
     /// What it was cloned from. That snapshot may have been deleted since.
     #[serde(default)]
     pub from: Option<Origin>,
-    /// It is a clone that still reads some blocks from its snapshot, and is copying them.
+    /// As a clone or after a revert, it is still copying from a snapshot. It is usable meanwhile.
     #[serde(default)]
     pub filling: bool,
 }

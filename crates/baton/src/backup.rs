@@ -218,7 +218,8 @@ async fn clusters(
     let map = NBDINFO.run(|it| it.arg(format!("--map={context}")).arg(uri)).await?;
     let extent = |line: &str| {
         let mut words = line.split_whitespace();
-        let (offset, length): (u64, u64) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        let (offset, length): (u64, u64) =
+            (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
         Some((offset..offset + length, words.next()?.parse::<u32>().ok()?))
     };
     let extents: Option<Vec<_>> = String::from_utf8_lossy(&map).lines().map(extent).collect();

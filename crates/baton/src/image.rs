@@ -150,7 +150,8 @@ async fn while_attached(
 
 async fn inspect(image: &Path, format: Option<Format>) -> Result<ImageInfo, Error> {
     let format = format.into_iter().flat_map(|format| ["-f", format.name()]);
-    let info = QEMU_IMG.run(|it| it.args(["info", "--output=json"]).args(format).arg(image)).await?;
+    let info =
+        QEMU_IMG.run(|it| it.args(["info", "--output=json"]).args(format).arg(image)).await?;
     serde_json::from_slice(&info)
         .map_err(|_| Error::Usage(format!("{} is neither raw nor qcow2", image.display())))
 }

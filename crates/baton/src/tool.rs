@@ -84,6 +84,8 @@ impl Interruptions {
 pub fn check_in_reach(uri: &str, host: &str) -> Result<(), Error> {
     match socket_of(uri).is_some_and(|socket| Path::new(socket).exists()) {
         true => Ok(()),
-        false => Err(Error::Usage(format!("can't reach {uri}; run this on {host}, as a user who may"))),
+        false => {
+            Err(Error::Usage(format!("can't reach {uri}; run this on {host}, as a user who may")))
+        }
     }
 }

@@ -11,6 +11,7 @@ use crate::catalog::{Catalog, Counter};
 use crate::failure::{CONTENDED, Failure, Result};
 use crate::members::{Fleet, Links, Marks, Targets, Waits};
 use crate::metrics::Metrics;
+use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::Stuck;
 
 /// A call that has not ended by now is answered as retryable.
@@ -56,6 +57,12 @@ impl Controller {
             links,
             metrics,
         }
+    }
+
+    pub fn snapshots(&self) -> Snapshots<'_> {
+        let Self { catalog, generations, links, targets, fleet, .. } = self;
+        let metrics = &self.metrics.snapshots;
+        Snapshots::new(Parts { catalog, generations, links, targets, fleet, metrics })
     }
 }
 

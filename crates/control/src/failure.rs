@@ -3,7 +3,7 @@
 use baton_api::{ApiError, Code};
 use baton_plan::placement::NoPlace;
 use baton_proto::admin::CommandError;
-use baton_proto::limits::{BLOCK_BYTES, VOLUME_BLOCKS_MAX};
+use baton_proto::limits::{BLOCK_BYTES, PINS_MAX, SNAPSHOTS_MAX, VOLUME_BLOCKS_MAX};
 use baton_proto::{Identity, NAME_RULE, Refusal};
 
 use crate::catalog::CatalogError;
@@ -25,8 +25,10 @@ pub enum Failure {
         max = (VOLUME_BLOCKS_MAX * BLOCK_BYTES as u64) >> 40
     )]
     BadSize(u64),
-    #[error("an attachment takes 1 to {DISKS_MAX} volumes, each of them once")]
-    BadDisks,
+    #[error("a clone can't be smaller than its snapshot, which has {0} bytes")]
+    SmallClone(u64),
+    #[error("{0} takes 1 to {DISKS_MAX} volumes, each of them once")]
+    BadDisks(&'static str),
     #[error("a limit of 0 would stop all I/O: use null for no limit")]
     BadLimit,
     #[error("salvage loses acknowledged writes. {0}. To go ahead, set accept_data_loss")]
@@ -43,6 +45,8 @@ pub enum Failure {
     Unknown(&'static str, String),
     #[error("node {0} has no drive {1}: check the path against GET /v1/nodes/{0}/drives")]
     NoDrive(String, String),
+    #[error("volume {0} is not in snapshot {1}: check it against GET /v1/snapshots/{1}")]
+    NotIn(String, String),
 
     #[error("the {0} {1} exists, with other arguments: repeat those, or use another name")]
     Exists(&'static str, String),
@@ -104,6 +108,24 @@ pub enum Failure {
     Stranger(Identity),
     #[error("node {0} refuses: {1}")]
     DriveRefused(String, String),
+    #[error("volumes {0} and {1} are not in one attachment: snapshot each by itself")]
+    Apart(String, String),
+    #[error("snapshot {snapshot} is exported on {host}: close that export first")]
+    Exported { snapshot: String, host: String },
+    #[error("{0} is not an earlier snapshot of the volumes of {1}: name another, or leave it out")]
+    NotEarlier(String, String),
+    #[error("snapshot {0} was lost when volume {1} was salvaged from an earlier copy: delete it")]
+    SnapshotLost(String, String),
+    #[error(
+        "volume {0} has {SNAPSHOTS_MAX} snapshots, which is the limit: delete one. A deleted one \
+         counts until no export or filling clone needs it"
+    )]
+    TooManySnapshots(String),
+    #[error(
+        "the nodes of volume {0} are full, and after a snapshot even an overwrite needs room: add \
+         drives or nodes, or delete snapshots"
+    )]
+    NoRoomForSnapshot(String),
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
@@ -117,6 +139,13 @@ pub enum Failure {
     NoTarget(String),
     #[error("volume {0} is still being created; try again")]
     Unfounded(String),
+    #[error("volume {0} is still copying from a snapshot, as a clone or after a revert; try again")]
+    Filling(String),
+    #[error(
+        "a volume of snapshot {0} has {PINS_MAX} exports and filling clones; try again when it has \
+         fewer"
+    )]
+    TooManyPins(String),
     #[error("the target of volume {0} says that {1}; try again")]
     Refused(String, Refusal),
     #[error("{0} does not answer; try again once it is running")]
@@ -136,14 +165,14 @@ impl Failure {
     fn code(&self) -> Code {
         use Failure::*;
         match self {
-            Malformed(_) | BadName(_) | BadSize(_) | BadDisks | BadLimit | LossNotAccepted(_) => {
-                Code::Malformed
-            }
+            Malformed(_) | BadName(_) | BadSize(_) | SmallClone(_) | BadDisks(_) | BadLimit
+            | LossNotAccepted(_) => Code::Malformed,
             Unauthorized => Code::Unauthorized,
             ReadOnly => Code::Forbidden,
-            NoSuchCall | Unknown(..) | NoDrive(..) => Code::NotFound,
+            NoSuchCall | Unknown(..) | NoDrive(..) | NotIn(..) => Code::NotFound,
             Exists(..) => Code::Exists,
             Attached { .. } => Code::Attached,
+            Exported { .. } => Code::Exported,
             Migrating(_) => Code::Migrating,
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
@@ -151,10 +180,11 @@ impl Failure {
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
-            Busy => Code::Busy,
-            NoPlace(self::NoPlace::NoRoom) => Code::NoRoom,
+            Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
+            Busy | TooManyPins(_) => Code::Busy,
+            NoPlace(self::NoPlace::NoRoom) | NoRoomForSnapshot(_) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
-            | Silent(_) | Untold(_) | Command(..) | Fenced(_) => Code::Unavailable,
+            | Silent(_) | Untold(_) | Command(..) | Fenced(_) | Filling(_) => Code::Unavailable,
         }
     }
 }
@@ -171,4 +201,8 @@ pub fn check_name(name: &str) -> Result<()> {
     } else {
         Err(Failure::BadName(name.chars().take(140).collect()))
     }
+}
+
+pub fn known<R>(row: Option<R>, kind: &'static str, name: &str) -> Result<R> {
+    row.ok_or_else(|| Failure::Unknown(kind, name.to_owned()))
 }

@@ -1,8 +1,8 @@
 //! The controller: the catalog, migrations and the HTTP API.
 //!
 //! ```text
-//!  http ──▶ calls ──┬──▶ catalog     what should be, and what has been begun
-//!             ▲     └──▶ members     volumes' targets, shards and hosts
+//!  http ──▶ calls, snapshots ──┬──▶ catalog     what should be, and what has been begun
+//!             ▲                └──▶ members     volumes' targets, shards and hosts
 //!  upkeep ────┘
 //! ```
 //!
@@ -16,7 +16,9 @@ mod failure;
 mod http;
 mod members;
 mod metrics;
+mod paging;
 mod process;
+mod snapshots;
 mod tls;
 mod upkeep;
 

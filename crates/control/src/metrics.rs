@@ -16,7 +16,14 @@ pub struct Call {
     pub status: u16,
 }
 
+#[derive(Default)]
+pub struct SnapshotMetrics {
+    pub taken: Counter,
+    pub undone: Counter,
+}
+
 pub struct Metrics {
+    pub snapshots: SnapshotMetrics,
     pub calls: Family<Call, Counter>,
     pub call_seconds: Histogram,
     pub steward: Gauge,
@@ -42,16 +49,24 @@ impl Metrics {
             (Family::default(), Histogram::new(exponential_buckets(0.001, 2.0, 14)));
         registry.register("calls", "API calls answered", calls.clone());
         registry.register("call_seconds", "How long API calls took", call_seconds.clone());
+        let snapshots = SnapshotMetrics::default();
+        registry.register("snapshots_taken", "Snapshots found whole", snapshots.taken.clone());
+        let help = "Attempts at a snapshot that a handoff or a fault spoiled";
+        registry.register("snapshots_undone", help, snapshots.undone.clone());
         let mut gauge = |name, help| {
             let gauge = Gauge::default();
             registry.register(name, help, gauge.clone());
             gauge
         };
         Self {
+            snapshots,
             calls,
             call_seconds,
             steward: gauge("steward", "1 on the controller that repairs and balances"),
-            unfinished: gauge("unfinished", "Creations, attachments and migrations under way"),
+            unfinished: gauge(
+                "unfinished",
+                "Calls and fills that have been begun, and not finished",
+            ),
             stuck: gauge("stuck", "Those of them that the sweep can't complete"),
             moves: gauge("moves", "Volumes with a replica on its way to another node"),
             catalog_up: gauge("catalog_up", "1 if the catalog answers"),

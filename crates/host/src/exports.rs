@@ -39,7 +39,15 @@ pub struct Exports {
 
 impl Exports {
     pub fn new(host: HostId, archive: Archive) -> Self {
-        Self { host, archive, saved: 0, waiting: Vec::new(), marking: BTreeMap::new(), last_order: 0, answers: VecDeque::new() }
+        Self {
+            host,
+            archive,
+            saved: 0,
+            waiting: Vec::new(),
+            marking: BTreeMap::new(),
+            last_order: 0,
+            answers: VecDeque::new(),
+        }
     }
 
     /// Serves again what an earlier run saved.

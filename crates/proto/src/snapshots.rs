@@ -110,6 +110,13 @@ impl Snapshots {
         self.kept.len() >= SNAPSHOTS_MAX
     }
 
+    /// A snapshot or pin with a higher number than this is new here, and is not barred.
+    pub fn highest_number(&self) -> u64 {
+        let pins = self.pins.iter().map(|pin| pin.generation.0);
+        let numbers = self.kept.iter().map(|snapshot| snapshot.id.0).chain(pins);
+        numbers.chain(self.ended.latest.last().copied()).fold(self.ended.floor, Ord::max)
+    }
+
     pub fn pins(&self) -> &[Pin] {
         &self.pins
     }

@@ -110,6 +110,7 @@ impl Host {
                 Event::Moved(generation) => {
                     self.exports.extend(agent.exported(generation).map(|e| (generation, e)));
                 }
+                Event::Marked { .. } => {}
                 Event::Done { id, result } => {
                     let guest = self.guests.values_mut().find(|guest| guest.awaits(id));
                     let Some(guest) = guest else { continue };

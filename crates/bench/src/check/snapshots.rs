@@ -48,7 +48,8 @@ fn check_one<'a>(snapshot: &Snapshot, disks: &[Writes<'a>], case: &mut Case<'a>)
         if let Some(write) = write.filter(|write| write.op().sent > after.0) {
             after = Bound(write.op().sent, Some(write));
         }
-        if let Some(heir) = writes.first_heir(unit, write).filter(|it| it.op().answered < before.0) {
+        if let Some(heir) = writes.first_heir(unit, write).filter(|it| it.op().answered < before.0)
+        {
             before = Bound(heir.op().answered, Some(heir));
         }
     }
@@ -71,7 +72,8 @@ impl<'a> Writes<'a> {
         let sampled = history.snapshots.iter().flat_map(|snapshot| &snapshot.sample);
         let mut by_unit: FxHashMap<_, Vec<_>> =
             sampled.filter(|it| it.0 == index).map(|it| (it.1, Vec::new())).collect();
-        for (write, op) in disk.ops.iter().enumerate().filter(|it| it.1.access.kind == Kind::Write) {
+        for (write, op) in disk.ops.iter().enumerate().filter(|it| it.1.access.kind == Kind::Write)
+        {
             for unit in disk.units(op) {
                 by_unit.entry(unit).and_modify(|writes| writes.push(write));
             }

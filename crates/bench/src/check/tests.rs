@@ -69,7 +69,8 @@ impl Story {
 
     /// What a snapshot holds at the start of each disk.
     fn snapshot(&mut self, call: Range<u64>, seen: [Seen; 2]) -> &mut Self {
-        let (call, sample) = (call.start * SECOND..call.end * SECOND, [0, 1].map(|it| (it, 0, seen[it])));
+        let (call, sample) =
+            (call.start * SECOND..call.end * SECOND, [0, 1].map(|it| (it, 0, seen[it])));
         self.history.snapshots = vec![Snapshot { name: "s".into(), call, sample: sample.into() }];
         self
     }

@@ -27,7 +27,8 @@ impl Run {
                 vm.snapshots.update(|count| count + 1);
                 let checked = self.snapshot(vm, &name, keep, &mut rng).await;
                 self.note_failure(&format!("snapshotting {}", vm.name), checked);
-                let deleted = self.call("deleting a snapshot", self.stage.api.delete_snapshot(&name));
+                let deleted =
+                    self.call("deleting a snapshot", self.stage.api.delete_snapshot(&name));
                 self.note_failure(&format!("deleting {name}"), deleted.await);
                 vm.snapshots.update(|count| count - 1);
             }
@@ -55,7 +56,7 @@ impl Run {
         let taken = self.call("taking a snapshot", self.stage.api.take_snapshot(name, &volumes));
         match taken.await {
             // Its agent has gone for good, and only that can mark several disks at one instant.
-            Err(Error::GaveUp(_)) if !self.holds.is_host_up(vm.host.get()) => return Ok(()),
+            Err(Error::GaveUp(_)) if self.has_suffered(vm.host.get(), began) => return Ok(()),
             taken => taken?,
         };
         self.findings.borrow_mut().snapshot_us.record(self.clock.now() - began);
@@ -63,6 +64,10 @@ impl Run {
         tokio::time::sleep(keep).await;
         while !self.read_sample(vm, name, &call, rng).await? {}
         Ok(())
+    }
+
+    fn has_suffered(&self, host: usize, since: Micros) -> bool {
+        self.faults.outages().iter().any(|it| it.hosts.contains(&host) && it.span.end >= since)
     }
 
     /// The VM's writes are timed by its worker's clock, so the call must be too.
@@ -89,7 +94,7 @@ impl Run {
         let any_host = async { Ok::<_, Error>(until(|| hosts().next().is_some()).await) };
         self.patiently("finding a host to read a snapshot on", any_host).await?;
         let (host, host_name) = hosts().choose(rng).expect("one was just found");
-        let faults_before = self.faults.on_host(host);
+        let began = self.clock.now();
         let read = async {
             let export = api.export_snapshot(name, host_name, None);
             let export = self.call("exporting a snapshot", export).await?;
@@ -104,7 +109,7 @@ impl Run {
         self.call("closing an export", api.unexport_snapshot(name, host_name)).await?;
         match read {
             Some(Ok(_)) => Ok(true),
-            Some(Err(error)) if self.faults.on_host(host) == faults_before => Err(error),
+            Some(Err(error)) if !self.has_suffered(host, began) => Err(error),
             _ => Ok(false),
         }
     }

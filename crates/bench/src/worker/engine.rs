@@ -256,8 +256,9 @@ impl Engine {
         let rng = &mut traffic::stream(self.plan.seed, &snapshot.name, id);
         let (vm, wires) = self.vm(id);
         let disks = vm.history.disks.iter().zip(&vm.disks);
-        let samples: Vec<_> =
-            disks.map(|(history, disk)| Sample::of(history, disk.tag, &snapshot.call, rng)).collect();
+        let samples: Vec<_> = disks
+            .map(|(history, disk)| Sample::of(history, disk.tag, &snapshot.call, rng))
+            .collect();
         let (engine, answers) = (wires.engine.clone(), wires.answers.clone());
         wires.runtime.spawn_blocking(move || match sample::read(&samples, &exports) {
             Ok(sample) => {

@@ -31,7 +31,8 @@ pub struct Sample {
 
 impl Sample {
     pub fn of(disk: &DiskHistory, tag: u64, call: &Range<Micros>, rng: &mut Rng) -> Self {
-        let (before, after) = disk.ops.split_at(disk.ops.partition_point(|op| op.sent < call.start));
+        let (before, after) =
+            disk.ops.split_at(disk.ops.partition_point(|op| op.sent < call.start));
         let is_write = |op: &&Op| op.access.kind == Kind::Write;
         let writes = (before.iter().rev().filter(is_write).take(BEFORE))
             .chain(after.iter().filter(is_write).take(AFTER))

@@ -194,7 +194,10 @@ impl Action {
 
     /// Whether it needs power over the cluster's processes, and not just its API.
     pub fn is_fault(&self) -> bool {
-        !matches!(self, Self::Drain { .. } | Self::Churn { .. } | Self::Snapshot { .. } | Self::Pileup { .. })
+        !matches!(
+            self,
+            Self::Drain { .. } | Self::Churn { .. } | Self::Snapshot { .. } | Self::Pileup { .. }
+        )
     }
 
     pub fn drops_packets(&self) -> bool {

@@ -24,7 +24,7 @@ impl Controller {
             .try_for_each(|name| check_name(name))?;
         let distinct: BTreeSet<_> = new.volumes.iter().collect();
         if distinct.len() != new.volumes.len() || !(1..=DISKS_MAX).contains(&distinct.len()) {
-            return Err(Failure::BadDisks);
+            return Err(Failure::BadDisks("an attachment"));
         }
         let mut transaction = self.catalog.transaction();
         let attachment = match transaction.get::<Attachment>(&new.name).await? {
@@ -83,7 +83,7 @@ impl Controller {
         }
         if attachment.disks.iter().all(|disk| disk.name != volume) {
             if attachment.disks.len() == DISKS_MAX {
-                return Err(Failure::BadDisks);
+                return Err(Failure::BadDisks("an attachment"));
             }
             self.record_joining(&mut transaction, &mut attachment, &[volume.to_owned()]).await?;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_api::{Exports, MigrationState};
 use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume};
 use baton_proto::{Generation, Grant, HostId, Party};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 
 use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume};
 use crate::catalog::rows::{Unfinished, Work};
@@ -30,7 +30,7 @@ pub fn generations<'a>(disks: impl IntoIterator<Item = &'a Disk>) -> BTreeSet<Ge
 
 /// Each disk's URI, of those for which `socket` has one.
 pub fn uris<'a>(disks: &'a [Disk], socket: impl Fn(&'a Disk) -> Option<&'a String>) -> Exports {
-    let uri = |disk: &'a Disk| Some(format!("nbd+unix:///{}?socket={}", disk.name, socket(disk)?));
+    let uri = |disk: &'a Disk| Some(baton_api::uri(&disk.name, socket(disk)?));
     disks.iter().filter_map(|disk| Some((disk.name.clone(), uri(disk)?))).collect()
 }
 
@@ -121,6 +121,9 @@ impl Controller {
             rows.iter().map(|row| (row.grant.generation, row)).collect();
         let mut over = exported.to_vec();
         over.retain(|generation| wanted.remove(generation).is_none());
+        let snapshots = self.snapshots().exports();
+        let pinned = snapshots.on(host).await?;
+        over.retain(|generation| pinned.iter().all(|it| it.grant.generation != *generation));
         over.truncate(UNEXPORTS_MAX);
         join_all(over.into_iter().map(|generation| self.unexport(Grant { generation, host })))
             .await;
@@ -131,7 +134,9 @@ impl Controller {
             self.export_unless_fenced(exports).await
         };
         let restorations: Vec<_> = wanted.into_values().map(restore).collect();
-        join_all(restorations).await.into_iter().collect()
+        let resends: Vec<_> = pinned.iter().map(|pinned| snapshots.resend(pinned)).collect();
+        let (restored, resent) = join(join_all(restorations), join_all(resends)).await;
+        restored.into_iter().chain(resent).collect()
     }
 
     /// The exports that have been made for an attachment. Those still to be made are left to the

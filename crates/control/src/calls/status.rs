@@ -298,6 +298,10 @@ fn describe(work: Work) -> &'static str {
         Work::Attachment => "a change to attachment",
         Work::Update => "an update to the hosts of",
         Work::Migration => "migration",
+        Work::Snapshot => "snapshot",
+        Work::Fill => "the filling of the clone with id",
+        Work::Release => "the end of the snapshot or export with id",
+        Work::Erasure => "the erasure of volume",
     }
 }
 

@@ -8,15 +8,18 @@ use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
 use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, ShardId};
 use baton_proto::{RackId, Salvaged, State, VolumeId};
 use futures_util::future::join_all;
+use roaring::RoaringBitmap;
 
 use super::known;
 use super::salvage::extent_bytes;
-use crate::catalog::Transaction;
-use crate::catalog::rows::{Attachment, DiskStage, Happening, Volume, VolumeName};
-use crate::catalog::rows::{Work, event};
+use crate::catalog::rows::{Attachment, DiskStage, Happening, Move, Volume, VolumeName};
+use crate::catalog::rows::{Unfinished, Work, event, is_nameless, nameless};
+use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::members::Described;
+use crate::paging;
+use crate::snapshots::Clones;
 
 /// How often a new volume is looked at, and for how long, until its third replica has answered.
 const SETTLING_PAUSE: Duration = Duration::from_millis(2);
@@ -25,12 +28,18 @@ const SETTLING_LOOKS: u32 = 8;
 impl Controller {
     pub async fn create_volume(&self, new: &api::NewVolume) -> Result<api::Volume> {
         check_name(&new.name)?;
-        let size_blocks = blocks(new.size_bytes)?;
+        let size_blocks = new.size_bytes.map(blocks).transpose()?;
+        if size_blocks.is_none() && new.from.is_none() {
+            return Err(Failure::Malformed("give `size_bytes`, or `from` for a clone".into()));
+        }
         let mut transaction = self.catalog.transaction();
+        let is_same = |old: &Volume| {
+            old.from == new.from && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
+        };
         let volume = match transaction.get::<Volume>(&new.name).await? {
-            Some(volume) if volume.size_blocks == size_blocks => volume,
+            Some(volume) if is_same(&volume) => volume,
             Some(_) => return Err(Failure::Exists("volume", new.name.clone())),
-            None => self.record_volume(&mut transaction, &new.name, size_blocks).await?,
+            None => self.record_volume(&mut transaction, new, size_blocks).await?,
         };
         self.found(transaction, volume).await
     }
@@ -46,9 +55,16 @@ impl Controller {
     async fn record_volume(
         &self,
         transaction: &mut Transaction,
-        name: &str,
-        size_blocks: u64,
+        api::NewVolume { name, from, .. }: &api::NewVolume,
+        size_blocks: Option<u64>,
     ) -> Result<Volume> {
+        let (source, size_blocks) = match from {
+            Some(from) => {
+                let plan = self.snapshots().clones().plan(transaction, from, size_blocks).await?;
+                (Some(plan.0), plan.1)
+            }
+            None => (None, size_blocks.expect("only a clone may have no size")),
+        };
         let shards = self.fleet.placer().place()?;
         self.check_staying(transaction, &shards).await?;
         // A catalog from a backup lacks the latest volumes, and an id of theirs would bring its
@@ -72,7 +88,11 @@ impl Controller {
             owner_changes: 0,
             salvages: 0,
             leaving: Default::default(),
+            has_had_snapshots: false,
+            from: from.clone(),
+            source,
         };
+        volume.source.iter().for_each(|source| Clones::begin(transaction, id, source));
         transaction.put(&volume);
         transaction.put(&VolumeName { id, name: name.to_owned(), deleted: false });
         volume.placed().iter().for_each(|placed| transaction.put(placed));
@@ -85,7 +105,14 @@ impl Controller {
         let Some(founders) = volume.founders.take() else {
             return Ok(self.show_volume(volume).await);
         };
-        let answers = self.create_replicas(&volume, founders).await;
+        let unfilled = match &volume.source {
+            Some(source) => match self.snapshots().clones().pin(&volume, source).await? {
+                Ok(extents) => extents,
+                Err(refusal) => return self.erase(transaction, &volume).await.and(Err(refusal)),
+            },
+            None => RoaringBitmap::new(),
+        };
+        let answers = self.create_replicas(&volume, founders, unfilled).await;
         if answers.iter().filter(|&answer| *answer == Some(Err(CommandError::WrongDisk))).count()
             > 1
         {
@@ -117,14 +144,15 @@ impl Controller {
         &self,
         volume: &Volume,
         founders: [(ShardId, RackId, DiskId); REPLICAS],
+        unfilled: RoaringBitmap,
     ) -> Vec<Option<Result<(), CommandError>>> {
-        let state = Box::new(State::new(volume.size_blocks, founders));
+        let mut state = State::new(volume.size_blocks, founders);
+        if let Some(source) = &volume.source {
+            state = state.cloned_from(source.volume, source.snapshot, source.placement.clone());
+        }
         let create = async |shard| {
-            let command = Command::Create {
-                volume: volume.id,
-                state: state.clone(),
-                unfilled: Default::default(),
-            };
+            let (state, unfilled) = (Box::new(state.clone()), unfilled.clone());
+            let command = Command::Create { volume: volume.id, state, unfilled };
             let answer = self.links.command_if_alive(Party::Shard(shard), command).await;
             answer.map(|result| result.map(drop))
         };
@@ -139,7 +167,10 @@ impl Controller {
     }
 
     pub async fn volumes(&self, paging: &Paging) -> Result<Page<api::Volume>> {
-        self.page(paging, |volume| self.show_volume(volume)).await
+        let Page { mut items, mut next } = paging::page::<Volume>(&self.catalog, paging).await?;
+        items.retain(|volume| !is_nameless(&volume.name));
+        next.take_if(|last| is_nameless(last));
+        Ok(Page { items: join_all(items.into_iter().map(|it| self.show_volume(it))).await, next })
     }
 
     async fn show_volume(&self, volume: Volume) -> api::Volume {
@@ -184,6 +215,7 @@ impl Controller {
             replicas,
             health: if reason.is_some() { VolumeHealth::Degraded } else { VolumeHealth::Healthy },
             reason,
+            filling: description.state.snapshots.origin().is_some(),
             ..as_catalogued(volume)
         }
     }
@@ -276,7 +308,31 @@ impl Controller {
                 return Err(Failure::Attached { volume: volume.name, attachment });
             }
         }
-        self.erase(transaction, &volume).await
+        if !volume.has_had_snapshots {
+            return self.erase(transaction, &volume).await;
+        }
+        let name = take_name(transaction, volume).await?;
+        // The volume is deleted as far as anyone can see. The sweep does what is left of this.
+        drop(self.erase_unless_held(&name).await);
+        Ok(())
+    }
+
+    pub async fn erase_unless_held(&self, nameless: &str) -> Result<()> {
+        let (mut transaction, work) = (self.catalog.transaction(), Work::Erasure.on(nameless));
+        // A hold that ends after this writes the row again, and so keeps it from being deleted.
+        transaction.get::<Unfinished>(&work.key()).await?;
+        transaction.delete(&work);
+        match transaction.get::<Volume>(nameless).await? {
+            Some(volume) if !self.snapshots().holds().is_held(volume.id).await? => {
+                self.erase(transaction, &volume).await
+            }
+            _ => Ok(transaction.commit().await?),
+        }
+    }
+
+    pub async fn revert(&self, name: &str, to: &api::Revert) -> Result<api::Volume> {
+        self.snapshots().clones().revert(name, to).await?;
+        self.volume(name).await
     }
 
     /// A replica that this misses is found once it reports trouble, or else when the steward next
@@ -286,6 +342,9 @@ impl Controller {
         history.iter().for_each(|happening| transaction.delete(happening));
         volume.placed().iter().for_each(|placed| transaction.delete(placed));
         transaction.delete(volume);
+        if let Some(source) = &volume.source {
+            Clones::end(&mut transaction, volume.id, source).await?;
+        }
         transaction.delete(&Salvaged { volume: volume.id, count: volume.salvages });
         transaction.delete(&Work::Creation.on(&volume.name));
         transaction.put(&VolumeName { id: volume.id, name: volume.name.clone(), deleted: true });
@@ -308,6 +367,22 @@ impl Controller {
         let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
         join_all(shards.iter().map(remove)).await;
     }
+}
+
+/// Makes a volume nameless in every row that names it, and returns what stands for its name.
+async fn take_name(mut transaction: Transaction, mut volume: Volume) -> Result<String> {
+    let (id, name) = (volume.id, nameless(&volume));
+    transaction.delete(&volume);
+    (volume.name, volume.attachment) = (name.clone(), None);
+    transaction.put(&volume);
+    transaction.put(&VolumeName { id, name: name.clone(), deleted: false });
+    volume.placed().iter().for_each(|placed| transaction.put(placed));
+    if let Some(moving) = transaction.get::<Move>(&id.to_string()).await? {
+        transaction.put(&Move { name: name.clone(), ..moving });
+    }
+    transaction.put(&Work::Erasure.on(&name));
+    transaction.commit().await?;
+    Ok(name)
 }
 
 fn blocks(size_bytes: u64) -> Result<u64> {
@@ -334,5 +409,7 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         reason: None,
         attachment: volume.attachment,
         limits: api::Limits { iops: volume.limits.iops, bytes_per_s: volume.limits.bytes_per_s },
+        filling: volume.source.is_some(),
+        from: volume.from,
     }
 }

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use baton_api::{Change, Event, NodeMode};
+use baton_api::{Change, Event, NodeMode, Origin};
 pub use baton_proto::admin::DELETED;
 use baton_proto::admin::Limits;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId};
-use baton_proto::{Salvaged, ShardId, VolumeId};
+use baton_proto::{Record, Salvaged, ShardId, SnapshotId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -44,6 +44,10 @@ tables! {
     Exported: "exported", |row| format!("{}/{}", row.grant.host, row.grant.generation);
     Migration: "migrations", long = true, |migration| migration.id.clone();
     Ended: "ended", |row| format!("{:016}/{}", row.at_ms, row.migration);
+    Snapshot: "snapshots", long = true, |snapshot| snapshot.name.clone();
+    Pinned: "pinned", |row| format!("{}/{}", row.grant.host, row.grant.generation);
+    Hold: "holds", |hold| format!("{}/{}", hold.volume, hold.number);
+    Release: "releases", |release| release.number.to_string();
     Unfinished: "unfinished", |row| format!("{:?}/{}", row.work, row.name);
     Node: "nodes", |node| node.name.clone();
     Host: "hosts", long = true, |host| host.name.clone();
@@ -77,6 +81,33 @@ pub struct Volume {
     /// How many have been ordered, whether or not they were carried out.
     #[serde(default)]
     pub salvages: u16,
+    /// If not, nothing can have a [`Hold`] on it.
+    #[serde(default)]
+    pub has_had_snapshots: bool,
+    /// What it was cloned from.
+    pub from: Option<Origin>,
+    /// Kept until the clone is full.
+    pub source: Option<Source>,
+}
+
+/// Where a clone's data comes from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub volume: VolumeId,
+    /// That volume's when the clone was recorded, since every copy of `Create` must say the same.
+    pub placement: Placement,
+    pub snapshot: SnapshotId,
+    pub pin: Generation,
+}
+
+/// What stands for the name of a volume that is deleted but held. No call can give such a name, and
+/// it sorts after all that can be given.
+pub fn nameless(volume: &Volume) -> String {
+    format!("~{}.{}", volume.name, volume.id)
+}
+
+pub fn is_nameless(name: &str) -> bool {
+    name.starts_with('~')
 }
 
 /// The index from a volume's id to its name. The row outlives its volume: replicas are erased only
@@ -200,6 +231,76 @@ pub struct Ended {
     pub migration: String,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    pub id: SnapshotId,
+    pub disks: Vec<SnapshotDisk>,
+    /// Until it is known to be whole, it is pending.
+    pub is_taken: bool,
+    pub created_ms: u64,
+    pub exports: Vec<SnapshotExport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotDisk {
+    /// The volume's name at the time. Another may have it now.
+    pub volume: String,
+    pub id: VolumeId,
+    /// 0 while the snapshot is pending.
+    pub size_blocks: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotExport {
+    pub host: String,
+    pub generation: Generation,
+    pub since: Option<(String, SnapshotId)>,
+    /// For each disk, whether `since` has it too. If not, all of it counts as changed.
+    pub is_compared: Vec<bool>,
+    /// Once the host serves it.
+    pub socket: Option<String>,
+}
+
+impl Snapshot {
+    pub fn volume_ids(&self) -> impl Iterator<Item = VolumeId> {
+        self.disks.iter().map(|disk| disk.id)
+    }
+}
+
+impl SnapshotExport {
+    pub fn grant(&self) -> Grant {
+        Grant { generation: self.generation, host: HostId::named(&self.host) }
+    }
+
+    pub fn since_id(&self) -> Option<SnapshotId> {
+        self.since.as_ref().map(|(_, id)| *id)
+    }
+}
+
+/// The index from a host to the snapshots that it should export, as [`Exported`] is to attachments.
+#[derive(Serialize, Deserialize)]
+pub struct Pinned {
+    pub grant: Grant,
+    pub snapshot: String,
+}
+
+/// The index from a volume to the snapshots and filling clones that need its replicas.
+#[derive(Serialize, Deserialize)]
+pub struct Hold {
+    pub volume: VolumeId,
+    /// The snapshot's id, or the generation of the clone's pin.
+    pub number: u64,
+}
+
+/// A snapshot or a pin that is over, and the record that has yet to tell its volumes so.
+#[derive(Serialize, Deserialize)]
+pub struct Release {
+    pub number: u64,
+    pub record: Record,
+    pub volumes: Vec<VolumeId>,
+}
+
 /// The index of work that has been begun, for whichever controller is left to finish it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Unfinished {
@@ -216,6 +317,13 @@ pub enum Work {
     /// An attachment's hosts have yet to hear of a new size, limit or placement.
     Update,
     Migration,
+    /// A snapshot is pending, or has an export that is yet to be opened.
+    Snapshot,
+    /// A clone, named by its id, needs its source.
+    Fill,
+    Release,
+    /// A nameless volume may have lost its last hold.
+    Erasure,
 }
 
 impl Work {

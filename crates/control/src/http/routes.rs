@@ -36,6 +36,11 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(copies))
             .routes(routes!(discard))
             .routes(routes!(history))
+            .routes(routes!(revert))
+            .routes(routes!(take_snapshot, snapshots))
+            .routes(routes!(snapshot, delete_snapshot))
+            .routes(routes!(export_snapshot))
+            .routes(routes!(unexport_snapshot))
             .routes(routes!(attach, attachments))
             .routes(routes!(attachment, detach))
             .routes(routes!(add_disk, remove_disk))
@@ -74,7 +79,7 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
     (router, document)
 }
 
-/// Creates a thin volume with three replicas.
+/// Creates a thin volume with three replicas: an empty one, or a clone that is usable at once.
 #[utoipa::path(post, path = "/v1/volumes", request_body = NewVolume,
     responses((status = OK, body = Volume)))]
 async fn create_volume(
@@ -109,7 +114,7 @@ async fn change_volume(
     repeat(|| control.change_volume(&name, &body)).await.map(Json)
 }
 
-/// Deletes a volume that is not attached.
+/// Deletes a volume that is not attached. Its snapshots and clones live on.
 #[utoipa::path(delete, path = "/v1/volumes/{name}", params(("name" = String, Path)),
     responses((status = NO_CONTENT)))]
 async fn delete_volume(State(control): Control, Names([name]): Names<1>) -> Result<StatusCode> {
@@ -172,6 +177,75 @@ async fn salvage(
     responses((status = OK, body = History)))]
 async fn history(State(control): Control, Names([name]): Names<1>) -> Result<Json<History>> {
     repeat(|| control.history(&name)).await.map(Json)
+}
+
+/// Puts a volume that is not attached back as it was in one of its snapshots.
+#[utoipa::path(post, path = "/v1/volumes/{name}/revert", params(("name" = String, Path)),
+    request_body = Revert, responses((status = OK, body = Volume)))]
+async fn revert(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<Revert>,
+) -> Result<Json<Volume>> {
+    repeat(|| control.revert(&name, &body)).await.map(Json)
+}
+
+/// Snapshots one volume, or several of one attachment at one instant. No I/O pauses.
+#[utoipa::path(post, path = "/v1/snapshots", request_body = NewSnapshot,
+    responses((status = OK, body = Snapshot)))]
+async fn take_snapshot(
+    State(control): Control,
+    Body(body): Body<NewSnapshot>,
+) -> Result<Json<Snapshot>> {
+    let snapshots = control.snapshots();
+    repeat(|| snapshots.take(&body)).await.map(Json)
+}
+
+/// Lists the snapshots.
+#[utoipa::path(get, path = "/v1/snapshots", params(Paging),
+    responses((status = OK, body = Page<Snapshot>)))]
+async fn snapshots(State(control): Control, Paged(paging): Paged) -> Result<Json<Page<Snapshot>>> {
+    let snapshots = control.snapshots();
+    repeat(|| snapshots.page(&paging)).await.map(Json)
+}
+
+/// Gives a snapshot, with its exports and the space that it holds alone.
+#[utoipa::path(get, path = "/v1/snapshots/{name}", params(("name" = String, Path)),
+    responses((status = OK, body = Snapshot)))]
+async fn snapshot(State(control): Control, Names([name]): Names<1>) -> Result<Json<Snapshot>> {
+    let snapshots = control.snapshots();
+    repeat(|| snapshots.get(&name)).await.map(Json)
+}
+
+/// Deletes a snapshot that is not exported. Its clones live on.
+#[utoipa::path(delete, path = "/v1/snapshots/{name}", params(("name" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn delete_snapshot(State(control): Control, Names([name]): Names<1>) -> Result<StatusCode> {
+    let snapshots = control.snapshots();
+    repeat(|| snapshots.delete(&name)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Serves a snapshot read-only on a host, with the blocks that changed `since` an earlier one.
+#[utoipa::path(post, path = "/v1/snapshots/{name}/exports", params(("name" = String, Path)),
+    request_body = NewSnapshotExport, responses((status = OK, body = SnapshotExport)))]
+async fn export_snapshot(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<NewSnapshotExport>,
+) -> Result<Json<SnapshotExport>> {
+    let exports = control.snapshots().exports();
+    repeat(|| exports.open(&name, &body)).await.map(Json)
+}
+
+/// Closes all of a snapshot's exports on a host, even a dead one.
+#[utoipa::path(delete, path = "/v1/snapshots/{name}/exports/{host}",
+    params(("name" = String, Path), ("host" = String, Path)), responses((status = NO_CONTENT)))]
+async fn unexport_snapshot(
+    State(control): Control,
+    Names([name, host]): Names<2>,
+) -> Result<StatusCode> {
+    let exports = control.snapshots().exports();
+    repeat(|| exports.close(&name, &host)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Makes a host the owner of a VM's volumes, and exports them there.

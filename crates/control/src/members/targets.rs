@@ -5,9 +5,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_proto::{Answer, Description, Epoch, Op, Outcome, Party, Record, Reply};
-use baton_proto::{ShardId, VolumeId};
+use baton_proto::{ShardId, SnapshotId, VolumeId};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
+use roaring::RoaringBitmap;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
@@ -57,6 +58,22 @@ impl Targets {
             (target, Reply { answer: Answer::Description(description), epoch, .. }) => {
                 Ok(Described { target, epoch, description: *description })
             }
+            _ => Err(Failure::NoTarget(volume.name.clone())),
+        }
+    }
+
+    /// Those of a snapshot that may hold data.
+    pub async fn extents(&self, volume: &Volume, snapshot: SnapshotId) -> Result<RoaringBitmap> {
+        match self.ask(volume, Op::Extents { snapshot }).await?.1.answer {
+            Answer::Extents(extents) => Ok(extents),
+            _ => Err(Failure::NoTarget(volume.name.clone())),
+        }
+    }
+
+    /// The bytes that each snapshot holds alone.
+    pub async fn snapshot_space(&self, volume: &Volume) -> Result<Vec<(SnapshotId, u64)>> {
+        match self.ask(volume, Op::SnapshotSpace).await?.1.answer {
+            Answer::SnapshotSpace(space) => Ok(space),
             _ => Err(Failure::NoTarget(volume.name.clone())),
         }
     }

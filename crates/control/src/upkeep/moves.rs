@@ -83,7 +83,8 @@ impl Controller {
         let volume = transaction.get::<Volume>(name).await?.filter(|volume| volume.id == id);
         let moving = transaction.get::<Move>(&id.to_string()).await?;
         let Some(mut volume) = volume else {
-            let Some(moving) = moving else { return Ok(()) };
+            // Under another name, it is of a volume that has just become nameless, and lives on.
+            let Some(moving) = moving.filter(|it| it.name == name) else { return Ok(()) };
             transaction.delete(&moving);
             transaction.commit().await?;
             self.remove_replicas(id, 0, DELETED, &moving.from).await;

@@ -85,6 +85,10 @@ impl Controller {
             Work::Attachment => self.finish_attachment(name).await,
             Work::Update => self.update_exports(name).await,
             Work::Migration => self.tend_migration(name).await,
+            Work::Snapshot => self.snapshots().finish(name).await,
+            Work::Fill => self.snapshots().clones().tend(name).await,
+            Work::Release => self.snapshots().holds().release(name).await,
+            Work::Erasure => self.erase_unless_held(name).await,
         }
     }
 }

@@ -51,7 +51,14 @@ impl Attachment {
     /// It has no disks until its first [`update`](Self::update).
     pub fn new(export: &Export) -> Self {
         let (name, snapshot) = (export.attachment.clone(), export.snapshot.clone());
-        Self { name, grant: export.grant, snapshot, claimed: false, settled: false, disks: Vec::new() }
+        Self {
+            name,
+            grant: export.grant,
+            snapshot,
+            claimed: false,
+            settled: false,
+            disks: Vec::new(),
+        }
     }
 
     pub fn update(&mut self, cx: &mut Context, export: Export) {

@@ -265,7 +265,10 @@ fn is_final(op: &Op, answer: &Answer) -> bool {
         (_, Answer::Committed { outcome: Outcome::OutOfRange, .. }) => false,
         (_, Answer::Committed { outcome: Outcome::Early, .. }) => false,
         // No write can follow these until they have landed, so nothing less than the fence ends them.
-        (Op::Commit(Record::Open { .. } | Record::Claim(_) | Record::Marker { .. }), Answer::Refused(refusal)) => {
+        (
+            Op::Commit(Record::Open { .. } | Record::Claim(_) | Record::Marker { .. }),
+            Answer::Refused(refusal),
+        ) => {
             matches!(refusal, Refusal::Fenced | Refusal::Forgotten | Refusal::Denied)
         }
         (Op::Commit(_), Answer::Committed { .. })

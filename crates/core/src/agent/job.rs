@@ -40,7 +40,10 @@ enum Gathered {
     /// A read of one piece, which needs no copy.
     Whole(Bytes),
     Parts(BytesMut),
-    Runs { allocated: Vec<Range<u64>>, changed: Option<Vec<Range<u64>>> },
+    Runs {
+        allocated: Vec<Range<u64>>,
+        changed: Option<Vec<Range<u64>>>,
+    },
 }
 
 /// What becomes of a write that has landed, which depends on how the switch ends.

@@ -60,7 +60,12 @@ impl Pair {
         let mut events = mio::Events::with_capacity(4);
         self.poll.poll(&mut events, Some(std::time::Duration::ZERO)).unwrap();
         events.iter().for_each(|event| self.server.handle_ready(event));
-        let disks = [Offered { name: "disk".into(), volume: VolumeId(1), size_bytes: SIZE_BYTES, snapshot: None }];
+        let disks = [Offered {
+            name: "disk".into(),
+            volume: VolumeId(1),
+            size_bytes: SIZE_BYTES,
+            snapshot: None,
+        }];
         while self.server.has_input() && self.server.may_proceed(|v| self.taken.has_room(v)) {
             self.server.receive(&mut [0; 32 * 1024], &disks, &mut self.taken)?;
         }

@@ -35,7 +35,13 @@ impl Host {
             shards: vec![ShardId { node: NodeId(1), index: 0 }],
             limits: Limits::default(),
         }];
-        let export = Export { attachment: "vm".into(), grant: GRANT, claimed: true, volumes, snapshot: None };
+        let export = Export {
+            attachment: "vm".into(),
+            grant: GRANT,
+            claimed: true,
+            volumes,
+            snapshot: None,
+        };
         frontend.open(&export);
         let mut agent = Agent::new(0, Time(0));
         agent.export(Time(0), export).unwrap();

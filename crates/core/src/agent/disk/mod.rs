@@ -145,7 +145,9 @@ impl Disk {
             }
             Io::Read { offset, length } => (*offset, *length, *length),
             Io::Write { offset, data } => (*offset, data.len() as u64, data.len() as u64),
-            Io::Zero { offset, length } | Io::Status { offset, length } | Io::Changes { offset, length } => (*offset, *length, 0),
+            Io::Zero { offset, length }
+            | Io::Status { offset, length }
+            | Io::Changes { offset, length } => (*offset, *length, 0),
             Io::Flush => {
                 return cx.events.push_back(Event::Done { id, result: Ok(Completion::Ok) });
             }
@@ -307,7 +309,8 @@ impl Disk {
                 self.reads.extend(ops.map(|op| (job, op)));
             }
             Io::Changes { .. } => {
-                let ask = |blocks| [Op::Allocation { grant, blocks }, Op::Changes { grant, blocks }];
+                let ask =
+                    |blocks| [Op::Allocation { grant, blocks }, Op::Changes { grant, blocks }];
                 self.reads.extend(piece::ranges(&bytes).flat_map(ask).map(|op| (job, op)));
             }
             Io::Write { data, .. } => piece::changes(&bytes, Some(data), write),

@@ -37,7 +37,9 @@ impl Disk {
         mut purpose: Purpose,
         answer: Answer,
     ) {
-        let (Op::Read { blocks, .. } | Op::Allocation { blocks, .. } | Op::Changes { blocks, .. }) = op else {
+        let (Op::Read { blocks, .. } | Op::Allocation { blocks, .. } | Op::Changes { blocks, .. }) =
+            op
+        else {
             unreachable!("only reads have a purpose");
         };
         let data = match answer {

@@ -33,7 +33,9 @@ enum Phase {
     /// A snapshot's disk, which is only read, has no session.
     None,
     Opening,
-    Open { next_sequence: u64 },
+    Open {
+        next_sequence: u64,
+    },
     Draining(IoError),
     Reopening(IoError),
 }

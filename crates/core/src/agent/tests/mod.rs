@@ -78,7 +78,13 @@ impl Story {
         let mut story = Self {
             agent: Agent::new(0, now),
             volumes: volumes.iter().map(|volume| (volume.id, empty())).collect(),
-            export: Export { attachment: "vm".into(), grant: GRANT, claimed: false, volumes, snapshot: None },
+            export: Export {
+                attachment: "vm".into(),
+                grant: GRANT,
+                claimed: false,
+                volumes,
+                snapshot: None,
+            },
             now,
             epoch: Epoch(1),
             target: shard(1),

@@ -1,0 +1,136 @@
+//! Volumes that get their contents from a snapshot: clones, and volumes that are reverted.
+//!
+//! A clone is placed like any new volume, and its replicas fill themselves from those of its source.
+//! Until they are full, a pin in the source's log keeps the snapshot, and a hold keeps the source.
+
+use baton_api as api;
+use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Generation, Outcome, Pin, Reader, Record, VolumeId};
+use roaring::RoaringBitmap;
+
+use super::{Holds, Parts, taken};
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Source, Volume, Work};
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+
+pub struct Clones<'a>(pub(super) Parts<'a>);
+
+impl Clones<'_> {
+    /// The source of a new clone, and its size, which is at least the snapshot's.
+    pub async fn plan(
+        &self,
+        transaction: &mut Transaction,
+        from: &api::Origin,
+        size_blocks: Option<u64>,
+    ) -> Result<(Source, u64)> {
+        [&from.snapshot, &from.volume].into_iter().try_for_each(|name| check_name(name))?;
+        let snapshot = taken(transaction, &from.snapshot).await?;
+        let disk = snapshot.disks.iter().find(|disk| disk.volume == from.volume);
+        let disk =
+            disk.ok_or_else(|| Failure::NotIn(from.volume.clone(), from.snapshot.clone()))?;
+        if size_blocks.is_some_and(|blocks| blocks < disk.size_blocks) {
+            return Err(Failure::SmallClone(disk.size_blocks * BLOCK_BYTES as u64));
+        }
+        let source = self.0.volume(disk.id).await?.ok_or(CONTENDED)?;
+        let states = self.0.states(std::slice::from_ref(&source)).await?;
+        if states[0].snapshots.get(snapshot.id).is_none() {
+            // Unless it has just been deleted.
+            transaction.commit().await?;
+            return Err(Failure::SnapshotLost(from.snapshot.clone(), from.volume.clone()));
+        }
+        let pin = self.0.new_number(&states).await?;
+        let source =
+            Source { volume: source.id, placement: source.placement, snapshot: snapshot.id, pin };
+        Ok((source, size_blocks.unwrap_or(disk.size_blocks)))
+    }
+
+    /// For the transaction that made the plan, and that records the clone.
+    pub fn begin(transaction: &mut Transaction, clone: VolumeId, source: &Source) {
+        Holds::begin(transaction, source.volume, source.pin.0);
+        transaction.put(&Work::Fill.on(&clone.0.to_string()));
+    }
+
+    /// Pins a clone's snapshot, and returns the extents that have data. The inner error says that
+    /// the pin was refused, so that the clone can never be founded.
+    pub async fn pin(&self, clone: &Volume, source: &Source) -> Result<Result<RoaringBitmap>> {
+        let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
+        let Source { snapshot, pin: generation, .. } = *source;
+        let pin = Pin { generation, snapshot, since: None, reader: Reader::Clone(clone.id) };
+        Ok(match self.0.targets.commit(&volume, Record::Pin(pin)).await? {
+            Outcome::Applied | Outcome::Repeated => {
+                Ok(self.0.targets.extents(&volume, snapshot).await?)
+            }
+            Outcome::TooMany => Err(Failure::TooManyPins(
+                clone.from.clone().map(|it| it.snapshot).unwrap_or_default(),
+            )),
+            _ => Err(CONTENDED),
+        })
+    }
+
+    /// Tells a clone where its source has moved to, and lets the source go once the clone is full.
+    pub async fn tend(&self, id: &str) -> Result<()> {
+        let id = VolumeId(id.parse().map_err(|_| Failure::BadName(id.to_owned()))?);
+        let Some(Volume { name, .. }) = self.0.volume(id).await? else { return Ok(()) };
+        let mut transaction = self.0.catalog.transaction();
+        let clone = transaction.get::<Volume>(&name).await?.filter(|volume| volume.id == id);
+        let mut clone = clone.ok_or(CONTENDED)?;
+        let Some(source) = clone.source.take_if(|_| clone.founders.is_none()) else {
+            return Ok(());
+        };
+        let state = self.0.targets.describe(&clone).await?.description.state;
+        let Some((_, known)) = state.snapshots.origin().and_then(|it| it.source.as_ref()) else {
+            Self::end(&mut transaction, id, &source).await?;
+            transaction.put(&clone);
+            transaction.commit().await?;
+            Holds(self.0).try_to_release(source.pin.0).await;
+            return Ok(());
+        };
+        let placement = self.0.volume(source.volume).await?.ok_or(CONTENDED)?.placement;
+        if placement.version > known.version {
+            self.0.targets.commit(&clone, Record::Relocate(placement)).await?;
+        }
+        Ok(())
+    }
+
+    /// For the transaction that records a clone as full, or erases it.
+    pub async fn end(
+        transaction: &mut Transaction,
+        clone: VolumeId,
+        source: &Source,
+    ) -> Result<()> {
+        transaction.delete(&Work::Fill.on(&clone.0.to_string()));
+        Holds::end(transaction, source.pin.0, Record::Unpin(source.pin), vec![source.volume]).await
+    }
+
+    /// A revert uses up a generation, which is recorded first. An attachment that comes after that
+    /// has a higher one, and so fences a revert that is late.
+    pub async fn revert(&self, name: &str, to: &api::Revert) -> Result<()> {
+        check_name(&to.snapshot)?;
+        let mut transaction = self.0.catalog.transaction();
+        let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
+        let snapshot = taken(&mut transaction, &to.snapshot).await?;
+        if let Some(attachment) = volume.attachment {
+            return Err(Failure::Attached { volume: volume.name, attachment });
+        }
+        if !snapshot.volume_ids().any(|id| id == volume.id) {
+            return Err(Failure::NotIn(volume.name, snapshot.name));
+        }
+        let state = self.0.targets.describe(&volume).await?.description.state;
+        let floor = volume.highest.max(state.ownership.highest);
+        let generation = Generation(self.0.generations.next_above(floor.0).await?);
+        volume.highest = generation;
+        transaction.put(&volume);
+        transaction.commit().await?;
+        let revert = Record::Revert { snapshot: snapshot.id, generation };
+        match self.0.targets.commit(&volume, revert).await? {
+            Outcome::Applied | Outcome::Repeated => Ok(()),
+            Outcome::Busy => Err(Failure::Filling(volume.name)),
+            Outcome::NoSnapshot => {
+                // Unless it has just been deleted.
+                transaction.commit().await?;
+                Err(Failure::SnapshotLost(snapshot.name, volume.name))
+            }
+            _ => Err(CONTENDED),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! A snapshot's read-only exports.
+//!
+//! Each has a generation of its own, like an attachment. That is pinned in each volume's log, which
+//! lets the one host read the one snapshot, and it names the export's socket.
+
+use std::time::Duration;
+
+use baton_api as api;
+use baton_proto::admin::{self, Command, Done, ExportedSnapshot, ExportedVolume, Limits};
+use baton_proto::{Generation, Grant, HostId, Outcome, Party, Pin, Reader, Record, State};
+use futures_util::future::{join, try_join_all};
+
+use super::{Holds, Parts, taken};
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Host, Pinned, Snapshot, SnapshotExport, Volume, Work};
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+
+const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Exports<'a>(pub(super) Parts<'a>);
+
+impl Exports<'_> {
+    pub async fn open(
+        &self,
+        name: &str,
+        new: &api::NewSnapshotExport,
+    ) -> Result<api::SnapshotExport> {
+        new.since.iter().chain([&new.host]).try_for_each(|name| check_name(name))?;
+        let mut transaction = self.0.catalog.transaction();
+        let mut snapshot = taken(&mut transaction, name).await?;
+        let volumes = self.0.volumes_of(&snapshot).await?;
+        let since = match &new.since {
+            Some(since) => Some(taken(&mut self.0.catalog.transaction(), since).await),
+            None => None,
+        };
+        let is_like = |old: &SnapshotExport| {
+            old.host == new.host && old.since.as_ref().map(|it| &it.0) == new.since.as_ref()
+        };
+        let index = match (snapshot.exports.iter().position(is_like), since) {
+            // That name has passed to another snapshot.
+            (Some(index), Some(Ok(since)))
+                if snapshot.exports[index].since_id() != Some(since.id) =>
+            {
+                return Err(Failure::Exported { snapshot: snapshot.name, host: new.host.clone() });
+            }
+            (Some(index), _) => index,
+            (None, since) => {
+                let export = self.plan(&snapshot, &volumes, &new.host, since.transpose()?).await?;
+                transaction.put(&Pinned { grant: export.grant(), snapshot: name.to_owned() });
+                snapshot.exports.push(export);
+                record(&mut transaction, &snapshot).await?;
+                snapshot.exports.len() - 1
+            }
+        };
+        self.serve(&mut transaction, &mut snapshot, index, &volumes).await?;
+        Ok(shown(&snapshot, &snapshot.exports[index]))
+    }
+
+    /// Needs no answer from the host: once the pins have ended, it can read nothing.
+    pub async fn close(&self, name: &str, host: &str) -> Result<()> {
+        loop {
+            let mut transaction = self.0.catalog.transaction();
+            let Some(mut snapshot) = transaction.get::<Snapshot>(name).await? else {
+                return Ok(());
+            };
+            match snapshot.exports.iter().position(|export| export.host == host) {
+                Some(index) => self.remove(&mut transaction, &mut snapshot, index).await?,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// The exports of snapshots that a host should have.
+    pub async fn on(&self, host: HostId) -> Result<Vec<Pinned>> {
+        Ok(self.0.catalog.all(&format!("{host}/")).await?)
+    }
+
+    /// Tells a host of an export again, and so where its volumes are now.
+    pub async fn resend(&self, Pinned { grant, snapshot }: &Pinned) -> Result<()> {
+        let Some(snapshot) = self.0.catalog.get::<Snapshot>(snapshot).await? else { return Ok(()) };
+        match snapshot.exports.iter().find(|it| it.grant() == *grant && it.socket.is_some()) {
+            Some(export) => {
+                self.send(&snapshot, export, &self.0.volumes_of(&snapshot).await?).await.map(drop)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Opens those that are recorded and have no socket yet.
+    pub(super) async fn finish(
+        &self,
+        mut transaction: Transaction,
+        mut snapshot: Snapshot,
+    ) -> Result<()> {
+        let volumes = self.0.volumes_of(&snapshot).await?;
+        while let Some(index) = snapshot.exports.iter().position(|it| it.socket.is_none()) {
+            self.serve(&mut transaction, &mut snapshot, index, &volumes).await?;
+        }
+        Ok(())
+    }
+
+    async fn plan(
+        &self,
+        snapshot: &Snapshot,
+        volumes: &[Volume],
+        host: &str,
+        since: Option<Snapshot>,
+    ) -> Result<SnapshotExport> {
+        known(self.0.catalog.get::<Host>(host).await?, "host", host)?;
+        self.0.check_up(HostId::named(host))?;
+        let states = self.0.states(volumes).await?;
+        let mut compared = Vec::new();
+        for (disk, State { snapshots, .. }) in snapshot.disks.iter().zip(&states) {
+            let lost = || Failure::SnapshotLost(snapshot.name.clone(), disk.volume.clone());
+            let index = snapshots.get(snapshot.id).ok_or_else(lost)?.index;
+            let earlier = since.as_ref().and_then(|since| snapshots.get(since.id));
+            compared.push(earlier.map(|earlier| earlier.index < index));
+        }
+        if let Some(since) = &since
+            && (compared.contains(&Some(false)) || !compared.contains(&Some(true)))
+        {
+            return Err(Failure::NotEarlier(since.name.clone(), snapshot.name.clone()));
+        }
+        Ok(SnapshotExport {
+            host: host.to_owned(),
+            generation: self.0.new_number(&states).await?,
+            since: since.map(|since| (since.name, since.id)),
+            is_compared: compared.iter().map(Option::is_some).collect(),
+            socket: None,
+        })
+    }
+
+    /// Pins the volumes and tells the host. An export whose pins are refused is removed.
+    async fn serve(
+        &self,
+        transaction: &mut Transaction,
+        snapshot: &mut Snapshot,
+        index: usize,
+        volumes: &[Volume],
+    ) -> Result<()> {
+        let export = &snapshot.exports[index];
+        let pin = |(volume, &is_compared)| {
+            let Grant { generation, host } = export.grant();
+            let since = export.since_id().filter(|_| is_compared);
+            let pin = Pin { generation, snapshot: snapshot.id, since, reader: Reader::Host(host) };
+            self.0.targets.commit(volume, Record::Pin(pin))
+        };
+        let pins: Vec<_> = volumes.iter().zip(&export.is_compared).map(pin).collect();
+        let outcomes = try_join_all(pins).await?;
+        if !outcomes.iter().all(|it| matches!(it, Outcome::Applied | Outcome::Repeated)) {
+            self.remove(transaction, snapshot, index).await?;
+            let is_full = outcomes.contains(&Outcome::TooMany);
+            return Err(if is_full {
+                Failure::TooManyPins(snapshot.name.clone())
+            } else {
+                CONTENDED
+            });
+        }
+        let socket = Some(self.send(snapshot, export, volumes).await?);
+        if export.socket != socket {
+            snapshot.exports[index].socket = socket;
+            record(transaction, snapshot).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the path of the export's socket.
+    async fn send(
+        &self,
+        snapshot: &Snapshot,
+        export: &SnapshotExport,
+        volumes: &[Volume],
+    ) -> Result<String> {
+        let volumes = snapshot.disks.iter().zip(volumes).map(|(disk, volume)| ExportedVolume {
+            id: disk.id,
+            name: disk.volume.clone(),
+            size_blocks: disk.size_blocks,
+            shards: self.0.targets.shards(volume),
+            limits: Limits::default(),
+        });
+        let (grant, since) = (export.grant(), export.since.clone().map(|(name, _)| name));
+        let export = admin::Export {
+            attachment: snapshot.name.clone(),
+            grant,
+            claimed: false,
+            volumes: volumes.collect(),
+            snapshot: Some(ExportedSnapshot { since }),
+        };
+        match self.0.command(grant.host, Command::Export(Box::new(export))).await? {
+            Done::Exported { socket } => Ok(socket),
+            _ => Err(Failure::Silent(self.0.host_name(grant.host))),
+        }
+    }
+
+    async fn remove(
+        &self,
+        transaction: &mut Transaction,
+        snapshot: &mut Snapshot,
+        index: usize,
+    ) -> Result<()> {
+        let grant @ Grant { generation, host } = snapshot.exports.remove(index).grant();
+        let Generation(number) = generation;
+        transaction.delete(&Pinned { grant, snapshot: snapshot.name.clone() });
+        let volumes = snapshot.volume_ids().collect();
+        Holds::end(transaction, number, Record::Unpin(generation), volumes).await?;
+        record(transaction, snapshot).await?;
+        // A host that misses this is reconciled when it is back.
+        let close =
+            self.0.links.command_if_alive(Party::Host(host), Command::Unexport { generation });
+        let close = tokio::time::timeout(UNEXPORT_TIMEOUT, close);
+        drop(join(close, Holds(self.0).try_to_release(number)).await);
+        Ok(())
+    }
+}
+
+/// Leaves work for the sweep for as long as any export has yet to be opened.
+async fn record(transaction: &mut Transaction, snapshot: &Snapshot) -> Result<()> {
+    let work = Work::Snapshot.on(&snapshot.name);
+    match snapshot.exports.iter().any(|export| export.socket.is_none()) {
+        true => transaction.put(&work),
+        false => transaction.delete(&work),
+    }
+    transaction.put(snapshot);
+    Ok(transaction.commit().await?)
+}
+
+pub(super) fn shown(snapshot: &Snapshot, export: &SnapshotExport) -> api::SnapshotExport {
+    let uri = |volume: &String| Some((volume.clone(), api::uri(volume, export.socket.as_ref()?)));
+    api::SnapshotExport {
+        host: export.host.clone(),
+        since: export.since.clone().map(|(name, _)| name),
+        exports: snapshot.disks.iter().filter_map(|disk| uri(&disk.volume)).collect(),
+    }
+}

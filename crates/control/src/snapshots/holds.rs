@@ -1,0 +1,68 @@
+//! What keeps a deleted volume's replicas, and how snapshots and pins end.
+//!
+//! Each snapshot, and each clone that is still filling, has a hold on the volume whose replicas have
+//! its data. A volume that is deleted while it is held only loses its name. It is repaired and moved
+//! like any other, and erased when its last hold ends.
+//!
+//! A snapshot or a pin ends in the catalog first. The same commit leaves a release: the record that
+//! ends it in the volumes' logs too, which the sweep repeats until each of them has it.
+
+use baton_proto::{Record, VolumeId};
+use futures_util::future::join_all;
+
+use super::Parts;
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Hold, Release, VolumeName, Work, is_nameless};
+use crate::failure::Result;
+
+pub struct Holds<'a>(pub(super) Parts<'a>);
+
+impl Holds<'_> {
+    /// The transaction must depend on the volume's name, or on another hold on it.
+    pub(super) fn begin(transaction: &mut Transaction, volume: VolumeId, number: u64) {
+        transaction.put(&Hold { volume, number });
+    }
+
+    /// Ends a snapshot or a pin, and any holds that it has on these volumes.
+    pub(super) async fn end(
+        transaction: &mut Transaction,
+        number: u64,
+        record: Record,
+        volumes: Vec<VolumeId>,
+    ) -> Result<()> {
+        let ids: Vec<_> = volumes.iter().map(VolumeId::to_string).collect();
+        for row in transaction.get_each::<VolumeName>(&ids).await?.into_iter().flatten() {
+            transaction.delete(&Hold { volume: row.id, number });
+            if is_nameless(&row.name) && !row.deleted {
+                transaction.put(&Work::Erasure.on(&row.name));
+            }
+        }
+        transaction.put(&Release { number, record, volumes });
+        transaction.put(&Work::Release.on(&number.to_string()));
+        Ok(())
+    }
+
+    /// Once a nameless volume is found with no hold, it can never have another.
+    pub async fn is_held(&self, volume: VolumeId) -> Result<bool> {
+        Ok(!self.0.catalog.page::<Hold>(&format!("{volume}/"), None, 1).await?.is_empty())
+    }
+
+    /// What it can't do now is left to the sweep.
+    pub(super) async fn try_to_release(&self, number: u64) {
+        drop(self.release(&number.to_string()).await);
+    }
+
+    pub async fn release(&self, number: &str) -> Result<()> {
+        let mut transaction = self.0.catalog.transaction();
+        let Some(release) = transaction.get::<Release>(number).await? else { return Ok(()) };
+        let commit = async |&id| match self.0.volume(id).await? {
+            Some(volume) => self.0.targets.commit(&volume, release.record.clone()).await.map(drop),
+            None => Ok(()),
+        };
+        let commits: Vec<_> = release.volumes.iter().map(commit).collect();
+        join_all(commits).await.into_iter().collect::<Result<()>>()?;
+        transaction.delete(&release);
+        transaction.delete(&Work::Release.on(number));
+        Ok(transaction.commit().await?)
+    }
+}

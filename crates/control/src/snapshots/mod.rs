@@ -1,0 +1,354 @@
+//! Snapshots: taking, showing and deleting them. [`exports`] serves them, [`clones`] makes volumes
+//! of them, and [`holds`] ends what any of these has begun in a volume's log.
+//!
+//! ```text
+//!           recorded             each volume has it, with the same cut
+//!  absent ───────────▶ pending ─────────────────────────────────────▶ taken
+//!    ▲                    │ anything else                               │ deleted
+//!    └────────────────────┴─────────────────────────────────────────────┘
+//! ```
+//!
+//! No call can see a pending snapshot. Whether one is whole is decided by the volumes' logs alone,
+//! so any controller can conclude it, whatever became of the agent or of the controller that began
+//! it. The next attempt has a new id, which a late marker of this one can't pass for.
+
+mod clones;
+mod exports;
+mod holds;
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use baton_api::{self as api, Page, Paging};
+use baton_proto::admin::{Command, CommandError, Done};
+use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
+use baton_proto::{Generation, HostId, Party, Record, SnapshotId, State, Take, VolumeId};
+use futures_util::future::{join_all, try_join_all};
+
+pub use self::clones::Clones;
+pub use self::exports::Exports;
+pub use self::holds::Holds;
+use crate::catalog::rows::{DISKS_MAX, Snapshot, SnapshotDisk, Volume, VolumeName, Work, now_ms};
+use crate::catalog::{Catalog, Counter, Transaction};
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::members::{Fleet, Links, Targets};
+use crate::metrics::SnapshotMetrics;
+
+/// A host answers once its volumes have, which may have to wait for a failover.
+const HOST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The parts of a controller that snapshots use. All their state is in the catalog and the logs.
+#[derive(Clone, Copy)]
+pub struct Parts<'a> {
+    pub catalog: &'a Catalog,
+    pub generations: &'a Counter,
+    pub links: &'a Links,
+    pub targets: &'a Targets,
+    pub fleet: &'a Fleet,
+    pub metrics: &'a SnapshotMetrics,
+}
+
+pub struct Snapshots<'a>(Parts<'a>);
+
+/// Who puts a snapshot in its volumes' logs.
+enum Taker {
+    /// One volume's log needs no help to keep its own order.
+    Controller,
+    /// Only the owner's agent knows how several disks' writes are ordered. With each disk's grant.
+    Host(HostId, Vec<(VolumeId, Generation)>),
+}
+
+impl<'a> Snapshots<'a> {
+    pub fn new(parts: Parts<'a>) -> Self {
+        Self(parts)
+    }
+
+    pub fn exports(&self) -> Exports<'a> {
+        Exports(self.0)
+    }
+
+    pub fn clones(&self) -> Clones<'a> {
+        Clones(self.0)
+    }
+
+    pub fn holds(&self) -> Holds<'a> {
+        Holds(self.0)
+    }
+
+    pub async fn take(&self, new: &api::NewSnapshot) -> Result<api::Snapshot> {
+        [&new.name].into_iter().chain(&new.volumes).try_for_each(|name| check_name(name))?;
+        let distinct: BTreeSet<_> = new.volumes.iter().collect();
+        if distinct.len() != new.volumes.len() || !(1..=DISKS_MAX).contains(&distinct.len()) {
+            return Err(Failure::BadDisks("a snapshot"));
+        }
+        let mut transaction = self.0.catalog.transaction();
+        let earlier = transaction.get::<Snapshot>(&new.name).await?;
+        if let Some(taken) = earlier.as_ref().filter(|earlier| earlier.is_taken) {
+            let is_same = taken.disks.iter().map(|disk| &disk.volume).eq(&new.volumes);
+            let exists = || Failure::Exists("snapshot", new.name.clone());
+            return is_same.then(|| shown(taken.clone(), &HashMap::new())).ok_or_else(exists);
+        }
+        let mut volumes = subjects(&mut transaction, &new.volumes).await?;
+        let states = self.0.states(&volumes).await?;
+        let taker = self.taker(&volumes, &states);
+        let snapshot = match earlier {
+            Some(pending) if pending.volume_ids().eq(volumes.iter().map(|it| it.id)) => pending,
+            Some(pending) => return self.resume(transaction, pending).await.and(Err(CONTENDED)),
+            None => {
+                taker.as_ref().map_err(Failure::clone)?;
+                self.record(&mut transaction, &new.name, &mut volumes, &states).await?
+            }
+        };
+        let ordered = async { self.order(taker?, snapshot.id, &volumes).await }.await;
+        match self.conclude(transaction, snapshot, &volumes).await? {
+            Some(snapshot) => Ok(shown(snapshot, &HashMap::new())),
+            None => ordered.and(Err(CONTENDED)),
+        }
+    }
+
+    pub async fn get(&self, name: &str) -> Result<api::Snapshot> {
+        let snapshot = taken(&mut self.0.catalog.transaction(), name).await?;
+        let held = self.held_alone(snapshot.volume_ids().collect()).await;
+        Ok(shown(snapshot, &held))
+    }
+
+    pub async fn page(&self, paging: &Paging) -> Result<Page<api::Snapshot>> {
+        let Page { mut items, next } =
+            crate::paging::page::<Snapshot>(self.0.catalog, paging).await?;
+        items.retain(|snapshot| snapshot.is_taken);
+        let held = self.held_alone(items.iter().flat_map(Snapshot::volume_ids).collect()).await;
+        Ok(Page { items: items.into_iter().map(|it| shown(it, &held)).collect(), next })
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<()> {
+        let mut transaction = self.0.catalog.transaction();
+        let Some(snapshot) = transaction.get::<Snapshot>(name).await? else { return Ok(()) };
+        if let Some(export) = snapshot.exports.first() {
+            return Err(Failure::Exported { snapshot: snapshot.name, host: export.host.clone() });
+        }
+        self.erase(transaction, &snapshot).await
+    }
+
+    /// Concludes a snapshot, or opens an export, that a call left half-done.
+    pub async fn finish(&self, name: &str) -> Result<()> {
+        let mut transaction = self.0.catalog.transaction();
+        match transaction.get::<Snapshot>(name).await? {
+            Some(snapshot) => self.resume(transaction, snapshot).await,
+            None => Ok(()),
+        }
+    }
+
+    /// It orders no marker, since the call whose instant that would have to be in is over.
+    async fn resume(&self, transaction: Transaction, snapshot: Snapshot) -> Result<()> {
+        if snapshot.is_taken {
+            return self.exports().finish(transaction, snapshot).await;
+        }
+        let volumes = self.0.volumes_of(&snapshot).await?;
+        self.conclude(transaction, snapshot, &volumes).await.map(drop)
+    }
+
+    /// The logs say who the owner is. A destination's first write tells the catalog nothing.
+    fn taker(&self, volumes: &[Volume], states: &[State]) -> Result<Taker> {
+        let [first, _, ..] = volumes else { return Ok(Taker::Controller) };
+        let owners = states.iter().map(|state| Some(state.ownership.owner.as_ref()?.grant));
+        let unowned = || Failure::Fenced(first.attachment.clone().unwrap_or_default());
+        let owners: Vec<_> = owners.collect::<Option<_>>().ok_or_else(unowned)?;
+        let host = owners[0].host;
+        if owners.iter().any(|owner| owner.host != host) {
+            // The switch is under way.
+            return Err(CONTENDED);
+        }
+        self.0.check_up(host)?;
+        let disks = volumes.iter().zip(owners).map(|(volume, owner)| (volume.id, owner.generation));
+        Ok(Taker::Host(host, disks.collect()))
+    }
+
+    async fn record(
+        &self,
+        transaction: &mut Transaction,
+        name: &str,
+        volumes: &mut [Volume],
+        states: &[State],
+    ) -> Result<Snapshot> {
+        for (volume, state) in volumes.iter().zip(states) {
+            self.check_room(volume, state)?;
+        }
+        let id = SnapshotId(self.0.new_number(states).await?.0);
+        for volume in volumes.iter_mut() {
+            Holds::begin(transaction, volume.id, id.0);
+            if !std::mem::replace(&mut volume.has_had_snapshots, true) {
+                transaction.put(volume);
+            }
+        }
+        let disk =
+            |it: &Volume| SnapshotDisk { volume: it.name.clone(), id: it.id, size_blocks: 0 };
+        let snapshot = Snapshot {
+            name: name.to_owned(),
+            id,
+            disks: volumes.iter().map(disk).collect(),
+            is_taken: false,
+            created_ms: now_ms(),
+            exports: Vec::new(),
+        };
+        transaction.put(&snapshot);
+        transaction.put(&Work::Snapshot.on(name));
+        transaction.commit().await?;
+        Ok(snapshot)
+    }
+
+    /// A snapshot takes no space itself, but after it even an overwrite does.
+    fn check_room(&self, volume: &Volume, state: &State) -> Result<()> {
+        let sightings = volume.placement.shards.iter().filter_map(|&it| self.0.fleet.sighting(it));
+        if state.snapshots.is_full() {
+            Err(Failure::TooManySnapshots(volume.name.clone()))
+        } else if sightings.filter(|sighting| sighting.load().cramped).count() > REPLICAS / 2 {
+            Err(Failure::NoRoomForSnapshot(volume.name.clone()))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn order(&self, taker: Taker, id: SnapshotId, volumes: &[Volume]) -> Result<()> {
+        match taker {
+            Taker::Controller => {
+                let take = Record::Snapshot(Take { id, cut: rand::random() });
+                self.0.targets.commit(&volumes[0], take).await.map(drop)
+            }
+            Taker::Host(host, disks) => {
+                self.0.command(host, Command::Mark { snapshot: id, disks }).await.map(drop)
+            }
+        }
+    }
+
+    /// Records a pending snapshot as taken if it is whole, and otherwise undoes it.
+    async fn conclude(
+        &self,
+        mut transaction: Transaction,
+        mut snapshot: Snapshot,
+        volumes: &[Volume],
+    ) -> Result<Option<Snapshot>> {
+        let states = self.0.states(volumes).await?;
+        let parts: Option<Vec<_>> = states.iter().map(|it| it.snapshots.get(snapshot.id)).collect();
+        let Some(parts) = parts.filter(|parts| parts.iter().all(|it| it.cut == parts[0].cut))
+        else {
+            self.erase(transaction, &snapshot).await?;
+            self.0.metrics.undone.inc();
+            return Ok(None);
+        };
+        snapshot.is_taken = true;
+        for (disk, part) in snapshot.disks.iter_mut().zip(parts) {
+            disk.size_blocks = part.size_blocks;
+        }
+        transaction.put(&snapshot);
+        transaction.delete(&Work::Snapshot.on(&snapshot.name));
+        transaction.commit().await?;
+        self.0.metrics.taken.inc();
+        Ok(Some(snapshot))
+    }
+
+    async fn erase(&self, mut transaction: Transaction, snapshot: &Snapshot) -> Result<()> {
+        transaction.delete(snapshot);
+        transaction.delete(&Work::Snapshot.on(&snapshot.name));
+        let record = Record::DeleteSnapshot(snapshot.id);
+        Holds::end(&mut transaction, snapshot.id.0, record, snapshot.volume_ids().collect())
+            .await?;
+        transaction.commit().await?;
+        self.holds().try_to_release(snapshot.id.0).await;
+        Ok(())
+    }
+
+    /// The bytes that each snapshot of these volumes holds alone, of the volumes that answer.
+    async fn held_alone(
+        &self,
+        volumes: BTreeSet<VolumeId>,
+    ) -> HashMap<(VolumeId, SnapshotId), u64> {
+        let ask = async |id| {
+            let volume = self.0.volume(id).await.ok()??;
+            let space = self.0.targets.snapshot_space(&volume).await.ok()?;
+            Some(space.into_iter().map(move |(snapshot, bytes)| ((id, snapshot), bytes)))
+        };
+        let answers = join_all(volumes.into_iter().map(ask).collect::<Vec<_>>()).await;
+        answers.into_iter().flatten().flatten().collect()
+    }
+}
+
+impl Parts<'_> {
+    /// By its id, since it may have lost its name. `None` once it has been erased.
+    async fn volume(&self, id: VolumeId) -> Result<Option<Volume>> {
+        let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
+        let Some(name) = name.filter(|row| !row.deleted) else { return Ok(None) };
+        let volume = self.catalog.get::<Volume>(&name.name).await?;
+        volume.filter(|volume| volume.id == id).map(Some).ok_or(CONTENDED)
+    }
+
+    /// None of them is erased before the snapshot is deleted.
+    async fn volumes_of(&self, snapshot: &Snapshot) -> Result<Vec<Volume>> {
+        let volumes: Vec<_> = snapshot.volume_ids().map(|id| self.volume(id)).collect();
+        try_join_all(volumes).await?.into_iter().collect::<Option<_>>().ok_or(CONTENDED)
+    }
+
+    async fn states(&self, volumes: &[Volume]) -> Result<Vec<State>> {
+        let described: Vec<_> = volumes.iter().map(|it| self.targets.describe(it)).collect();
+        Ok(try_join_all(described).await?.into_iter().map(|it| it.description.state).collect())
+    }
+
+    /// A number for a snapshot or a pin, which none of these volumes could take for a late one.
+    async fn new_number(&self, states: &[State]) -> Result<Generation> {
+        let floor = states.iter().map(|state| state.snapshots.highest_number()).max();
+        Ok(Generation(self.generations.next_above(floor.unwrap_or(0)).await?))
+    }
+
+    fn check_up(&self, host: HostId) -> Result<()> {
+        let is_up = self.links.is_up(Party::Host(host));
+        if is_up { Ok(()) } else { Err(Failure::Silent(self.host_name(host))) }
+    }
+
+    async fn command(&self, host: HostId, command: Command) -> Result<Done> {
+        let answer = self.links.command(Party::Host(host), command);
+        match tokio::time::timeout(HOST_TIMEOUT, answer).await.ok().flatten() {
+            Some(Ok(done)) => Ok(done),
+            Some(Err(CommandError::Fenced)) => Err(CONTENDED),
+            Some(Err(error)) => Err(Failure::Command(self.host_name(host), error)),
+            None => Err(Failure::Silent(self.host_name(host))),
+        }
+    }
+
+    fn host_name(&self, host: HostId) -> String {
+        format!("host {}", self.fleet.roster().host_name(host))
+    }
+}
+
+/// The volumes to snapshot: one, or several of one attachment.
+async fn subjects(transaction: &mut Transaction, names: &[String]) -> Result<Vec<Volume>> {
+    let rows = transaction.get_each::<Volume>(names).await?.into_iter().zip(names);
+    let volumes: Vec<_> =
+        rows.map(|(row, name)| known(row, "volume", name)).collect::<Result<_>>()?;
+    if let Some(unfounded) = volumes.iter().find(|volume| volume.founders.is_some()) {
+        return Err(Failure::Unfounded(unfounded.name.clone()));
+    }
+    let attachment = &volumes[0].attachment;
+    match volumes[1..].iter().find(|it| attachment.is_none() || it.attachment != *attachment) {
+        Some(apart) => Err(Failure::Apart(volumes[0].name.clone(), apart.name.clone())),
+        None => Ok(volumes),
+    }
+}
+
+async fn taken(transaction: &mut Transaction, name: &str) -> Result<Snapshot> {
+    known(transaction.get::<Snapshot>(name).await?.filter(|it| it.is_taken), "snapshot", name)
+}
+
+fn shown(snapshot: Snapshot, held: &HashMap<(VolumeId, SnapshotId), u64>) -> api::Snapshot {
+    let disk = |disk: &SnapshotDisk| api::SnapshotDisk {
+        volume: disk.volume.clone(),
+        size_bytes: disk.size_blocks * BLOCK_BYTES as u64,
+        held_bytes: held.get(&(disk.id, snapshot.id)).copied(),
+    };
+    let created = jiff::Timestamp::from_millisecond(snapshot.created_ms.cast_signed());
+    api::Snapshot {
+        volumes: snapshot.disks.iter().map(|disk| disk.volume.clone()).collect(),
+        created: format!("{:.3}", created.unwrap_or_default()),
+        disks: snapshot.disks.iter().map(disk).collect(),
+        exported: snapshot.exports.iter().map(|it| exports::shown(&snapshot, it)).collect(),
+        name: snapshot.name,
+    }
+}
