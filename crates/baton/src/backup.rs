@@ -255,7 +255,7 @@ async fn carry_out(steps: &[Step], overlay: &Path, bar: &ProgressBar) -> Result<
     let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
     let script: String = steps.iter().map(Step::command).collect();
     // If qemu-io has gone, its own complaint says more than a broken pipe.
-    let feed = async move { Ok(drop(input.write_all(script.as_bytes()).await)) };
+    let feed = async move { input.write_all(script.as_bytes()).await.or(Ok(())) };
     let follow = async {
         let (mut lines, mut left) = (BufReader::new(output).lines(), steps.iter());
         while let Some(line) = lines.next_line().await? {

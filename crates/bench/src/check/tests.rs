@@ -133,9 +133,9 @@ fn a_snapshot_is_both_disks_at_one_instant_of_its_call() {
 #[test]
 fn a_snapshot_may_have_or_lack_any_write_that_was_in_flight() {
     let mut story = Story::new();
-    let [a, b] = [0, 1].map(|disk| story.on(0, disk).write(1..30, Done));
+    let [a, b] = [0, 1].map(|disk| story.on(0, disk).write(9..16, Done));
     for seen in [[a, b], [a, Seen::Zeros], [Seen::Zeros, b], [Seen::Zeros; 2]] {
-        assert_eq!(story.snapshot(10..20, seen).breaks(), []);
+        assert_eq!(story.snapshot(10..15, seen).breaks(), []);
     }
 }
 

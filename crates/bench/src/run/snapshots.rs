@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_proto::limits::SNAPSHOTS_MAX;
+use futures_util::FutureExt;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 
@@ -91,7 +92,7 @@ impl Run {
             let all = self.stage.hosts.iter().enumerate();
             all.filter(|(host, name)| self.holds.is_host_up(*host) && worker.hosts.contains(*name))
         };
-        let any_host = async { Ok::<_, Error>(until(|| hosts().next().is_some()).await) };
+        let any_host = until(|| hosts().next().is_some()).map(Ok::<_, Error>);
         self.patiently("finding a host to read a snapshot on", any_host).await?;
         let (host, host_name) = hosts().choose(rng).expect("one was just found");
         let began = self.clock.now();

@@ -47,6 +47,9 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             highest: Generation(0),
             owner_changes: 0,
             salvages: 0,
+            has_had_snapshots: false,
+            from: None,
+            source: None,
             leaving: Default::default(),
         };
         transaction.get::<Volume>(&volume.name).await?;
