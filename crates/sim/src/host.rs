@@ -85,6 +85,17 @@ impl Host {
                 self.guests.remove(&generation);
                 self.answer(tag, Ok(Done::Ok));
             }
+            Message::Admin(AdminMessage::Command {
+                tag,
+                command: Command::Mark { snapshot, disks },
+            }) => {
+                let disks =
+                    disks.into_iter().map(|(volume, generation)| DiskKey { volume, generation });
+                if let Err(error) = self.agent().mark(local, tag, snapshot, &Vec::from_iter(disks))
+                {
+                    self.answer(tag, Err(error));
+                }
+            }
             message => self.agent().handle_message(local, from, message),
         }
     }
@@ -110,7 +121,10 @@ impl Host {
                 Event::Moved(generation) => {
                     self.exports.extend(agent.exported(generation).map(|e| (generation, e)));
                 }
-                Event::Marked { .. } => {}
+                Event::Marked { id: tag } => {
+                    let done = AdminMessage::Done { tag, result: Ok(Done::Ok) };
+                    self.done.push(Output::Send(CONTROL, Message::Admin(done)));
+                }
                 Event::Done { id, result } => {
                     let guest = self.guests.values_mut().find(|guest| guest.awaits(id));
                     let Some(guest) = guest else { continue };

@@ -9,7 +9,7 @@ use std::error::Error;
 use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::{
-    Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, Time, VolumeId,
+    Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, SnapshotId, Time, VolumeId,
 };
 use baton_store::{
     Config, DriveSpec, DriveState, Pool, PoolError, PoolStatus, Replayed, ShardStore,
@@ -384,10 +384,14 @@ impl Node {
         index: u16,
         (now, clock): (&mut Time, &Clock),
         volume: VolumeId,
+        snapshot: Option<SnapshotId>,
         blocks: Blocks,
     ) -> Result<Payload, Flawed> {
-        self.scrub(index, volume, blocks);
         let store = self.shards[usize::from(index)].store_mut();
+        match snapshot {
+            Some(snapshot) => store.read_snapshot(OUR_TICKET, volume, snapshot, blocks),
+            None => store.read(OUR_TICKET, volume, blocks),
+        }
         loop {
             let mut answer = None;
             while let Some(event) = store.poll_event(clock.read(*now)) {

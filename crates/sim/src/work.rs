@@ -34,6 +34,6 @@ macro_rules! counts {
 
 counts! {
     of_stores: direct_blocks, written_back_blocks, relogged_blocks, pages_written, checkpoints,
-        detours, rescues;
-    of_nodes: torn_write_backs, lost_drives, removed_drives
+        detours, rescues, sunk_blocks;
+    of_nodes: torn_write_backs, lost_drives, removed_drives, snapshots, reverts, clones
 }

@@ -21,6 +21,8 @@ pub struct Stats {
     pub relogged_blocks: u64,
     /// Copied, in order to free a deleted snapshot's space.
     pub sunk_blocks: u64,
+    /// Not a count, but how many deleted snapshots have yet to give up all of their space.
+    pub sinking_layers: u64,
     pub written_back_segments: u64,
     pub pages_written: u64,
     pub checkpoints: u64,

@@ -6,11 +6,16 @@
 //! unbroken run. So the history is wrong exactly when, for two writes, something of each
 //! one's run ended before something of the other's began.
 
+mod snapshots;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
-use baton_proto::{Generation, VolumeId};
+use baton_proto::{Generation, SnapshotId, VolumeId};
 
+use self::snapshots::Frozen;
+pub use self::snapshots::Reading;
 use super::sectors::{SECTOR_BYTES, origin};
 use super::{Verdict, require};
 
@@ -52,11 +57,13 @@ struct Run {
     ended: Tick,
 }
 
-/// A write, or a zeroing.
+/// A write, a zeroing, or a return to a snapshot.
 struct Change {
     id: u64,
     operation: Operation,
     zeros: bool,
+    /// In place of zeros, the writes that it brings back, by sector.
+    restores: Option<Rc<[u64]>>,
     issued: Tick,
     /// It can't take effect after this.
     deadline: Tick,
@@ -68,6 +75,12 @@ struct Change {
 }
 
 impl Change {
+    /// The write that it leaves in this sector, or 0.
+    fn leaves(&self, sector: u64) -> u64 {
+        let restored = self.restores.as_ref().and_then(|writes| writes.get(sector as usize));
+        if self.zeros { restored.copied().unwrap_or(0) } else { self.id }
+    }
+
     fn seen_in(&self, sector: u64) -> Option<Run> {
         *self.seen.get((sector - self.operation.sectors.start) as usize)?
     }
@@ -121,6 +134,9 @@ pub struct History {
     reads: BTreeMap<u64, (Operation, Tick)>,
     /// By VM: the latest generation that has had a write acknowledged, and on which volumes.
     writers: BTreeMap<usize, (Generation, Vec<VolumeId>)>,
+    snapshots: BTreeMap<SnapshotId, Frozen>,
+    /// The volume that each clone comes from.
+    sources: BTreeMap<VolumeId, VolumeId>,
 }
 
 impl History {
@@ -140,7 +156,17 @@ impl History {
         let too_late = id > 0 && writer.is_some_and(|w| w.0 > operation.author.generation);
         let changes = self.changes.get_mut(&operation.volume).expect("a known volume");
         let (deadline, fate, seen) = (NEVER, Fate::Open, Vec::new());
-        changes.push(Change { id, operation, zeros, issued, deadline, fate, too_late, seen });
+        changes.push(Change {
+            id,
+            operation,
+            zeros,
+            restores: None,
+            issued,
+            deadline,
+            fate,
+            too_late,
+            seen,
+        });
     }
 
     pub fn end_change(&mut self, id: u64, volume: VolumeId, fate: Fate) -> Verdict {
@@ -180,7 +206,10 @@ impl History {
     /// Every sector of the volume that anyone has tried to write.
     pub fn written(&self, volume: VolumeId) -> impl Iterator<Item = Range<u64>> {
         let writes = self.changes[&volume].iter().filter(|change| !change.zeros);
-        writes.map(|write| write.operation.sectors.clone())
+        let inherited =
+            self.changes[&volume][0].restores.iter().flat_map(|it| (0..).zip(it.iter()));
+        let inherited = inherited.filter(|(_, write)| **write > 0).map(|(at, _)| at..at + 1);
+        writes.map(|write| write.operation.sectors.clone()).chain(inherited)
     }
 
     pub fn begin_read(&mut self, id: u64, operation: Operation) {
@@ -194,8 +223,9 @@ impl History {
         let bytes = (sectors.end - sectors.start) * SECTOR_BYTES;
         require!(FreshReads, data.len() as u64 == bytes, "read #{id} got {} bytes", data.len());
         let found = sectors.clone().zip(data.chunks(SECTOR_BYTES as usize));
-        let found = found.map(|(sector, bytes)| (sector, origin(bytes, volume, sector)));
-        self.judge(id, volume, begun, found.collect())?;
+        let found = found.map(|(sector, bytes)| (sector, self.origin(bytes, volume, sector)));
+        let (found, read) = (found.collect::<Vec<_>>(), Run { begun, ended: self.tick() });
+        self.judge(id, volume, read, &found)?;
         self.shut_out(volume, |other| other.generation == author.generation && other < author);
         Ok(())
     }
@@ -206,34 +236,46 @@ impl History {
             self.reads.remove(&id).expect("it was begun");
         let is_hole =
             |sector: &u64| !allocated.iter().any(|run| run.contains(&(sector * SECTOR_BYTES)));
-        self.judge(id, volume, begun, sectors.filter(is_hole).map(|s| (s, Some(0))).collect())
+        let holes: Vec<_> = sectors.filter(is_hole).map(|sector| (sector, Some(0))).collect();
+        let read = Run { begun, ended: self.tick() };
+        self.judge(id, volume, read, &holes).map(drop)
     }
 
+    /// A clone's sectors may have been written to any volume that it comes from.
+    fn origin(&self, bytes: &[u8], volume: VolumeId, sector: u64) -> Option<u64> {
+        let mut lineage = std::iter::successors(Some(volume), |it| self.sources.get(it).copied());
+        lineage.find_map(|volume| origin(bytes, volume, sector))
+    }
+
+    /// Returns each change that the read is sure to have seen, with the sector.
     fn judge(
         &mut self,
         id: u64,
         volume: VolumeId,
-        begun: Tick,
-        found: Vec<(u64, Option<u64>)>,
-    ) -> Verdict {
-        let read = Run { begun, ended: self.tick() };
+        read: Run,
+        found: &[(u64, Option<u64>)],
+    ) -> Verdict<Vec<(u64, u64)>> {
         let changes = self.changes.get_mut(&volume).expect("a known volume");
-        let (Some(first), Some(last)) = (found.first(), found.last()) else { return Ok(()) };
+        let (Some(first), Some(last)) = (found.first(), found.last()) else {
+            return Ok(Vec::new());
+        };
         let overlaps = |range: &Range<u64>| range.start <= last.0 && first.0 < range.end;
-        let nearby: Vec<&Change> =
-            changes.iter().filter(|c| overlaps(&c.operation.sectors)).collect();
+        let nearby: Vec<&Change> = changes
+            .iter()
+            .filter(|c| overlaps(&c.operation.sectors) && c.issued < read.ended)
+            .collect();
         let (mut sightings, mut covering) = (Vec::new(), Vec::new());
-        for &(sector, write) in &found {
+        for &(sector, write) in found {
             covering.clear();
             covering.extend(nearby.iter().filter(|c| c.operation.sectors.contains(&sector)));
             let place = || format!("read #{id} of {volume}, sector {sector}");
             sightings.extend(explain(&covering, sector, write, read, place)?.map(|c| (c, sector)));
         }
-        for (change, sector) in sightings {
+        for &(change, sector) in &sightings {
             let place = changes.binary_search_by_key(&change, |c| c.id).expect("just found");
             changes[place].note(sector, read);
         }
-        Ok(())
+        Ok(sightings)
     }
 
     fn tick(&mut self) -> Tick {
@@ -250,7 +292,7 @@ fn explain(
     read: Run,
     place: impl Fn() -> String,
 ) -> Verdict<Option<u64>> {
-    let matches = |c: &&&Change| if c.zeros { write == Some(0) } else { write == Some(c.id) };
+    let matches = |c: &&&Change| write == Some(c.leaves(sector));
     let is_allowed = |change: &Change| change.fate != Fate::Refused && !change.too_late;
     let candidates = || covering.iter().rev().filter(matches);
     let mut possible =

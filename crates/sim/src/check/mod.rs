@@ -9,11 +9,11 @@ mod wiretap;
 use std::fmt;
 
 pub use copies::Copies;
-pub use history::{Author, Fate, History, Operation};
+pub use history::{Author, Fate, History, Operation, Reading};
 pub use sectors::{SECTOR_BYTES, origin, stamped};
 pub use wiretap::{Wiretap, is_promise};
 
-/// P1 to P7 are as in `docs/PROMISES.md`.
+/// P1 to P8 are as in `docs/PROMISES.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// P1: an acknowledged write is flushed on two nodes, and in two racks.
@@ -34,6 +34,8 @@ pub enum Promise {
     WholeVms,
     /// P7.
     NoAmnesia,
+    /// P8.
+    TrueSnapshots,
     /// A vote is flushed before it is sent.
     DurableVotes,
     /// A replica that says that it is whole has flushed all of its data.

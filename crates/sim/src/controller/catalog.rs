@@ -6,9 +6,12 @@ use std::time::Duration;
 use baton_plan::cluster::Cause;
 use baton_plan::moves;
 use baton_proto::admin::{Export, ExportedVolume, Limits};
-use baton_proto::{DiskId, Generation, Grant, Mark, NodeId, Placement, ShardId, State, VolumeId};
+use baton_proto::{
+    DiskId, Generation, Grant, Mark, NodeId, Placement, ShardId, SnapshotId, State, VolumeId,
+};
 
 use super::Upkeep;
+use super::snapshots::{Snapshots, Source};
 
 #[derive(Default)]
 pub struct Catalog {
@@ -23,6 +26,7 @@ pub struct Catalog {
     /// Those that have been closed. A late copy of an old command may open one again.
     pub closed: Vec<Grant>,
     pub deleted: Vec<VolumeId>,
+    pub snapshots: Snapshots,
     /// Without it, replicas and targets move only when a scenario or the swarm says so.
     pub upkeep: Option<Upkeep>,
     pub removing: Option<NodeId>,
@@ -41,8 +45,10 @@ pub struct Volume {
     /// The members have yet to be seen where they are placed.
     pub moving: Option<moves::Move>,
     pub salvages: u16,
+    pub source: Option<Source>,
 }
 
+#[derive(Clone)]
 pub struct Vm {
     /// The first is the lead volume. It has none once they are deleted.
     pub volumes: Vec<VolumeId>,
@@ -68,10 +74,21 @@ pub struct Move {
 pub enum Plan {
     /// Detaches the VM, if it is attached, and attaches it again.
     Attach,
+    /// The same, with a revert in between. That takes the generation before the move's.
+    Revert {
+        volume: VolumeId,
+        snapshot: SnapshotId,
+    },
     Migrate {
         finish_after: Duration,
         abort_after: Option<Duration>,
     },
+}
+
+impl Vm {
+    pub fn new(volumes: Vec<VolumeId>) -> Self {
+        Self { volumes, home: None, moving: None, grants: Vec::new(), is_doomed: false }
+    }
 }
 
 impl Catalog {
@@ -85,6 +102,11 @@ impl Catalog {
         };
         let volumes = self.vms[vm].volumes.iter().map(exported).collect();
         Export { attachment: vm.to_string(), grant, claimed, volumes, snapshot: None }
+    }
+
+    pub fn next_generation(&mut self) -> Generation {
+        self.last_generation.0 += 1;
+        self.last_generation
     }
 
     pub fn moves(&self) -> impl Iterator<Item = (VolumeId, moves::Move)> {

@@ -5,11 +5,11 @@
 mod calls;
 mod catalog;
 mod scripts;
+mod snapshots;
 mod upkeep;
 
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeSet;
-use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -17,18 +17,22 @@ use baton_plan::salvage;
 use baton_proto::admin::{AdminMessage, Command, Limits, Report};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
-    ControlId, Generation, Grant, HostId, Link, Message, NodeId, Op, Party, Placement, ShardId,
-    Time, VolumeId,
+    ControlId, Generation, Grant, HostId, Link, Message, NodeId, Op, Party, Pin, Placement,
+    ShardId, Snapshot, SnapshotId, Time, VolumeId,
 };
+use futures_util::future::LocalBoxFuture;
 
 use self::calls::{Call, Calls, Response};
 pub use self::catalog::{Catalog, Plan, Volume};
 use self::catalog::{Move, Vm};
 use self::scripts::Script;
+pub use self::snapshots::{Finding, pieces};
+use self::snapshots::{Row, Source, reader};
 use self::upkeep::Overview;
 pub use self::upkeep::Upkeep;
 use crate::check::Verdict;
 use crate::dice::Dice;
+use crate::guest::VOLUME_BLOCKS;
 use crate::layout::Layout;
 
 pub const CONTROL: Party = Party::Control(ControlId(0));
@@ -44,6 +48,7 @@ pub struct Desk {
     alarms: BTreeSet<Time>,
     /// Moves that have been declared aborted since the last turn.
     aborted: Vec<Generation>,
+    findings: Vec<Finding>,
 }
 
 impl Desk {
@@ -54,7 +59,7 @@ impl Desk {
 
 pub struct Controller {
     desk: Rc<RefCell<Desk>>,
-    scripts: Vec<Pin<Box<dyn Future<Output = Verdict>>>>,
+    scripts: Vec<LocalBoxFuture<'static, Verdict>>,
     sent: Vec<(Party, Message)>,
 }
 
@@ -70,6 +75,7 @@ impl Controller {
             overview: Overview::new(Time(0)),
             alarms: BTreeSet::new(),
             aborted: Vec::new(),
+            findings: Vec::new(),
         };
         Self { desk: Rc::new(RefCell::new(desk)), scripts: Vec::new(), sent: Vec::new() }
     }
@@ -83,23 +89,33 @@ impl Controller {
         let mut volumes = Vec::new();
         for &shards in placements {
             let id = VolumeId(self.catalog().volumes.len() as u64 + 1);
-            let placement = self.desk.borrow().placement(0, shards);
-            let volume = Volume {
-                size_blocks,
-                wanted_blocks: size_blocks,
-                limits: Limits::default(),
-                placement,
-                founding: None,
-                is_created: false,
-                moving: None,
-                salvages: 0,
-            };
-            self.desk.borrow_mut().catalog.volumes.insert(id, volume);
-            self.run(|script| script.create(id));
+            self.add_volume(id, size_blocks, shards, None);
             volumes.push(id);
         }
-        let vm = Vm { volumes, home: None, moving: None, grants: Vec::new(), is_doomed: false };
-        self.desk.borrow_mut().catalog.vms.push(vm);
+        self.desk.borrow_mut().catalog.vms.push(Vm::new(volumes));
+    }
+
+    fn add_volume(
+        &mut self,
+        id: VolumeId,
+        size_blocks: u64,
+        shards: [ShardId; REPLICAS],
+        source: Option<Source>,
+    ) {
+        let placement = self.desk.borrow().placement(0, shards);
+        let volume = Volume {
+            size_blocks,
+            wanted_blocks: size_blocks,
+            limits: Limits::default(),
+            placement,
+            founding: None,
+            is_created: false,
+            moving: None,
+            salvages: 0,
+            source,
+        };
+        self.desk.borrow_mut().catalog.volumes.insert(id, volume);
+        self.run(|script| script.create(id));
     }
 
     /// Begins a move, unless the VM has one under way.
@@ -107,8 +123,8 @@ impl Controller {
         let mut desk = self.desk.borrow_mut();
         let catalog = &mut desk.catalog;
         if catalog.vms[vm].moving.is_none() && !catalog.vms[vm].is_doomed {
-            catalog.last_generation.0 += 1;
-            let to = Grant { generation: catalog.last_generation, host };
+            catalog.last_generation.0 += u64::from(matches!(plan, Plan::Revert { .. }));
+            let to = Grant { generation: catalog.next_generation(), host };
             catalog.vms[vm].moving = Some(Move { to, plan, is_exported: false, is_switched: None });
             catalog.vms[vm].grants.push(to);
             drop(desk);
@@ -174,10 +190,72 @@ impl Controller {
     }
 
     pub fn delete(&mut self, vm: usize) {
-        if self.catalog().vms[vm].moving.is_none() {
+        let Vm { volumes, moving, .. } = self.catalog().vms[vm].clone();
+        if moving.is_none() && !volumes.iter().any(|it| self.catalog().snapshots.is_busy(*it)) {
+            let is_its = |row: &Row| volumes.contains(&row.volumes[0]);
+            self.desk.borrow_mut().catalog.snapshots.rows.retain(|_, row| !is_its(row));
             self.desk.borrow_mut().catalog.vms[vm].is_doomed = true;
             self.run(|script| script.delete(vm));
         }
+    }
+
+    pub fn take_snapshot(&mut self, volume: VolumeId, is_whole_vm: bool) {
+        let mut desk = self.desk.borrow_mut();
+        let catalog = &mut desk.catalog;
+        let vm = &catalog.vms[catalog.vm_of(volume)];
+        if !vm.is_doomed {
+            let volumes = if is_whole_vm { vm.volumes.clone() } else { vec![volume] };
+            let id = SnapshotId(catalog.next_generation().0);
+            catalog.snapshots.rows.insert(id, Row { volumes, taken: Vec::new() });
+            drop(desk);
+            self.run(|script| script.take_snapshot(id));
+        }
+    }
+
+    pub fn delete_snapshot(&mut self, id: SnapshotId) {
+        let mut desk = self.desk.borrow_mut();
+        let taken =
+            desk.catalog.snapshots.rows.get_mut(&id).map(|it| std::mem::take(&mut it.taken));
+        drop(desk);
+        if taken.is_some_and(|taken| !taken.is_empty()) {
+            self.run(|script| script.delete_snapshot(id));
+        }
+    }
+
+    pub fn read_snapshot(
+        &mut self,
+        volume: VolumeId,
+        snapshot: Snapshot,
+        since: Option<SnapshotId>,
+    ) {
+        let pin = Pin { since, ..self.new_pin(volume, snapshot.id, false) };
+        self.run(|script| script.read_snapshot(volume, snapshot, pin));
+    }
+
+    pub fn pin_for_clone(&mut self, volume: VolumeId, snapshot: Snapshot) {
+        let pin = self.new_pin(volume, snapshot.id, true);
+        self.run(|script| script.pin_for_clone(volume, snapshot, pin));
+    }
+
+    /// Adds a VM for one of the clones that have their pins. It is as large as a volume can be.
+    pub fn found_clone(&mut self, shards: [ShardId; REPLICAS]) -> Option<Source> {
+        let source = self.desk.borrow_mut().catalog.snapshots.unfounded.pop()?;
+        self.add_volume(source.clone, VOLUME_BLOCKS, shards, Some(source.clone()));
+        self.desk.borrow_mut().catalog.vms.push(Vm::new(vec![source.clone]));
+        self.run(|script| script.tend_clone(source.clone()));
+        if self.catalog().upkeep.is_some() {
+            self.run(|script| script.look_when_due(source.clone));
+        }
+        Some(source)
+    }
+
+    pub fn abandon_unfounded_clones(&mut self) {
+        let unfounded = std::mem::take(&mut self.desk.borrow_mut().catalog.snapshots.unfounded);
+        unfounded.into_iter().for_each(|source| self.run(|script| script.unpin(source.pin)));
+    }
+
+    pub fn take_findings(&mut self) -> Vec<Finding> {
+        std::mem::take(&mut self.desk.borrow_mut().findings)
     }
 
     pub fn ask(&mut self, volume: VolumeId, op: Op) {
@@ -219,6 +297,7 @@ impl Controller {
         let vms = self.catalog().vms.len();
         (0..vms).for_each(|vm| self.resume_move(vm));
         self.run(Script::unexport_ended);
+        self.resume_snapshots();
     }
 
     /// A host that has been away may have missed a volume's move, or may export what is over.
@@ -295,6 +374,34 @@ impl Controller {
                 catalog.marks.insert(disk, new);
             }
             Some(_) => {}
+        }
+    }
+
+    fn new_pin(&mut self, volume: VolumeId, snapshot: SnapshotId, is_clone: bool) -> Pin {
+        let catalog = &mut self.desk.borrow_mut().catalog;
+        let generation = catalog.next_generation();
+        catalog.snapshots.pins.insert(generation, volume);
+        Pin { generation, snapshot, since: None, reader: reader(generation, is_clone) }
+    }
+
+    /// A snapshot that is not known to be whole goes, and so does every pin but a clone's.
+    fn resume_snapshots(&mut self) {
+        self.desk.borrow_mut().catalog.snapshots.unfounded.clear();
+        let catalog = self.catalog();
+        let doomed = catalog.snapshots.rows.iter().filter(|(_, row)| row.taken.is_empty());
+        let doomed: Vec<_> = doomed.map(|(id, _)| *id).collect();
+        let source_of = |pin| {
+            catalog.volumes.values().flat_map(|it| it.source.clone()).find(|it| it.pin == pin)
+        };
+        let pins: Vec<_> =
+            catalog.snapshots.pins.keys().map(|&pin| (pin, source_of(pin))).collect();
+        drop(catalog);
+        doomed.into_iter().for_each(|id| self.run(|script| script.delete_snapshot(id)));
+        for (pin, source) in pins {
+            match source {
+                Some(source) => self.run(|script| script.tend_clone(source)),
+                None => self.run(|script| script.unpin(pin)),
+            }
         }
     }
 

@@ -11,12 +11,15 @@ use std::time::Duration;
 use baton_plan::salvage::{Found, is_redundant};
 use baton_proto::admin::{Command, DELETED};
 use baton_proto::planted::Bug;
-use baton_proto::{Answer, Grant, Op, Outcome, Party, Placement, Record, ShardId, State, VolumeId};
+use baton_proto::{
+    Answer, Generation, Grant, Op, Outcome, Party, Placement, Record, ShardId, State, VolumeId,
+};
 use futures_util::future::{Either, select};
 
 use super::Desk;
 use super::calls::{Call, Response};
 use super::catalog::{Catalog, Move, Plan, Volume};
+use super::snapshots::Source;
 use crate::check::{Verdict, require};
 use crate::dice::ms;
 
@@ -33,13 +36,15 @@ impl Script {
             }
             self.sleep(ms(5)).await;
         };
+        let source = self.catalog().volumes[&id].source.clone();
+        let unfilled = source.map(|source| source.unfilled).unwrap_or_default();
         let mut silent: Vec<_> = state.members.iter().rev().map(|member| member.shard).collect();
         while silent.len() > 1 {
             for shard in std::mem::take(&mut silent) {
                 let create = Command::Create {
                     volume: id,
                     state: Box::new(state.clone()),
-                    unfilled: Default::default(),
+                    unfilled: unfilled.clone(),
                 };
                 if !self.call_briefly(Call::Tell(Party::Shard(shard), create)).await {
                     silent.push(shard);
@@ -55,9 +60,12 @@ impl Script {
         while !volumes.iter().all(|id| self.catalog().volumes[id].is_created) {
             self.sleep(ms(5)).await;
         }
-        if let (Plan::Attach, Some(home)) = (plan, home) {
+        if let (Plan::Attach | Plan::Revert { .. }, Some(home)) = (plan, home) {
             self.commit(&volumes, Record::Withdraw(home.generation)).await;
             self.commit(&volumes, Record::Release(home.generation)).await;
+        }
+        if let Plan::Revert { volume, snapshot } = plan {
+            self.revert(volume, snapshot, Generation(to.generation.0 - 1)).await;
         }
         if self.commit(&volumes, Record::Offer(to)).await.contains(&Outcome::Fenced) {
             return self.settle(vm, to, Record::Withdraw(to.generation)).await;
@@ -231,7 +239,10 @@ impl Script {
             .placement
             .shards
             .map(|shard| Some((shard, layout.rack_id(shard), *disks.get(&shard)?)));
-        let state = State::new(volume.size_blocks, [a?, b?, c?]);
+        let mut state = State::new(volume.size_blocks, [a?, b?, c?]);
+        if let Some(Source { volume, snapshot, placement, .. }) = volume.source.clone() {
+            state = state.cloned_from(volume, snapshot.id, snapshot.index, placement);
+        }
         Some(volume.founding.get_or_insert(state).clone())
     }
 

@@ -4,6 +4,7 @@
 
 mod acts;
 mod drives;
+mod snapshots;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use strum::VariantArray;
 
 use self::acts::Act;
 use self::drives::DriveActs;
+use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
 use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS, Work, World};
@@ -100,6 +102,7 @@ struct Swarm {
     load: Load,
     acts: Vec<Act>,
     drive_acts: DriveActs,
+    snapshot_acts: SnapshotActs,
     backups: Vec<Backup>,
     /// The longest that a fault lasts.
     longest: Duration,
@@ -145,6 +148,7 @@ impl Swarm {
             load,
             acts,
             drive_acts,
+            snapshot_acts: SnapshotActs::new(seed, is_flat),
             backups: Vec::new(),
             longest,
         })
@@ -167,11 +171,15 @@ impl Swarm {
             } else {
                 self.world.run_for(self.dice.span(gap / 16, gap)).map(|()| None)?
             };
+            if sighted.is_none() {
+                self.snapshot_acts.maybe_act(&mut self.world, self.load)?;
+            }
             let (a, b) = sighted.unwrap_or_else(|| (self.victim(), self.victim()));
             let (victim, other) = self.dice.pick(&[(a, b), (b, a)]);
             let act = self.dice.pick(&self.acts);
             self.act(act, victim, other)?;
             self.drive_acts.maybe_act(&mut self.world, self.longest)?;
+            self.snapshot_acts.maybe_act(&mut self.world, self.load)?;
             self.world.run_for(self.dice.span(us(100), gap / 4))?;
             if self.world.vacated().is_some() {
                 self.world.complete_removal(self.dice.span(ms(1), self.longest))?;

@@ -46,7 +46,7 @@ impl World {
     }
 
     pub fn work(&self) -> Work {
-        self.nodes.iter().fold(Work::default(), |sum, node| sum + node.work())
+        self.nodes.iter().fold(self.own_work, |sum, node| sum + node.work())
     }
 
     pub(super) fn are_drains_over(&self) -> bool {

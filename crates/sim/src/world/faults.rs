@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use baton_proto::Time;
+use baton_proto::{Time, VolumeId};
 
 use super::{Role, World};
 use crate::check::Verdict;
@@ -60,6 +60,8 @@ pub enum Fault {
     ClockJump(Pid, Duration),
     /// The clock runs at this percentage of the true rate.
     Drift(Pid, u64),
+    /// Whatever other shards lend to this clone is lost.
+    Withhold(VolumeId),
 }
 
 impl World {
@@ -88,6 +90,7 @@ impl World {
             }
             Fault::ClockJump(pid, by) => self.set_clock(pid, |clock| clock.jump(now, by)),
             Fault::Drift(pid, percent) => self.set_clock(pid, |clock| clock.run_at(now, percent)),
+            Fault::Withhold(_) => {}
         }
         self.wake_all();
     }
@@ -135,7 +138,7 @@ impl World {
                 }
                 Fault::Disk(..) | Fault::Drive(..) => self.afflict(fault, Ailments::default()),
                 Fault::Drift(pid, _) => self.set_clock(pid, |clock| clock.run_at(now, 100)),
-                Fault::Reset { .. } | Fault::ClockJump(..) => {}
+                Fault::Reset { .. } | Fault::ClockJump(..) | Fault::Withhold(_) => {}
             }
         }
         self.wake_all();

@@ -31,6 +31,7 @@ impl World {
         if self.controller.catalog().upkeep.is_some() {
             self.keep_up(None);
         }
+        self.demand_snapshots()?;
 
         for volume in self.volumes() {
             for blocks in self.written(volume) {
@@ -53,6 +54,7 @@ impl World {
         self.breach.clone()?;
         self.copies.conclude(&self.volumes(), |shard| self.node(shard).has_forgotten)?;
         self.compare_replicas()?;
+        self.compare_snapshots()?;
         Ok(self)
     }
 
@@ -204,7 +206,8 @@ impl World {
             history.begin_read(id, read);
             let (node, index) = (self.layout.machine_of(pid), self.layout.shard_of(pid).index);
             let (node, clock) = (&mut self.nodes[node], &self.processes[pid].clock);
-            let Ok(payload) = node.examine(index, (&mut self.now, clock), volume, blocks) else {
+            let Ok(payload) = node.examine(index, (&mut self.now, clock), volume, None, blocks)
+            else {
                 // Rot in a map page stays hidden for as long as the page is in the cache.
                 let is_news = node.is_damaged() && node.has_just_found_flaw(index, volume, blocks);
                 require!(Agreement, is_news, "shard {pid} can't read {blocks:?} of {volume}");

@@ -94,7 +94,16 @@ impl World {
             && !self.nodes.iter().any(Node::is_damaged)
     }
 
-    fn has_recovered(&self) -> bool {
+    /// The shard's disk, unless that is old and has yet to be found out.
+    pub(super) fn true_disk(&self, shard: Pid) -> Option<DiskId> {
+        self.losses
+            .disks
+            .get(&shard)
+            .copied()
+            .filter(|_| !self.losses.impostors.contains_key(&shard))
+    }
+
+    pub(super) fn has_recovered(&self) -> bool {
         self.volumes().into_iter().all(|volume| self.has_whole_voters(volume))
             && self.nodes.iter().all(|node| node.drives().all(|it| it.is_at_rest()))
     }

@@ -7,11 +7,13 @@ mod finish;
 mod losses;
 mod operate;
 mod salvage;
+mod snapshots;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_proto::limits::FRAME_BYTES_MAX;
-use baton_proto::{HostId, Message, NodeId, Output, Party, ShardId, Time};
+use baton_proto::{Generation, HostId, Message, NodeId, Output, Party, ShardId, Time};
 use baton_store::Config;
 
 use self::claims::Claims;
@@ -31,6 +33,7 @@ use crate::node::Node;
 use crate::recorder::Fact;
 use crate::trace::Trace;
 use crate::traffic::{Kind, Traffic};
+use crate::work::Work;
 
 /// A process that asks for this many turns in a row, with no input and no wait, is spinning.
 const IDLE_TURNS_MAX: u32 = 1000;
@@ -71,6 +74,9 @@ pub struct World {
     faults: Vec<(Time, Fault)>,
     losses: Losses,
     claims: Claims,
+    /// Each revert's number in the history, until it has ended.
+    reverts: BTreeMap<Generation, Option<u64>>,
+    own_work: Work,
     logbook: Logbook,
     wiretap: Wiretap,
     copies: Copies,
@@ -113,6 +119,8 @@ impl World {
             faults: Vec::new(),
             losses: Losses::default(),
             claims: Claims::default(),
+            reverts: BTreeMap::new(),
+            own_work: Work::default(),
             logbook: Logbook { trace: trace.clone(), ..Logbook::default() },
             wiretap: Wiretap::default(),
             copies: Copies::new(layout),
@@ -251,6 +259,7 @@ impl World {
         for generation in self.controller.turn(self.now)? {
             self.wiretap.note_aborted(generation);
         }
+        self.controller.take_findings().into_iter().try_for_each(|it| self.judge(it))?;
         let sent = self.controller.take_sent().into_iter();
         let outputs = sent.map(|(to, message)| Output::Send(to, message)).collect();
         Ok((outputs, self.controller.poll_timeout().unwrap_or(NEVER)))
@@ -293,7 +302,9 @@ impl World {
         if self.awaited == Some(kind) {
             self.sighted = Some((from, to));
         }
-        self.network.send(self.now, from, to, message);
+        if !self.is_withheld(&message) {
+            self.network.send(self.now, from, to, message);
+        }
         Ok(())
     }
 

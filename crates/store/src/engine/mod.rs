@@ -162,6 +162,7 @@ impl<Q: Queue> Engine<Q> {
             commits,
             log_blocks,
             detours: self.log.detours(),
+            sinking_layers: self.index.tally().sinking_layers,
             ..self.stats
         }
     }

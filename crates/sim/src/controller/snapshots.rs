@@ -1,0 +1,241 @@
+//! What the controller does with snapshots. Whatever it reads of them goes to the checks.
+
+use std::collections::BTreeMap;
+
+use baton_proto::admin::Command;
+use baton_proto::limits::IO_BLOCKS_MAX;
+use baton_proto::{Answer, Blocks, Generation, Grant, HostId, Op, Outcome, Party, Pin, Placement};
+use baton_proto::{Reader, Record, Snapshot, SnapshotId, State, Take, VolumeId};
+use roaring::RoaringBitmap;
+
+use super::calls::{Call, Response};
+use super::scripts::{POLL, Script};
+use crate::check::{Reading, Verdict, require};
+
+/// The controller reads snapshots in this host's name.
+const READER: HostId = HostId(u64::MAX);
+/// A clone's id is its pin's generation, above this.
+const CLONE_IDS: u64 = 1000;
+
+#[derive(Default)]
+pub struct Snapshots {
+    pub rows: BTreeMap<SnapshotId, Row>,
+    /// Each with its volume.
+    pub pins: BTreeMap<Generation, VolumeId>,
+    /// Clones that have their pins, and wait for a moment at which they can be founded.
+    pub unfounded: Vec<Source>,
+}
+
+pub struct Row {
+    pub volumes: Vec<VolumeId>,
+    /// One for each volume, from when it is known to be whole until it is deleted.
+    pub taken: Vec<Snapshot>,
+}
+
+#[derive(Clone)]
+pub struct Source {
+    pub clone: VolumeId,
+    pub volume: VolumeId,
+    pub placement: Placement,
+    pub snapshot: Snapshot,
+    pub pin: Generation,
+    pub unfilled: RoaringBitmap,
+}
+
+#[derive(Debug)]
+pub enum Finding {
+    Called(SnapshotId),
+    Taken(SnapshotId),
+    Read(Reading),
+    Changed([SnapshotId; 2], VolumeId, Vec<Blocks>),
+    Reverting(Generation, VolumeId, SnapshotId),
+    Reverted(Generation, VolumeId, bool),
+}
+
+impl Snapshots {
+    /// Each volume of each whole snapshot, oldest first.
+    pub fn taken(&self) -> Vec<(VolumeId, Snapshot)> {
+        let disks = |row: &Row| row.volumes.clone().into_iter().zip(row.taken.clone());
+        self.rows.values().flat_map(disks).collect()
+    }
+
+    /// Whether any call about this volume's snapshots is under way.
+    pub fn is_busy(&self, volume: VolumeId) -> bool {
+        self.rows.values().any(|row| row.taken.is_empty() && row.volumes.contains(&volume))
+            || self.pins.values().any(|pinned| *pinned == volume)
+    }
+}
+
+impl Script {
+    pub async fn take_snapshot(self, id: SnapshotId) -> Verdict {
+        let volumes = self.catalog().snapshots.rows[&id].volumes.clone();
+        self.find(Finding::Called(id));
+        if let [_] = volumes[..] {
+            let cut = self.0.borrow_mut().dice.entropy();
+            self.commit(&volumes, Record::Snapshot(Take { id, cut })).await;
+        } else {
+            let states = self.states(&volumes).await;
+            let owner = |state: &State| state.ownership.owner.as_ref().map(|it| it.grant);
+            let grant = owner(&states[0]).filter(|it| states.iter().all(|s| owner(s) == Some(*it)));
+            if let Some(Grant { generation, host }) = grant {
+                let disks = volumes.iter().map(|volume| (*volume, generation)).collect();
+                self.call(Call::Tell(Party::Host(host), Command::Mark { snapshot: id, disks }))
+                    .await;
+            }
+        }
+        let states = self.states(&volumes).await;
+        let taken = states.iter().map(|state| state.snapshots.get(id).copied());
+        let is_whole = |all: &Vec<Snapshot>| all.iter().all(|it| it.cut == all[0].cut);
+        let Some(taken) = taken.collect::<Option<Vec<_>>>().filter(is_whole) else {
+            return self.delete_snapshot(id).await;
+        };
+        self.catalog().snapshots.rows.entry(id).and_modify(|row| row.taken = taken);
+        self.find(Finding::Taken(id));
+        Ok(())
+    }
+
+    pub async fn delete_snapshot(self, id: SnapshotId) -> Verdict {
+        let volumes = self.catalog().snapshots.rows[&id].volumes.clone();
+        self.commit(&volumes, Record::DeleteSnapshot(id)).await;
+        self.catalog().snapshots.rows.remove(&id);
+        Ok(())
+    }
+
+    pub async fn read_snapshot(self, volume: VolumeId, snapshot: Snapshot, pin: Pin) -> Verdict {
+        if self.pin(volume, pin).await? {
+            let grant = Grant { generation: pin.generation, host: READER };
+            let blocks = Blocks { first: 0, count: snapshot.size_blocks as u32 };
+            let mut data = Vec::new();
+            for run in self.runs(volume, Op::Allocation { grant, blocks }).await? {
+                for blocks in pieces(run) {
+                    let answer = self.ask(volume, Op::Read { grant, blocks }).await;
+                    require!(
+                        TrueSnapshots,
+                        matches!(answer, Answer::Data(_)),
+                        "{pin:?}: {answer:?}"
+                    );
+                    data.extend(if let Answer::Data(it) = answer {
+                        Some((blocks, it.data))
+                    } else {
+                        None
+                    });
+                }
+            }
+            let Snapshot { id, size_blocks, .. } = snapshot;
+            self.find(Finding::Read(Reading { snapshot: id, volume, size_blocks, data }));
+            if let Some(since) = pin.since {
+                let runs = self.runs(volume, Op::Changes { grant, blocks }).await?;
+                self.find(Finding::Changed([since, id], volume, runs));
+            }
+        }
+        self.unpin(pin.generation).await
+    }
+
+    pub async fn pin_for_clone(self, volume: VolumeId, snapshot: Snapshot, pin: Pin) -> Verdict {
+        if !self.pin(volume, pin).await? {
+            return self.unpin(pin.generation).await;
+        }
+        let answer = self.ask(volume, Op::Extents { snapshot: snapshot.id }).await;
+        require!(TrueSnapshots, matches!(answer, Answer::Extents(_)), "{pin:?}: {answer:?}");
+        if let (Answer::Extents(unfilled), Reader::Clone(clone)) = (answer, pin.reader) {
+            let (catalog, pin) = (&mut *self.catalog(), pin.generation);
+            let placement = catalog.volumes[&volume].placement.clone();
+            catalog.snapshots.unfounded.push(Source {
+                clone,
+                volume,
+                placement,
+                snapshot,
+                pin,
+                unfilled,
+            });
+        }
+        Ok(())
+    }
+
+    /// Tells a clone where its source has moved to, until it no longer needs that.
+    pub async fn tend_clone(self, source: Source) -> Verdict {
+        loop {
+            let state = self.states(&[source.clone]).await.remove(0);
+            let Some((_, known)) = state.snapshots.origin().and_then(|it| it.source.clone()) else {
+                return self.unpin(source.pin).await;
+            };
+            let placement = self.catalog().volumes[&source.volume].placement.clone();
+            if placement.version > known.version {
+                self.commit(&[source.clone], Record::Relocate(placement)).await;
+            }
+            self.sleep(POLL).await;
+        }
+    }
+
+    pub async fn unpin(self, pin: Generation) -> Verdict {
+        let volume = self.catalog().snapshots.pins[&pin];
+        self.commit(&[volume], Record::Unpin(pin)).await;
+        self.catalog().snapshots.pins.remove(&pin);
+        Ok(())
+    }
+
+    /// A refusal is final only once the generation is used up, since a late copy might yet land.
+    pub async fn revert(&self, volume: VolumeId, snapshot: SnapshotId, generation: Generation) {
+        let revert = Record::Revert { snapshot, generation };
+        self.find(Finding::Reverting(generation, volume, snapshot));
+        if self.commit(&[volume], revert.clone()).await != [Outcome::Applied] {
+            self.commit(&[volume], Record::Withdraw(generation)).await;
+        }
+        let is_done = self.commit(&[volume], revert).await == [Outcome::Repeated];
+        self.find(Finding::Reverted(generation, volume, is_done));
+    }
+
+    /// Only a deletion may stand in a pin's way.
+    async fn pin(&self, volume: VolumeId, pin: Pin) -> Verdict<bool> {
+        let outcome = self.commit(&[volume], Record::Pin(pin)).await[0];
+        let rows = &self.catalog().snapshots.rows;
+        let is_live = |id| rows.get(&id).is_some_and(|row| !row.taken.is_empty());
+        let is_lost = outcome == Outcome::NoSnapshot
+            && is_live(pin.snapshot)
+            && pin.since.is_none_or(is_live);
+        require!(TrueSnapshots, !is_lost, "{volume} has lost a snapshot of {pin:?}");
+        Ok(matches!(outcome, Outcome::Applied | Outcome::Repeated))
+    }
+
+    async fn runs(&self, volume: VolumeId, op: Op) -> Verdict<Vec<Blocks>> {
+        let answer = self.ask(volume, op.clone()).await;
+        require!(TrueSnapshots, matches!(answer, Answer::Allocated(_)), "{op:?}: {answer:?}");
+        Ok(if let Answer::Allocated(runs) = answer { runs } else { Vec::new() })
+    }
+
+    async fn states(&self, volumes: &[VolumeId]) -> Vec<State> {
+        let mut states = Vec::new();
+        for &volume in volumes {
+            match self.ask(volume, Op::Describe).await {
+                Answer::Description(description) => states.push(description.state),
+                other => panic!("{volume} was described as {other:?}"),
+            }
+        }
+        states
+    }
+
+    async fn ask(&self, volume: VolumeId, op: Op) -> Answer {
+        match self.call(Call::Ask(volume, op)).await {
+            Response::Answer(answer) => answer,
+            Response::Done => unreachable!("a target gives answers"),
+        }
+    }
+
+    fn find(&self, finding: Finding) {
+        self.0.borrow_mut().findings.push(finding);
+    }
+}
+
+pub fn reader(generation: Generation, is_clone: bool) -> Reader {
+    if is_clone { Reader::Clone(VolumeId(CLONE_IDS + generation.0)) } else { Reader::Host(READER) }
+}
+
+/// In pieces that one read may take.
+pub fn pieces(run: Blocks) -> impl Iterator<Item = Blocks> {
+    let piece = |first: u64| {
+        let end = (first + 1).next_multiple_of(IO_BLOCKS_MAX).min(run.range().end);
+        (first < end).then(|| Blocks { first: first as u32, count: (end - first) as u32 })
+    };
+    Vec::from_iter(std::iter::successors(piece(run.first.into()), |last| piece(last.range().end)))
+        .into_iter()
+}
