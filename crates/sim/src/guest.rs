@@ -76,6 +76,8 @@ pub struct Logbook {
     pub latencies: Option<Vec<(VolumeId, Duration)>>,
     /// Some disk has been short of room, so a write may be refused for that.
     pub space_was_short: bool,
+    /// A trim that ends within a block then needs room too, since a snapshot keeps that block.
+    pub had_snapshots: bool,
     pub refused_for_space: u64,
     /// Every copy of some block has been spoiled, so a request may be refused for that.
     pub data_was_lost: bool,
@@ -199,7 +201,9 @@ impl Guest {
             Ok(_) => Fate::Acknowledged,
             Err(IoError::Fenced) if is_one_record(&operation.sectors) => Fate::Refused,
             Err(error) => {
-                let needs_room = matches!(verb, Verb::Write);
+                let Range { start, end } = operation.sectors;
+                let has_edge = verb == Verb::Trim && !(start | end).is_multiple_of(BLOCK_SECTORS);
+                let needs_room = verb == Verb::Write || (has_edge && logbook.had_snapshots);
                 let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;
                 let is_lost = *error == IoError::Damaged && logbook.data_was_lost;
                 let is_true = is_fenced || is_full || is_lost;

@@ -1,6 +1,6 @@
 //! A hypervisor: what `baton-host` does, with guests in place of NBD.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_core::agent::{Agent, DiskKey, Event, Standing};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
@@ -23,6 +23,8 @@ pub struct Host {
     pub guests: BTreeMap<Generation, Guest>,
     /// Commands that are answered once their sessions are open.
     exporting: Vec<(u64, Generation)>,
+    /// Those that are answered once their markers have landed.
+    marking: BTreeSet<u64>,
     /// Answers for the controller.
     done: Vec<Output>,
 }
@@ -37,6 +39,7 @@ impl Host {
             exports: BTreeMap::new(),
             guests: BTreeMap::new(),
             exporting: Vec::new(),
+            marking: BTreeSet::new(),
             done: Vec::new(),
         }
     }
@@ -54,6 +57,7 @@ impl Host {
         self.agent = None;
         self.guests.clear();
         self.exporting.clear();
+        self.marking.clear();
     }
 
     pub fn accepts(&self, key: DiskKey) -> bool {
@@ -91,8 +95,11 @@ impl Host {
             }) => {
                 let disks =
                     disks.into_iter().map(|(volume, generation)| DiskKey { volume, generation });
-                if let Err(error) = self.agent().mark(local, tag, snapshot, &Vec::from_iter(disks))
+                if self.marking.insert(tag)
+                    && let Err(error) =
+                        self.agent().mark(local, tag, snapshot, &Vec::from_iter(disks))
                 {
+                    self.marking.remove(&tag);
                     self.answer(tag, Err(error));
                 }
             }
@@ -122,6 +129,7 @@ impl Host {
                     self.exports.extend(agent.exported(generation).map(|e| (generation, e)));
                 }
                 Event::Marked { id: tag } => {
+                    self.marking.remove(&tag);
                     let done = AdminMessage::Done { tag, result: Ok(Done::Ok) };
                     self.done.push(Output::Send(CONTROL, Message::Admin(done)));
                 }

@@ -228,12 +228,13 @@ impl Controller {
         snapshot: Snapshot,
         since: Option<SnapshotId>,
     ) {
-        let pin = Pin { since, ..self.new_pin(volume, snapshot.id, false) };
+        let first_host = HostId(self.desk.borrow().layout.shard_pids().end as u64);
+        let pin = Pin { since, ..self.new_pin(volume, snapshot.id, Some(first_host)) };
         self.run(|script| script.read_snapshot(volume, snapshot, pin));
     }
 
     pub fn pin_for_clone(&mut self, volume: VolumeId, snapshot: Snapshot) {
-        let pin = self.new_pin(volume, snapshot.id, true);
+        let pin = self.new_pin(volume, snapshot.id, None);
         self.run(|script| script.pin_for_clone(volume, snapshot, pin));
     }
 
@@ -250,6 +251,8 @@ impl Controller {
     }
 
     pub fn abandon_unfounded_clones(&mut self) {
+        let last = self.catalog().last_generation;
+        self.desk.borrow_mut().catalog.snapshots.abandoned = last;
         let unfounded = std::mem::take(&mut self.desk.borrow_mut().catalog.snapshots.unfounded);
         unfounded.into_iter().for_each(|source| self.run(|script| script.unpin(source.pin)));
     }
@@ -377,11 +380,11 @@ impl Controller {
         }
     }
 
-    fn new_pin(&mut self, volume: VolumeId, snapshot: SnapshotId, is_clone: bool) -> Pin {
+    fn new_pin(&mut self, volume: VolumeId, snapshot: SnapshotId, host: Option<HostId>) -> Pin {
         let catalog = &mut self.desk.borrow_mut().catalog;
         let generation = catalog.next_generation();
         catalog.snapshots.pins.insert(generation, volume);
-        Pin { generation, snapshot, since: None, reader: reader(generation, is_clone) }
+        Pin { generation, snapshot, since: None, reader: reader(generation, host) }
     }
 
     /// A snapshot that is not known to be whole goes, and so does every pin but a clone's.

@@ -12,8 +12,6 @@ use super::calls::{Call, Response};
 use super::scripts::{POLL, Script};
 use crate::check::{Reading, Verdict, require};
 
-/// The controller reads snapshots in this host's name.
-const READER: HostId = HostId(u64::MAX);
 /// A clone's id is its pin's generation, above this.
 const CLONE_IDS: u64 = 1000;
 
@@ -24,6 +22,8 @@ pub struct Snapshots {
     pub pins: BTreeMap<Generation, VolumeId>,
     /// Clones that have their pins, and wait for a moment at which they can be founded.
     pub unfounded: Vec<Source>,
+    /// No clone is founded with a pin up to this one.
+    pub abandoned: Generation,
 }
 
 pub struct Row {
@@ -103,7 +103,8 @@ impl Script {
 
     pub async fn read_snapshot(self, volume: VolumeId, snapshot: Snapshot, pin: Pin) -> Verdict {
         if self.pin(volume, pin).await? {
-            let grant = Grant { generation: pin.generation, host: READER };
+            let Reader::Host(host) = pin.reader else { unreachable!("a clone reads for itself") };
+            let grant = Grant { generation: pin.generation, host };
             let blocks = Blocks { first: 0, count: snapshot.size_blocks as u32 };
             let mut data = Vec::new();
             for run in self.runs(volume, Op::Allocation { grant, blocks }).await? {
@@ -137,6 +138,9 @@ impl Script {
         }
         let answer = self.ask(volume, Op::Extents { snapshot: snapshot.id }).await;
         require!(TrueSnapshots, matches!(answer, Answer::Extents(_)), "{pin:?}: {answer:?}");
+        if pin.generation <= self.catalog().snapshots.abandoned {
+            return self.unpin(pin.generation).await;
+        }
         if let (Answer::Extents(unfilled), Reader::Clone(clone)) = (answer, pin.reader) {
             let (catalog, pin) = (&mut *self.catalog(), pin.generation);
             let placement = catalog.volumes[&volume].placement.clone();
@@ -226,8 +230,9 @@ impl Script {
     }
 }
 
-pub fn reader(generation: Generation, is_clone: bool) -> Reader {
-    if is_clone { Reader::Clone(VolumeId(CLONE_IDS + generation.0)) } else { Reader::Host(READER) }
+/// The controller reads snapshots in a host's name. With none, the reader is a new clone.
+pub fn reader(generation: Generation, host: Option<HostId>) -> Reader {
+    host.map_or(Reader::Clone(VolumeId(CLONE_IDS + generation.0)), Reader::Host)
 }
 
 /// In pieces that one read may take.

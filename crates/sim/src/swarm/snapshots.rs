@@ -36,7 +36,9 @@ impl SnapshotActs {
         let (mut dice, mut acts) = (Dice::new(seed.rotate_left(32) ^ 8), Vec::new());
         if !is_flat && dice.percent(50) {
             acts.extend([Act::Take, Act::Read]);
-            acts.extend(Act::VARIANTS.iter().filter(|_| dice.percent(60)));
+            for &act in Act::VARIANTS {
+                acts.extend(std::iter::repeat_n(act, dice.pick(&[0, 0, 1, 1, 3])));
+            }
         }
         Self { dice, acts }
     }
@@ -53,8 +55,19 @@ impl SnapshotActs {
 
     fn act(&mut self, act: Act, world: &mut World, load: Load) -> Verdict {
         let (dice, all) = (&mut self.dice, world.snapshots());
-        let (volume, chosen) = (dice.pick(&world.volumes()), dice.choose(all.iter().copied()));
+        // The latest volume is often a clone that has yet to be filled.
+        let volumes = world.lasting_volumes();
+        let volume =
+            if dice.percent(30) { volumes[volumes.len() - 1] } else { dice.pick(&volumes) };
+        let recent = all.len().saturating_sub(dice.pick(&[2, usize::MAX]));
+        let chosen = dice.choose(all[recent..].iter().copied());
         let host = dice.choose(world.host_pids()).expect("there are hosts");
+        if let (Act::Clone | Act::Revert, Some((volume, it))) = (act, chosen)
+            && !world.has_read(volume, it.id)
+        {
+            world.read_snapshot(volume, it, None);
+            world.run_until(ms(100), |world| world.has_read(volume, it.id))?;
+        }
         let is_read = chosen.is_some_and(|(volume, it)| world.has_read(volume, it.id));
         match (act, chosen) {
             (Act::Volley, _) => {
@@ -125,7 +138,7 @@ impl SnapshotActs {
 
     fn overtake(&mut self, world: &mut World, load: Load) -> Verdict {
         let (dice, everyone) = (&mut self.dice, world.everyone());
-        let volume = dice.pick(&world.volumes());
+        let volume = dice.pick(&world.lasting_volumes());
         let Some(&target) = world.targets(volume).last() else { return Ok(()) };
         let followers = world.placement(volume).into_iter().filter(|it| *it != target);
         let laggard = dice.choose(followers).expect("there are three");

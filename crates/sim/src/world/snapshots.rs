@@ -18,6 +18,12 @@ impl World {
         self.controller.catalog().snapshots.taken()
     }
 
+    /// Those that are not being deleted.
+    pub fn lasting_volumes(&self) -> Vec<VolumeId> {
+        let vms = &self.controller.catalog().vms;
+        vms.iter().filter(|vm| !vm.is_doomed).flat_map(|vm| vm.volumes.clone()).collect()
+    }
+
     /// Whether the checks know what it holds, as they must for a clone or a revert.
     pub fn has_read(&self, volume: VolumeId, snapshot: SnapshotId) -> bool {
         self.logbook.history.has_read(snapshot, volume)
@@ -31,6 +37,7 @@ impl World {
     /// Of one volume, or of all that its VM has.
     pub fn take_snapshot(&mut self, volume: VolumeId, is_whole_vm: bool) {
         self.trace.note(self.now, format_args!("ACT snapshot {volume}, whole VM: {is_whole_vm}"));
+        self.logbook.had_snapshots = true;
         self.controller.take_snapshot(volume, is_whole_vm);
         self.wake_all();
     }

@@ -59,18 +59,18 @@ impl Flaws {
     }
 
     /// What an origin that is gone has left unfilled must come from the other replicas.
-    pub fn set_origin(&mut self, version: Option<Index>, unfilled: RoaringBitmap) {
-        let left = std::mem::replace(&mut self.unfilled, unfilled);
-        self.add_gap(self.origin_gap().unwrap_or_default(), left);
-        self.origin = version;
-    }
-
-    pub fn origin(&self) -> Option<Index> {
-        self.origin
+    pub fn set_origin(&mut self, version: Option<Index>) {
+        if version != self.origin {
+            let (gap, left) = (self.origin_gap(), std::mem::take(&mut self.unfilled));
+            self.origin = version;
+            self.add_gap(gap.unwrap_or_default(), left);
+        }
     }
 
     pub fn add_gap(&mut self, gap: Range<Index>, extents: RoaringBitmap) {
-        if !gap.is_empty() && !extents.is_empty() {
+        if self.origin_gap().as_ref() == Some(&gap) {
+            self.unfilled |= extents;
+        } else if !gap.is_empty() && !extents.is_empty() {
             self.extents |= &extents;
             self.shared.push((gap, extents));
         }

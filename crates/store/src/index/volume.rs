@@ -91,16 +91,13 @@ pub struct View<'a> {
 
 impl Volume {
     pub fn new(vote: Vote, state: State, changed: RoaringBitmap) -> Self {
-        let (unapplied, mut flaws, unverified, layers): (_, Flaws, _, _) = Default::default();
-        match state.snapshots.origin() {
-            Some(origin) if state.applied.index == 0 => {
-                flaws.set_origin(Some(origin.version), changed)
-            }
-            _ => flaws.add_gap(1..state.applied.index + 1, changed),
-        }
+        // A clone lacks its origin's version from the start.
+        let last = state.snapshots.origin().map_or(0, |it| it.version).max(state.applied.index);
+        let (unapplied, flaws, unverified, layers) = Default::default();
         let replica = Replica { vote, state, unapplied, flaws, unverified, layers };
         let mut volume = Self::from_parts(replica, Map::default());
-        volume.follow_snapshots(RoaringBitmap::new());
+        volume.follow_snapshots();
+        volume.replica.flaws.add_gap(1..last + 1, changed);
         volume
     }
 
@@ -265,9 +262,10 @@ impl Volume {
 
     pub fn install(&mut self, state: State, changed: RoaringBitmap, garbage: &mut Vec<Garbage>) {
         self.truncate(0, garbage);
-        self.replica.flaws.add_gap(self.applied() + 1..state.applied.index + 1, changed);
+        let gap = self.applied() + 1..state.applied.index + 1;
         self.replica.state = state;
-        self.follow_snapshots(RoaringBitmap::new());
+        self.follow_snapshots();
+        self.replica.flaws.add_gap(gap, changed);
     }
 
     pub fn append(&mut self, mut logged: Logged, garbage: &mut Vec<Garbage>) -> Option<()> {
@@ -333,10 +331,12 @@ impl Volume {
             }
             (Record::Revert { snapshot, .. }, Outcome::Applied) => {
                 let snapshot = self.replica.state.snapshots.get(*snapshot).expect("it was found");
-                self.follow_snapshots(self.changed_since(snapshot.index));
+                let changed = self.changed_since(snapshot.index);
+                self.follow_snapshots();
+                self.replica.flaws.add_gap(version..version + 1, changed);
             }
             (Record::Zero { .. }, _) => {}
-            _ => self.follow_snapshots(RoaringBitmap::new()),
+            _ => self.follow_snapshots(),
         }
         Some(outcome)
     }
@@ -531,14 +531,11 @@ impl Volume {
         }
     }
 
-    /// Brings the layers and the origin in line with the state. A new origin leaves `unfilled`.
-    fn follow_snapshots(&mut self, unfilled: RoaringBitmap) {
+    /// Brings the layers and the origin in line with the state.
+    fn follow_snapshots(&mut self) {
         let Replica { state, flaws, layers, .. } = &mut self.replica;
         layers.follow(state.snapshots.kept());
-        let origin = state.snapshots.origin().map(|origin| origin.version);
-        if origin != flaws.origin() {
-            flaws.set_origin(origin, unfilled);
-        }
+        flaws.set_origin(state.snapshots.origin().map(|origin| origin.version));
         self.drop_sunk_layers();
     }
 

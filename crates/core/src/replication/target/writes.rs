@@ -101,6 +101,8 @@ impl Target {
                 cx.stats.fenced_writes +=
                     u64::from(matches!(outcome, Outcome::Fenced | Outcome::Forgotten));
             }
+            // Followers begin to fill as soon as they hear that it is committed.
+            Some(Record::Revert { .. }) => self.followers.remind(cx, group, None),
             Some(Record::Members(_)) => self.handle_new_members(cx, group),
             _ => self.reshaping.due = true,
         }
