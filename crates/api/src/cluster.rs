@@ -136,6 +136,12 @@ pub struct Status {
     pub hosts_up: u64,
     /// Volumes that have a working target.
     pub volumes: u64,
+    /// The snapshots that they have. One of a whole VM counts once for each disk.
+    #[serde(default)]
+    pub snapshots: u64,
+    /// Clones and reverted volumes that are still copying from a snapshot.
+    #[serde(default)]
+    pub filling: u64,
     pub degraded: Sample,
     /// Those of them that can't get a third copy until an operator acts. `problems` says how. The
     /// count is an estimate if more are degraded than are listed.

@@ -109,7 +109,7 @@ impl Backup {
         for image in images.iter_mut() {
             let uri = &export.exports[&image.volume];
             check_in_reach(uri, &self.host)?;
-            let steps = self.steps(uri).await?;
+            let steps = plan(uri, self.since.as_deref().filter(|_| image.base.is_some())).await?;
             image.copied_bytes = steps.iter().map(Step::copied_bytes).sum();
             plans.push((uri, steps));
         }
@@ -120,15 +120,6 @@ impl Backup {
         }
         bar.finish();
         Ok(())
-    }
-
-    async fn steps(&self, uri: &str) -> Result<Vec<Step>, Error> {
-        const HOLE: u32 = 1;
-        const DIRTY: u32 = 1;
-        let data = clusters(uri, "base:allocation", |state| state & HOLE == 0).await?;
-        let Some(since) = &self.since else { return Ok(steps(&data, &data)) };
-        let context = format!("qemu:dirty-bitmap:{since}");
-        Ok(steps(&clusters(uri, &context, |state| state & DIRTY != 0).await?, &data))
     }
 }
 
@@ -147,6 +138,8 @@ impl Image {
             return Err(Error::Conflict(format!("{path} exists; back up to another folder")));
         }
         let mut labels = vec![format!("{HOLDS}{}", identity(snapshot))];
+        // A disk that the VM has gained since then starts a chain of its own.
+        let since = since.filter(|since| since.volumes.contains(volume));
         if let Some(since) = since {
             let base = folder.join(file(since));
             if !base.exists() || check_chain(&base).await? != Some(identity(since)) {
@@ -207,6 +200,15 @@ pub async fn check_chain(top: &Path) -> Result<Option<String>, Error> {
         }
     }
     Ok(chain.first().and_then(|top| label(top, HOLDS)))
+}
+
+async fn plan(uri: &str, since: Option<&str>) -> Result<Vec<Step>, Error> {
+    const HOLE: u32 = 1;
+    const DIRTY: u32 = 1;
+    let data = clusters(uri, "base:allocation", |state| state & HOLE == 0).await?;
+    let Some(since) = since else { return Ok(steps(&data, &data)) };
+    let context = format!("qemu:dirty-bitmap:{since}");
+    Ok(steps(&clusters(uri, &context, |state| state & DIRTY != 0).await?, &data))
 }
 
 /// The clusters in which some block has a state that `counts`, in one of an export's contexts.

@@ -40,6 +40,8 @@ pub struct Metrics {
     volumes_unavailable: Gauge,
     volumes_unreadable: Gauge,
     volumes_set_aside: Gauge,
+    volumes_filling: Gauge,
+    volume_snapshots: Gauge,
 }
 
 impl Metrics {
@@ -79,6 +81,8 @@ impl Metrics {
                 "volumes_degraded",
                 "Volumes with a replica that is not current",
             ),
+            volumes_filling: gauge("volumes_filling", "Volumes still copying from a snapshot"),
+            volume_snapshots: gauge("volume_snapshots", "Snapshots, counted once for each volume"),
             volumes_unavailable: gauge("volumes_unavailable", "Volumes that have no target"),
             volumes_unreadable: gauge(
                 "volumes_unreadable",
@@ -105,6 +109,8 @@ impl Controller {
         metrics.volumes_degraded.set(self.tally(|report| &report.degraded).count as i64);
         metrics.volumes_unavailable.set(self.tally(|report| &report.leaderless).count as i64);
         metrics.volumes_unreadable.set(self.tally(|report| &report.unreadable).count as i64);
+        metrics.volumes_filling.set(self.fleet.total(|report| report.filling) as i64);
+        metrics.volume_snapshots.set(self.fleet.total(|report| report.snapshots) as i64);
         metrics.volumes_set_aside.set(self.tally(|report| &report.set_aside).count as i64);
     }
 }

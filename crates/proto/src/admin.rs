@@ -77,6 +77,9 @@ pub struct Report {
     pub capacity_bytes: u64,
     pub replicas: u32,
     pub targets: u32,
+    /// The snapshots that those targets have, and how many of them are being filled from one.
+    pub snapshots: u32,
+    pub filling: u32,
     /// The highest id that has data here. A catalog that has gone back in time must not reuse it.
     pub last_volume: VolumeId,
     /// Likewise, the highest generation that any volume here has seen.

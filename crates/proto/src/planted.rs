@@ -12,6 +12,7 @@ pub enum Bug {
     ResendAppliedTwice,
     DroppedRequest,
     AbortSwitchesOneDisk,
+    SnapshotDiskByDisk,
     SalvageErasesTheRest,
     SalvageTakesPartBuilt,
     UnreadableIsHealthy,

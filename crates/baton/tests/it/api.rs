@@ -8,7 +8,7 @@ use crate::harness::{Api, GIB, MIB, TestCluster};
 
 /// Makes the call several times at once and then once more, and demands one answer of them all.
 #[track_caller]
-fn repeated(api: &Api, method: &str, path: &str, body: Value, keys: &[&str]) -> Value {
+pub fn repeated(api: &Api, method: &str, path: &str, body: Value, keys: &[&str]) -> Value {
     let call = || {
         let answer: Value = api.call(method, path, body.clone()).ok();
         keys.iter().map(|&key| (key, answer[key].clone())).collect::<Value>()

@@ -1,9 +1,13 @@
 //! A Linux guest under stock QEMU, with the disk options that the command line prints.
 
-use baton_api::{Attachment, Migration, MigrationState};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 
-use crate::guest::{Guest, Qemu, VM};
-use crate::harness::{TestCluster, wait_until};
+use baton_api::{Attachment, Exports, Migration, MigrationState};
+use serde_json::{Value, json};
+
+use crate::guest::{Console, Guest, Qemu, VM};
+use crate::harness::{TestCluster, run, wait_until};
 
 struct Scene {
     guest: Guest,
@@ -125,4 +129,75 @@ fn a_guest_does_not_notice_that_its_agent_is_killed_and_restarted() {
         qemu.console.wait_for_more_records();
     }
     scene.assert_nothing_lost(qemu, "h1");
+}
+
+#[test]
+fn snapshots_of_a_guest_that_migrates_are_each_of_one_instant_and_can_be_backed_up() {
+    const DISKS: [&str; 2] = ["root", "data"];
+    let (scene, mut source) = Scene::start();
+    let (api, guest) = (&scene.cluster.api, &scene.guest);
+    let consoles = ["boot", "move"].map(|qemu| Console(guest.path(&format!("{qemu}.console"))));
+    // Each comes with the last record that was synced before its call.
+    let take = |name: String| {
+        let synced = consoles.iter().map(Console::synced).max().unwrap();
+        api.snapshot(&name, &DISKS);
+        (name, synced)
+    };
+
+    let mut kept = vec![take("before".into())];
+    let destination = scene.begin("move", &mut source, "h2");
+    source.console.wait_for_more_records();
+    kept.push(take("copying".into()));
+    source.finish_copying();
+
+    // They are taken back to back across the switch. Those next to the guest's return are kept.
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _end = scopeguard::guard((), |()| is_over.store(true, Relaxed));
+        scope.spawn(|| {
+            let mut around = Vec::new();
+            for number in (0..).take_while(|_| !is_over.load(Relaxed)) {
+                let has_switched = api.volume("root").owner.as_deref() == Some("h2");
+                around.push(take(format!("switching-{number}")));
+                if !has_switched && around.len() > 2 {
+                    api.delete(&format!("snapshots/{}", around.remove(0).0)).ok::<Value>();
+                } else if around.len() == 6 {
+                    break;
+                }
+            }
+            kept.extend(around);
+        });
+        source.switch_over();
+        destination.console.wait_for_more_records();
+    });
+    scene.finish("move", source, &destination);
+    kept.push(take("after".into()));
+    let synced = destination.cut_power();
+    guest.assert_intact(&api.get(&format!("attachments/{VM}")).ok::<Attachment>().exports, synced);
+
+    for (name, synced) in &kept {
+        let clones = DISKS.map(|disk| api.clone_of(name, disk, &format!("{name}-{disk}")).name);
+        let vm = json!({ "name": name, "host": "h1", "volumes": clones });
+        let exports = api.post("attachments", vm).ok::<Attachment>().exports;
+        let by_disk =
+            DISKS.iter().zip(&clones).map(|(disk, it)| (disk.to_string(), exports[it].clone()));
+        guest.assert_of_one_instant(&by_disk.collect::<Exports>(), *synced);
+    }
+
+    // The guest boots from the last clones, mounts them, and goes on.
+    let clones = scene.cluster.baton("attachment show after --only qemu").ok();
+    Qemu::boot_again(guest, &clones).console.wait_for_more_records();
+
+    let folder = guest.path("backups");
+    for options in ["before", "copying --since before", "after --since copying"] {
+        scene.cluster.baton(&format!("snapshot backup {options} {folder} --host h1")).ok();
+    }
+    for (disk, snapshot) in api.export("after", "h2", None) {
+        let import = format!("volume import restored-{disk} {folder}/{disk}@after.qcow2 --host h1");
+        scene.cluster.baton(&import).ok();
+        let volume = format!("restored-{disk}");
+        let restored =
+            &api.vm(&volume, "h1", &[&volume], api.volume(&disk).size_bytes).exports[&volume];
+        run(&format!("qemu-img compare -f raw -F raw {snapshot} {restored}")).ok();
+    }
 }

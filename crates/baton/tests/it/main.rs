@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod backups;
 mod bad_input;
 mod bench;
 mod command_line;
@@ -22,6 +23,7 @@ mod outside_clients;
 mod page;
 mod power_loss;
 mod salvage;
+mod snapshots;
 mod up;
 mod upkeep;
 mod volumes;

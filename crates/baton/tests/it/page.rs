@@ -37,6 +37,8 @@ fn the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are() {
         }
     });
     cluster.api.vm("web", "h1", &["disk-999"], GIB);
+    cluster.api.snapshot("nightly", &["disk-999"]);
+    cluster.api.export("nightly", "h2", None);
     cluster.api.begin("move-web", "web", "h2");
     cluster.process("n2").kill().unwrap();
     wait_until("every volume was degraded", || {
@@ -55,6 +57,7 @@ fn the_page_shows_what_is_wrong_and_stays_small_however_many_volumes_are() {
         "and 1,176 more",
         "<td>move-web</td><td>web</td><td>h1</td><td>h2</td><td>open</td>",
         "slowest node",
+        "<td>disk-999</td><td>0 B</td><td>h2</td>",
         "disk-999 is <span class=\"degraded\">",
         "<td>owner</td><td>h1</td>",
     ] {

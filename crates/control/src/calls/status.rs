@@ -55,6 +55,8 @@ impl Controller {
             hosts: roster.hosts.len() as u64,
             hosts_up: (roster.hosts.len() - self.absent_hosts().len()) as u64,
             volumes: nodes.iter().map(|node| node.targets).sum(),
+            snapshots: self.fleet.total(|report| report.snapshots),
+            filling: self.fleet.total(|report| report.filling),
             nodes,
             degraded,
             stranded,

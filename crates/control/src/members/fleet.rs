@@ -172,6 +172,12 @@ impl Fleet {
         inner.sightings.iter().filter(|(_, s)| s.up).map(|(&shard, s)| (shard, s.clone())).collect()
     }
 
+    /// A figure's sum over the latest reports of the shards that are up.
+    pub fn total(&self, of: fn(&Report) -> u32) -> u64 {
+        let inner = self.inner.lock();
+        inner.sightings.values().filter(|it| it.up).map(|it| u64::from(of(&it.report))).sum()
+    }
+
     /// The highest volume id in any shard's latest report.
     pub fn last_volume(&self) -> VolumeId {
         let inner = self.inner.lock();

@@ -22,6 +22,7 @@ use std::time::Duration;
 use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
+use baton_proto::planted::Bug;
 use baton_proto::{Generation, HostId, Party, Record, SnapshotId, State, Take, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
@@ -149,9 +150,11 @@ impl<'a> Snapshots<'a> {
 
     /// The logs say who the owner is. A destination's first write tells the catalog nothing.
     fn taker(&self, volumes: &[Volume], states: &[State]) -> Result<Taker> {
-        let [first, _, ..] = volumes else { return Ok(Taker::Controller) };
+        if volumes.len() == 1 || Bug::SnapshotDiskByDisk.is_planted() {
+            return Ok(Taker::Controller);
+        }
         let owners = states.iter().map(|state| Some(state.ownership.owner.as_ref()?.grant));
-        let unowned = || Failure::Fenced(first.attachment.clone().unwrap_or_default());
+        let unowned = || Failure::Fenced(volumes[0].attachment.clone().unwrap_or_default());
         let owners: Vec<_> = owners.collect::<Option<_>>().ok_or_else(unowned)?;
         let host = owners[0].host;
         if owners.iter().any(|owner| owner.host != host) {
@@ -212,7 +215,10 @@ impl<'a> Snapshots<'a> {
         match taker {
             Taker::Controller => {
                 let take = Record::Snapshot(Take { id, cut: rand::random() });
-                self.0.targets.commit(&volumes[0], take).await.map(drop)
+                for volume in volumes {
+                    self.0.targets.commit(volume, take.clone()).await?;
+                }
+                Ok(())
             }
             Taker::Host(host, disks) => {
                 self.0.command(host, Command::Mark { snapshot: id, disks }).await.map(drop)

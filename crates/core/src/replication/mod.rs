@@ -215,7 +215,12 @@ impl Replica {
         let group = &mut self.group;
         group.need_peers(cx);
         report.replicas += 1;
-        report.targets += u32::from(self.target.is_some());
+        if self.target.is_some() {
+            let snapshots = &group.state().snapshots;
+            report.targets += 1;
+            report.snapshots += snapshots.live().count() as u32;
+            report.filling += u32::from(snapshots.origin().is_some());
+        }
         if self.is_at_rest {
             return;
         }

@@ -131,3 +131,13 @@ fn overload_is_pushed_back_and_changes_no_target() {
     assert!(run.get("offered_iops") >= 2.0 * run.get("achieved_iops"), "it was no overload");
     assert!(run.get("rss_mib/nodes") <= 1024.0 && run.get("rss_mib/hosts") <= 256.0);
 }
+
+#[test]
+fn snapshots_are_of_one_instant_through_handoffs_and_the_deaths_of_agents_and_the_controller() {
+    assert!(survives("snapshots-agents", 0..=0).get("snapshot_ms/count") > 100.0);
+}
+
+#[test]
+fn snapshots_stay_the_same_through_failovers_and_a_rebuild() {
+    assert_eq!(survives("snapshots-nodes", 1..=2).get("snapshot_ms/count"), 90.0);
+}

@@ -54,3 +54,8 @@ fn a_node_that_has_been_rebuilt_excuses_no_stall() {
 fn an_abort_that_switches_one_disk_is_caught() {
     is_caught("abort-switches-one-disk", &["P5"]);
 }
+
+#[test]
+fn a_snapshot_that_is_taken_disk_by_disk_is_caught() {
+    is_caught("snapshot-disk-by-disk", &["P8"]);
+}

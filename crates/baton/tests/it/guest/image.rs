@@ -30,6 +30,13 @@ pub struct Guest {
     dir: TempDir,
 }
 
+/// How far one disk's records go.
+#[derive(Debug)]
+pub struct Records {
+    whole: u64,
+    begun: u64,
+}
+
 impl Guest {
     /// Formats the disks, and leaves them attached to `h1`.
     pub fn install(cluster: &TestCluster) -> Self {
@@ -81,21 +88,32 @@ impl Guest {
         DISKS.map(|(volume, _)| fs::read(self.download(exports, volume)).unwrap())
     }
 
+    /// The same for a snapshot, which must also be of one instant: record N is begun on the second
+    /// disk only once it is whole on the first, and the next only once it is whole on both.
+    pub fn assert_of_one_instant(&self, exports: &Exports, synced: u64) {
+        let [first, second] = self.assert_intact(exports, synced);
+        let agree = second.begun <= first.whole && first.begun <= second.whole + 1;
+        assert!(agree, "the disks are of different instants: {first:?} and {second:?}");
+    }
+
     /// After a power cut: once its journal is replayed, each file system is clean and holds the
     /// first `synced` records.
-    pub fn assert_intact(&self, exports: &Exports, synced: u64) {
-        for (volume, _) in DISKS {
+    pub fn assert_intact(&self, exports: &Exports, synced: u64) -> [Records; 2] {
+        DISKS.map(|(volume, _)| {
             let (image, files) = (self.download(exports, volume), temporary_folder());
             run(&format!("/sbin/e2fsck -p -E journal_only {image}")).ok();
             run(&format!("/sbin/e2fsck -f -n {image}")).ok();
             let dump = format!("rdump / {}", files.path().display());
             Ran::from(Command::new("/sbin/debugfs").args(["-R", &dump, &image])).ok();
-            for n in 1..=synced {
+            let file = |n: u64| files.path().join(n.to_string());
+            let is_whole = |&n: &u64| {
                 let record: String = (n..=n + 1000).map(|line| format!("{line}\n")).collect();
-                let found = fs::read_to_string(files.path().join(n.to_string()));
-                assert!(found.is_ok_and(|found| found == record), "{volume} lost record {n}");
-            }
-        }
+                fs::read_to_string(file(n)).is_ok_and(|found| found == record)
+            };
+            let whole = (1..).take_while(is_whole).count() as u64;
+            assert!(whole >= synced, "{volume} lost record {}", whole + 1);
+            Records { whole, begun: (1..).take_while(|&n| file(n).exists()).count() as u64 }
+        })
     }
 
     fn download(&self, exports: &Exports, volume: &str) -> String {

@@ -26,6 +26,11 @@ impl Qemu {
         Self::start(guest, "boot", disks)
     }
 
+    /// A second guest like the first, with a console of its own.
+    pub fn boot_again(guest: &Guest, disks: &str) -> Self {
+        Self::start(guest, "again", disks)
+    }
+
     /// Waits for the guest to arrive by the migration of this name.
     pub fn receive(guest: &Guest, migration: &str, disks: &str) -> Self {
         let mut qemu = Self::start(guest, migration, &format!("{disks} -incoming defer"));

@@ -1,6 +1,6 @@
 //! The HTTP API as an outsider sees it: plain requests, with no code of the real client.
 
-use baton_api::{Attachment, Migration, Volume, VolumeHealth};
+use baton_api::{Attachment, Exports, Migration, Snapshot, SnapshotExport, Volume, VolumeHealth};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -93,6 +93,24 @@ impl Api {
     #[track_caller]
     pub fn step(&self, id: &str, step: &str) -> Answer {
         self.post(&format!("migrations/{id}/{step}"), Value::Null)
+    }
+
+    #[track_caller]
+    pub fn snapshot(&self, name: &str, volumes: &[&str]) -> Snapshot {
+        self.post("snapshots", json!({ "name": name, "volumes": volumes })).ok()
+    }
+
+    #[track_caller]
+    pub fn export(&self, snapshot: &str, host: &str, since: Option<&str>) -> Exports {
+        let (path, body) =
+            (format!("snapshots/{snapshot}/exports"), json!({ "host": host, "since": since }));
+        self.post(&path, body).ok::<SnapshotExport>().exports
+    }
+
+    #[track_caller]
+    pub fn clone_of(&self, snapshot: &str, volume: &str, name: &str) -> Volume {
+        let from = json!({ "snapshot": snapshot, "volume": volume });
+        self.post("volumes", json!({ "name": name, "from": from })).ok()
     }
 
     #[track_caller]

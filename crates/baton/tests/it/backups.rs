@@ -1,0 +1,77 @@
+//! `baton snapshot backup`, and restoring what it writes.
+
+use std::fs;
+
+use baton_api::{Attachment, Snapshot};
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::harness::{GIB, MIB, TestCluster, noise, run, temporary_folder};
+
+#[test]
+fn a_chain_of_backups_holds_only_changes_and_restores_on_another_cluster() {
+    let (cluster, other, folder) = (TestCluster::start(), TestCluster::start(), temporary_folder());
+    let (api, folder) = (&cluster.api, folder.path().display());
+    let uri = &api.vm("vm", "h1", &["disk"], 2 * GIB + 4096).exports["disk"];
+    let mut live = Client::connect(uri).unwrap();
+    let back_up = |name: &str, options: &str| {
+        api.snapshot(name, &["disk"]);
+        let command = format!("snapshot backup {name} {folder} --host h2 --json {options}");
+        let images: Value = serde_json::from_str(&cluster.baton(&command).ok()).unwrap();
+        assert_eq!(api.get(&format!("snapshots/{name}")).ok::<Snapshot>().exported, []);
+        let file = fs::metadata(images[0]["path"].as_str().unwrap()).unwrap();
+        let copied = images[0]["copied_bytes"].as_u64().unwrap();
+        assert!(file.len() < copied + MIB, "{} bytes hold {copied}", file.len());
+        copied
+    };
+
+    live.write(0, &noise(1, 20 * MIB as usize)).unwrap();
+    live.write(2 * GIB, &noise(2, 4096)).unwrap();
+    assert_eq!(back_up("monday", ""), 20 * MIB + 4096);
+
+    // Data that is trimmed or zeroed must not show through from the backing file.
+    live.write(MIB + 512, &noise(3, 512)).unwrap();
+    live.trim(2 * MIB + 4096, 8 * MIB as u32).unwrap();
+    live.write(12 * MIB, &[0; MIB as usize]).unwrap();
+    assert_eq!(back_up("tuesday", "--since monday"), MIB + 3 * 64 * 1024);
+
+    api.call("PATCH", "volumes/disk", json!({ "size_bytes": 3 * GIB })).ok::<Value>();
+    live.write(3 * GIB - MIB, &noise(4, MIB as usize)).unwrap();
+    live.trim(2 * GIB, 4096).unwrap();
+    assert!(back_up("wednesday", "--since tuesday") >= MIB);
+
+    for name in ["monday", "tuesday", "wednesday"] {
+        let file = format!("{folder}/disk@{name}.qcow2");
+        run(&format!("qemu-img check {file}")).ok();
+        other.baton(&format!("volume import {name} {file} --host h1")).ok();
+        let vm = json!({ "name": name, "host": "h2", "volumes": [name] });
+        let restored = &other.api.post("attachments", vm).ok::<Attachment>().exports[name];
+        let original = &api.export(name, "h1", None)["disk"];
+        run(&format!("qemu-img compare -f raw -F raw {original} {restored}")).ok();
+    }
+}
+
+#[test]
+fn a_backup_is_never_built_on_or_restored_with_another_snapshot_of_the_same_name() {
+    let (cluster, dir) = (TestCluster::start(), temporary_folder());
+    let (api, folder) = (&cluster.api, dir.path().display());
+    api.vm("vm", "h1", &["disk"], GIB);
+    let back_up = |words| cluster.baton(&format!("snapshot backup {words} {folder} --host h1"));
+    api.snapshot("base", &["disk"]);
+    api.snapshot("first", &["disk"]);
+    back_up("--since base first").failed(4, "not a backup of");
+    back_up("base").ok();
+    back_up("base").failed(4, "exists");
+    back_up("--since base first").ok();
+
+    api.delete("snapshots/base").ok::<Value>();
+    api.snapshot("base", &["disk"]);
+    api.snapshot("second", &["disk"]);
+    back_up("--since base second").failed(4, "not a backup of");
+
+    fs::remove_file(dir.path().join("disk@base.qcow2")).unwrap();
+    back_up("base").ok();
+    let import = format!("volume import restored {folder}/disk@first.qcow2 --host h1");
+    cluster.baton(&import).failed(4, "holds something else");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2, "a failure has left a file");
+}
