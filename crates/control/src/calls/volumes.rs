@@ -148,7 +148,12 @@ impl Controller {
     ) -> Vec<Option<Result<(), CommandError>>> {
         let mut state = State::new(volume.size_blocks, founders);
         if let Some(source) = &volume.source {
-            state = state.cloned_from(source.volume, source.snapshot, source.placement.clone());
+            state = state.cloned_from(
+                source.volume,
+                source.snapshot,
+                source.index,
+                source.placement.clone(),
+            );
         }
         let create = async |shard| {
             let (state, unfilled) = (Box::new(state.clone()), unfilled.clone());

@@ -97,6 +97,8 @@ pub struct Source {
     /// That volume's when the clone was recorded, since every copy of `Create` must say the same.
     pub placement: Placement,
     pub snapshot: SnapshotId,
+    /// The entry that took it.
+    pub index: baton_proto::Index,
     pub pin: Generation,
 }
 

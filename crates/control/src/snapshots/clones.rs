@@ -33,14 +33,19 @@ impl Clones<'_> {
         }
         let source = self.0.volume(disk.id).await?.ok_or(CONTENDED)?;
         let states = self.0.states(std::slice::from_ref(&source)).await?;
-        if states[0].snapshots.get(snapshot.id).is_none() {
+        let Some(index) = states[0].snapshots.get(snapshot.id).map(|it| it.index) else {
             // Unless it has just been deleted.
             transaction.commit().await?;
             return Err(Failure::SnapshotLost(from.snapshot.clone(), from.volume.clone()));
-        }
+        };
         let pin = self.0.new_number(&states).await?;
-        let source =
-            Source { volume: source.id, placement: source.placement, snapshot: snapshot.id, pin };
+        let source = Source {
+            volume: source.id,
+            placement: source.placement,
+            snapshot: snapshot.id,
+            index,
+            pin,
+        };
         Ok((source, size_blocks.unwrap_or(disk.size_blocks)))
     }
 
