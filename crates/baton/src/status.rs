@@ -30,6 +30,10 @@ fn describe(status: &Status) -> String {
         ("hosts", format!("{} of {} up", status.hosts_up, status.hosts)),
         ("space", format!("{used} of {capacity}")),
         ("volumes", format!("{} served", status.volumes)),
+        (
+            "snapshots",
+            format!("{} of volumes; {} filling from one", status.snapshots, status.filling),
+        ),
     ];
     let latency = [("reads", status.latency.reads), ("writes", status.latency.writes)];
     let latency = latency.into_iter().filter_map(|(kind, it)| Some((kind, spell_waits(it?))));

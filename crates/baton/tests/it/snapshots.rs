@@ -53,7 +53,7 @@ fn each_call_is_safe_to_repeat_and_says_why_it_is_refused() {
     api.vm("other", "h1", &["c"], GIB);
 
     let first = post("snapshots", take("first", &["a", "b"]), &["name", "volumes", "created"]);
-    assert_eq!(first[2][1], api.get("snapshots/first").body["created"]);
+    assert_eq!(first["created"], api.get("snapshots/first").body["created"]);
     post("snapshots", take("second", &["b", "a"]), &["created"]);
     post("snapshots", take("alone", &["c"]), &["created"]);
     api.post("snapshots", take("first", &["a"])).refused(409, "other arguments");
@@ -264,11 +264,15 @@ fn a_snapshot_outlives_its_volume_and_is_rebuilt_without_it() {
     assert_eq!(api.get("volumes").ok::<Page<Volume>>(), Page { items: vec![], next: None });
 
     // In the end none of the nodes that it began on is left.
+    let replicas_up = |status: &Status| -> u64 {
+        status.nodes.iter().filter(|node| node.up).map(|node| node.replicas).sum()
+    };
     for replica in replicas {
         cluster.process(&replica.node).kill().unwrap();
         wait_until("the replica was rebuilt elsewhere", || {
-            let node: Node = api.get(&format!("nodes/{}", replica.node)).ok();
-            node.replicas == 0 && status(api).rebuilding.count == 0
+            let status = status(api);
+            let is_missed = status.nodes.iter().any(|node| node.name == replica.node && !node.up);
+            is_missed && replicas_up(&status) == 3 && status.rebuilding.count == 0
         });
     }
     assert!(head(export, data.len()) == data);
@@ -278,7 +282,8 @@ fn a_snapshot_outlives_its_volume_and_is_rebuilt_without_it() {
     api.delete("snapshots/kept/exports/h2").ok::<Value>();
     api.delete("snapshots/kept").ok::<Value>();
     wait_until("the deleted volume was erased", || {
-        status(api).nodes.iter().map(|node| node.replicas).sum::<u64>() == 2 * 3
+        let status = status(api);
+        (status.volumes, status.snapshots, status.filling, replicas_up(&status)) == (2, 0, 0, 6)
     });
     assert!(head_of_volume(api, "restored", data.len()) == data);
 }

@@ -262,7 +262,7 @@ impl Replica {
         group.need_peers(cx);
         report.replicas += 1;
         if self.target.is_some() {
-            let snapshots = &group.state().snapshots;
+            let snapshots = &group.state(cx).snapshots;
             report.targets += 1;
             report.snapshots += snapshots.live().count() as u32;
             report.filling += u32::from(snapshots.origin().is_some());
