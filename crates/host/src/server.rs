@@ -89,8 +89,10 @@ impl Server {
         while let Some(event) = self.agent.poll_event() {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
-                agent::Event::Moved(generation) => self.exports.note_moved(generation, &self.agent),
                 agent::Event::Marked { id } => self.exports.note_marked(id),
+                agent::Event::ExportChanged(generation) => {
+                    self.exports.note_changed(generation, &self.agent)
+                }
             }
         }
         self.send(now);
@@ -132,6 +134,7 @@ impl Server {
             }
             Event::Link(controller @ Party::Control(_), _) => self.exports.forget(controller),
             Event::Link(party, link) => self.agent.handle_link(now, party, link),
+            Event::Sample(..) => {}
             Event::Message(controller @ Party::Control(_), message) => match message {
                 Message::Admin(AdminMessage::Command { tag, command }) => {
                     let (agent, frontend) = (&mut self.agent, &mut self.frontend);
