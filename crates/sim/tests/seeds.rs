@@ -149,3 +149,18 @@ fn a_salvage_that_takes_a_part_built_copy_unasked_is_caught() {
 fn an_unreadable_volume_that_passes_for_healthy_is_caught() {
     assert_caught(Bug::UnreadableIsHealthy, Promise::SafeSalvage);
 }
+
+#[test]
+fn a_patch_that_reaches_a_frozen_layer_is_caught() {
+    assert_caught(Bug::PatchReachesFrozenLayer, Promise::TrueSnapshots);
+}
+
+#[test]
+fn a_pinned_snapshot_that_goes_is_caught() {
+    assert_caught(Bug::PinKeepsNothing, Promise::TrueSnapshots);
+}
+
+#[test]
+fn a_trim_that_exposes_a_clones_origin_is_caught() {
+    assert_caught(Bug::TrimExposesOrigin, Promise::FreshReads);
+}

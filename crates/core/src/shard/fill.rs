@@ -34,6 +34,8 @@ pub struct Fills {
     due: BTreeSet<(Time, VolumeId)>,
     due_at: BTreeMap<VolumeId, Time>,
     borrowing: BTreeMap<(VolumeId, Extent), Borrowing>,
+    /// Those of them that no read has asked for.
+    background: Vec<(VolumeId, Extent)>,
     /// Extents that have been merged keep their places until they are on the disk.
     flushing: VecDeque<Position>,
     /// What the store is gathering for other volumes' replicas.
@@ -62,11 +64,12 @@ impl Fills {
     pub fn forget(&mut self, volume: VolumeId) {
         self.unschedule(volume);
         self.borrowing.retain(|(borrower, _), _| *borrower != volume);
+        self.background.retain(|(borrower, _)| *borrower != volume);
         self.lending.retain(|_, (_, loan)| loan.source != volume);
     }
 
     fn has_room(&self) -> bool {
-        self.borrowing.len() + self.flushing.len() < WIDTH
+        self.background.len() + self.flushing.len() < WIDTH
     }
 
     fn schedule(&mut self, volume: VolumeId, at: Time) {
@@ -147,7 +150,10 @@ impl<S: Store + 'static> Shard<S> {
         self.fills.schedule(volume, self.cx.now + REST);
         match self.cx.store.next_unfilled(volume, 0) {
             Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
-            Some(extent) if self.cx.health.space == Space::Ample => self.borrow(volume, extent, 0),
+            Some(extent) if self.cx.health.space == Space::Ample => {
+                self.fills.background.push((volume, extent));
+                self.borrow(volume, extent, 0);
+            }
             _ if self.cx.store.has_gaps(volume) => {}
             _ => self.with(volume, |replica, cx| replica.report_filled(cx, origin.version)),
         }
@@ -213,6 +219,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn end_borrowing(&mut self, volume: VolumeId, extent: Extent) {
         self.fills.borrowing.remove(&(volume, extent));
+        self.fills.background.retain(|it| *it != (volume, extent));
         if !self.replicas.contains_key(&volume) {
             return;
         }

@@ -95,12 +95,9 @@ impl World {
     }
 
     /// The shard's disk, unless that is old and has yet to be found out.
-    pub(super) fn true_disk(&self, shard: Pid) -> Option<DiskId> {
-        self.losses
-            .disks
-            .get(&shard)
-            .copied()
-            .filter(|_| !self.losses.impostors.contains_key(&shard))
+    pub(super) fn true_disk(&self, pid: Pid) -> Option<DiskId> {
+        let shard = self.shard(pid).filter(|_| !self.losses.impostors.contains_key(&pid))?;
+        Some(shard.report().disk)
     }
 
     pub(super) fn has_recovered(&self) -> bool {

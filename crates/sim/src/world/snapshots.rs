@@ -73,7 +73,7 @@ impl World {
         let catalog = self.controller.catalog();
         let is_known = |pid| {
             let disk = catalog.disks.get(&self.layout.shard_of(pid)).copied();
-            self.shard(pid).is_some() && disk.is_some() && disk == self.true_disk(pid)
+            disk.is_some() && disk == self.true_disk(pid)
         };
         let may_found = shards.into_iter().all(is_known) && self.has_recovered();
         drop(catalog);

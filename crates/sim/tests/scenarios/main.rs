@@ -18,6 +18,7 @@ mod races;
 mod saturation;
 mod sick_nodes;
 mod slow_disks;
+mod snapshots;
 mod upkeep;
 
 use std::time::Duration;

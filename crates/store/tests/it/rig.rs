@@ -9,7 +9,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::{Patch, Want};
 use baton_proto::{Blocks, DiskId, Entry, Epoch, Generation, Grant, HostId, Index, NodeId, RackId};
 use baton_proto::{Outcome, Payload, Record, SessionId, ShardId, Stamp, State, Time};
-use baton_proto::{VolumeId, Writer};
+use baton_proto::{SnapshotId, VolumeId, Writer};
 use baton_store::drive::Queue;
 use baton_store::{Config, DriveSpec, Pool, ShardStore};
 use roaring::RoaringBitmap;
@@ -244,6 +244,18 @@ impl<Q: Queue> Rig<Q> {
     pub fn read(&mut self, volume: VolumeId, blocks: Blocks) -> Result<Payload, Flawed> {
         let ticket = self.ticket();
         self.store.read(ticket, volume, blocks);
+        let StoreEvent::Read { result, .. } = self.event(ticket) else { panic!("not a read") };
+        result
+    }
+
+    pub fn read_snapshot(
+        &mut self,
+        volume: VolumeId,
+        id: SnapshotId,
+        blocks: Blocks,
+    ) -> Result<Payload, Flawed> {
+        let ticket = self.ticket();
+        self.store.read_snapshot(ticket, volume, id, blocks);
         let StoreEvent::Read { result, .. } = self.event(ticket) else { panic!("not a read") };
         result
     }

@@ -117,3 +117,31 @@ fn damaged_or_misplaced_data_is_noticed() {
     assert_eq!(story.read_bytes(&flipped), Err(Promise::FreshReads));
     assert_eq!(story.read_bytes(&stamped(write, OTHER, 0..1)), Err(Promise::FreshReads));
 }
+
+/// A write to each of two volumes, one after the other, while a snapshot of both is being taken.
+fn judge_snapshot(has_first: bool, has_second: bool) -> Result<(), Promise> {
+    let (mut history, snapshot) = (History::default(), SnapshotId(1));
+    let (sectors, blocks) = (0..8, baton_proto::Blocks { first: 0, count: 1 });
+    [VOLUME, OTHER].into_iter().for_each(|volume| history.add_volume(volume, sectors.end));
+    history.begin_snapshot(snapshot);
+    for (id, volume) in [(1, VOLUME), (2, OTHER)] {
+        let operation = Operation { volume, sectors: sectors.clone(), ..Operation::default() };
+        history.begin_change(id, operation, false);
+        history.end_change(id, volume, Fate::Acknowledged).unwrap();
+    }
+    history.end_snapshot(snapshot);
+    for (id, volume, has_it) in [(1, VOLUME, has_first), (2, OTHER, has_second)] {
+        let data = Vec::from_iter(has_it.then(|| (blocks, stamped(id, volume, sectors.clone()))));
+        let reading = Reading { snapshot, volume, size_blocks: 1, data };
+        history.read_snapshot(&reading).map_err(|violation| violation.promise)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_may_not_have_a_write_to_one_disk_and_lack_an_earlier_one_to_another() {
+    for (has_first, has_second) in [(false, false), (true, false), (true, true)] {
+        assert_eq!(judge_snapshot(has_first, has_second), Ok(()));
+    }
+    assert_eq!(judge_snapshot(false, true), Err(Promise::TrueSnapshots));
+}

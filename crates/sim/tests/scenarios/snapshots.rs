@@ -1,0 +1,173 @@
+//! Snapshots, clones and reverts.
+
+use baton_core::store::Store;
+use baton_proto::limits::SNAPSHOTS_MAX;
+use baton_proto::{Snapshot, VolumeId};
+use baton_sim::check::Verdict;
+use baton_sim::{Fault, Kind, Load, Pid, Plan, Verb, World, ms, us};
+
+use super::{DESTINATION, FOREVER, LEAD, SOURCE, SPARE, TARGET};
+use super::{assert_stall, drain, is_current, rest, tell, wait};
+
+const CLONE_SHARDS: [Pid; 3] = [SPARE, 1, 2];
+
+fn settle(world: &mut World) -> Verdict {
+    wait(world, ms(5000), "the calls end", World::are_snapshots_settled)
+}
+
+/// Takes a snapshot of the volume alone, and reads it.
+fn take(world: &mut World, volume: VolumeId) -> Verdict<Snapshot> {
+    let count = world.snapshots().len();
+    world.take_snapshot(volume, false);
+    wait(world, ms(5000), "it is taken", |world| world.snapshots().len() > count)?;
+    let (_, snapshot) = world.snapshots()[count];
+    world.read_snapshot(volume, snapshot, None);
+    wait(world, ms(5000), "it is read", |world| world.has_read(volume, snapshot.id))?;
+    Ok(snapshot)
+}
+
+fn clone(
+    world: &mut World,
+    of: VolumeId,
+    snapshot: Snapshot,
+    shards: [Pid; 3],
+) -> Verdict<VolumeId> {
+    world.pin_for_clone(of, snapshot);
+    for _ in 0..100 {
+        world.run_for(ms(20))?;
+        if let Some(clone) = world.found_clone(shards, world.host_pids().end - 1) {
+            return Ok(clone);
+        }
+    }
+    panic!("the clone was not founded");
+}
+
+fn is_filled(world: &World, clone: VolumeId) -> bool {
+    world.state(clone).is_some_and(|state| state.snapshots.origin().is_none())
+}
+
+#[test]
+fn a_snapshot_of_a_whole_vm_holds_up_no_request() {
+    tell(|world| {
+        world.set_load(Load { pause: Some(ms(2)), ..Load::STEADY });
+        for _ in 0..10 {
+            world.take_snapshot(LEAD, true);
+            world.run_for(ms(20))?;
+        }
+        assert_eq!(world.snapshots().len(), 20);
+        assert_stall(world, ms(20));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_that_races_a_handoff_is_whole_or_absent() {
+    tell(|world| {
+        world.set_load(Load { pause: Some(ms(1)), is_narrow: true, ..Load::STEADY });
+        world.begin(0, DESTINATION, Plan::Migrate { finish_after: ms(15), abort_after: None });
+        for _ in 0..60 {
+            world.take_snapshot(LEAD, true);
+            world.run_for(us(500))?;
+        }
+        world.set_load(Load::STEADY);
+        settle(world)?;
+        let whole = world.snapshots().len() / 2;
+        assert!((1..60).contains(&whole), "{whole} are whole, so none raced the switch");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_past_the_limit_is_absent_and_the_writes_go_on() {
+    tell(|world| {
+        for _ in 0..SNAPSHOTS_MAX + 2 {
+            world.take_snapshot(LEAD, true);
+            world.run_for(ms(10))?;
+        }
+        settle(world)?;
+        assert_eq!(world.snapshots().len(), 2 * SNAPSHOTS_MAX);
+        assert_stall(world, ms(50));
+        Ok(())
+    });
+}
+
+#[test]
+fn snapshots_outlive_every_disk_that_they_were_taken_on() {
+    tell(|world| {
+        for _ in 0..4 {
+            take(world, LEAD)?;
+            world.run_for(ms(200))?;
+        }
+        for node in 0..3 {
+            world.wipe(node, ms(10));
+            world.run_for(ms(1500))?;
+            wait(world, ms(10_000), "it is rebuilt", is_current)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_clone_is_healthy_and_can_be_snapshotted_and_cloned_before_it_is_filled() {
+    tell(|world| {
+        let snapshot = take(world, LEAD)?;
+        let first = clone(world, LEAD, snapshot, [1, SPARE, 2])?;
+        world.inflict(Fault::Withhold(first), FOREVER);
+        world.delete_snapshot(snapshot.id);
+        world.run_for(ms(1500))?;
+        assert!(world.store(SPARE).unwrap().next_unfilled(first, 0).is_some());
+        assert!(is_current(world) && !is_filled(world, first));
+        let snapshot = take(world, first)?;
+        let second = clone(world, first, snapshot, [SPARE, 0, 1])?;
+        wait(world, ms(3000), "the second is filled", |world| is_filled(world, second))?;
+        assert_eq!(world.state(LEAD).unwrap().snapshots.kept().len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_clone_follows_a_source_that_moves_away_from_all_that_it_knew() {
+    let shape = baton_sim::Shape { shards: 2, ..super::shape() };
+    super::tell_in(&shape, |world| {
+        let snapshot = take(world, LEAD)?;
+        let clone = clone(world, LEAD, snapshot, CLONE_SHARDS)?;
+        world.inflict(Fault::Withhold(clone), ms(4000));
+        world.place(LEAD, [4, 5, 6]);
+        world.run_for(ms(3500))?;
+        assert!((0..3).all(|pid| world.store(pid).unwrap().state(LEAD).is_none()));
+        assert!(!is_filled(world, clone));
+        wait(world, ms(3000), "it is filled", |world| is_filled(world, clone))
+    });
+}
+
+#[test]
+fn a_clone_is_filled_though_only_one_replica_of_its_source_is_left() {
+    tell(|world| {
+        let snapshot = take(world, LEAD)?;
+        rest(world)?;
+        let clone = clone(world, LEAD, snapshot, CLONE_SHARDS)?;
+        world.inflict(Fault::PowerOff(TARGET), FOREVER);
+        world.inflict(Fault::PowerOff(1), FOREVER);
+        let has_all = |world: &World| {
+            world.store(SPARE).is_some_and(|it| it.state(clone).is_some() && !it.has_gaps(clone))
+        };
+        wait(world, ms(3000), "it is filled", has_all)
+    });
+}
+
+#[test]
+fn a_revert_reaches_a_replica_that_was_away_and_spares_later_snapshots() {
+    tell(|world| {
+        let snapshot = take(world, LEAD)?;
+        world.inflict(Fault::PowerOff(2), ms(3000));
+        world.request(Verb::Write, LEAD, 800..900);
+        world.request(Verb::Trim, LEAD, 0..64);
+        drain(world, ms(1000))?;
+        take(world, LEAD)?;
+        world.revert(LEAD, snapshot.id, SOURCE);
+        wait(world, ms(1000), "it is reverted", |world| !is_filled(world, LEAD))?;
+        world.delete_snapshot(snapshot.id);
+        assert!(world.run_until_sent(ms(5000), Kind::Patch)?.is_some());
+        wait(world, ms(3000), "it is filled", |world| is_filled(world, LEAD))
+    });
+}

@@ -1,0 +1,376 @@
+//! Snapshots against a model that keeps every write, and what they cost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_core::store::{Store, Vote};
+use baton_proto::peer::{Space, Want};
+use baton_proto::{Blocks, Index, Outcome, Record, ReplicaId, Snapshot, SnapshotId};
+use baton_proto::{Take, VolumeId, Writer};
+use baton_store::Config;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::memory_disk::{MemoryDisk, MemoryQueue};
+use crate::model::fills;
+use crate::rig::{Rig, Setup, entry, payload, writer};
+use crate::space::EMPTY_BYTES;
+
+const VOLUME: VolumeId = VolumeId(1);
+const ALL: Blocks = Blocks { first: 0, count: 512 };
+const MIB: u64 = 1 << 20;
+
+/// Its index, its blocks, and the fill of the first. A fill of 0 is a trim.
+type Write = (Index, Blocks, u64);
+
+/// A replica, and each write that it has applied.
+struct Volume {
+    rig: Rig,
+    writes: Vec<Write>,
+    last_fill: u64,
+}
+
+impl Volume {
+    fn new(mut rig: Rig) -> Self {
+        rig.create(VOLUME);
+        rig.flush();
+        Self { rig, writes: Vec::new(), last_fill: 0 }
+    }
+
+    fn commit(&mut self, record: Record) -> Index {
+        self.rig.wait_until("room in the log", Store::takes_writes);
+        let index = self.rig.next_index(VOLUME);
+        self.rig.store.append(VOLUME, entry(index, record));
+        assert_eq!(self.rig.store.apply(VOLUME), Outcome::Applied);
+        index
+    }
+
+    fn writer(&self) -> Writer {
+        Writer { sequence: self.writes.len() as u64, ..writer(4) }
+    }
+
+    fn write(&mut self, blocks: Blocks) {
+        self.last_fill += 100;
+        let (writer, payload) = (self.writer(), payload(self.last_fill, blocks.count));
+        let index = self.commit(Record::Write { writer, blocks, payload, is_edge: false });
+        self.writes.push((index, blocks, self.last_fill));
+    }
+
+    fn write_all(&mut self, blocks: Blocks) {
+        pieces(blocks).for_each(|piece| self.write(piece));
+    }
+
+    fn trim(&mut self, blocks: Blocks) {
+        let index = self.commit(Record::Zero { writer: self.writer(), blocks });
+        self.writes.push((index, blocks, 0));
+    }
+
+    fn take(&mut self) -> SnapshotId {
+        self.last_fill += 100;
+        let id = SnapshotId(self.last_fill);
+        self.commit(Record::Snapshot(Take { id, cut: 0 }));
+        id
+    }
+
+    fn delete(&mut self, id: SnapshotId) {
+        self.commit(Record::DeleteSnapshot(id));
+    }
+
+    fn snapshots(&self) -> Vec<Snapshot> {
+        self.rig.store.state(VOLUME).unwrap().snapshots.kept().to_vec()
+    }
+
+    fn as_of(&self, index: Index) -> BTreeMap<u64, (Index, u64)> {
+        as_of(&self.writes, index)
+    }
+
+    fn check_own(&mut self) {
+        check(&mut self.rig, &self.writes, true);
+    }
+
+    /// Allocation, changes and space are exact. Only a trim of what was never written may go unsaid.
+    fn check_counts(&self) {
+        let (store, snapshots) = (&self.rig.store, self.snapshots());
+        let numbers = |runs: Vec<Blocks>| Vec::from_iter(runs.into_iter().flat_map(Blocks::range));
+        let mut bytes_alone = Vec::new();
+        for (at, snapshot) in snapshots.iter().enumerate() {
+            let before = at.checked_sub(1).map(|it| &snapshots[it]);
+            let (blocks, start) = (self.as_of(snapshot.index), before.map_or(0, |it| it.index));
+            let data = blocks.iter().filter(|(_, (_, fill))| *fill > 0);
+            let allocated = numbers(store.allocated_in(VOLUME, snapshot, ALL));
+            assert_eq!(allocated, Vec::from_iter(data.clone().map(|(block, _)| *block)));
+
+            let next = self.as_of(snapshots.get(at + 1).map_or(Index::MAX, |it| it.index));
+            let alone = data.filter(|(block, own)| own.0 > start && next[block] != **own);
+            bytes_alone.push(4096 * alone.count() as u64);
+
+            let Some(before) = before else { continue };
+            let told = numbers(store.written_between(VOLUME, [before, snapshot], ALL));
+            let old = self.as_of(start);
+            for (block, (version, fill)) in &blocks {
+                let is_idle_trim = *fill == 0 && old.get(block).is_none_or(|it| it.1 == 0);
+                assert!(told.contains(block) == (*version > start) || is_idle_trim, "{block}");
+            }
+            assert!(told.iter().all(|block| blocks[block].0 > start));
+        }
+        assert_eq!(store.bytes_held_alone(VOLUME), bytes_alone);
+    }
+
+    fn crash(mut self) -> Self {
+        self.rig = self.rig.lose_power();
+        self.rig.store.unapplied(VOLUME).iter().for_each(|_| _ = self.rig.store.apply(VOLUME));
+        let applied = self.rig.store.state(VOLUME).unwrap().applied.index;
+        self.writes.retain(|write| write.0 <= applied);
+        self
+    }
+
+    fn sink(&mut self) {
+        self.rig.wait_until("the layers to sink", |store| store.stats().sinking_layers == 0);
+    }
+
+    /// Sends the follower this state, as a target does.
+    fn catch_up(&mut self, follower: &mut Rig) {
+        self.rig.flush();
+        let since = follower.store.state(VOLUME).map_or(0, |state| state.applied.index);
+        let (store, state) = (&self.rig.store, self.rig.store.state(VOLUME).unwrap().clone());
+        follower.store.install(VOLUME, Vote::default(), state, &store.changed_since(VOLUME, since));
+    }
+
+    /// Returns how many patches it took, up to `limit`.
+    fn repair(&mut self, follower: &mut Rig, limit: usize) -> usize {
+        let mut more = None;
+        for count in 0..limit {
+            let Some(want) = more.take().or(follower.store.next_flaw(VOLUME, 0)) else {
+                return count;
+            };
+            let patch = self.rig.gather(VOLUME, want.clone());
+            assert!(patch.blocks.len() <= 256);
+            more = patch.more_from.map(|from| Want { from, ..want });
+            follower.merge(VOLUME, patch);
+        }
+        limit
+    }
+}
+
+/// The version and the fill of each block that was written or trimmed up to this entry.
+fn as_of(writes: &[Write], index: Index) -> BTreeMap<u64, (Index, u64)> {
+    let each = |&(version, blocks, fill): &Write| {
+        blocks.range().zip((fill..).map(move |it| (version, if fill == 0 { 0 } else { it })))
+    };
+    writes.iter().filter(|write| write.0 <= index).flat_map(each).collect()
+}
+
+/// Reads the volume and each snapshot. Unless the replica is whole, a read may be refused.
+fn check(rig: &mut Rig, writes: &[Write], is_whole: bool) {
+    let snapshots = rig.store.state(VOLUME).unwrap().snapshots.kept().to_vec();
+    for snapshot in snapshots.into_iter().map(Some).chain([None]) {
+        let expected = as_of(writes, snapshot.map_or(Index::MAX, |it| it.index));
+        for blocks in pieces(ALL) {
+            let found = match snapshot {
+                Some(snapshot) => rig.read_snapshot(VOLUME, snapshot.id, blocks),
+                None => rig.read(VOLUME, blocks),
+            };
+            let expected = blocks.range().map(|it| expected.get(&it).map_or(0, |found| found.1));
+            if is_whole || found.is_ok() {
+                assert_eq!(fills(&found.unwrap()), Vec::from_iter(expected), "{snapshot:?}");
+            }
+        }
+    }
+}
+
+fn pieces(blocks: Blocks) -> impl Iterator<Item = Blocks> {
+    let end = blocks.first + blocks.count;
+    (blocks.first..end).step_by(64).map(move |first| Blocks { first, count: 64.min(end - first) })
+}
+
+fn used_bytes(rig: &Rig) -> u64 {
+    rig.pool.status().used_bytes
+}
+
+#[derive(Clone, Debug)]
+enum Action {
+    Write(Blocks),
+    Trim(Blocks),
+    Take,
+    Delete(usize),
+    Turns(usize, Duration),
+    Crash,
+    Drain(bool),
+    Check,
+    /// The follower fetches this many patches, and maybe loses power.
+    CatchUp(usize, bool),
+}
+
+fn action() -> impl Strategy<Value = Action> {
+    let first = prop_oneof![0..48u32, (0..4u32).prop_map(|unit| 16 * unit), 256..280u32];
+    let blocks = (first, prop_oneof![3 => 1..4u32, 1 => 4..40u32, 1 => Just(16)])
+        .prop_map(|(first, count)| Blocks { first, count });
+    let extents = prop_oneof![Just(Blocks { first: 0, count: 256 }), Just(ALL)];
+    prop_oneof![
+        60 => blocks.clone().prop_map(Action::Write),
+        6 => prop_oneof![4 => blocks, 1 => extents].prop_map(Action::Trim),
+        10 => Just(Action::Take),
+        9 => any::<usize>().prop_map(Action::Delete),
+        30 => (1..8usize, 0..60_000u64).prop_map(|(n, us)| Action::Turns(n, Duration::from_micros(us))),
+        3 => Just(Action::Turns(3, Duration::from_secs(6))),
+        3 => Just(Action::Crash),
+        1 => any::<bool>().prop_map(Action::Drain),
+        1 => Just(Action::Check),
+        3 => (0..5usize, any::<bool>()).prop_map(|(count, crashes)| Action::CatchUp(count, crashes)),
+    ]
+}
+
+fn failing_rig(seed: u64) -> Rig {
+    let disks = vec![MemoryDisk::new(seed), MemoryDisk::new(!seed)];
+    for disk in &disks {
+        let drive = &mut *disk.drive();
+        (drive.eagerness, drive.failures) = ([1.0, 0.8, 0.3][seed as usize % 3], 0.02);
+    }
+    Rig::open(disks, Config::tiny()).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 96, failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn snapshots_hold_through_deletions_crashes_and_repair_and_leave_no_space_behind(
+        seed: u64,
+        actions in vec(action(), 0..500),
+    ) {
+        let (mut volume, mut follower) = (Volume::new(failing_rig(seed)), failing_rig(seed / 3));
+        for action in actions {
+            match action {
+                Action::Write(blocks) => volume.write(blocks),
+                Action::Trim(blocks) => volume.trim(blocks),
+                Action::Take => _ = volume.take(),
+                Action::Delete(which) => {
+                    let all = volume.snapshots();
+                    all.get(which % all.len().max(1)).into_iter().for_each(|it| volume.delete(it.id));
+                }
+                Action::Turns(count, each) => {
+                    (0..count).for_each(|_| [&mut volume.rig, &mut follower].map(|it| it.turn(each))[0]);
+                }
+                Action::Crash => volume = volume.crash(),
+                Action::Drain(begins) => _ = volume.rig.pool.set_draining("0", begins),
+                Action::Check => {
+                    volume.check_counts();
+                    volume.check_own();
+                }
+                Action::CatchUp(patches, crashes) => {
+                    volume.catch_up(&mut follower);
+                    follower.flush();
+                    volume.repair(&mut follower, patches);
+                    follower = if crashes { follower.lose_power() } else { follower };
+                    check(&mut follower, &volume.writes, false);
+                }
+            }
+        }
+        volume.check_own();
+        volume.check_counts();
+        volume.catch_up(&mut follower);
+        assert!(volume.repair(&mut follower, 1000) < 1000);
+        check(&mut follower, &volume.writes, true);
+
+        volume.snapshots().into_iter().for_each(|it| volume.delete(it.id));
+        volume.sink();
+        volume.check_own();
+        let data = volume.as_of(Index::MAX).into_values().filter(|(_, fill)| *fill > 0);
+        assert_eq!(volume.rig.store.used_bytes(VOLUME), 4096 * data.count() as u64);
+        for rig in [&mut volume.rig, &mut follower] {
+            let stats = rig.store.stats();
+            assert_eq!(stats.damaged_blocks + stats.damaged_pages, 0);
+            rig.store.remove(VOLUME, ReplicaId(1));
+            rig.wait_for("all units to be freed", |rig| (rig.store.usage().used_bytes == 0).then_some(()));
+        }
+    }
+}
+
+#[test]
+fn taking_a_snapshot_copies_nothing_and_the_first_write_after_it_costs_one_block() {
+    let mut volume = Volume::new(Rig::tiny());
+    volume.write_all(ALL);
+    volume.rig.rest(7);
+    let before = volume.rig.store.stats();
+    volume.take();
+    volume.write(Blocks { first: 3, count: 1 });
+    volume.rig.rest(7);
+    let after = volume.rig.store.stats();
+    assert_eq!(after.written_back_blocks - before.written_back_blocks, 1);
+    assert_eq!(
+        (after.direct_blocks, after.relogged_blocks),
+        (before.direct_blocks, before.relogged_blocks)
+    );
+    volume.check_own();
+}
+
+#[test]
+fn a_read_under_sixty_four_snapshots_reads_no_more_data_than_with_none() {
+    let config = Config { deltas: 0, cached_pages: 1000, ..Config::tiny() };
+    let mut volume = Volume::new(Rig::open(vec![MemoryDisk::new(1)], config).unwrap());
+    volume.write_all(ALL);
+    for first in 0..64 {
+        volume.take();
+        volume.write(Blocks { first: 4 * first, count: 2 });
+    }
+    volume.rig.rest(7);
+    let before = volume.rig.store.stats().client_read_bytes;
+    (0..256).for_each(|first| _ = volume.rig.read(VOLUME, Blocks { first, count: 1 }).unwrap());
+    assert_eq!(volume.rig.store.stats().client_read_bytes - before, MIB);
+    volume.check_own();
+}
+
+#[test]
+fn deleting_a_snapshot_copies_only_from_units_that_were_overwritten_in_part() {
+    let mut volume = Volume::new(Rig::tiny());
+    volume.write_all(ALL);
+    let id = volume.take();
+    volume.write_all(Blocks { first: 64, count: 448 });
+    volume.write(Blocks { first: 5, count: 3 });
+    volume.rig.rest(7);
+    volume.delete(id);
+    volume.sink();
+    assert_eq!(volume.rig.store.stats().sunk_blocks, 3);
+    assert_eq!(volume.rig.store.used_bytes(VOLUME), 2 * MIB);
+    volume.check_own();
+}
+
+#[test]
+fn a_new_replica_gets_many_versions_of_an_extent_a_frame_at_a_time_and_few_all_at_once() {
+    for (blocks, patches) in [(256, 8), (4, 1)] {
+        let (mut volume, mut follower) = (Volume::new(Rig::tiny()), Rig::tiny());
+        for _ in 0..8 {
+            volume.write_all(Blocks { first: 0, count: blocks });
+            volume.take();
+        }
+        volume.catch_up(&mut follower);
+        assert_eq!(volume.repair(&mut follower, 100), patches);
+        check(&mut follower, &volume.writes, true);
+    }
+}
+
+#[test]
+fn a_store_that_snapshots_have_filled_has_room_again_once_they_are_deleted() {
+    let setup = Setup { capacity_bytes: Some(32 * MIB), ..Setup::default() };
+    let rig = Rig::open_with(vec![MemoryDisk::new(1)], MemoryQueue::default, setup).unwrap();
+    let mut volume = Volume::new(rig);
+    volume.write_all(ALL);
+    let space = |rig: &Rig| rig.store.health(rig.now).space;
+    for first in (0..512).step_by(16).cycle() {
+        if first == 0 {
+            volume.take();
+        }
+        if space(&volume.rig) == Space::Exhausted {
+            break;
+        }
+        volume.write(Blocks { first: first + volume.snapshots().len() as u32 % 16, count: 1 });
+        volume.rig.flush();
+    }
+    volume.rig.rest(7);
+    volume.check_own();
+    volume.snapshots().into_iter().rev().for_each(|it| volume.delete(it.id));
+    volume.sink();
+    volume.rig.rest(10);
+    assert_eq!(space(&volume.rig), Space::Ample);
+    assert!(used_bytes(&volume.rig) <= 2 * MIB + EMPTY_BYTES);
+    volume.check_own();
+}
