@@ -80,7 +80,7 @@ words! {
         Draining = "draining",
         /// It holds nothing, and can be removed.
         Drained = "drained",
-        /// Its latest operations have all failed. If that lasts it is given up, unless it is the last.
+        /// Its latest operations have all failed. If that lasts, its node asks to write it off.
         Failing = "failing",
         /// It is no longer used, and what it held is rebuilt from other nodes.
         Failed = "failed",
@@ -135,6 +135,16 @@ impl From<baton_proto::Role> for Role {
             baton_proto::Role::Node => Self::Node,
             baton_proto::Role::Host => Self::Host,
             baton_proto::Role::Control => Self::Control,
+        }
+    }
+}
+
+impl From<Role> for baton_proto::Role {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Node => Self::Node,
+            Role::Host => Self::Host,
+            Role::Control => Self::Control,
         }
     }
 }

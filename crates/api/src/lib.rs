@@ -4,14 +4,18 @@ mod attachment;
 mod client;
 mod cluster;
 mod error;
+mod keys;
 mod snapshot;
+mod token;
 mod volume;
 
 pub use attachment::*;
 pub use client::*;
 pub use cluster::*;
 pub use error::*;
+pub use keys::*;
 pub use snapshot::*;
+pub use token::*;
 pub use volume::*;
 
 use serde::{Deserialize, Serialize};

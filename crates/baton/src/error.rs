@@ -28,7 +28,7 @@ pub enum Error {
     #[error("interrupted")]
     Interrupted,
     #[error("{0} failed: {1}")]
-    Tool(&'static str, String),
+    Program(String, String),
     #[error("{path}: {cause}")]
     File { path: PathBuf, cause: io::Error },
     #[error(transparent)]

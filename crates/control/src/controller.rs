@@ -9,7 +9,8 @@ use tokio::time::{sleep, timeout};
 use crate::Upkeep;
 use crate::catalog::{Catalog, Counter};
 use crate::failure::{CONTENDED, Failure, Result};
-use crate::members::{Fleet, Links, Marks, Targets, Waits};
+use crate::keys::Keys;
+use crate::members::{Fleet, Links, Marks, Registrar, Targets, Waits, WriteOffs};
 use crate::metrics::Metrics;
 use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::Stuck;
@@ -25,13 +26,15 @@ pub struct Controller {
     pub volume_ids: Counter,
     pub generations: Counter,
     pub links: Arc<Links>,
+    pub keys: Keys,
     pub targets: Targets,
-    pub fleet: Fleet,
+    pub fleet: Arc<Fleet>,
+    pub registrar: Registrar,
     pub marks: Marks,
     pub waits: Waits,
+    pub write_offs: WriteOffs,
     pub stuck: Stuck,
     pub metrics: Metrics,
-    pub reading_roster: tokio::sync::Mutex<()>,
 }
 
 impl Controller {
@@ -40,21 +43,25 @@ impl Controller {
         upkeep: Upkeep,
         catalog: Catalog,
         links: Arc<Links>,
+        keys: Keys,
         metrics: Metrics,
     ) -> Self {
+        let fleet = Arc::new(Fleet::new());
         Self {
             name,
             upkeep,
             volume_ids: Counter::new(catalog.clone(), "volumes"),
             generations: Counter::new(catalog.clone(), "generations"),
             targets: Targets::new(links.clone()),
-            fleet: Fleet::new(),
+            registrar: Registrar::new(catalog.clone(), links.clone(), fleet.clone()),
+            fleet,
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),
+            write_offs: WriteOffs::default(),
             stuck: Stuck::default(),
-            reading_roster: tokio::sync::Mutex::default(),
             catalog,
             links,
+            keys,
             metrics,
         }
     }

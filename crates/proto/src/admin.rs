@@ -1,6 +1,6 @@
 //! What controllers and members say to each other. No I/O ever waits for any of it.
 //!
-//! Every shard and every host agent dials every controller. Commands are safe to repeat.
+//! Commands are safe to repeat. [`gateway`](crate::gateway) says how they get there.
 
 use std::net::SocketAddr;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, ReplicaId, Salvage, Salvaged,
+    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage, Salvaged,
     ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
@@ -19,12 +19,13 @@ pub const DELETED: u64 = u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
-    /// From a shard's driver, first on each connection to a controller.
+    /// From a node, first on each connection to a controller.
     NodeJoins {
         rack: String,
         shards: u16,
         /// How many of them, counted from the last, are to be emptied, since `cores` was lowered.
         retiring: u16,
+        /// As in [`Listing`].
         address: SocketAddr,
     },
     /// From a host agent, first on each connection to a controller: all that it exports.
@@ -56,12 +57,42 @@ pub enum AdminMessage {
     Latencies(Latencies),
     /// From a controller to a shard. It adds to what the shard knows.
     Salvaged(Vec<Salvaged>),
+    /// From a node, as its first shard, every second for as long as it waits for approval.
+    WantsWriteOff(WriteOff),
+    /// From a controller, for as long as it is fit to be a gateway.
+    Heartbeat,
+    /// From a member, before all else on each connection to a controller, and after each change:
+    /// the certificates that are on its disk.
+    Holds(Certificates),
+    /// From a controller: certificates to use from now on.
+    Certify(Certificates),
+}
+
+/// The public part of a member's credentials, in PEM.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Certificates {
+    /// The member's own, and then any that links it to the previous authority.
+    pub chain: String,
+    /// The authorities that it accepts, the newest first.
+    pub trusted: String,
+}
+
+/// A node's request to give up data that it can't read: a drive's, or a whole shard's. That data may
+/// be intact, and the last copy. So the node overwrites none of it until a controller has found its
+/// volumes whole elsewhere, or an operator approves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteOff {
+    /// Changes with what is at stake, so that a late approval gives up nothing else.
+    pub id: u64,
+    /// For the operator.
+    pub what: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
-    pub shard: ShardId,
+    pub node: NodeId,
     pub node_name: String,
+    /// Where its first shard listens. The others have the ports that follow.
     pub address: SocketAddr,
 }
 
@@ -141,6 +172,8 @@ pub enum DriveCommand {
     Drain(String),
     Undrain(String),
     Remove(String),
+    /// Approves the [`WriteOff`] with this id, if the node still wants it.
+    WriteOff(u64),
 }
 
 /// How long VMs have waited: times in microseconds, each with how many requests took about that.

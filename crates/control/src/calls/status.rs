@@ -71,6 +71,7 @@ impl Controller {
         problems.extend(remedies);
         problems.extend(self.node_problems(&status.nodes));
         problems.extend(self.control_problems());
+        problems.extend(self.keys.issuer.problems(&roster.revoked));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);
         status.problems = problems;
@@ -195,6 +196,16 @@ impl Controller {
                 problems.push(warning(format!("node {name} is drained"), advice));
             }
         }
+        for wanted in self.write_offs.all() {
+            let (name, what) = (roster.node_name(wanted.from), wanted.write_off.what);
+            problems.push(warning(
+                format!("node {name} waits to write off {what}, which may hold the last copy of something"),
+                format!(
+                    "Bring back its drives, or the other replicas' nodes, and it goes on by itself. \
+                     To go on without that data: `baton node drive write-off {name} --accept-data-loss`."
+                ),
+            ));
+        }
         for node in in_use.iter().filter(|node| node.up) {
             let (name, more_room) = (&node.name, "Add drives or nodes, or delete or trim volumes.");
             if cramped.contains(name) {
@@ -261,8 +272,14 @@ impl Controller {
             let advice = "Check etcd, or the controller's disk. I/O and failover go on without it.";
             problems.push(warning(failure.to_string(), advice));
         }
-        for failure in self.fleet.turned_away().iter().take(NAMED_MAX) {
-            problems.push(warning(failure.to_string(), "It is not used until then."));
+        for peer in self.fleet.cut_off() {
+            problems.push(warning(
+                format!("controllers {} and {peer} can't reach each other", self.name),
+                "Open their `port` to each other. Until then, nodes and hosts connect to both.",
+            ));
+        }
+        for reason in self.fleet.turned_away().into_iter().take(NAMED_MAX) {
+            problems.push(warning(reason, "It is not used until then."));
         }
         for (Unfinished { work, name }, failure) in self.stuck.list().iter().take(NAMED_MAX) {
             let message = format!("{} {name} is held up: {failure}", describe(*work));
@@ -287,7 +304,8 @@ fn drive_problem(node: &str, drive: &api::Drive) -> Option<Problem> {
         ),
         DriveState::Failing => (
             "is failing every operation".into(),
-            "Check it. If this lasts it is given up, unless it is the node's last.".into(),
+            "Check it. If this lasts it is written off, once its volumes are whole elsewhere."
+                .into(),
         ),
         DriveState::Drained => (
             "is drained".into(),

@@ -16,3 +16,4 @@ mod snapshots;
 mod space;
 mod unreadable;
 mod unwritable;
+mod write_offs;
