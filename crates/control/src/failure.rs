@@ -114,7 +114,9 @@ pub enum Failure {
     Exported { snapshot: String, host: String },
     #[error("{0} is not an earlier snapshot of the volumes of {1}: name another, or leave it out")]
     NotEarlier(String, String),
-    #[error("snapshot {0} was lost when volume {1} was salvaged from an earlier copy: delete it")]
+    #[error(
+        "volume {1} no longer has snapshot {0}, after a salvage or a restore of the catalog: delete it"
+    )]
     SnapshotLost(String, String),
     #[error(
         "volume {0} has {SNAPSHOTS_MAX} snapshots, which is the limit: delete one. A deleted one \

@@ -206,7 +206,7 @@ impl Snapshots {
         self.drop_needless(index)
     }
 
-    pub(crate) fn was_reverted_by(&self, generation: Generation) -> bool {
+    pub fn was_reverted_by(&self, generation: Generation) -> bool {
         self.reverted_by == generation
     }
 

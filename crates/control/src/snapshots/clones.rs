@@ -121,6 +121,11 @@ impl Clones<'_> {
             return Err(Failure::NotIn(volume.name, snapshot.name));
         }
         let state = self.0.targets.describe(&volume).await?.description.state;
+        let is_under_way = state.snapshots.origin().is_some_and(|it| it.snapshot == snapshot.id);
+        if is_under_way && state.snapshots.was_reverted_by(state.ownership.highest) {
+            // This call is a repeat, and no host has had the volume since.
+            return Ok(());
+        }
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.0.generations.next_above(floor.0).await?);
         volume.highest = generation;

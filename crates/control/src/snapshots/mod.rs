@@ -298,10 +298,12 @@ impl Parts<'_> {
         Ok(try_join_all(described).await?.into_iter().map(|it| it.description.state).collect())
     }
 
-    /// A number for a snapshot or a pin, which none of these volumes could take for a late one.
+    /// A number for a snapshot or a pin, which none of these volumes could take for a late one. It
+    /// is above all that the shards have reported too, in case the catalog is from a backup.
     async fn new_number(&self, states: &[State]) -> Result<Generation> {
-        let floor = states.iter().map(|state| state.snapshots.highest_number()).max();
-        Ok(Generation(self.generations.next_above(floor.unwrap_or(0)).await?))
+        let floor = states.iter().map(|state| state.snapshots.highest_number());
+        let floor = floor.fold(self.fleet.last_generation().0, Ord::max);
+        Ok(Generation(self.generations.next_above(floor).await?))
     }
 
     fn check_up(&self, host: HostId) -> Result<()> {

@@ -45,6 +45,9 @@ impl Attachment {
         if current.is_some_and(|c| c.grant != export.grant || c.disks[0].volume() != lead.id) {
             return refuse("a generation's host and lead volume never change");
         }
+        if current.is_some_and(|current| current.snapshot != export.snapshot) {
+            return refuse("a generation is either an attachment's or one snapshot's");
+        }
         Ok(())
     }
 

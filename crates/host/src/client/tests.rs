@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use baton_core::agent::Io;
+use baton_proto::admin::ExportedSnapshot;
 use bytes::BufMut;
 
 use super::*;
@@ -35,6 +36,7 @@ struct Pair {
     server: Client,
     peer: UnixStream,
     taken: Taken,
+    snapshot: Option<ExportedSnapshot>,
 }
 
 impl Pair {
@@ -42,7 +44,8 @@ impl Pair {
         let poll = mio::Poll::new().unwrap();
         let (ours, peer) = UnixStream::pair().unwrap();
         let server = Client::new(Generation(1), ours, poll.registry(), Token(1)).unwrap();
-        let mut pair = Self { poll, server, peer, taken: Taken { room: 100, ..Taken::default() } };
+        let taken = Taken { room: 100, ..Taken::default() };
+        let mut pair = Self { poll, server, peer, taken, snapshot: None };
         assert_eq!(pair.replies(), b"NBDMAGICIHAVEOPT\0\x03");
         pair.say(&3u32.to_be_bytes()).unwrap();
         pair
@@ -64,7 +67,7 @@ impl Pair {
             name: "disk".into(),
             volume: VolumeId(1),
             size_bytes: SIZE_BYTES,
-            snapshot: None,
+            snapshot: self.snapshot.clone(),
         }];
         while self.server.has_input() && self.server.may_proceed(|v| self.taken.has_room(v)) {
             self.server.receive(&mut [0; 32 * 1024], &disks, &mut self.taken)?;
@@ -216,4 +219,23 @@ fn block_status_covers_the_range_with_holes_and_data() {
     pair.answer_last(Ok(Completion::Allocated(vec![512..4096, 8192..12_288])));
     let fields: Vec<_> = pair.replies()[24..].chunks(4).map(|mut field| field.get_u32()).collect();
     assert_eq!(fields, [3584, 0, 4096, 3, 4096, 0, 53_760, 3]);
+}
+
+#[test]
+fn block_status_of_a_snapshot_has_a_chunk_for_each_context_and_only_the_last_ends_it() {
+    let mut pair = Pair::greeted();
+    pair.snapshot = Some(ExportedSnapshot { since: Some("old".into()) });
+    pair.ask(8, b"");
+    assert_eq!(pair.ask(9, b"\0\0\0\x04disk\0\0\0\x01\0\0\0\x05qemu:"), [4, 1]);
+    let both = b"\0\0\0\x04disk\0\0\0\x02\0\0\0\x0fbase:allocation\0\0\0\x15qemu:dirty-bitmap:old";
+    assert_eq!(pair.ask(10, both), [4, 4, 1]);
+    pair.ask(7, b"\0\0\0\x04disk\0\0");
+
+    pair.say(&request(BLOCK_STATUS, 0, 8192)).unwrap();
+    let [allocated, changed] = [0..8192, 4096..8192].map(|run| vec![run]);
+    pair.answer_last(Ok(Completion::Changes { allocated, changed }));
+    let words: Vec<_> = pair.replies().chunks(4).map(|mut word| word.get_u32()).collect();
+    let (magic, goes_on, done) = (0x668e_33ef, 5, 1 << 16 | 5);
+    assert_eq!(words[..8], [magic, goes_on, 0, 77, 12, 1, 8192, 0]);
+    assert_eq!(words[8..], [magic, done, 0, 77, 20, 2, 4096, 0, 4096, 1]);
 }

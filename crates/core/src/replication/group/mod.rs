@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use baton_proto::limits::REPLICAS;
 use baton_proto::planted::Bug;
-use baton_proto::{Entry, Epoch, Index, Member, Outcome, Position, Record, ReplicaId, ShardId};
+use baton_proto::{
+    Entry, Epoch, Generation, Index, Member, Outcome, Position, Record, ReplicaId, ShardId,
+};
 use baton_proto::{Grant, Stamp, State, Time, VolumeId, is_quorum};
 use raft::{Raft, StateRole};
 
@@ -55,7 +57,8 @@ impl Group {
         let raft = library::start(cx, volume, state, vote)?;
         let (members, applied) = (state.members.clone(), state.applied.index);
         let placed = state.placement.shards;
-        cx.last_generation = cx.last_generation.max(state.ownership.highest);
+        let highest = state.ownership.highest.max(Generation(state.snapshots.highest_number()));
+        cx.last_generation = cx.last_generation.max(highest);
         cx.unfilled.extend(state.snapshots.origin().map(|_| (volume, None)));
         let flushed_at = cx.store.sync();
         Some(Self {
@@ -203,6 +206,10 @@ impl Group {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
             Some(&(Record::Offer(Grant { generation, .. }) | Record::Withdraw(generation))) => {
                 cx.last_generation = cx.last_generation.max(generation);
+            }
+            Some(Record::Snapshot(_) | Record::Marker { .. } | Record::Pin(_)) => {
+                let highest = Generation(self.state(cx).snapshots.highest_number());
+                cx.last_generation = cx.last_generation.max(highest);
             }
             Some(&Record::Revert { generation, .. }) => {
                 cx.last_generation = cx.last_generation.max(generation);
