@@ -27,8 +27,8 @@ use crate::size;
 use crate::tool::{Interruptions, NBDINFO, QEMU_IMG, QEMU_IO, check_in_reach};
 
 const CLUSTER_BYTES: u64 = 64 << 10;
-/// Long enough for the agent to keep many reads in flight.
-const READ_BYTES_MAX: u64 = 8 << 20;
+const READ_BYTES_MAX: u64 = 1 << 20;
+const STEPS_AT_ONCE: usize = 16;
 const ZERO_BYTES_MAX: u64 = 1 << 30;
 
 const HOLDS: &str = "baton holds ";
@@ -255,19 +255,25 @@ async fn carry_out(steps: &[Step], overlay: &Path, bar: &ProgressBar) -> Result<
     let options = ["--copy-on-read", "-f", "qcow2", "-t", "writeback"];
     let mut child = QEMU_IO.spawn(|it| it.args(options).arg(overlay).stdin(Stdio::piped()))?;
     let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-    let script: String = steps.iter().map(Step::command).collect();
+    let batch =
+        |steps: &[Step]| steps.iter().map(Step::command).collect::<String>() + "aio_flush\n";
+    let script: String = steps.chunks(STEPS_AT_ONCE).map(batch).collect();
     // If qemu-io has gone, its own complaint says more than a broken pipe.
     let feed = async move { input.write_all(script.as_bytes()).await.or(Ok(())) };
+    // The exit code says nothing of requests that ran in the background, so their reports are counted.
     let follow = async {
-        let (mut lines, mut left) = (BufReader::new(output).lines(), steps.iter());
+        let (mut lines, mut left) = (BufReader::new(output).lines(), steps.len());
         while let Some(line) = lines.next_line().await? {
+            let line = line.trim_start_matches("qemu-io> ");
             if line.contains(" failed: ") {
-                return Err(QEMU_IO.failed(line.trim_start_matches("qemu-io> ")));
-            } else if line.contains(" bytes at offset ") {
-                bar.inc(left.next().map_or(0, Step::copied_bytes));
+                return Err(QEMU_IO.failed(line));
+            } else if let Some((done, _)) = line.split_once(" bytes at offset ") {
+                let read = done.strip_prefix("read ").and_then(|it| it.split_once('/'));
+                bar.inc(read.and_then(|(bytes, _)| bytes.parse().ok()).unwrap_or(0));
+                left -= 1;
             }
         }
-        Ok(left.len())
+        Ok(left)
     };
     let ((), left) = tokio::try_join!(feed, follow)?;
     QEMU_IO.finish(child).await?;
@@ -288,8 +294,8 @@ impl Step {
 
     fn command(&self) -> String {
         match self {
-            Self::Copy(Range { start, end }) => format!("read {start} {}\n", end - start),
-            Self::Zero(Range { start, end }) => format!("write -z {start} {}\n", end - start),
+            Self::Copy(Range { start, end }) => format!("aio_read {start} {}\n", end - start),
+            Self::Zero(Range { start, end }) => format!("aio_write -z {start} {}\n", end - start),
         }
     }
 }

@@ -1,12 +1,12 @@
 //! `baton snapshot backup`, and restoring what it writes.
 
-use std::fs;
+use std::{fs, thread};
 
 use baton_api::{Attachment, Snapshot};
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
-use crate::harness::{GIB, MIB, TestCluster, noise, run, temporary_folder};
+use crate::harness::{GIB, MIB, TestCluster, noise, run, temporary_folder, wait_until};
 
 #[test]
 fn a_chain_of_backups_holds_only_changes_and_restores_on_another_cluster() {
@@ -74,4 +74,27 @@ fn a_backup_is_never_built_on_or_restored_with_another_snapshot_of_the_same_name
     let import = format!("volume import restored {folder}/disk@first.qcow2 --host h1");
     cluster.baton(&import).failed(4, "holds something else");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2, "a failure has left a file");
+}
+
+#[test]
+fn a_backup_that_loses_its_export_fails_and_leaves_no_file() {
+    let (cluster, dir) = (TestCluster::start(), temporary_folder());
+    let (api, folder) = (&cluster.api, dir.path().display());
+    let uri = &api.vm("vm", "h1", &["disk"], GIB).exports["disk"];
+    Client::connect(uri).unwrap().write(0, &noise(1, 32 * MIB as usize)).unwrap();
+    api.snapshot("cut", &["disk"]);
+    for node in ["n1", "n2", "n3"] {
+        let url = cluster.process(node).url("/faults/disk-delay?ms=500");
+        run(&format!("curl -fsS --noproxy * -X POST {url}")).ok();
+    }
+    thread::scope(|scope| {
+        let backup =
+            scope.spawn(|| cluster.baton(&format!("snapshot backup cut {folder} --host h2")));
+        let draft = dir.path().join("disk@cut.qcow2.partial");
+        wait_until("it had copied some", || fs::metadata(&draft).is_ok_and(|it| it.len() > MIB));
+        cluster.process("h2").kill().unwrap();
+        backup.join().unwrap().failed(1, "qemu-io failed");
+    });
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    assert_eq!(api.get("snapshots/cut").ok::<Snapshot>().exported, []);
 }
