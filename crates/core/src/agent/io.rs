@@ -77,13 +77,13 @@ pub enum Event {
         id: u64,
         result: Result<Completion, IoError>,
     },
-    /// A volume of this generation has moved to other shards. Save its export again, so that a
-    /// restarted agent can find it.
-    Moved(Generation),
     /// Each of a snapshot's markers has landed, or has been fenced or dropped.
     Marked {
         id: u64,
     },
+    /// A volume of this generation has moved to other shards, or its switch has been confirmed.
+    /// Save its export again for a restarted agent, soon. No promise rests on when.
+    ExportChanged(Generation),
 }
 
 /// Where an attachment's sessions stand.

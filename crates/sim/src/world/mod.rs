@@ -7,11 +7,13 @@ mod finish;
 mod losses;
 mod operate;
 mod salvage;
+mod snapshots;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_proto::limits::FRAME_BYTES_MAX;
-use baton_proto::{HostId, Message, NodeId, Output, Party, ShardId, Time};
+use baton_proto::{Generation, HostId, Message, NodeId, Output, Party, ShardId, Time};
 use baton_store::Config;
 
 use self::claims::Claims;
@@ -31,6 +33,7 @@ use crate::node::Node;
 use crate::recorder::Fact;
 use crate::trace::Trace;
 use crate::traffic::{Kind, Traffic};
+use crate::work::Work;
 
 /// A process that asks for this many turns in a row, with no input and no wait, is spinning.
 const IDLE_TURNS_MAX: u32 = 1000;
@@ -43,6 +46,8 @@ struct Process {
     wake_at: Time,
     /// A turn takes a while, in which input gathers into a batch.
     busy_until: Time,
+    /// The most that it then waits for a CPU.
+    cpu_wait: Duration,
     idle_turns: u32,
 }
 
@@ -71,6 +76,9 @@ pub struct World {
     faults: Vec<(Time, Fault)>,
     losses: Losses,
     claims: Claims,
+    /// Each revert's number in the history, until it has ended.
+    reverts: BTreeMap<Generation, Option<u64>>,
+    own_work: Work,
     logbook: Logbook,
     wiretap: Wiretap,
     copies: Copies,
@@ -101,6 +109,7 @@ impl World {
             clock: Clock::new(Time(0), Time(0)),
             wake_at: NEVER,
             busy_until: Time(0),
+            cpu_wait: Duration::ZERO,
             idle_turns: 0,
         };
         let processes: Vec<_> = parties.map(process).collect();
@@ -113,6 +122,8 @@ impl World {
             faults: Vec::new(),
             losses: Losses::default(),
             claims: Claims::default(),
+            reverts: BTreeMap::new(),
+            own_work: Work::default(),
             logbook: Logbook { trace: trace.clone(), ..Logbook::default() },
             wiretap: Wiretap::default(),
             copies: Copies::new(layout),
@@ -207,7 +218,7 @@ impl World {
         self.emit(pid, outputs)?;
         let process = &mut self.processes[pid];
         process.wake_at = wake_at;
-        process.busy_until = now + self.dice.span(us(5), us(150));
+        process.busy_until = now + self.dice.span(us(5), us(150) + process.cpu_wait);
         process.idle_turns = if had_input || wake_at > now { 0 } else { process.idle_turns + 1 };
         require!(Progress, process.idle_turns < IDLE_TURNS_MAX, "process {pid} spins");
         Ok(())
@@ -228,6 +239,12 @@ impl World {
     }
 
     fn turn_shard(&mut self, pid: Pid, clock: &Clock) -> Verdict<(Vec<Output>, Time)> {
+        for peer in self.shard_pids() {
+            if let Some(sample) = self.network.sample(self.now, pid, peer) {
+                let (peer, (node, index)) = (self.layout.shard_of(peer), self.node_mut(pid));
+                node.handle_tcp_sample(index, peer, sample);
+            }
+        }
         let (now, (node, index)) = (self.now, self.node_mut(pid));
         let (mut outputs, wake_at) = node.turn(index, now, clock)?;
         for fact in node.take_facts(index) {
@@ -251,6 +268,7 @@ impl World {
         for generation in self.controller.turn(self.now)? {
             self.wiretap.note_aborted(generation);
         }
+        self.controller.take_findings().into_iter().try_for_each(|it| self.judge(it))?;
         let sent = self.controller.take_sent().into_iter();
         let outputs = sent.map(|(to, message)| Output::Send(to, message)).collect();
         Ok((outputs, self.controller.poll_timeout().unwrap_or(NEVER)))
@@ -293,7 +311,9 @@ impl World {
         if self.awaited == Some(kind) {
             self.sighted = Some((from, to));
         }
-        self.network.send(self.now, from, to, message);
+        if !self.is_withheld(&message) {
+            self.network.send(self.now, from, to, message);
+        }
         Ok(())
     }
 
