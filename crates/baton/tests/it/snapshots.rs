@@ -2,15 +2,19 @@
 //! faults, and `live_migration` with a real guest.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 use baton_api::{Attachment, Node, Page, Snapshot, Status, Volume};
 use baton_local::Shape;
 use baton_nbd_client::{Client, Errno, Error};
 use baton_proto::limits::SNAPSHOTS_MAX;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::api::repeated;
+use crate::etcd::{Etcd, cluster_on};
 use crate::harness::{Api, GIB, Load, MIB, TestCluster, fetch, noise, run, wait_until};
 
 const KIB: u64 = 1024;
@@ -377,4 +381,85 @@ fn a_snapshot_whose_controller_died_is_undone_and_its_late_markers_take_nothing(
     api.snapshot("orphan", &["a", "b"]);
     api.snapshot("later", &["a"]);
     wait_until("the volumes had just those two", || status(api).snapshots == 3);
+}
+
+/// One call with names drawn from a few, so that it races with the others. Every volume descends
+/// from `root`, and is never written. Returns whether it read a snapshot's data.
+fn call_at_random(api: &Api, rng: &mut impl rand::Rng, data: &[u8]) -> bool {
+    let [volume, other] = [(); 2].map(|()| *["v0", "v1", "v2"].choose(rng).unwrap());
+    let snapshot = *["s0", "s1", "s2"].choose(rng).unwrap();
+    let from = |snapshot, volume| json!({ "snapshot": snapshot, "volume": volume });
+    let (method, path, body) = match rng.random_range(0..10) {
+        0 => ("POST", "volumes".into(), json!({ "name": volume, "from": from("root", "root") })),
+        1 => ("POST", "volumes".into(), json!({ "name": volume, "from": from(snapshot, other) })),
+        2 => ("DELETE", format!("volumes/{volume}"), Value::Null),
+        3 => ("POST", format!("volumes/{volume}/revert"), json!({ "snapshot": snapshot })),
+        4 => ("POST", "snapshots".into(), json!({ "name": snapshot, "volumes": [volume] })),
+        5 => ("POST", "snapshots".into(), json!({ "name": snapshot, "volumes": ["a", "b"] })),
+        6 => ("DELETE", format!("snapshots/{snapshot}"), Value::Null),
+        7 => ("POST", format!("snapshots/{snapshot}/exports"), json!({ "host": "h2" })),
+        _ => ("DELETE", format!("snapshots/{snapshot}/exports/h2"), Value::Null),
+    };
+    let answer = api.send(method, &path, &body.to_string());
+    let is_lost = answer.body["message"].as_str().is_some_and(|it| it.contains("no longer has"));
+    assert!(matches!(answer.status, 0 | 200 | 204 | 404 | 409 | 503) && !is_lost, "{answer:?}");
+    let Some(uri) = answer.body["exports"].as_object().and_then(|it| it.values().next()) else {
+        return false;
+    };
+    match Client::connect(uri.as_str().unwrap()).and_then(|mut it| it.read(0, data.len() as u32)) {
+        Ok(found) => assert!(found == data, "{snapshot} has the wrong data"),
+        Err(error) => assert!(error.is_fenced(), "{snapshot}: {error}"),
+    }
+    true
+}
+
+#[test]
+fn calls_that_race_on_three_controllers_which_keep_dying_lose_no_data_and_leave_nothing_behind() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    let (api, data) = (&cluster.api, noise(1, 256 * KIB as usize));
+    let vm = api.vm("vm", "h1", &["root", "a", "b"], GIB);
+    vm.volumes.iter().for_each(|volume| disk(&vm, volume).write(0, &data).unwrap());
+    api.snapshot("root", &["root"]);
+
+    let (reads, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _end = scopeguard::guard((), |()| is_over.store(true, Relaxed));
+        for seed in 0..8 {
+            let (apis, data, reads, is_over) = (&apis, &data, &reads, &is_over);
+            scope.spawn(move || {
+                let _end = scopeguard::guard((), |()| is_over.store(true, Relaxed));
+                let rng = &mut rand_pcg::Pcg64::seed_from_u64(seed);
+                while !is_over.load(Relaxed) {
+                    let api = apis.choose(rng).unwrap();
+                    reads.fetch_add(call_at_random(api, rng, data).into(), Relaxed);
+                }
+            });
+        }
+        for controller in ["c1", "c2", "c3"].repeat(3) {
+            let goal = reads.load(Relaxed) + 5;
+            wait_until("more were read", || reads.load(Relaxed) >= goal || is_over.load(Relaxed));
+            cluster.process(controller).kill().unwrap();
+            cluster.revive(controller);
+        }
+    });
+
+    for index in 0..3 {
+        if api.get(&format!("volumes/v{index}")).status == 200 {
+            assert!(head_of_volume(api, &format!("v{index}"), data.len()) == data);
+        }
+        for path in ["volumes/vN", "snapshots/sN/exports/h2", "snapshots/sN"] {
+            api.delete(&path.replace('N', &index.to_string())).ok::<Value>();
+        }
+    }
+    wait_until("only the first volumes and their one snapshot were left", || {
+        let status = status(api);
+        let replicas: u64 = status.nodes.iter().map(|node| node.replicas).sum();
+        (replicas, status.snapshots, control_metric(&cluster, "unfinished")) == (9, 1, Some(0))
+    });
+    // No hold is left on that one either.
+    for path in ["attachments/vm", "volumes/root", "volumes/a", "volumes/b", "snapshots/root"] {
+        api.delete(path).ok::<Value>();
+    }
+    wait_until("nothing was left", || status(api).nodes.iter().all(|node| node.replicas == 0));
 }

@@ -30,7 +30,7 @@ impl Exports<'_> {
         let mut snapshot = taken(&mut transaction, name).await?;
         let volumes = self.0.volumes_of(&snapshot).await?;
         let since = match &new.since {
-            Some(since) => Some(taken(&mut self.0.catalog.transaction(), since).await),
+            Some(since) => Some(taken(&mut transaction, since).await),
             None => None,
         };
         let is_like = |old: &SnapshotExport| {
@@ -45,7 +45,12 @@ impl Exports<'_> {
             }
             (Some(index), _) => index,
             (None, since) => {
-                let export = self.plan(&snapshot, &volumes, &new.host, since.transpose()?).await?;
+                let plan = self.plan(&snapshot, &volumes, &new.host, since.transpose()?).await;
+                if plan.is_err() {
+                    // Either snapshot may just have been deleted, which has another answer.
+                    transaction.commit().await?;
+                }
+                let export = plan?;
                 transaction.put(&Pinned { grant: export.grant(), snapshot: name.to_owned() });
                 snapshot.exports.push(export);
                 record(&mut transaction, &snapshot).await?;
