@@ -22,6 +22,8 @@ use crate::store::{Store, StoreEvent, Ticket};
 
 /// How many extents a shard borrows at once in the background.
 const WIDTH: usize = 2;
+/// How many it gathers at once for others. The rest ask elsewhere, or later.
+const LOANS_MAX: usize = 16;
 const VOLUMES_PER_TURN: usize = 16;
 /// How long a lender has, before the next is asked. A later answer is still taken.
 const LOAN_TIME: Duration = Duration::from_secs(1);
@@ -162,7 +164,10 @@ impl<S: Store + 'static> Shard<S> {
     /// Asks the next lender that is in touch, after the first few.
     fn borrow(&mut self, volume: VolumeId, extent: Extent, asked: usize) {
         let origin = self.origin(volume).filter(|_| self.cx.store.is_unfilled(volume, extent));
-        let Some(origin) = origin else { return self.end_borrowing(volume, extent) };
+        let has_room = self.cx.store.health(self.cx.now).space < Space::Scarce;
+        let Some(origin) = origin.filter(|_| has_room) else {
+            return self.end_borrowing(volume, extent);
+        };
         let lenders = self.lenders(volume, &origin);
         lenders.iter().for_each(|lender| self.cx().need_peer(*lender));
         let is_in_touch = |it: ShardId| it == self.cx.id || self.cx.peers.touch(it) > Touch::Lost;
@@ -235,8 +240,9 @@ impl<S: Store + 'static> Shard<S> {
     // The lender.
 
     pub(super) fn lend(&mut self, borrower: ShardId, loan: Loan) {
-        let is_active = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active());
-        match self.cx.store.state(loan.source).filter(|_| is_active) {
+        let may_lend = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
+            && self.fills.lending.len() < LOANS_MAX;
+        match self.cx.store.state(loan.source).filter(|_| may_lend) {
             Some(state) if state.snapshots.get_kept(loan.snapshot).is_some() => {
                 let ticket = self.cx().ticket();
                 self.fills.lending.insert(ticket, (borrower, loan));

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use baton_proto::admin::Command;
 use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Answer, Blocks, Generation, Grant, HostId, Op, Outcome, Party, Pin, Placement};
-use baton_proto::{Reader, Record, Snapshot, SnapshotId, State, Take, VolumeId};
+use baton_proto::{Reader, Record, Refusal, Snapshot, SnapshotId, State, Take, VolumeId};
+use bytes::Bytes;
 use roaring::RoaringBitmap;
 
 use super::calls::{Call, Response};
@@ -109,17 +110,7 @@ impl Script {
             let mut data = Vec::new();
             for run in self.runs(volume, Op::Allocation { grant, blocks }).await? {
                 for blocks in pieces(run) {
-                    let answer = self.ask(volume, Op::Read { grant, blocks }).await;
-                    require!(
-                        TrueSnapshots,
-                        matches!(answer, Answer::Data(_)),
-                        "{pin:?}: {answer:?}"
-                    );
-                    data.extend(if let Answer::Data(it) = answer {
-                        Some((blocks, it.data))
-                    } else {
-                        None
-                    });
+                    data.push((blocks, self.read(volume, grant, blocks).await?));
                 }
             }
             let Snapshot { id, size_blocks, .. } = snapshot;
@@ -199,6 +190,17 @@ impl Script {
             && pin.since.is_none_or(is_live);
         require!(TrueSnapshots, !is_lost, "{volume} has lost a snapshot of {pin:?}");
         Ok(matches!(outcome, Outcome::Applied | Outcome::Repeated))
+    }
+
+    /// A snapshot of a clone that has yet to be filled needs room to be read.
+    async fn read(&self, volume: VolumeId, grant: Grant, blocks: Blocks) -> Verdict<Bytes> {
+        loop {
+            match self.ask(volume, Op::Read { grant, blocks }).await {
+                Answer::Data(payload) => return Ok(payload.data),
+                Answer::Refused(Refusal::NoSpace) => self.sleep(POLL).await,
+                other => require!(TrueSnapshots, false, "{grant:?} was answered with {other:?}"),
+            }
+        }
     }
 
     async fn runs(&self, volume: VolumeId, op: Op) -> Verdict<Vec<Blocks>> {

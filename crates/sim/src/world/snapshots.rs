@@ -83,6 +83,7 @@ impl World {
         self.trace.note(self.now, format_args!("ACT found {clone} on {shards:?}, from {id}"));
         self.logbook.history.add_clone(clone, VOLUME_SECTORS, id, source.volume);
         self.own_work.clones += 1;
+        self.logbook.with_origins.insert(clone);
         self.begin(self.vm_of(clone), host, Plan::Attach);
         Some(clone)
     }
@@ -90,6 +91,7 @@ impl World {
     /// Detaches the volume's VM for it, and attaches it again.
     pub fn revert(&mut self, volume: VolumeId, snapshot: SnapshotId, host: Pid) {
         assert!(self.has_read(volume, snapshot));
+        self.logbook.with_origins.insert(volume);
         self.begin(self.vm_of(volume), host, Plan::Revert { volume, snapshot });
     }
 

@@ -2,9 +2,10 @@
 
 use baton_core::store::Store;
 use baton_proto::limits::SNAPSHOTS_MAX;
+use baton_proto::peer::Space;
 use baton_proto::{Snapshot, VolumeId};
 use baton_sim::check::Verdict;
-use baton_sim::{Fault, Kind, Load, Pid, Plan, Verb, World, ms, us};
+use baton_sim::{Ailments, Fault, Kind, Load, Pid, Plan, Verb, World, ms, us};
 
 use super::{DESTINATION, FOREVER, LEAD, SOURCE, SPARE, TARGET};
 use super::{assert_stall, drain, is_current, rest, tell, wait};
@@ -169,5 +170,25 @@ fn a_revert_reaches_a_replica_that_was_away_and_spares_later_snapshots() {
         world.delete_snapshot(snapshot.id);
         assert!(world.run_until_sent(ms(5000), Kind::Patch)?.is_some());
         wait(world, ms(3000), "it is filled", |world| is_filled(world, LEAD))
+    });
+}
+
+#[test]
+fn a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error() {
+    let shape = baton_sim::Shape { shards: 2, ..super::shape() };
+    super::tell_in(&shape, |world| {
+        let snapshot = take(world, LEAD)?;
+        rest(world)?;
+        let clone = clone(world, LEAD, snapshot, [4, 5, 6])?;
+        world.inflict(Fault::Withhold(clone), FOREVER);
+        world.run_for(ms(500))?;
+        let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+        (0..3).for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+        let are_full = |world: &World| {
+            (4..7).all(|pid| world.shard(pid).unwrap().report().health.space >= Space::Scarce)
+        };
+        wait(world, ms(5000), "the disks are full", are_full)?;
+        world.request(Verb::Read, clone, 0..8);
+        wait(world, ms(5000), "it is refused", |world| world.refused_for_space() > 0)
     });
 }

@@ -83,10 +83,11 @@ impl Disk {
         base: Result<Bytes, IoError>,
     ) {
         self.widening.retain(|&block| block != blocks.first);
+        let was_read = base.is_ok();
         match base.and_then(|base| self.check_writable().map(|()| base)) {
             Ok(base) => self.send_widened(job, blocks, partial.widen(Some(&base))),
             // Another write was refused meanwhile.
-            Err(IoError::NoSpace) if self.jobs[job].is_trim() => {
+            Err(IoError::NoSpace) if was_read && self.jobs[job].is_trim() => {
                 self.writes.push_front(Write { job, blocks, change: Change::Partial(partial) });
             }
             Err(error) => self.jobs.finish_piece(cx, job, Err(error)),

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use baton_proto::peer::Body;
+use baton_proto::peer::{Body, Space};
 use baton_proto::planted::Bug;
 use baton_proto::{
     Access, Answer, Blocks, Description, Extent, Grant, Payload, Refusal, Snapshot, SnapshotId,
@@ -176,6 +176,9 @@ impl Target {
         extent: Extent,
         verdict: Verdict,
     ) {
+        // A read of a clone needs room for the extent. Until it gives up, a transfer may find some.
+        let lacks_room =
+            cx.health.space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
@@ -183,6 +186,9 @@ impl Target {
             };
             if blocks.extent() == extent {
                 query.work = match verdict {
+                    Verdict::Postponed if lacks_room && cx.now - query.asked_at >= STUCK_AFTER => {
+                        Work::Done(Answer::Refused(Refusal::NoSpace))
+                    }
                     Verdict::Postponed => Work::Postponed,
                     _ => read(cx, group, grant, blocks, verdict == Verdict::Hopeless),
                 };
