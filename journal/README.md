@@ -13,6 +13,8 @@ code was written.
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
+- [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
+- [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
 - [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
 - [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.

@@ -152,7 +152,7 @@ impl Repair {
             let job = self.jobs.swap_remove(at);
             return self.end(cx, group, &job, Verdict::Postponed);
         }
-        // Its source has merged versions that we must still keep apart, or the other way round.
+        // Until we have applied the same snapshots as its source, we can't tell which versions to keep.
         if patch.snapshots_changed_at > group.applied && !Bug::PatchReachesFrozenLayer.is_planted()
         {
             let job = self.jobs.swap_remove(at);

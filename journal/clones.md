@@ -1,0 +1,43 @@
+# A clone is born with a gap
+
+**Status:** current. It builds on [layers](layers.md).
+
+## Problem
+
+A thousand clones of one image must spread over the cluster, be usable at once, and outlive their source. So each is an ordinary volume
+that copies its snapshot in the background. That copy must never land on a block that has been written or trimmed since. A clone may be
+snapshotted, cloned, moved or rebuilt before it is full. A revert has the same needs.
+
+## Options, weighed on paper
+
+1. **Share the source's units.** It copies nothing, but puts every clone on the source's three shards.
+2. **The target reads through to the source, and fills the clone through its log.** The source is read once. But a fill is a write that must
+   lose to earlier writes, which a replica with a gap can't judge. It comes later in the log than a snapshot of the clone that needs it.
+   And reads need a second path, which overlays two answers.
+3. **Call the snapshot version 1 of the clone, and begin each replica with a gap of that version.** Filling is then repair, from another source.
+
+## Decision
+
+The third. "Keep the higher version" already protects later writes and trims, files the blocks beneath any snapshot of the clone, and makes a read
+wait for its extent. The store needed one new set of extents, and the rest is `core/shard/fill.rs`.
+
+- **Any replica of the source lends,** since a snapshot never changes. A clone fills even while its source has no majority. Hosts never read the source.
+- **An unfilled extent is no flaw.** The source's three replicas keep it safe, so a clone is healthy from the start, and can change targets and move.
+- **A pin in the source's log keeps the snapshot.** Each replica of the clone tells its target once it is full and flushed. When all have, the target
+  logs `Filled`, and a controller then ends the pin. A replica that joins later gets the blocks from its peers.
+- **A lender gives a block as damaged only once its own repair has given up.** The clone then asks its peers, as for any damage.
+- **A revert is the same, from the volume's own snapshot.** Its entry's index is the version, and the gap is in the extents that have changed since.
+  So history stays one line: later snapshots survive, and `since` marks the reverted extents.
+
+What it costs:
+
+- Each replica reads the source for itself, so three times in all.
+- The first read of an extent waits for all 1 MiB of it, and needs room. On a node that is down to its reserve, it gets ENOSPC after 3 s.
+- A shard fills two extents at a time, each flushed before the next. That is a fixed width, and no share of a scheduler.
+- `Filled` waits for every member. While one is away the pin stays, and a second revert is refused as busy.
+
+## What went wrong
+
+- A founder that joined just after the first entry got an ordinary gap of version 1 alone. Repair took it for a flaw that no peer could mend, and
+  the fill never saw it. The simulator found this once in 2,500 seeds. Such a gap is now unfilled, however it came about.
+- Extents that reads were waiting for counted against the background's width, so one clone with a silent source stopped the others on its shard.
