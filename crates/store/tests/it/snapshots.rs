@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_core::store::{Store, Vote};
 use baton_proto::peer::{Space, Want};
 use baton_proto::{Blocks, Index, Outcome, Record, ReplicaId, Snapshot, SnapshotId};
-use baton_proto::{Take, VolumeId, Writer};
+use baton_proto::{DiskId, NodeId, RackId, ShardId, State, Take, VolumeId, Writer};
 use baton_store::Config;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -373,4 +373,20 @@ fn a_store_that_snapshots_have_filled_has_room_again_once_they_are_deleted() {
     assert_eq!(space(&volume.rig), Space::Ample);
     assert!(used_bytes(&volume.rig) <= 2 * MIB + EMPTY_BYTES);
     volume.check_own();
+}
+
+#[test]
+fn a_replica_that_joins_a_clone_after_its_first_entry_is_unfilled_and_has_no_flaw() {
+    let founder = |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
+    let state = State::new(512, [1, 2, 3].map(founder));
+    let mut state = state.clone().cloned_from(VolumeId(2), SnapshotId(1), 9, state.placement);
+    state.apply(&entry(1, Record::Noop));
+    let mut rig = Rig::tiny();
+    rig.store.install(VOLUME, Vote::default(), state, &[1].into());
+    assert_eq!((rig.store.next_unfilled(VOLUME, 0), rig.store.is_sound(VOLUME)), (Some(1), true));
+
+    // It is late for the end of the fill as well, so now its peers must supply the extent.
+    rig.store.append(VOLUME, entry(2, Record::Filled { version: 1 }));
+    rig.store.apply(VOLUME);
+    assert_eq!((rig.store.next_unfilled(VOLUME, 0), rig.store.flawed_extents(VOLUME)), (None, 1));
 }

@@ -1,0 +1,109 @@
+//! The rules for snapshots, pins and reverts, with records that are repeated or come late.
+
+use baton_proto::limits::SNAPSHOTS_MAX;
+use baton_proto::*;
+
+const FIRST: SnapshotId = SnapshotId(1);
+const SECOND: SnapshotId = SnapshotId(2);
+const HOST: HostId = HostId(7);
+
+struct Volume(State);
+
+impl Volume {
+    fn with_two_snapshots() -> Self {
+        let founder = |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
+        let mut volume = Self(State::new(256, [1, 2, 3].map(founder)));
+        assert_eq!([FIRST, SECOND].map(|id| volume.take(id)), [Outcome::Applied; 2]);
+        volume
+    }
+
+    fn apply(&mut self, record: Record) -> Outcome {
+        let stamp = Stamp { epoch: Epoch(1), index: self.0.applied.index + 1 };
+        self.0.apply(&Entry { stamp, record })
+    }
+
+    fn take(&mut self, id: SnapshotId) -> Outcome {
+        self.apply(Record::Snapshot(Take { id, cut: 0 }))
+    }
+
+    fn export(&mut self, generation: u64, since: Option<SnapshotId>) -> Outcome {
+        let (generation, reader) = (Generation(generation), Reader::Host(HOST));
+        self.apply(Record::Pin(Pin { generation, snapshot: SECOND, since, reader }))
+    }
+
+    fn revert(&mut self, generation: u64) -> Outcome {
+        self.apply(Record::Revert { snapshot: FIRST, generation: Generation(generation) })
+    }
+
+    fn reads(&self, generation: u64, host: HostId) -> Option<SnapshotId> {
+        match self.0.access(Grant { generation: Generation(generation), host })? {
+            Access::Snapshot { snapshot, .. } => Some(snapshot.id),
+            Access::Volume => panic!("a pin gives no access to the volume"),
+        }
+    }
+
+    fn kept(&self) -> Vec<SnapshotId> {
+        self.0.snapshots.kept().iter().map(|snapshot| snapshot.id).collect()
+    }
+}
+
+#[test]
+fn only_the_host_of_a_pin_reads_its_snapshot_and_only_until_the_pin_ends() {
+    let mut volume = Volume::with_two_snapshots();
+    assert_eq!(volume.reads(3, HOST), None);
+    assert_eq!(volume.export(3, None), Outcome::Applied);
+    assert_eq!([volume.reads(3, HOST), volume.reads(3, HostId(8))], [Some(SECOND), None]);
+    volume.apply(Record::Unpin(Generation(3)));
+    assert_eq!(volume.export(3, None), Outcome::Fenced);
+    assert_eq!(volume.reads(3, HOST), None);
+}
+
+#[test]
+fn a_pin_keeps_both_of_its_deleted_snapshots_and_they_take_no_new_pin() {
+    let mut volume = Volume::with_two_snapshots();
+    volume.export(3, Some(FIRST));
+    for id in [FIRST, SECOND] {
+        volume.apply(Record::DeleteSnapshot(id));
+    }
+    assert_eq!(volume.kept(), [FIRST, SECOND]);
+    assert_eq!(volume.export(4, None), Outcome::NoSnapshot);
+    volume.apply(Record::Unpin(Generation(3)));
+    assert_eq!(volume.kept(), []);
+}
+
+#[test]
+fn a_snapshot_that_was_deleted_is_never_taken_however_many_have_ended_since() {
+    let mut volume = Volume::with_two_snapshots();
+    volume.apply(Record::DeleteSnapshot(SnapshotId(4)));
+    assert_eq!(volume.take(SnapshotId(3)), Outcome::Applied);
+    for id in 5..500 {
+        volume.apply(Record::DeleteSnapshot(SnapshotId(id)));
+        assert_eq!(volume.take(SnapshotId(4)), Outcome::Fenced);
+    }
+    assert_eq!(volume.take(FIRST), Outcome::Repeated);
+}
+
+#[test]
+fn at_the_limit_a_deletion_makes_room_for_one_more() {
+    let mut volume = Volume::with_two_snapshots();
+    (3..=SNAPSHOTS_MAX as u64).for_each(|id| _ = volume.take(SnapshotId(id)));
+    assert_eq!(volume.take(SnapshotId(1000)), Outcome::TooMany);
+    volume.apply(Record::DeleteSnapshot(FIRST));
+    assert_eq!(volume.take(SnapshotId(1000)), Outcome::Applied);
+}
+
+#[test]
+fn a_late_revert_does_not_undo_a_later_owners_writes() {
+    let mut volume = Volume::with_two_snapshots();
+    let grant = Grant { generation: Generation(4), host: HOST };
+    volume.apply(Record::Offer(grant));
+    volume.apply(Record::Claim(grant));
+    assert_eq!(volume.revert(5), Outcome::Fenced);
+    volume.apply(Record::Release(grant.generation));
+    assert_eq!([volume.revert(3), volume.revert(6)], [Outcome::Fenced, Outcome::Applied]);
+    let version = volume.0.applied.index;
+    assert_eq!(volume.revert(7), Outcome::Busy);
+    volume.apply(Record::Filled { version });
+    assert_eq!(volume.revert(6), Outcome::Repeated);
+    assert_eq!(volume.0.snapshots.origin(), None);
+}
