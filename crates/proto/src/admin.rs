@@ -4,14 +4,13 @@
 
 use std::net::SocketAddr;
 
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage, Salvaged,
-    ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
+    BootId, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage,
+    Salvaged, ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
@@ -227,7 +226,7 @@ pub enum Command {
     /// same state, so the catalog remembers the volume's first members, its founders. It is enough
     /// for two of them to obey, since either can then set up the third. A clone has yet
     /// to be filled with the extents of its origin that hold data.
-    Create { volume: VolumeId, state: Box<State>, unfilled: RoaringBitmap },
+    Create { volume: VolumeId, state: Box<State>, unfilled: Extents },
     /// To a shard: erase the volume, which has been deleted or has all its replicas elsewhere.
     /// `as_of` is the version of the placement that says so. If a later placement has put a replica
     /// here again, the command is stale and does nothing.

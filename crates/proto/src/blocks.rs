@@ -4,12 +4,17 @@ use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 
 /// The number of a 1 MiB extent within its volume.
 pub type Extent = u32;
+
+/// A set of a volume's extents.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Extents(pub RoaringBitmap);
 
 /// A run of 4 KiB blocks within a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,10 +1,11 @@
 //! What hosts and controllers ask of a volume's target.
 
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
-use crate::{Blocks, Epoch, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp};
+use crate::{
+    Blocks, Epoch, Extents, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp,
+};
 use crate::{MemberRole, Placement, SnapshotId, State, VolumeId};
 
 /// The low bits of a host's tag change each time that it resends its requests. So two tags that
@@ -80,7 +81,7 @@ pub enum Answer {
     Data(Payload),
     /// The runs that may hold data, or may have changed, in order. No other block does, or has.
     Allocated(Vec<Blocks>),
-    Extents(RoaringBitmap),
+    Extents(Extents),
     /// In bytes.
     SnapshotSpace(Vec<(SnapshotId, u64)>),
     Description(Box<Description>),

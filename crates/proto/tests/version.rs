@@ -10,7 +10,7 @@ use baton_proto::health::{Symptom, Verdict};
 use baton_proto::limits::PROTOCOL_VERSION;
 use baton_proto::peer::{Body, Content, PeerMessage, Round, Snapshot, Space};
 use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
-use baton_proto::{MemberRole, RackId, Refusal, Role, ShardId, State};
+use baton_proto::{Extents, MemberRole, RackId, Reader, Refusal, Role, ShardId, State};
 use crc_fast::{CrcAlgorithm, checksum};
 use serde_reflection::{Registry, Result, Samples, Tracer, TracerConfig};
 
@@ -37,8 +37,9 @@ fn layout() -> Result<Registry> {
     macro_rules! trace {
         ($($kind:ty),+) => { $(tracer.trace_type::<$kind>(&samples)?;)+ };
     }
-    trace!(Party, Role, MemberRole, Record, Outcome, Op, Refusal, Condition, Answer);
     // The tracer can't make up a valid bitmap.
+    tracer.trace_value(&mut samples, &Extents([1].into()))?;
+    trace!(Party, Role, MemberRole, Reader, Record, Outcome, Op, Refusal, Condition, Answer);
     let state =
         Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, RackId(1), DiskId(1)); 3]));
     tracer.trace_value(&mut samples, &Snapshot { state, since: 0, changed: [1].into() })?;

@@ -5,10 +5,9 @@ use std::time::Duration;
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
 use baton_proto::admin::{Command, CommandError, DELETED, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
-use baton_proto::{Condition, DiskId, Epoch, Generation, Party, Record, ShardId};
+use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Party, Record, ShardId};
 use baton_proto::{RackId, Salvaged, State, VolumeId};
 use futures_util::future::join_all;
-use roaring::RoaringBitmap;
 
 use super::known;
 use super::salvage::extent_bytes;
@@ -110,7 +109,7 @@ impl Controller {
                 Ok(extents) => extents,
                 Err(refusal) => return self.erase(transaction, &volume).await.and(Err(refusal)),
             },
-            None => RoaringBitmap::new(),
+            None => Extents::default(),
         };
         let answers = self.create_replicas(&volume, founders, unfilled).await;
         if answers.iter().filter(|&answer| *answer == Some(Err(CommandError::WrongDisk))).count()
@@ -144,7 +143,7 @@ impl Controller {
         &self,
         volume: &Volume,
         founders: [(ShardId, RackId, DiskId); REPLICAS],
-        unfilled: RoaringBitmap,
+        unfilled: Extents,
     ) -> Vec<Option<Result<(), CommandError>>> {
         let mut state = State::new(volume.size_blocks, founders);
         if let Some(source) = &volume.source {

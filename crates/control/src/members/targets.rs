@@ -4,11 +4,10 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use baton_proto::{Answer, Description, Epoch, Op, Outcome, Party, Record, Reply};
+use baton_proto::{Answer, Description, Epoch, Extents, Op, Outcome, Party, Record, Reply};
 use baton_proto::{ShardId, SnapshotId, VolumeId};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
@@ -63,7 +62,7 @@ impl Targets {
     }
 
     /// Those of a snapshot that may hold data.
-    pub async fn extents(&self, volume: &Volume, snapshot: SnapshotId) -> Result<RoaringBitmap> {
+    pub async fn extents(&self, volume: &Volume, snapshot: SnapshotId) -> Result<Extents> {
         match self.ask(volume, Op::Extents { snapshot }).await?.1.answer {
             Answer::Extents(extents) => Ok(extents),
             _ => Err(Failure::NoTarget(volume.name.clone())),

@@ -5,8 +5,7 @@
 
 use baton_api as api;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Generation, Outcome, Pin, Reader, Record, VolumeId};
-use roaring::RoaringBitmap;
+use baton_proto::{Extents, Generation, Outcome, Pin, Reader, Record, VolumeId};
 
 use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
@@ -57,7 +56,7 @@ impl Clones<'_> {
 
     /// Pins a clone's snapshot, and returns the extents that have data. The inner error says that
     /// the pin was refused, so that the clone can never be founded.
-    pub async fn pin(&self, clone: &Volume, source: &Source) -> Result<Result<RoaringBitmap>> {
+    pub async fn pin(&self, clone: &Volume, source: &Source) -> Result<Result<Extents>> {
         let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
         let Source { snapshot, pin: generation, .. } = *source;
         let pin = Pin { generation, snapshot, since: None, reader: Reader::Clone(clone.id) };

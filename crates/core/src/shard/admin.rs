@@ -47,7 +47,7 @@ impl<S: Store + 'static> Shard<S> {
                 return Err(CommandError::NoReplica);
             }
             Command::Create { volume, state, unfilled } => {
-                self.create(volume, *state, &unfilled)?
+                self.create(volume, *state, &unfilled.0)?
             }
             Command::Remove { volume, as_of: DELETED, .. } => {
                 self.erase(volume);

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use baton_proto::admin::Command;
 use baton_proto::limits::IO_BLOCKS_MAX;
-use baton_proto::{Answer, Blocks, Generation, Grant, HostId, Op, Outcome, Party, Pin, Placement};
+use baton_proto::{
+    Answer, Blocks, Extents, Generation, Grant, HostId, Op, Outcome, Party, Pin, Placement,
+};
 use baton_proto::{Reader, Record, Refusal, Snapshot, SnapshotId, State, Take, VolumeId};
 use bytes::Bytes;
-use roaring::RoaringBitmap;
 
 use super::calls::{Call, Response};
 use super::scripts::{POLL, Script};
@@ -40,7 +41,7 @@ pub struct Source {
     pub placement: Placement,
     pub snapshot: Snapshot,
     pub pin: Generation,
-    pub unfilled: RoaringBitmap,
+    pub unfilled: Extents,
 }
 
 #[derive(Debug)]

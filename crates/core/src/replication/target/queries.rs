@@ -9,8 +9,8 @@ use std::cmp::Reverse;
 use baton_proto::peer::{Body, Space};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Access, Answer, Blocks, Description, Extent, Grant, Payload, Refusal, Snapshot, SnapshotId,
-    State, Time,
+    Access, Answer, Blocks, Description, Extent, Extents, Grant, Payload, Refusal, Snapshot,
+    SnapshotId, State, Time,
 };
 
 use super::Target;
@@ -307,7 +307,7 @@ impl Target {
                 Err(refusal) => Answer::Refused(refusal),
             },
             Question::Extents(id) => match state.snapshots.get_kept(id) {
-                Some(snapshot) => Answer::Extents(cx.store.extents_in(volume, snapshot)),
+                Some(snapshot) => Answer::Extents(Extents(cx.store.extents_in(volume, snapshot))),
                 None => Answer::Refused(Refusal::Invalid),
             },
             Question::SnapshotSpace => {
