@@ -16,6 +16,7 @@ code was written.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
 - [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
 - [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.
+- [Whole-VM snapshots](whole-vm-snapshots.md): a marker in each disk's writes, and the logs as the judge.
 
 ## The data path
 
@@ -48,6 +49,7 @@ write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stoc
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
 - [Salvage](salvage.md): the best copy is taken, and the others are set aside.
 - [Operating](operating.md): what an operator sees, and what trying it found.
+- [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.
 

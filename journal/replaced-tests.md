@@ -424,3 +424,8 @@ Read by someone who wrote none of it, who agreed that the test was wrong, and fo
 be degraded while the node is full, and what is written then is new. That version failed once too, and our account above was
 only half right: whether the node counts as full depends on how long its log is at that moment, since it can shrink that. With a pause of 3 s before the
 filler, it stayed healthy. So the test now writes 128 MiB, which no log could make room for. The reader has not seen the result.
+
+## Snapshots
+
+No test was loosened. `Guest::assert_intact` now counts a disk's whole records and demands at least the synced ones, where it
+looked at each of those: the same demand, with a count to return. The live page's test also expects a snapshot.
