@@ -22,6 +22,7 @@ code was written.
 
 - [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
+- [Write-offs](write-offs.md): a node overwrites nothing that it can't read until that is whole elsewhere; hung drives.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
 - [The write cache](the-write-cache.md): what brings on a shared virtual disk's slow spells.
@@ -50,6 +51,7 @@ write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stoc
 - [Salvage](salvage.md): the best copy is taken, and the others are set aside.
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
+- [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.
 

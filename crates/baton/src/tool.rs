@@ -55,7 +55,7 @@ impl Tool {
     }
 
     pub fn failed(self, why: impl ToString) -> Error {
-        Error::Tool(self.name, why.to_string())
+        Error::Program(self.name.into(), why.to_string())
     }
 }
 

@@ -4,6 +4,7 @@ mod credentials;
 mod flow;
 mod links;
 mod refusals;
+mod renewal;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -31,7 +32,7 @@ impl Cluster {
 
     fn issue(&self, role: Role, name: &str) -> PathBuf {
         let folder = self.folder.path().join(name);
-        self.authority.issue(&Identity::new(role, name), &[], &folder).unwrap();
+        self.authority.issue(&Identity::new(role, name), &folder).unwrap();
         folder
     }
 
@@ -107,7 +108,8 @@ impl Member {
     }
 
     fn dial_at(&mut self, shard: ShardId, address: SocketAddr) {
-        self.directory.list(vec![Listing { shard, node_name: "n".into(), address }]);
+        let address = SocketAddr::new(address.ip(), address.port() - shard.index);
+        self.directory.list(vec![Listing { node: shard.node, node_name: "n".into(), address }]);
         self.endpoint.handle_output(Output::Connect(shard));
     }
 

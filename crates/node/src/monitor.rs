@@ -69,8 +69,14 @@ impl Gauge {
     }
 }
 
-pub fn serve(config: &Config, gauges: Vec<Gauge>, keeper: Keeper) -> Result<(), Error> {
+pub fn serve(
+    config: &Config,
+    credentials: &baton_net::Credentials,
+    gauges: Vec<Gauge>,
+    keeper: Keeper,
+) -> Result<(), Error> {
     let mut registry = Registry::with_prefix("baton");
+    registry.register_collector(credentials.metrics());
     for (prefix, counters, levels) in
         [("node", COUNTERS, GAUGES), ("device", DEVICE, &[]), ("client", CLIENT, &[])]
     {
@@ -134,6 +140,8 @@ const COUNTERS: &[Metric] = &[
     ("transfers", "Targets handed to another replica", |r| r.shard.transfers as f64),
     ("snapshots", "Catch-ups that the log alone could not do", |r| r.shard.snapshots_installed as f64),
     ("repaired_blocks", "Blocks fetched from other replicas", |r| r.shard.repaired_blocks as f64),
+    ("filled_extents", "Extents that clones and reverts took from snapshots", |r| r.shard.filled_extents as f64),
+    ("sunk_blocks", "Blocks copied to free a deleted snapshot's space", |r| r.store.sunk_blocks as f64),
     ("damaged_reads", "Reads for which no replica had a good copy", |r| r.shard.damaged_reads as f64),
     ("quarantines", "Times that the disk was found to be old", |r| r.shard.quarantines as f64),
     ("halts", "Targets stopped for lacking an acknowledged write", |r| r.shard.halts as f64),
@@ -169,6 +177,7 @@ const GAUGES: &[Metric] = &[
     ("leaderless_replicas", "Replicas that know of no working target", |r| r.leaderless.into()),
     ("quarantined_replicas", "Replicas kept from an old disk", |r| r.quarantined.into()),
     ("flawed_extents", "Extents yet to be fetched", |r| r.flawed_extents as f64),
+    ("sinking_layers", "Deleted snapshots whose space is yet to be freed", |r| r.store.sinking_layers as f64),
     ("used_bytes", "Live data", |r| r.used_bytes as f64),
     ("capacity_bytes", "Room for live data", |r| r.capacity_bytes as f64),
     ("out_of_space", "1 while writes are refused", |r| (r.health.space != Space::Ample).into()),
@@ -207,8 +216,8 @@ const DRIVE_COUNTERS: &[Metric<Seen>] = &[
 
 #[rustfmt::skip]
 const DRIVE_GAUGES: &[Metric<Seen>] = &[
-    ("failed", "1 once it has been given up, or if it can't be opened", |d| (d.report.state == DriveState::Failed).into()),
-    ("failing", "1 while its operations all fail, until it is given up", |d| (d.report.state == DriveState::Failing).into()),
+    ("failed", "1 once it has been written off, or if it can't be opened", |d| (d.report.state == DriveState::Failed).into()),
+    ("failing", "1 while its operations all fail, until it is written off", |d| (d.report.state == DriveState::Failing).into()),
     ("draining", "1 while what it holds moves to the others", |d| (d.report.state == DriveState::Draining).into()),
     ("drained", "1 once it can be removed", |d| (d.report.state == DriveState::Drained).into()),
     ("used_bytes", "Volumes' data and their maps", |d| d.report.used_bytes as f64),

@@ -152,7 +152,7 @@ impl Controller {
         Ok(survey)
     }
 
-    async fn copies_on(&self, shard: ShardId, volume: VolumeId) -> Option<Vec<VolumeCopy>> {
+    pub async fn copies_on(&self, shard: ShardId, volume: VolumeId) -> Option<Vec<VolumeCopy>> {
         match self.order(shard, Command::Copies { volume }).await {
             Ok(Done::Copies(copies)) => Some(copies),
             _ => None,
@@ -236,7 +236,7 @@ impl Controller {
         let salvaged = event(Change::Target, node.as_deref(), described.epoch.0, reason);
         transaction.put(&Happening::new(volume.id, described.epoch.0, salvaged));
         transaction.put(&news);
-        self.commit_roster(transaction).await.map(drop)
+        self.registrar.commit(transaction).await.map(drop)
     }
 
     async fn order(&self, shard: ShardId, command: Command) -> Result<Done> {

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use baton_api::{Change, Event, NodeMode, Origin};
+use baton_net::{Certificate, Fingerprint, Trust};
 pub use baton_proto::admin::DELETED;
 use baton_proto::admin::Limits;
 use baton_proto::limits::REPLICAS;
-use baton_proto::{DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId};
-use baton_proto::{Record, Salvaged, ShardId, SnapshotId, VolumeId};
+use baton_proto::{
+    BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
+};
+use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -51,10 +54,14 @@ tables! {
     Unfinished: "unfinished", |row| format!("{:?}/{}", row.work, row.name);
     Node: "nodes", |node| node.name.clone();
     Host: "hosts", long = true, |host| host.name.clone();
-    Identity: "revoked", |member| format!("{}.{}", member.role, member.name);
+    Identity: "revoked", |member| member_key(member);
+    Authorities: "authorities", |_| String::new();
+    Holding: "certificates", long = true, |row| member_key(&row.member);
+    Invitation: "invitations", |row| row.name.clone();
     Salvaged: "salvaged", |row| row.volume.to_string();
     RosterVersion: "roster", |_| String::new();
-    Witnessed: "marks", |row| row.disk.to_string();
+    Witnessed: "marks", |row| row.node.to_string();
+    Presence: "controllers", |row| row.controller.clone();
     Steward: "steward", |_| String::new();
     Format: "format", |_| String::new();
 }
@@ -338,6 +345,8 @@ impl Work {
 pub struct Node {
     pub name: String,
     pub rack: String,
+    /// Where its first shard listens.
+    pub address: SocketAddr,
     pub joined_ms: u64,
     pub mode: NodeMode,
     /// How many shards it runs.
@@ -355,7 +364,6 @@ pub struct Node {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shard {
-    pub address: SocketAddr,
     pub disk: DiskId,
 }
 
@@ -395,16 +403,102 @@ impl Host {
     }
 }
 
+pub fn member_key(member: &Identity) -> String {
+    format!("{}.{}", member.role, member.name)
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Authorities {
+    /// What every member's `ca.pem` should hold.
+    pub trusted: String,
+    /// During a replacement: the new authority, which only the old one's key can open.
+    pub sealed: Option<String>,
+}
+
+/// A member's key, and the certificates that it last said were on its disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    pub member: Identity,
+    pub key: Fingerprint,
+    pub authority: u32,
+    /// Of its `ca.pem`.
+    pub trust: Fingerprint,
+    pub trust_version: u64,
+    pub expires_s: u64,
+}
+
+impl Holding {
+    pub fn new(certificate: &Certificate, trust: &Trust) -> Self {
+        let Certificate { identity, key, authority, expires_s } = certificate.clone();
+        let (key, trust_version) = (key.fingerprint(), trust.version());
+        let trust = trust.fingerprint();
+        Self { member: identity, key, authority, trust, trust_version, expires_s }
+    }
+
+    pub fn is_behind(&self, trust: &Trust) -> bool {
+        self.authority < trust.newest() || self.trust != trust.fingerprint()
+    }
+}
+
+/// The latest invitation for a name.
+#[derive(Serialize, Deserialize)]
+pub struct Invitation {
+    pub name: String,
+    /// Of the token's secret.
+    pub digest: Fingerprint,
+    /// The roles that it is for, each with the key that has used it.
+    pub keys: BTreeMap<Role, Option<Fingerprint>>,
+    /// Whether the name may be in use already.
+    pub again: bool,
+    pub authority: u32,
+    pub expires_s: u64,
+}
+
 /// A random number that changes whenever the nodes, hosts, revocations or salvages do, so that
 /// controllers need poll only this row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterVersion(pub u64);
 
-/// The highest mark that any controller has seen on a disk.
+/// The highest mark that any controller has seen on each of a node's disks, past ones included. Every
+/// mark rises every second, so a node's share one row, in few bytes.
 #[derive(Serialize, Deserialize)]
 pub struct Witnessed {
-    pub disk: DiskId,
-    pub mark: Mark,
+    node: NodeId,
+    /// The one that rose last comes last.
+    marks: Vec<(DiskId, u64, BootId, Position)>,
+}
+
+impl Witnessed {
+    /// Only a node that makes up disks comes near this.
+    const DISKS_MAX: usize = 1024;
+
+    pub fn new(node: NodeId) -> Self {
+        Self { node, marks: Vec::new() }
+    }
+
+    pub fn mark(&self, disk: DiskId) -> Option<Mark> {
+        let &(_, run, boot, position) = self.marks.iter().find(|mark| mark.0 == disk)?;
+        Some(Mark { run, boot, position })
+    }
+
+    /// Returns whether the mark is the disk's highest yet.
+    pub fn raise(&mut self, disk: DiskId, mark: Mark) -> bool {
+        let is_higher = self.mark(disk).is_none_or(|saved| saved.height() < mark.height());
+        if is_higher {
+            self.marks.retain(|saved| saved.0 != disk);
+            self.marks.push((disk, mark.run, mark.boot, mark.position));
+            self.marks.drain(..self.marks.len().saturating_sub(Self::DISKS_MAX));
+        }
+        is_higher
+    }
+}
+
+/// Where the other controllers find this one. It shows that it lives by changing `heartbeat`.
+#[derive(Serialize, Deserialize)]
+pub struct Presence {
+    pub controller: String,
+    pub address: SocketAddr,
+    pub heartbeat: u64,
 }
 
 /// The controller that repairs and balances. It shows that it lives by raising `beat`.
@@ -419,5 +513,5 @@ pub struct Steward {
 pub struct Format(pub u32);
 
 impl Format {
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
 }

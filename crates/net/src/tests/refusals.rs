@@ -8,9 +8,9 @@ use baton_proto::limits::{FRAME_BYTES_MAX, PROTOCOL_VERSION};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use super::*;
-use crate::credentials::server_name;
 use crate::frame;
 use crate::greeting::{Greeting, Hello};
+use crate::pki::server_name;
 
 /// Sends bytes of the test's choice inside TLS, and returns all that comes back until the close.
 fn converse(config: ClientConfig, node: &mut Member, bytes: Vec<u8>) -> Vec<u8> {
@@ -27,7 +27,7 @@ fn converse(config: ClientConfig, node: &mut Member, bytes: Vec<u8>) -> Vec<u8> 
 }
 
 fn config_of(cluster: &Cluster, name: &str) -> ClientConfig {
-    (*cluster.credentials(Role::Host, name).dialling).clone()
+    (*cluster.credentials(Role::Host, name).dialling()).clone()
 }
 
 fn hello() -> Vec<u8> {
@@ -167,7 +167,8 @@ fn a_session_from_before_a_revocation_lets_neither_end_back_in() {
 fn only_a_controller_can_revoke_or_list() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);
-    let listing = Listing { shard: node.shard(), node_name: "n1".into(), address: node.address() };
+    let listing =
+        Listing { node: node.shard().node, node_name: "n1".into(), address: node.address() };
     let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]);
     for message in [AdminMessage::Directory(vec![listing]), revoked] {
         host.endpoint.send(node.party, Message::Admin(message));

@@ -8,6 +8,7 @@ mod losses;
 mod operate;
 mod salvage;
 mod snapshots;
+mod write_offs;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -161,6 +162,7 @@ impl World {
                 self.turn(pid)?;
             } else {
                 self.network.tick(self.now);
+                self.approve_write_offs();
                 self.next_tick = self.now + TICK;
             }
         }
