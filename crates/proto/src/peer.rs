@@ -190,6 +190,7 @@ pub struct Appended {
 /// In place of entries that the target no longer has: its state, and the extents that changed
 /// after `since`. The receiver follows the log at once, and fetches those as it goes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename = "CatchUp")]
 pub struct Snapshot {
     pub state: Box<State>,
     pub since: Index,
