@@ -7,7 +7,7 @@ use baton_proto::{Snapshot, VolumeId};
 use baton_sim::check::Verdict;
 use baton_sim::{Ailments, Fault, Kind, Load, Pid, Plan, Verb, World, ms, us};
 
-use super::{DESTINATION, FOREVER, LEAD, SOURCE, SPARE, TARGET};
+use super::{DESTINATION, EXTENT_SECTORS, FOREVER, LEAD, SOURCE, SPARE, TARGET};
 use super::{assert_stall, drain, is_current, rest, tell, wait};
 
 const CLONE_SHARDS: [Pid; 3] = [SPARE, 1, 2];
@@ -95,9 +95,11 @@ fn a_snapshot_past_the_limit_is_absent_and_the_writes_go_on() {
 #[test]
 fn snapshots_outlive_every_disk_that_they_were_taken_on() {
     tell(|world| {
+        // That is more versions of one extent than a patch has room for.
         for _ in 0..4 {
-            take(world, LEAD)?;
+            world.request(Verb::Write, LEAD, 0..EXTENT_SECTORS * 3 / 4);
             world.run_for(ms(200))?;
+            take(world, LEAD)?;
         }
         for node in 0..3 {
             world.wipe(node, ms(10));
@@ -190,5 +192,50 @@ fn a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error() {
         wait(world, ms(5000), "the disks are full", are_full)?;
         world.request(Verb::Read, clone, 0..8);
         wait(world, ms(5000), "it is refused", |world| world.refused_for_space() > 0)
+    });
+}
+
+/// Writes blocks 100 and 101, takes a snapshot, and leaves it alone with them.
+fn take_before_an_overwrite(world: &mut World, spoiled: &[Pid]) -> Verdict<Snapshot> {
+    world.request(Verb::Write, LEAD, 800..816);
+    rest(world)?;
+    let snapshot = take(world, LEAD)?;
+    world.run_for(ms(7000))?;
+    world.spoil(spoiled, LEAD, 800);
+    world.request(Verb::Write, LEAD, 800..816);
+    drain(world, ms(500))?;
+    Ok(snapshot)
+}
+
+#[test]
+fn a_block_that_only_a_snapshot_has_is_repaired_from_its_last_good_copy() {
+    tell(|world| {
+        let snapshot = take_before_an_overwrite(world, &[0, 1])?;
+        let clone = clone(world, LEAD, snapshot, [SPARE, 0, 1])?;
+        wait(world, ms(3000), "it is filled", |world| is_filled(world, clone))?;
+        assert!((0..2).all(|pid| world.shard(pid).unwrap().stats().repaired_blocks > 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other() {
+    tell(|world| {
+        let snapshot = take_before_an_overwrite(world, &[0, 1, 2])?;
+        let clone = clone(world, LEAD, snapshot, CLONE_SHARDS)?;
+        wait(world, ms(5000), "it is filled", |world| is_filled(world, clone))?;
+        world.wait_until_attached()?;
+        world.delete_snapshot(snapshot.id);
+        for (verb, volume, sectors, refusals) in [
+            (Verb::Read, LEAD, 800..816, 0),
+            (Verb::Read, clone, 808..816, 0),
+            (Verb::Read, clone, 800..808, 1),
+            (Verb::Write, clone, 800..808, 1),
+        ] {
+            world.request(verb, volume, sectors);
+            drain(world, ms(1000))?;
+            assert_eq!(world.refused_for_damage(), refusals);
+        }
+        Ok(())
     });
 }
