@@ -118,7 +118,7 @@ impl Backup {
         for (image, (uri, steps)) in images.iter().zip(plans) {
             image.write(uri, &steps, &bar).await?;
         }
-        bar.finish();
+        bar.finish_and_clear();
         Ok(())
     }
 }

@@ -40,6 +40,18 @@ pub struct Snapshot {
     is_deleted: bool,
 }
 
+impl Snapshot {
+    /// Each volume's part of a snapshot, if they all have one and those are of one instant.
+    pub fn if_whole<'a>(
+        id: SnapshotId,
+        volumes: impl IntoIterator<Item = &'a Snapshots>,
+    ) -> Option<Vec<Self>> {
+        let parts: Vec<Self> =
+            volumes.into_iter().map(|it| it.get(id).copied()).collect::<Option<_>>()?;
+        parts.iter().all(|part| part.cut == parts[0].cut).then_some(parts)
+    }
+}
+
 /// The right to read a snapshot, which also keeps it from going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pin {

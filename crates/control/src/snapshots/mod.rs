@@ -234,9 +234,8 @@ impl<'a> Snapshots<'a> {
         volumes: &[Volume],
     ) -> Result<Option<Snapshot>> {
         let states = self.0.states(volumes).await?;
-        let parts: Option<Vec<_>> = states.iter().map(|it| it.snapshots.get(snapshot.id)).collect();
-        let Some(parts) = parts.filter(|parts| parts.iter().all(|it| it.cut == parts[0].cut))
-        else {
+        let parts = states.iter().map(|state| &state.snapshots);
+        let Some(parts) = baton_proto::Snapshot::if_whole(snapshot.id, parts) else {
             self.erase(transaction, &snapshot).await?;
             self.0.metrics.undone.inc();
             return Ok(None);

@@ -50,6 +50,8 @@ struct Pending {
     key: DiskKey,
     request: Request,
     received_at: Time,
+    /// A snapshot is read by backups, whose waits are not a VM's.
+    is_from_vm: bool,
 }
 
 #[derive(Default)]
@@ -216,7 +218,9 @@ impl Frontend {
         let Some(pending) = self.requests.pending.remove(&id) else { return };
         let latency = now - pending.received_at;
         self.metrics.observe(&pending.request, result.as_ref().err().copied(), latency);
-        self.latencies.record(now, pending.request.command, latency);
+        if pending.is_from_vm {
+            self.latencies.record(now, pending.request.command, latency);
+        }
         if let Some(client) = self.clients.get_mut(&pending.client) {
             client.reply(&pending.request, result);
             self.with_output.push(pending.client);
@@ -295,7 +299,8 @@ impl Intake for ToAgent<'_> {
         self.requests.last_id += 1;
         let id = self.requests.last_id;
         let key = DiskKey { volume: terms.volume, generation: self.generation };
-        let pending = Pending { client: self.token, key, request, received_at: self.now };
+        let (received_at, is_from_vm) = (self.now, !terms.is_read_only);
+        let pending = Pending { client: self.token, key, request, received_at, is_from_vm };
         self.requests.pending.insert(id, pending);
         match terms.io(&request, data) {
             Ok(io) => self.agent.submit(self.now, id, key, io),

@@ -86,9 +86,7 @@ impl Script {
             }
         }
         let states = self.states(&volumes).await;
-        let taken = states.iter().map(|state| state.snapshots.get(id).copied());
-        let is_whole = |all: &Vec<Snapshot>| all.iter().all(|it| it.cut == all[0].cut);
-        let Some(taken) = taken.collect::<Option<Vec<_>>>().filter(is_whole) else {
+        let Some(taken) = Snapshot::if_whole(id, states.iter().map(|it| &it.snapshots)) else {
             return self.delete_snapshot(id).await;
         };
         self.catalog().snapshots.rows.entry(id).and_modify(|row| row.taken = taken);

@@ -20,7 +20,7 @@ impl Story {
     }
 
     fn is_whole(&self) -> bool {
-        matches!(self.cuts()[..], [Some(first), Some(second)] if first == second)
+        Snapshot::if_whole(SNAPSHOT, self.volumes.values().map(|it| &it.state.snapshots)).is_some()
     }
 }
 
