@@ -130,10 +130,14 @@ impl World {
                 && running.state(volume).is_some()
                 && running.next_flaw(volume, extent).is_some_and(|flaw| flaw.extent == extent)
         };
+        // What a volume's origin has is safe there.
+        let origin = durable.state(volume).and_then(|state| state.snapshots.origin());
+        let unfilled = origin.map(|origin| origin.version..origin.version + 1);
         let first = durable.next_flaw(volume, 0);
         for flaw in std::iter::successors(first, |it| durable.next_flaw(volume, it.extent + 1)) {
             // A later gap is from a snapshot that came while this answer waited for its flush.
-            let has_gap = flaw.gaps.iter().any(|gap| gap.start <= applied);
+            let has_gap =
+                flaw.gaps.iter().any(|gap| gap.start <= applied && Some(gap) != unfilled.as_ref());
             require!(
                 DurableCopies,
                 !has_gap || is_hopeless(flaw.extent),
