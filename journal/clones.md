@@ -19,7 +19,7 @@ snapshotted, cloned, moved or rebuilt before it is full. A revert has the same n
 ## Decision
 
 The third. "Keep the higher version" already protects later writes and trims, files the blocks beneath any snapshot of the clone, and makes a read
-wait for its extent. The store needed one new set of extents, and the rest is `core/shard/fill.rs`.
+wait for its extent. The store needed one new set of extents, and the rest is `core/shard/fill.rs` and `lend.rs`.
 
 - **Any replica of the source lends,** since a snapshot never changes. A clone fills even while its source has no majority. Hosts never read the source.
 - **An unfilled extent is no flaw.** The source's three replicas keep it safe, so a clone is healthy from the start, and can change targets and move.
@@ -33,7 +33,8 @@ What it costs:
 
 - Each replica reads the source for itself, so three times in all.
 - The first read of an extent waits for all 1 MiB of it, and needs room. On a node that is down to its reserve, it gets ENOSPC after 3 s.
-- A shard fills two extents at a time, each flushed before the next. That is a fixed width, and no share of a scheduler.
+- Loans share repair's class in [the scheduler](scheduler.md), so a wave of clones slows a rebuild on the same link. A loan within one shard is not scheduled,
+  but a shard has only two in the background, each flushed before the next.
 - `Filled` waits for every member. While one is away the pin stays, and a second revert is refused as busy.
 
 ## What went wrong

@@ -52,5 +52,7 @@ A long read of blocks that lie in many layers takes an operation for each run of
 
 - We first meant to repair one layer at a time. But replicas sink at their own pace, so their layers differ, and a sender could vouch for a
   span whose last write it kept in another row. Patches now speak of versions between snapshots, which all replicas share.
+- A read that failed just after its row had sunk left an unreadable block on record for a row that was gone, so its extent was never sound again. The
+  simulator found this once in 7,000 seeds.
 - A trim that ends within a block was always taken on a full disk, since it replaced a block. Under a snapshot it needs a unit, and is now refused.
-- "Snapshot" also names what a target sends to a replica that is behind, as in Raft. That one is `peer::Snapshot`, and should be renamed.
+- "Snapshot" also names what a target sends to a replica that is behind, as in Raft. Its type had to become `CatchUp`, but the comments on replication still use the word.

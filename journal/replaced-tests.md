@@ -461,6 +461,7 @@ These changed with [layers](layers.md) and [clones](clones.md). Not yet read by 
 | --- | --- |
 | The simulator's seeds | Half of those that are not flat also take, read, clone, revert and delete snapshots, drawn by dice of their own. That shifts the times of their faults, in the listed seeds too. |
 | The simulator's check of refusals | With a disk short of room, ENOSPC is now also true of a trim that ends within a block, once the run has had a snapshot; and of a read of a clone or a reverted volume. Other runs are judged as before. |
+| The simulator's check that a whole replica has no gap on its disk | The gap of a clone's or a revert's origin doesn't count, while the volume has that origin. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: it also counts snapshots, clones, reverts and sunk blocks. |
 | The store's tests that build a `Want` or a `Patch` | They give the new fields their defaults. |
 ## Targets that were asserted to stay on a sick node

@@ -25,12 +25,18 @@ pub enum PeerMessage {
     /// Sent first on each connection, and in answer to a replica whose history is over.
     Salvaged(Vec<Salvaged>),
     /// From a replica that is being filled, to one of its origin's.
-    Borrow(Loan),
+    Borrow {
+        loan: Loan,
+        /// A read waits for it.
+        is_awaited: bool,
+    },
     /// All of the extent's blocks; or none, if the lender can't give them now.
     Lent {
         loan: Loan,
         blocks: Vec<Content>,
     },
+    /// The answer to a loan is on the borrower's disk, or was of no use. That returns its credit.
+    Repaid(Loan),
 }
 
 /// One extent of a snapshot, for a volume whose origin that is.
@@ -121,7 +127,7 @@ pub enum Body {
         floor: Index,
     },
     Appended(Appended),
-    Snapshot(Snapshot),
+    Snapshot(CatchUp),
     /// This shard has no such replica, though it may have the volume's data up to `applied`.
     Absent {
         applied: Index,
@@ -172,7 +178,7 @@ pub enum Body {
     Resend,
     /// From a candidate, to a founder that missed the volume's creation and is needed for a
     /// majority.
-    Introduce(Snapshot),
+    Introduce(CatchUp),
     /// To the target: the sender has all the blocks of the origin of this version on its disk.
     Filled {
         version: Index,
@@ -196,8 +202,7 @@ pub struct Appended {
 /// In place of entries that the target no longer has: its state, and the extents that changed
 /// after `since`. The receiver follows the log at once, and fetches those as it goes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename = "CatchUp")]
-pub struct Snapshot {
+pub struct CatchUp {
     pub state: Box<State>,
     pub since: Index,
     pub changed: RoaringBitmap,

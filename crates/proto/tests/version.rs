@@ -8,7 +8,7 @@ use baton_proto::admin::{
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::health::{Symptom, Verdict};
 use baton_proto::limits::PROTOCOL_VERSION;
-use baton_proto::peer::{Body, Content, PeerMessage, Round, Snapshot, Space};
+use baton_proto::peer::{Body, CatchUp, Content, PeerMessage, Round, Space};
 use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
 use baton_proto::{Extents, MemberRole, RackId, Reader, Refusal, Role, ShardId, State};
 use crc_fast::{CrcAlgorithm, checksum};
@@ -27,7 +27,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
     (16, 0xb04c_6dfa_b578_03bf),
-    (17, 0xd411_33cc_f7db_8354),
+    (17, 0x9165_3bca_b44c_4369),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.
@@ -42,7 +42,7 @@ fn layout() -> Result<Registry> {
     trace!(Party, Role, MemberRole, Reader, Record, Outcome, Op, Refusal, Condition, Answer);
     let state =
         Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, RackId(1), DiskId(1)); 3]));
-    tracer.trace_value(&mut samples, &Snapshot { state, since: 0, changed: [1].into() })?;
+    tracer.trace_value(&mut samples, &CatchUp { state, since: 0, changed: [1].into() })?;
     trace!(Symptom, Verdict);
     trace!(Space, Round, Content, Body, PeerMessage);
     trace!(DriveState, DriveCommand);

@@ -6,7 +6,7 @@
 //! the gaps.
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::peer::{Body, Envelope, Snapshot};
+use baton_proto::peer::{Body, CatchUp, Envelope};
 use baton_proto::{Index, ReplicaId, ShardId, State, VolumeId};
 
 use super::Fate;
@@ -22,7 +22,7 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         false
     };
     let applied = cx.store.state(volume).map_or(0, |state| state.applied.index);
-    let Snapshot { state, since, changed } = match &envelope.body {
+    let CatchUp { state, since, changed } = match &envelope.body {
         Body::Append { .. } | Body::Snapshot(_) if me <= cx.store.tombstone(volume) => {
             return answer(cx, Body::Gone);
         }
@@ -69,12 +69,12 @@ fn is_latecomer(cx: &Context, volume: VolumeId, me: ReplicaId) -> bool {
 pub fn introduce(cx: &mut Context, group: &Group, latecomer: ReplicaId) {
     let state = Box::new(group.state(cx).clone());
     let changed = cx.store.changed_since(group.volume, 0);
-    group.tell(cx, latecomer, Body::Introduce(Snapshot { state, since: 0, changed }));
+    group.tell(cx, latecomer, Body::Introduce(CatchUp { state, since: 0, changed }));
 }
 
 /// Takes a snapshot from the current target, and answers it.
-pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot: Snapshot) {
-    let Snapshot { state, since, changed } = snapshot;
+pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot: CatchUp) {
+    let CatchUp { state, since, changed } = snapshot;
     // We may have acknowledged some of our unapplied entries, which makes ours one of only two
     // copies. So all that the snapshot shows to be committed are applied, not dropped.
     let agrees = |&index: &Index| {

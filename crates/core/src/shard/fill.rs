@@ -3,13 +3,12 @@
 //! Such a volume begins with a gap of one version in each extent that the origin has data for. Each
 //! of its replicas borrows those extents from any replica of the origin, and merges them as it
 //! would a patch. Whatever has been written or trimmed since has a higher version, and so stays.
-//! A snapshot never changes, so the lender need not be a target.
 //!
 //! ```text
 //!  unfilled ──(in the background, or at once for a read)──▶ filled ──(all members are)──▶ `Filled`
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
@@ -18,15 +17,11 @@ use baton_proto::{Extent, Origin, Position, ShardId, Time, VolumeId};
 
 use super::Shard;
 use super::peers::Touch;
-use crate::store::{Store, StoreEvent, Ticket};
+use super::tuning::{FETCH_TIME, REPLICAS_PER_TURN};
+use crate::store::{Store, Ticket};
 
-/// How many extents a shard borrows at once in the background.
+/// How many extents a shard borrows at once in the background. Their lenders set the pace.
 const WIDTH: usize = 2;
-/// How many it gathers at once for others. The rest ask elsewhere, or later.
-const LOANS_MAX: usize = 16;
-const VOLUMES_PER_TURN: usize = 16;
-/// How long a lender has, before the next is asked. A later answer is still taken.
-const LOAN_TIME: Duration = Duration::from_secs(1);
 /// The pause of a volume that no lender can help now, or that waits for its other replicas.
 const REST: Duration = Duration::from_millis(200);
 
@@ -36,24 +31,30 @@ pub struct Fills {
     due: BTreeSet<(Time, VolumeId)>,
     due_at: BTreeMap<VolumeId, Time>,
     borrowing: BTreeMap<(VolumeId, Extent), Borrowing>,
-    /// Those of them that no read has asked for.
-    background: Vec<(VolumeId, Extent)>,
-    /// Extents that have been merged keep their places until they are on the disk.
-    flushing: VecDeque<Position>,
-    /// What the store is gathering for other volumes' replicas.
-    lending: BTreeMap<Ticket, (ShardId, Loan)>,
+    /// Loans that have been merged. Each is repaid, and gives up its place, once it is on the disk.
+    flushing: Vec<(Position, ShardId, Loan)>,
 }
 
 #[derive(Clone, Copy)]
 struct Borrowing {
-    asked: usize,
+    /// A read waits for it.
+    is_awaited: bool,
     step: Step,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Step {
-    Asking { lender: ShardId, until: Time },
-    Merging(Ticket),
+    /// `turn` is the lender's place among them all.
+    Asking {
+        lender: ShardId,
+        turn: usize,
+        until: Time,
+    },
+    Merging {
+        lender: ShardId,
+        loan: Loan,
+        ticket: Ticket,
+    },
 }
 
 impl Fills {
@@ -66,12 +67,21 @@ impl Fills {
     pub fn forget(&mut self, volume: VolumeId) {
         self.unschedule(volume);
         self.borrowing.retain(|(borrower, _), _| *borrower != volume);
-        self.background.retain(|(borrower, _)| *borrower != volume);
-        self.lending.retain(|_, (_, loan)| loan.source != volume);
+    }
+
+    pub fn is_merging(&self, ticket: Ticket) -> bool {
+        self.merging(ticket).is_some()
+    }
+
+    fn merging(&self, wanted: Ticket) -> Option<(ShardId, Loan)> {
+        self.borrowing.values().find_map(|it| match it.step {
+            Step::Merging { lender, loan, ticket } if ticket == wanted => Some((lender, loan)),
+            _ => None,
+        })
     }
 
     fn has_room(&self) -> bool {
-        self.background.len() + self.flushing.len() < WIDTH
+        self.borrowing.values().filter(|it| !it.is_awaited).count() + self.flushing.len() < WIDTH
     }
 
     fn schedule(&mut self, volume: VolumeId, at: Time) {
@@ -96,51 +106,71 @@ impl Borrowing {
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn fill(&mut self) {
         let (now, flushed) = (self.cx.now, self.cx.store.flushed());
-        self.fills.flushing.retain(|position| *position > flushed);
-        let is_overdue = |it: &Borrowing| it.deadline().is_some_and(|at| at <= now);
-        while let Some((&(volume, extent), it)) =
-            self.fills.borrowing.iter().find(|(_, it)| is_overdue(it))
-        {
-            self.borrow(volume, extent, it.asked);
+        while let Some(at) = self.fills.flushing.iter().position(|it| it.0 <= flushed) {
+            let (_, lender, loan) = self.fills.flushing.swap_remove(at);
+            self.repay(lender, loan);
         }
-        for _ in 0..VOLUMES_PER_TURN {
+        let is_overdue = |it: &Borrowing| it.deadline().is_some_and(|at| at <= now);
+        while let Some((
+            &(volume, extent),
+            &Borrowing { is_awaited, step: Step::Asking { turn, .. } },
+        )) = self.fills.borrowing.iter().find(|(_, it)| is_overdue(it))
+        {
+            self.borrow(volume, extent, turn + 1, is_awaited);
+        }
+        for _ in 0..REPLICAS_PER_TURN {
             match self.fills.due.first() {
-                Some(&(at, volume)) if at <= now && self.fills.has_room() => {
-                    self.fill_next(volume);
-                }
+                Some(&(at, volume)) if at <= now && self.fills.has_room() => self.fill_next(volume),
                 _ => break,
             }
         }
         while let Some((volume, extent)) = self.cx.unfilled.pop() {
             match extent {
                 None => self.fills.schedule(volume, now),
-                Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
-                Some(extent) => self.borrow(volume, extent, 0),
+                Some(extent) => self.fill_now(volume, extent),
             }
         }
     }
 
-    /// Returns the event, unless it was for a loan.
-    pub(super) fn take_loan_event(&mut self, event: StoreEvent) -> Option<StoreEvent> {
-        match event {
-            StoreEvent::Gathered { ticket, patch, .. }
-                if self.fills.lending.contains_key(&ticket) =>
+    pub(super) fn handle_lent(&mut self, lender: ShardId, loan: Loan, blocks: Vec<Content>) {
+        let Loan { borrower: volume, version, extent, .. } = loan;
+        let borrowing = self.fills.borrowing.get(&(volume, extent)).copied();
+        // An answer that comes after its time is as good, or none might ever be in time.
+        let is_wanted = self.origin(volume).is_some_and(|origin| origin.version == version)
+            && self.cx.store.is_unfilled(volume, extent)
+            && borrowing.is_none_or(|it| it.deadline().is_some());
+        if !is_wanted || blocks.len() != EXTENT_BLOCKS as usize {
+            self.repay(lender, loan);
+            if let Some(Borrowing { is_awaited, step: Step::Asking { lender: asked, turn, .. } }) =
+                borrowing
+                && asked == lender
             {
-                let (borrower, loan) = self.fills.lending.remove(&ticket)?;
-                self.lend_gathered(borrower, loan, patch);
+                self.borrow(volume, extent, turn + 1, is_awaited);
             }
-            StoreEvent::Merged { ticket, .. } => {
-                let mut all = self.fills.borrowing.iter();
-                let found = all.find(|(_, it)| it.step == Step::Merging(ticket));
-                let Some((&(volume, extent), _)) = found else { return Some(event) };
-                self.end_borrowing(volume, extent);
-            }
-            event => return Some(event),
+            return;
         }
-        None
+        let blocks = (0..=u8::MAX).zip(blocks);
+        let blocks =
+            blocks.map(|(block, content)| PatchBlock { block, version, content }).collect();
+        let want =
+            Want { extent, gaps: Vec::from_iter(Some(version..version + 1)), ..Want::default() };
+        let (ticket, is_awaited) = (self.cx().ticket(), borrowing.is_some_and(|it| it.is_awaited));
+        let step = Step::Merging { lender, loan, ticket };
+        self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
+        self.cx.store.merge(
+            ticket,
+            volume,
+            Patch { want, applied: version, blocks, ..Patch::default() },
+        );
     }
 
-    // The borrower.
+    pub(super) fn handle_loan_merged(&mut self, ticket: Ticket) {
+        if let Some((lender, loan)) = self.fills.merging(ticket) {
+            self.cx.stats.filled_extents += 1;
+            self.fills.flushing.push((self.cx.store.sync(), lender, loan));
+            self.end_borrowing(loan.borrower, loan.extent);
+        }
+    }
 
     fn origin(&self, volume: VolumeId) -> Option<Origin> {
         let state = self.cx.store.state(volume).filter(|_| self.replicas.contains_key(&volume))?;
@@ -153,16 +183,26 @@ impl<S: Store + 'static> Shard<S> {
         match self.cx.store.next_unfilled(volume, 0) {
             Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
             Some(extent) if self.cx.health.space == Space::Ample => {
-                self.fills.background.push((volume, extent));
-                self.borrow(volume, extent, 0);
+                self.borrow(volume, extent, 0, false)
             }
             _ if self.cx.store.has_gaps(volume) => {}
             _ => self.with(volume, |replica, cx| replica.report_filled(cx, origin.version)),
         }
     }
 
-    /// Asks the next lender that is in touch, after the first few.
-    fn borrow(&mut self, volume: VolumeId, extent: Extent, asked: usize) {
+    /// The background may have asked for the extent already, and be waiting in a queue.
+    fn fill_now(&mut self, volume: VolumeId, extent: Extent) {
+        match self.fills.borrowing.get(&(volume, extent)) {
+            None => self.borrow(volume, extent, 0, true),
+            Some(&Borrowing { is_awaited: false, step: Step::Asking { turn, .. } }) => {
+                self.borrow(volume, extent, turn, true);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Asks the first lender from this turn on that is in touch.
+    fn borrow(&mut self, volume: VolumeId, extent: Extent, turn: usize, is_awaited: bool) {
         let origin = self.origin(volume).filter(|_| self.cx.store.is_unfilled(volume, extent));
         let has_room = self.cx.store.health(self.cx.now).space < Space::Scarce;
         let Some(origin) = origin.filter(|_| has_room) else {
@@ -171,17 +211,18 @@ impl<S: Store + 'static> Shard<S> {
         let lenders = self.lenders(volume, &origin);
         lenders.iter().for_each(|lender| self.cx().need_peer(*lender));
         let is_in_touch = |it: ShardId| it == self.cx.id || self.cx.peers.touch(it) > Touch::Lost;
-        let Some(at) = (asked..REPLICAS).find(|at| is_in_touch(lenders[*at])) else {
+        let Some(turn) = (turn..REPLICAS).find(|turn| is_in_touch(lenders[*turn])) else {
             return self.end_borrowing(volume, extent);
         };
-        let step = Step::Asking { lender: lenders[at], until: self.cx.now + LOAN_TIME };
-        self.fills.borrowing.insert((volume, extent), Borrowing { asked: at + 1, step });
+        let until = self.cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
+        let step = Step::Asking { lender: lenders[turn], turn, until };
+        self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
         let Origin { source, snapshot, index, version } = origin;
         let source = source.map_or(volume, |(source, _)| source);
         let loan = Loan { borrower: volume, version, source, snapshot, index, extent };
-        match lenders[at] {
-            lender if lender == self.cx.id => self.lend(lender, loan),
-            lender => self.cx().send_peer(lender, PeerMessage::Borrow(loan)),
+        match lenders[turn] {
+            lender if lender == self.cx.id => self.handle_borrow(lender, loan, is_awaited),
+            lender => self.cx().send_peer(lender, PeerMessage::Borrow { loan, is_awaited }),
         }
     }
 
@@ -195,89 +236,21 @@ impl<S: Store + 'static> Shard<S> {
         shards
     }
 
-    pub(super) fn handle_lent(&mut self, from: ShardId, loan: Loan, blocks: Vec<Content>) {
-        let Loan { borrower: volume, version, extent, .. } = loan;
-        let borrowing = self.fills.borrowing.get(&(volume, extent)).copied();
-        if self.origin(volume).is_none_or(|origin| origin.version != version)
-            || !self.cx.store.is_unfilled(volume, extent)
-            || borrowing.is_some_and(|it| it.deadline().is_none())
-        {
-            return;
-        }
-        if blocks.len() == EXTENT_BLOCKS as usize {
-            let blocks = (0..=u8::MAX).zip(blocks);
-            let blocks = blocks.map(|(block, content)| PatchBlock { block, version, content });
-            let gaps = Vec::from_iter(Some(version..version + 1));
-            let want = Want { extent, gaps, ..Want::default() };
-            let patch =
-                Patch { want, applied: version, blocks: blocks.collect(), ..Patch::default() };
-            let ticket = self.cx().ticket();
-            let step = Step::Merging(ticket);
-            self.fills.borrowing.insert((volume, extent), Borrowing { asked: 0, step });
-            self.cx.store.merge(ticket, volume, patch);
-        } else if let Some(Borrowing { asked, step: Step::Asking { lender, .. } }) = borrowing
-            && lender == from
-        {
-            self.borrow(volume, extent, asked);
+    fn repay(&mut self, lender: ShardId, loan: Loan) {
+        if lender != self.cx.id {
+            self.cx().send_peer(lender, PeerMessage::Repaid(loan));
         }
     }
 
     fn end_borrowing(&mut self, volume: VolumeId, extent: Extent) {
         self.fills.borrowing.remove(&(volume, extent));
-        self.fills.background.retain(|it| *it != (volume, extent));
         if !self.replicas.contains_key(&volume) {
             return;
         }
         let is_filled = !self.cx.store.is_unfilled(volume, extent);
         if is_filled {
-            self.cx.stats.filled_extents += 1;
-            self.fills.flushing.push_back(self.cx.store.sync());
             self.fills.schedule(volume, self.cx.now);
         }
         self.with(volume, |replica, cx| replica.handle_borrowed(cx, extent, is_filled));
     }
-
-    // The lender.
-
-    pub(super) fn lend(&mut self, borrower: ShardId, loan: Loan) {
-        let may_lend = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
-            && self.fills.lending.len() < LOANS_MAX;
-        match self.cx.store.state(loan.source).filter(|_| may_lend) {
-            Some(state) if state.snapshots.get_kept(loan.snapshot).is_some() => {
-                let ticket = self.cx().ticket();
-                self.fills.lending.insert(ticket, (borrower, loan));
-                self.cx.store.gather_snapshot(ticket, loan.source, loan.snapshot, loan.extent);
-            }
-            // The pin has ended, or was lost in a salvage. The borrower's peers may have the blocks.
-            Some(state) if state.applied.index >= loan.index => {
-                self.answer_loan(borrower, loan, lost())
-            }
-            _ => self.answer_loan(borrower, loan, Vec::new()),
-        }
-    }
-
-    /// A block is lent as damaged only once repair has found that no replica has it.
-    fn lend_gathered(&mut self, borrower: ShardId, loan: Loan, patch: Patch) {
-        let mut blocks = lost();
-        patch.blocks.into_iter().for_each(|it| blocks[usize::from(it.block)] = it.content);
-        let mut may_lend = !blocks.contains(&Content::Damaged);
-        if !may_lend {
-            self.with(loan.source, |replica, cx| {
-                may_lend = !replica.mend(cx, loan.extent, loan.index)
-            });
-        }
-        self.answer_loan(borrower, loan, if may_lend { blocks } else { Vec::new() });
-    }
-
-    fn answer_loan(&mut self, borrower: ShardId, loan: Loan, blocks: Vec<Content>) {
-        if borrower == self.cx.id {
-            self.handle_lent(borrower, loan, blocks);
-        } else {
-            self.cx().send_peer(borrower, PeerMessage::Lent { loan, blocks });
-        }
-    }
-}
-
-fn lost() -> Vec<Content> {
-    vec![Content::Damaged; EXTENT_BLOCKS as usize]
 }

@@ -10,6 +10,7 @@ pub(crate) mod context;
 mod fill;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
+mod lend;
 pub(crate) mod peers;
 pub(crate) mod salvage;
 pub(crate) mod tuning;
@@ -29,6 +30,7 @@ use rustc_hash::FxHashMap;
 use self::census::Census;
 use self::context::{Caller, Context, Held};
 use self::fill::Fills;
+use self::lend::Loans;
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
 use self::tuning::{CALLS_PER_TURN, REPLICAS_PER_TURN};
@@ -66,6 +68,7 @@ pub struct Shard<S> {
     quarantined: BTreeSet<VolumeId>,
     histories: Histories,
     fills: Fills,
+    loans: Loans,
     controllers: BTreeSet<ControlId>,
     /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
@@ -88,6 +91,7 @@ impl<S: Store + 'static> Shard<S> {
             quarantined: BTreeSet::new(),
             histories: Histories::found_in(&store),
             fills: Fills::default(),
+            loans: Loans::default(),
             controllers: BTreeSet::new(),
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
@@ -262,6 +266,7 @@ impl<S: Store + 'static> Shard<S> {
     fn unload(&mut self, volume: VolumeId) {
         self.quarantined.remove(&volume);
         self.fills.forget(volume);
+        self.loans.forget(volume);
         if let Some(replica) = self.replicas.remove(&volume) {
             replica.retire(&mut self.cx);
         }
@@ -288,7 +293,10 @@ impl<S: Store + 'static> Shard<S> {
                 self.handle_request(Caller::of(&request, party, Some(sender)), request);
             }
             PeerMessage::Salvaged(news) => news.into_iter().for_each(|it| self.hear_of_salvage(it)),
-            PeerMessage::Borrow(loan) => self.lend(sender, loan),
+            PeerMessage::Borrow { loan, is_awaited } => {
+                self.handle_borrow(sender, loan, is_awaited)
+            }
+            PeerMessage::Repaid(loan) => self.handle_repaid(sender, loan),
             PeerMessage::Lent { loan, blocks } => self.handle_lent(sender, loan, blocks),
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
         }
@@ -312,12 +320,20 @@ impl<S: Store + 'static> Shard<S> {
 
     fn take_store_events(&mut self) {
         while let Some(event) = self.cx.store.poll_event(self.cx.now) {
-            let Some(event) = self.take_loan_event(event) else { continue };
-            let (StoreEvent::Read { volume, .. }
-            | StoreEvent::Gathered { volume, .. }
-            | StoreEvent::Merged { volume, .. }
-            | StoreEvent::Damaged { volume }) = event;
-            self.with(volume, |replica, cx| replica.handle_store_event(cx, event));
+            match event {
+                StoreEvent::Gathered { ticket, patch, .. } if self.loans.is_gathering(ticket) => {
+                    self.handle_loan_gathered(ticket, patch);
+                }
+                StoreEvent::Merged { ticket, .. } if self.fills.is_merging(ticket) => {
+                    self.handle_loan_merged(ticket)
+                }
+                StoreEvent::Read { volume, .. }
+                | StoreEvent::Gathered { volume, .. }
+                | StoreEvent::Merged { volume, .. }
+                | StoreEvent::Damaged { volume } => {
+                    self.with(volume, |replica, cx| replica.handle_store_event(cx, event))
+                }
+            }
         }
     }
 
@@ -352,7 +368,9 @@ impl<S: Store + 'static> Shard<S> {
         for _ in 0..CALLS_PER_TURN {
             let is_drive_open = self.cx.may_admit_writes();
             let Some(call) = self.cx.scheduler_mut().call(is_drive_open) else { break };
-            self.with(call.volume, |replica, cx| replica.handle_call(cx, call));
+            if !self.take_loan_call(call) {
+                self.with(call.volume, |replica, cx| replica.handle_call(cx, call));
+            }
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_core::store::Store;
-use baton_proto::peer::{Appended, Body, Envelope, PeerMessage, Round, Snapshot, VoteRequest};
+use baton_proto::peer::{Appended, Body, CatchUp, Envelope, PeerMessage, Round, VoteRequest};
 use baton_proto::{Extent, Index, Message, ReplicaId, Stamp, State, VolumeId};
 
 use super::World;
@@ -40,8 +40,8 @@ impl World {
             Body::VoteRequest(VoteRequest { round: Round::Vote, .. }) => {
                 self.check_vote(from, envelope, envelope.from)
             }
-            Body::Snapshot(Snapshot { state, since, changed })
-            | Body::Introduce(Snapshot { state, since, changed }) => {
+            Body::Snapshot(CatchUp { state, since, changed })
+            | Body::Introduce(CatchUp { state, since, changed }) => {
                 self.claims.whole.remove(&(volume, envelope.to));
                 self.note_unsalvaged(from, volume, state.salvaged_at);
                 self.check_changes(from, volume, state, *since, |it| changed.contains(it))

@@ -71,7 +71,7 @@ pub enum Fault {
     ClockJump(Pid, Duration),
     /// The clock runs at this percentage of the true rate.
     Drift(Pid, u64),
-    /// Whatever other shards lend to this clone is lost.
+    /// No other shard hears what this clone asks to borrow.
     Withhold(VolumeId),
 }
 

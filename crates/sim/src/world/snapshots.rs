@@ -96,7 +96,7 @@ impl World {
     }
 
     pub(super) fn is_withheld(&self, message: &Message) -> bool {
-        let Message::Peer(PeerMessage::Lent { loan, .. }) = message else { return false };
+        let Message::Peer(PeerMessage::Borrow { loan, .. }) = message else { return false };
         self.faults.iter().any(|(_, it)| matches!(it, Fault::Withhold(of) if *of == loan.borrower))
     }
 

@@ -1,7 +1,7 @@
 //! What one follower is sent, and when: entries, a probe if it has been silent, or a snapshot.
 
 use baton_proto::limits::APPEND_BYTES_MAX;
-use baton_proto::peer::{Body, Snapshot};
+use baton_proto::peer::{Body, CatchUp};
 use baton_proto::planted::Bug;
 use baton_proto::{Index, Time};
 use raft::ProgressState;
@@ -125,7 +125,7 @@ impl Follower {
         (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
         (self.whole, self.probed_at) = (false, cx.now);
         self.progress_mut(group).become_snapshot(state.applied.index);
-        group.tell(cx, self.member.id, Body::Snapshot(Snapshot { state, since, changed }));
+        group.tell(cx, self.member.id, Body::Snapshot(CatchUp { state, since, changed }));
         group.wake_after(cx, RESEND_AFTER.first);
     }
 }

@@ -1,0 +1,148 @@
+//! The other end of a fill: lending a snapshot's extents to the volumes whose origin it is.
+//!
+//! A snapshot never changes, so any replica may lend it. A loan that no read waits for stands in the
+//! queue of the path to its borrower, as a repair does, and so takes only what writes leave.
+
+use std::collections::BTreeMap;
+
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES};
+use baton_proto::peer::{Content, Loan, Patch, PeerMessage};
+use baton_proto::{ShardId, Time, VolumeId};
+
+use super::Shard;
+use super::tuning::FETCH_TIME;
+use crate::flow::{Call, Class, Demand, Sender};
+use crate::store::{Store, Ticket};
+
+/// How many extents a shard gathers at once for others. The rest ask elsewhere, or later.
+const GATHERS_MAX: usize = 16;
+
+#[derive(Default)]
+pub struct Loans {
+    waiting: Vec<Waiting>,
+    gathering: BTreeMap<Ticket, (ShardId, Loan)>,
+}
+
+struct Waiting {
+    borrower: ShardId,
+    loan: Loan,
+    /// After this, the borrower would have given up by the time that it had the blocks.
+    expires_at: Time,
+    sender: Sender,
+}
+
+impl Loans {
+    pub fn is_gathering(&self, ticket: Ticket) -> bool {
+        self.gathering.contains_key(&ticket)
+    }
+
+    /// The volume's replica is gone, and the store may never end what it had begun for it.
+    pub fn forget(&mut self, volume: VolumeId) {
+        self.gathering.retain(|_, (_, loan)| loan.source != volume);
+    }
+}
+
+impl<S: Store + 'static> Shard<S> {
+    pub(super) fn handle_borrow(&mut self, borrower: ShardId, loan: Loan, is_awaited: bool) {
+        if borrower == self.cx.id {
+            return self.lend(borrower, loan, None);
+        }
+        let now = self.cx.now;
+        self.loans
+            .waiting
+            .retain(|it| now < it.expires_at && (it.borrower, it.loan) != (borrower, loan));
+        let scheduler = self.cx.scheduler_mut();
+        let mut sender = Sender::new(scheduler.path_to(borrower));
+        if is_awaited || scheduler.ask(&mut sender, &demand(loan, now), true).is_some() {
+            self.lend(borrower, loan, Some(sender));
+        } else {
+            let expires_at = now + FETCH_TIME / 2;
+            self.loans.waiting.push(Waiting { borrower, loan, expires_at, sender });
+        }
+    }
+
+    /// Returns whether it was a loan's turn.
+    pub(super) fn take_loan_call(&mut self, call: Call) -> bool {
+        let waiting = &mut self.loans.waiting;
+        let Some(at) = waiting.iter_mut().position(|it| it.sender.begin_turn(call)) else {
+            return false;
+        };
+        let Waiting { borrower, loan, expires_at, sender } = waiting.swap_remove(at);
+        if self.cx.now < expires_at {
+            self.lend(borrower, loan, Some(sender));
+        }
+        true
+    }
+
+    /// A block is lent as damaged only once repair has found that no replica has it.
+    pub(super) fn handle_loan_gathered(&mut self, ticket: Ticket, patch: Patch) {
+        let Some((borrower, loan)) = self.loans.gathering.remove(&ticket) else { return };
+        let mut blocks = lost();
+        patch.blocks.into_iter().for_each(|it| blocks[usize::from(it.block)] = it.content);
+        let mut must_wait = blocks.contains(&Content::Damaged);
+        if must_wait {
+            self.with(loan.source, |replica, cx| {
+                must_wait = replica.mend(cx, loan.extent, loan.index)
+            });
+        }
+        self.answer_loan(borrower, loan, if must_wait { Vec::new() } else { blocks });
+    }
+
+    pub(super) fn handle_repaid(&mut self, borrower: ShardId, loan: Loan) {
+        let scheduler = self.cx.scheduler_mut();
+        let path = scheduler.path_to(borrower);
+        scheduler.handle_patched(path, loan.borrower, loan.extent);
+    }
+
+    /// A loan within the shard has no `sender`.
+    fn lend(&mut self, borrower: ShardId, loan: Loan, sender: Option<Sender>) {
+        if let Some(mut sender) = sender {
+            let demand = demand(loan, self.cx.now);
+            self.cx.scheduler_mut().note_sent(
+                &mut sender,
+                &demand,
+                loan.extent.into(),
+                demand.bytes,
+            );
+        }
+        let may_lend = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
+            && self.loans.gathering.len() < GATHERS_MAX;
+        match self.cx.store.state(loan.source).filter(|_| may_lend) {
+            Some(state) if state.snapshots.get_kept(loan.snapshot).is_some() => {
+                let ticket = self.cx().ticket();
+                self.loans.gathering.insert(ticket, (borrower, loan));
+                self.cx.store.gather_snapshot(ticket, loan.source, loan.snapshot, loan.extent);
+            }
+            // The pin has ended, or was lost in a salvage. The borrower's peers may have the blocks.
+            Some(state) if state.applied.index >= loan.index => {
+                self.answer_loan(borrower, loan, lost())
+            }
+            _ => self.answer_loan(borrower, loan, Vec::new()),
+        }
+    }
+
+    fn answer_loan(&mut self, borrower: ShardId, loan: Loan, blocks: Vec<Content>) {
+        if borrower == self.cx.id {
+            return self.handle_lent(borrower, loan, blocks);
+        }
+        let data = blocks.iter().filter(|block| matches!(block, Content::Data(_)));
+        let (scheduler, bytes) = (self.cx.scheduler_mut(), data.count().max(1) * BLOCK_BYTES);
+        let path = scheduler.path_to(borrower);
+        scheduler.handle_gathered(path, loan.borrower, loan.extent, bytes);
+        self.cx().send_peer(borrower, PeerMessage::Lent { loan, blocks });
+    }
+}
+
+/// Until it has been read, a loan counts as a whole extent.
+fn demand(loan: Loan, now: Time) -> Demand {
+    Demand {
+        volume: loan.borrower,
+        class: Class::Repair,
+        bytes: EXTENT_BYTES,
+        backlogged_since: now,
+    }
+}
+
+fn lost() -> Vec<Content> {
+    vec![Content::Damaged; EXTENT_BLOCKS as usize]
+}
