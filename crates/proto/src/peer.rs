@@ -25,12 +25,18 @@ pub enum PeerMessage {
     /// Sent first on each connection, and in answer to a replica whose history is over.
     Salvaged(Vec<Salvaged>),
     /// From a replica that is being filled, to one of its origin's.
-    Borrow(Loan),
+    Borrow {
+        loan: Loan,
+        /// A read waits for it.
+        is_awaited: bool,
+    },
     /// All of the extent's blocks; or none, if the lender can't give them now.
     Lent {
         loan: Loan,
         blocks: Vec<Content>,
     },
+    /// The answer to a loan is on the borrower's disk, or was of no use. That returns its credit.
+    Repaid(Loan),
 }
 
 /// One extent of a snapshot, for a volume whose origin that is.
@@ -63,6 +69,8 @@ pub struct Heartbeat {
     pub verdict: Verdict,
     /// What it has sent to the receiver since its last heartbeat.
     pub segments: Segments,
+    /// The queue that its writes keep meeting on their way to the receiver's drive, or zero.
+    pub queue_us: u32,
     /// The sender has a volume in common with the receiver, and so wants heartbeats in return.
     pub needed: bool,
 }
@@ -119,7 +127,7 @@ pub enum Body {
         floor: Index,
     },
     Appended(Appended),
-    Snapshot(Snapshot),
+    Snapshot(CatchUp),
     /// This shard has no such replica, though it may have the volume's data up to `applied`.
     Absent {
         applied: Index,
@@ -151,8 +159,14 @@ pub enum Body {
         round: u64,
     },
 
-    Fetch(Want),
+    Fetch {
+        want: Want,
+        /// A read or a majority waits for it, so it must not wait behind writes.
+        is_awaited: bool,
+    },
     Patch(Patch),
+    /// The patch for this extent has been flushed, or declined. It returns the sender's credit.
+    Patched(Extent),
     /// A committed trim, for a follower that is behind for want of room. Like a patch, it is safe
     /// however late it comes, and need not come at all.
     Trimmed {
@@ -160,13 +174,11 @@ pub enum Body {
         version: Index,
         snapshots_changed_at: Index,
     },
-    /// From a follower that dropped the append which ended here, and now has the memory for it.
-    Resend {
-        last: Index,
-    },
+    /// From a follower that dropped an append, and now has the memory for it.
+    Resend,
     /// From a candidate, to a founder that missed the volume's creation and is needed for a
     /// majority.
-    Introduce(Snapshot),
+    Introduce(CatchUp),
     /// To the target: the sender has all the blocks of the origin of this version on its disk.
     Filled {
         version: Index,
@@ -190,8 +202,7 @@ pub struct Appended {
 /// In place of entries that the target no longer has: its state, and the extents that changed
 /// after `since`. The receiver follows the log at once, and fetches those as it goes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename = "CatchUp")]
-pub struct Snapshot {
+pub struct CatchUp {
     pub state: Box<State>,
     pub since: Index,
     pub changed: RoaringBitmap,

@@ -528,6 +528,8 @@ impl Jobs {
             if block.data.is_some() {
                 self.unreadable.remove_block(key, block.number);
             } else if block.is_unreadable
+                // Its row may have sunk meanwhile.
+                && engine.index().volume(volume).map().get(block.row).is_some()
                 && self.unreadable.add_block(key, block.number, block.slot, self.uptime)
             {
                 self.report_unreadable(engine, volume);

@@ -337,7 +337,6 @@ fn describe(to: ShardId, request: &Request) -> String {
         Op::Changes { blocks, .. } => format!("changes {}", span(blocks)),
         Op::Locate => "locate".into(),
         Op::Inquire => "inquire".into(),
-        Op::Urge { .. } => "urge".into(),
         other => panic!("a host never sends {other:?}"),
     };
     let relay = if request.relay { " (relay)" } else { "" };
