@@ -84,7 +84,11 @@ impl Endpoint {
     }
 
     /// A host that we aren't reading can't have its pings answered, and would think us dead.
+    /// Hosts ping only shards.
     fn reassure_hosts(&mut self) {
+        if !matches!(self.me, Party::Shard(_)) {
+            return;
+        }
         let waiting = self.readable.hosts.iter().filter_map(|token| self.lines.get(token)?.party());
         for host in waiting.collect::<Vec<_>>() {
             self.send(host, Message::Pong);
@@ -101,8 +105,8 @@ impl Line {
         (delivery, TcpSample { round_trip, .. }): (Delivery, TcpSample),
     ) -> Result<bool, Fault> {
         let is_up = self.party().is_some();
-        // If there is something to read, it is we who are slow.
-        if !is_up && !self.to_read && now - self.since > handshake_patience {
+        // If there is something to read or to write, it is we who are slow.
+        if !is_up && !self.to_read && !self.to_write && now - self.since > handshake_patience {
             return Err(Fault::SlowHandshake);
         }
         let failing_since = self.watch.failing_since.take().unwrap_or(now);
