@@ -88,7 +88,9 @@ pub trait Store {
     /// Gathers a snapshot's whole extent, in which each block that it can't give is damaged or left
     /// out. Ends in [`StoreEvent::Gathered`].
     fn gather_snapshot(&mut self, ticket: Ticket, volume: VolumeId, id: SnapshotId, extent: Extent);
+    /// As [`allocated`](Self::allocated).
     fn allocated_in(&self, volume: VolumeId, snapshot: &Snapshot, blocks: Blocks) -> Vec<Blocks>;
+    /// At least the extents in which it has data.
     fn extents_in(&self, volume: VolumeId, snapshot: &Snapshot) -> RoaringBitmap;
     /// Runs that cover all of `blocks` that were written or trimmed between two snapshots.
     fn written_between(&self, volume: VolumeId, two: [&Snapshot; 2], blocks: Blocks)

@@ -228,10 +228,13 @@ impl Volume {
         self.runs(blocks, versions.clone(), |extent| self.held(extent, versions.clone()))
     }
 
+    /// At least those with data in the versions before `end`. It takes one pass over their rows.
     pub fn extents_with_data(&self, end: Index) -> RoaringBitmap {
-        let has_data =
-            |it: &Extent| self.may_lack(*it, &(0..end)) || !self.data(*it, 0..end).is_empty();
-        self.known_extents(ALL_EXTENTS, 0..end).into_iter().filter(has_data).collect()
+        let top = self.replica.layers.within(0..end).next().unwrap_or(BOTTOM);
+        let rows = self.map.extents(RowId::default()).take_while(|(row, _)| row.layer() <= top);
+        let with_data = rows.filter(|(_, it)| !it.row.data.is_empty()).map(|(row, _)| row.extent());
+        let flaws = &self.replica.flaws;
+        with_data.collect::<RoaringBitmap>() | flaws.extents() | flaws.unfilled()
     }
 
     pub fn changed_since(&self, index: Index) -> RoaringBitmap {
