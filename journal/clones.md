@@ -27,7 +27,7 @@ wait for its extent. The store needed one new set of extents, and the rest is `c
   logs `Filled`, and a controller then ends the pin. A replica that joins later gets the blocks from its peers.
 - **A lender gives a block as damaged only once its own repair has given up.** The clone then asks its peers, as for any damage.
 - **A revert is the same, from the volume's own snapshot.** Its entry's index is the version, and the gap is in the extents that have changed since.
-  So history stays one line: later snapshots survive, and `since` marks the reverted extents.
+  Only the blocks that have changed are filled. History stays one line: later snapshots survive, and `since` marks the reverted blocks.
 
 What it costs:
 
@@ -41,4 +41,6 @@ What it costs:
 
 - A founder that joined just after the first entry got an ordinary gap of version 1 alone. Repair took it for a flaw that no peer could mend, and
   the fill never saw it. The simulator found this once in 2,500 seeds. Such a gap is now unfilled, however it came about.
+- A revert first filled whole extents, and a replica with a gap took the extent for changed. It then had versions that its peers lacked. The data was the
+  same, but once such a block was damaged nobody could repair it. One seed in 12,000 found this. A replica now repairs first, and then fills just what has changed.
 - Extents that reads were waiting for counted against the background's width, so one clone with a silent source stopped the others on its shard.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_proto::peer::{Health, Patch, Want};
+use baton_proto::peer::{Content, Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Outcome, Payload, Position};
 use baton_proto::{ReplicaId, Snapshot, SnapshotId, State, Time, VolumeId};
 use roaring::RoaringBitmap;
@@ -103,6 +103,12 @@ pub trait Store {
 
     /// The first at or after `from`.
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
+    /// Merges what the origin has in an extent, with the origin's version, and closes that gap. Ends
+    /// in [`StoreEvent::Merged`].
+    ///
+    /// A revert takes only the blocks that have changed since its snapshot, so that every replica
+    /// gives the same ones its version. With an earlier gap the store can't tell, and takes them all.
+    fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
     /// Whether any extent is unfilled, or has another gap.
     fn has_gaps(&self, volume: VolumeId) -> bool;
 

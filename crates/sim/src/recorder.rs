@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use baton_core::shard::is_reserved;
 use baton_core::store::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
-use baton_proto::peer::{Health, Patch, Want};
+use baton_proto::peer::{Content, Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Position};
 use baton_proto::{ReplicaId, Snapshot, SnapshotId, Stamp, State, Time, VolumeId};
 use roaring::RoaringBitmap;
@@ -126,6 +126,7 @@ impl<S: Store> Store for Recorder<S> {
         fn read(&mut self, ticket: Ticket, volume: VolumeId, blocks: Blocks);
         fn read_snapshot(&mut self, ticket: Ticket, of: VolumeId, id: SnapshotId, blocks: Blocks);
         fn gather_snapshot(&mut self, ticket: Ticket, of: VolumeId, id: SnapshotId, extent: Extent);
+        fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
         fn gather(&mut self, ticket: Ticket, volume: VolumeId, want: Want);
         fn merge(&mut self, ticket: Ticket, volume: VolumeId, patch: Patch);
         fn trim(&mut self, volume: VolumeId, blocks: Blocks, version: Index);

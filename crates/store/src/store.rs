@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use baton_core::store::{DriveSample, Store, StoreEvent, Ticket, Usage, Vote};
-use baton_proto::peer::{Health, Patch, Space, Want};
+use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{
     Blocks, Entry, Extent, Index, Outcome, Position, ReplicaId, Snapshot, SnapshotId, State, Time,
@@ -301,6 +301,16 @@ impl<Q: Queue> Store for ShardStore<Q> {
 
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {
         self.volume(volume).replica().flaws.unfilled().range(from..).next()
+    }
+
+    fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
+        let (version, needed) = self.volume(volume).needed_of_origin(extent);
+        let blocks = (0..=u8::MAX).zip(blocks).filter(|(block, _)| needed.contains(*block));
+        let blocks =
+            blocks.map(|(block, content)| PatchBlock { block, version, content }).collect();
+        let want =
+            Want { extent, gaps: Vec::from_iter(Some(version..version + 1)), ..Want::default() };
+        self.merge(ticket, volume, Patch { want, applied: version, blocks, ..Patch::default() });
     }
 
     fn has_gaps(&self, volume: VolumeId) -> bool {

@@ -202,8 +202,8 @@ impl Replica {
         }
     }
 
-    /// A borrower waits for this extent, as of the snapshot at `index`. Returns whether there is
-    /// still hope of getting all of it.
+    /// A fill waits for what this extent held before the entry at `index`. Returns whether there is
+    /// still hope of getting all of that.
     pub fn mend(&mut self, cx: &mut Context, extent: Extent, index: Index) -> bool {
         let (volume, origin) = (self.group.volume, self.group.state(cx).snapshots.origin());
         if origin.is_some_and(|it| it.version < index) && cx.store.is_unfilled(volume, extent) {

@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
-use baton_proto::peer::{Content, Loan, Patch, PatchBlock, PeerMessage, Space, Want};
-use baton_proto::{Extent, Origin, Position, ShardId, Time, VolumeId};
+use baton_proto::peer::{Content, Loan, PeerMessage, Space};
+use baton_proto::{Extent, Index, Origin, Position, ShardId, Time, VolumeId};
 
 use super::Shard;
 use super::peers::Touch;
@@ -137,8 +137,8 @@ impl<S: Store + 'static> Shard<S> {
         let borrowing = self.fills.borrowing.get(&(volume, extent)).copied();
         // An answer that comes after its time is as good, or none might ever be in time.
         let is_wanted = self.origin(volume).is_some_and(|origin| origin.version == version)
-            && self.cx.store.is_unfilled(volume, extent)
-            && borrowing.is_none_or(|it| it.deadline().is_some());
+            && borrowing.is_none_or(|it| it.deadline().is_some())
+            && self.may_fill(volume, extent, version);
         if !is_wanted || blocks.len() != EXTENT_BLOCKS as usize {
             self.repay(lender, loan);
             if let Some(Borrowing { is_awaited, step: Step::Asking { lender: asked, turn, .. } }) =
@@ -149,19 +149,10 @@ impl<S: Store + 'static> Shard<S> {
             }
             return;
         }
-        let blocks = (0..=u8::MAX).zip(blocks);
-        let blocks =
-            blocks.map(|(block, content)| PatchBlock { block, version, content }).collect();
-        let want =
-            Want { extent, gaps: Vec::from_iter(Some(version..version + 1)), ..Want::default() };
         let (ticket, is_awaited) = (self.cx().ticket(), borrowing.is_some_and(|it| it.is_awaited));
         let step = Step::Merging { lender, loan, ticket };
         self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
-        self.cx.store.merge(
-            ticket,
-            volume,
-            Patch { want, applied: version, blocks, ..Patch::default() },
-        );
+        self.cx.store.fill(ticket, volume, extent, blocks);
     }
 
     pub(super) fn handle_loan_merged(&mut self, ticket: Ticket) {
@@ -175,6 +166,21 @@ impl<S: Store + 'static> Shard<S> {
     fn origin(&self, volume: VolumeId) -> Option<Origin> {
         let state = self.cx.store.state(volume).filter(|_| self.replicas.contains_key(&volume))?;
         state.snapshots.origin().cloned()
+    }
+
+    /// A revert must know what has changed before it, so repair goes first unless that is hopeless.
+    fn may_fill(&mut self, volume: VolumeId, extent: Extent, version: Index) -> bool {
+        let store = &self.cx.store;
+        if !store.is_unfilled(volume, extent) || store.health(self.cx.now).space >= Space::Scarce {
+            return false;
+        }
+        let flaw = store.next_flaw(volume, extent).filter(|flaw| flaw.extent == extent);
+        let mut must_wait =
+            flaw.is_some_and(|flaw| flaw.gaps.iter().any(|gap| gap.start < version));
+        if must_wait {
+            self.with(volume, |replica, cx| must_wait = replica.mend(cx, extent, version));
+        }
+        !must_wait
     }
 
     fn fill_next(&mut self, volume: VolumeId) {
@@ -203,9 +209,8 @@ impl<S: Store + 'static> Shard<S> {
 
     /// Asks the first lender from this turn on that is in touch.
     fn borrow(&mut self, volume: VolumeId, extent: Extent, turn: usize, is_awaited: bool) {
-        let origin = self.origin(volume).filter(|_| self.cx.store.is_unfilled(volume, extent));
-        let has_room = self.cx.store.health(self.cx.now).space < Space::Scarce;
-        let Some(origin) = origin.filter(|_| has_room) else {
+        let origin = self.origin(volume).filter(|it| self.may_fill(volume, extent, it.version));
+        let Some(origin) = origin else {
             return self.end_borrowing(volume, extent);
         };
         let lenders = self.lenders(volume, &origin);

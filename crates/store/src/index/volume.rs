@@ -245,6 +245,18 @@ impl Volume {
             | flaws.unfilled()
     }
 
+    /// The origin's version, and the blocks of the extent that get it.
+    pub fn needed_of_origin(&self, extent: Extent) -> (Index, Bits) {
+        let origin = self.replica.state.snapshots.origin().expect("it is being filled");
+        let since = origin.index + 1;
+        if origin.source.is_some() || self.may_lack(extent, &(since..origin.version)) {
+            return (origin.version, Bits::ALL);
+        }
+        // A block that was written only after the revert is among these too, and keeps that write.
+        let span = self.spans_from(origin.version).next().expect("the last span never ends");
+        (origin.version, self.held(extent, since..span.end))
+    }
+
     /// For each snapshot, how many blocks of data were written in the span before it, and replaced
     /// in the span after it.
     pub fn blocks_held_alone(&self) -> Vec<u64> {

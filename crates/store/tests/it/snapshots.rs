@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_core::store::{Store, Vote};
-use baton_proto::peer::{Space, Want};
-use baton_proto::{Blocks, Index, Outcome, Record, ReplicaId, Snapshot, SnapshotId};
+use baton_proto::peer::{Content, Space, Want};
+use baton_proto::{Blocks, Generation, Index, Outcome, Record, ReplicaId, Snapshot, SnapshotId};
 use baton_proto::{DiskId, NodeId, RackId, ShardId, State, Take, VolumeId, Writer};
 use baton_store::Config;
 use proptest::collection::vec;
@@ -389,4 +389,23 @@ fn a_replica_that_joins_a_clone_after_its_first_entry_is_unfilled_and_has_no_fla
     rig.store.append(VOLUME, entry(2, Record::Filled { version: 1 }));
     rig.store.apply(VOLUME);
     assert_eq!((rig.store.next_unfilled(VOLUME, 0), rig.store.flawed_extents(VOLUME)), (None, 1));
+}
+
+#[test]
+fn a_revert_takes_back_only_the_blocks_that_have_changed() {
+    let mut volume = Volume::new(Rig::tiny());
+    volume.write_all(ALL);
+    let snapshot = volume.take();
+    volume.write(Blocks { first: 5, count: 3 });
+    volume.commit(Record::Release(Generation(1)));
+    volume.commit(Record::Revert { snapshot, generation: Generation(2) });
+    let (rig, blocks) = (&mut volume.rig, Blocks { first: 0, count: 16 });
+    assert_eq!([0, 1].map(|extent| rig.store.is_unfilled(VOLUME, extent)), [true, false]);
+    assert!(rig.read(VOLUME, blocks).is_err());
+
+    let old = (100..356).map(|fill| Content::Data(payload(fill, 1))).collect();
+    rig.store.fill(0, VOLUME, 0, old);
+    rig.wait_until("the fill", |store| !store.has_gaps(VOLUME));
+    assert_eq!(fills(&rig.read(VOLUME, blocks).unwrap()), Vec::from_iter(100..116));
+    assert_eq!(rig.store.bytes_held_alone(VOLUME), [3 * 4096]);
 }
