@@ -224,6 +224,33 @@ fn a_thousand_clones_spread_over_the_cluster_and_outlive_their_snapshot_and_its_
 }
 
 #[test]
+fn a_clone_that_is_still_filling_keeps_its_deleted_source_until_it_is_full() {
+    let cluster = TestCluster::start();
+    let (api, data) = (&cluster.api, noise(1, 32 * MIB as usize));
+    disk(&api.vm("vm", "h1", &["image"], GIB), "image").write(0, &data).unwrap();
+    api.snapshot("base", &["image"]);
+    api.delete("attachments/vm").ok::<Value>();
+    let delay_reads = |ms: u32| {
+        for node in ["n1", "n2", "n3"] {
+            let url = cluster.process(node).url(&format!("/faults/disk-delay?read_ms={ms}"));
+            run(&format!("curl -fsS --noproxy * -X POST {url}")).ok();
+        }
+    };
+    delay_reads(2000);
+    api.clone_of("base", "image", "clone");
+    api.delete("snapshots/base").ok::<Value>();
+    api.delete("volumes/image").ok::<Value>();
+    assert!(api.volume("clone").filling, "it was full before its source was deleted");
+    delay_reads(0);
+
+    assert!(head_of_volume(api, "clone", data.len()) == data);
+    wait_until("only the clone was left", || {
+        status(api).nodes.iter().all(|node| node.replicas == 1) && !api.volume("clone").filling
+    });
+    assert!(head_of_volume(api, "clone", data.len()) == data);
+}
+
+#[test]
 fn a_larger_clone_and_a_reverted_volume_each_go_their_own_way() {
     const BYTES: usize = 4 * MIB as usize;
     let cluster = TestCluster::start();
