@@ -44,10 +44,10 @@ The agent stores nothing about them.
 
 **The logs are the judge.** Each order draws a random *cut*. A snapshot is whole if every volume has
 it with the same cut. An order that is repeated to a restarted agent has another cut, so two halves
-can't pass for a whole. Any controller can ask that question, so the call and the sweep share one
+can't pass for a whole. Any controller can ask that question, so the call and the reconciler share one
 function. What is not whole is deleted, which also bars its late markers, and the next attempt has a new id.
 
-**The sweep orders no markers.** It finishes what is whole already, and undoes the rest. A snapshot
+**The reconciler orders no markers.** It finishes what is whole already, and undoes the rest. A snapshot
 that it took afresh would be of an instant long after its call.
 
 **The logs also say who the owner is.** The catalog can't, since a destination's first write tells it nothing.
@@ -58,7 +58,7 @@ snapshots with it, would have taken one disk out of a VM's snapshot. The price i
 volume's last contents stay on the nodes too.
 
 **A snapshot or a pin ends in the catalog first.** The same commit leaves the record that tells the
-volumes, and the sweep repeats it. So a deletion never fails for want of a majority.
+volumes, and the reconciler repeats it. So a deletion never fails for want of a majority.
 
 ## What went wrong
 

@@ -5,7 +5,7 @@
 //! like any other, and erased when its last hold ends.
 //!
 //! A snapshot or a pin ends in the catalog first. The same commit leaves a release: the record that
-//! ends it in the volumes' logs too, which the sweep repeats until each of them has it.
+//! ends it in the volumes' logs too, which the reconciler repeats until each of them has it.
 
 use baton_proto::{Record, VolumeId};
 use futures_util::future::join_all;
@@ -47,7 +47,7 @@ impl Holds<'_> {
         Ok(!self.0.catalog.page::<Hold>(&format!("{volume}/"), None, 1).await?.is_empty())
     }
 
-    /// What it can't do now is left to the sweep.
+    /// What it can't do now is left to the reconciler.
     pub(super) async fn try_to_release(&self, number: u64) {
         drop(self.release(&number.to_string()).await);
     }
