@@ -316,7 +316,7 @@ impl Controller {
             return self.erase(transaction, &volume).await;
         }
         let name = take_name(transaction, volume).await?;
-        // The volume is deleted as far as anyone can see. The sweep does what is left of this.
+        // The volume is deleted as far as anyone can see. The reconciler does the rest.
         drop(self.erase_unless_held(&name).await);
         Ok(())
     }
