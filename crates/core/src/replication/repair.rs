@@ -6,13 +6,13 @@
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::planted::Bug;
-use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
+use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, ShardId, Time};
 use roaring::RoaringBitmap;
 
 use super::group::Group;
 use crate::flow::FETCHES_PER_VOLUME;
 use crate::shard::context::Context;
-use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER, RETRY_POSTPONED_AFTER};
+use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER};
 use crate::store::Ticket;
 
 /// How the repair of an extent ended.
@@ -86,9 +86,19 @@ impl Repair {
     }
 
     /// A source may have gone, or come back.
-    pub fn handle_peers_changed(&mut self, cx: &mut Context, group: &mut Group) {
-        if matches!(self.pass, Pass::Due(_)) {
-            self.look_for_flaws(cx, group);
+    pub fn handle_peers_changed(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        changed: &[ShardId],
+    ) {
+        match self.pass {
+            Pass::Due(_) => self.look_for_flaws(cx, group),
+            // It may now have fewer copies. Its old place in the queue does no harm.
+            Pass::At(_) if sources(group).any(|it| changed.contains(&it.shard)) => {
+                enqueue(cx, group, false)
+            }
+            _ => {}
         }
         for job in &mut self.jobs {
             if let Step::Fetching { from, until } = &mut job.step
@@ -320,7 +330,7 @@ impl Repair {
         group.has_lost_blocks &= !is_sound;
         self.pass = Pass::None;
         if !is_sound {
-            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { RETRY_POSTPONED_AFTER };
+            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { FETCH_TIME / 4 };
             self.pass = Pass::Due(at);
             group.wake_by(cx, at);
         }
@@ -340,8 +350,7 @@ impl Job {
     fn ask(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
         // A target that is not whole holds up its volume, and is not a matter for the background.
         let is_awaited = self.is_awaited || (group.leads() && !group.whole);
-        let may_move_on = is_awaited && self.asked.len() < sources(group).count();
-        let until = cx.now + if may_move_on { FETCH_TIME / 4 } else { FETCH_TIME };
+        let until = cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
         self.step = Step::Fetching { from, until };
         group.tell(cx, from, Body::Fetch { want: self.want.clone(), is_awaited });
         group.wake_by(cx, until);

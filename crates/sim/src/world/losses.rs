@@ -116,14 +116,10 @@ impl World {
             && !self.nodes.iter().any(Node::is_damaged)
     }
 
-    /// The shard's disk, unless that is old and has yet to be found out.
-    pub(super) fn true_disk(&self, pid: Pid) -> Option<DiskId> {
-        let shard = self.shard(pid).filter(|_| !self.losses.impostors.contains_key(&pid))?;
-        Some(shard.report().disk)
-    }
-
+    /// An old disk is lost when it is found out, and so is any replica that it has taken on by then.
     pub(super) fn has_recovered(&self) -> bool {
-        self.volumes().into_iter().all(|volume| self.has_whole_voters(volume))
+        self.losses.impostors.is_empty()
+            && self.volumes().into_iter().all(|volume| self.has_whole_voters(volume))
             && self.nodes.iter().all(|node| node.drives().all(|it| it.is_at_rest()))
     }
 
@@ -273,6 +269,13 @@ impl World {
     pub fn wipe_drive(&mut self, node: Pid, bay: Bay, span: Duration) {
         self.trace.note(self.now, format_args!("FAULT empty drive {bay} of {node}"));
         self.replace_drive(self.layout.machine_of(node), bay, None, span);
+    }
+
+    /// The node returns after `span` with all its drives, and no record of them.
+    pub fn lose_roster(&mut self, node: Pid, span: Duration) {
+        self.trace.note(self.now, format_args!("FAULT lost roster of {node}"));
+        self.inflict(Fault::PowerOff(node), span);
+        self.node_mut(node).0.lose_roster();
     }
 
     /// The drives that the backup has an earlier state of, if it may be restored.
