@@ -5,6 +5,7 @@ mod client;
 mod cluster;
 mod error;
 mod keys;
+mod snapshot;
 mod token;
 mod volume;
 
@@ -13,6 +14,7 @@ pub use client::*;
 pub use cluster::*;
 pub use error::*;
 pub use keys::*;
+pub use snapshot::*;
 pub use token::*;
 pub use volume::*;
 

@@ -41,6 +41,9 @@ pub const READ_TRIES_MAX: u8 = 3;
 /// The shards remembered for a volume: its members, and those heard of while they move.
 pub const SHARDS_MAX: usize = 8;
 
+/// How many markers a disk may have in flight. Controllers keep asking while its volume is away.
+pub const MARKERS_MAX: usize = 64;
+
 pub const UNEXPORTED_MAX: usize = 4096;
 pub const TARGET_ROWS_MAX: usize = 16 * 1024;
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_core::store::Store;
-use baton_proto::peer::{Appended, Body, Envelope, PeerMessage, Round, Snapshot, VoteRequest};
+use baton_proto::peer::{Appended, Body, CatchUp, Envelope, PeerMessage, Round, VoteRequest};
 use baton_proto::{Extent, Index, Message, ReplicaId, Stamp, State, VolumeId};
 
 use super::World;
@@ -40,8 +40,8 @@ impl World {
             Body::VoteRequest(VoteRequest { round: Round::Vote, .. }) => {
                 self.check_vote(from, envelope, envelope.from)
             }
-            Body::Snapshot(Snapshot { state, since, changed })
-            | Body::Introduce(Snapshot { state, since, changed }) => {
+            Body::Snapshot(CatchUp { state, since, changed })
+            | Body::Introduce(CatchUp { state, since, changed }) => {
                 self.claims.whole.remove(&(volume, envelope.to));
                 self.note_unsalvaged(from, volume, state.salvaged_at);
                 self.check_changes(from, volume, state, *since, |it| changed.contains(it))
@@ -130,10 +130,14 @@ impl World {
                 && running.state(volume).is_some()
                 && running.next_flaw(volume, extent).is_some_and(|flaw| flaw.extent == extent)
         };
+        // What a volume's origin has is safe there.
+        let origin = durable.state(volume).and_then(|state| state.snapshots.origin());
+        let unfilled = origin.map(|origin| origin.version..origin.version + 1);
         let first = durable.next_flaw(volume, 0);
         for flaw in std::iter::successors(first, |it| durable.next_flaw(volume, it.extent + 1)) {
             // A later gap is from a snapshot that came while this answer waited for its flush.
-            let has_gap = flaw.gaps.iter().any(|gap| gap.start <= applied);
+            let has_gap =
+                flaw.gaps.iter().any(|gap| gap.start <= applied && Some(gap) != unfilled.as_ref());
             require!(
                 DurableCopies,
                 !has_gap || is_hopeless(flaw.extent),

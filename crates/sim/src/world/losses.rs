@@ -117,7 +117,7 @@ impl World {
     }
 
     /// An old disk is lost when it is found out, and so is any replica that it has taken on by then.
-    fn has_recovered(&self) -> bool {
+    pub(super) fn has_recovered(&self) -> bool {
         self.losses.impostors.is_empty()
             && self.volumes().into_iter().all(|volume| self.has_whole_voters(volume))
             && self.nodes.iter().all(|node| node.drives().all(|it| it.is_at_rest()))
