@@ -14,11 +14,14 @@ code was written.
 - [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
+- [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
+- [Clones](clones.md): a clone or a revert is a gap, which is filled from the snapshot.
 - [Old disks](old-disks.md): a disk can't tell that it is old, so others witness it.
 - [Confirming reads](confirming-reads.md): through the target or at the host, both built and measured.
 - [The host agent](host-agent.md): holding I/O, landing each write once, and switching in two commits.
 - [A confirmed switch is saved](confirmed-switch.md), so that a restarted agent's disks wait for no sibling.
 - [A host's timers](host-timers.md): one estimator for each path, early pings, and paths that race.
+- [Whole-VM snapshots](whole-vm-snapshots.md): a marker in each disk's writes, and the logs as the judge.
 
 ## The data path
 
@@ -53,6 +56,7 @@ write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stoc
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
 - [Salvage](salvage.md): the best copy is taken, and the others are set aside.
 - [Operating](operating.md): what an operator sees, and what trying it found.
+- [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.

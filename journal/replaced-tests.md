@@ -425,6 +425,11 @@ be degraded while the node is full, and what is written then is new. That versio
 only half right: whether the node counts as full depends on how long its log is at that moment, since it can shrink that. With a pause of 3 s before the
 filler, it stayed healthy. So the test now writes 128 MiB, which no log could make room for.
 
+## Snapshots
+
+No test was loosened. `Guest::assert_intact` now counts a disk's whole records and demands at least the synced ones, where it
+looked at each of those: the same demand, with a count to return. The live page's test also expects a snapshot.
+
 ## Write-offs
 
 A node no longer gives up a drive [unasked](write-offs.md).
@@ -448,6 +453,17 @@ These changed with the [way to install](keys.md).
 | `a_config_with_a_mistake…`, `systemd_finds_no_fault…`, `the_only_controller_takes_a_new_name…` | New paths, and no `--also-named`. |
 | `exports_keys_and_tokens_are_closed_to_other_users` | Stricter: it also checks a controller's `ca.key`. |
 
+## Snapshots in the store and the simulator
+
+These changed with [layers](layers.md) and [clones](clones.md). Not yet read by anyone else.
+
+| Test | Change |
+| --- | --- |
+| The simulator's seeds | Half of those that are not flat also take, read, clone, revert and delete snapshots, drawn by dice of their own. That shifts the times of their faults, in the listed seeds too. |
+| The simulator's check of refusals | With a disk short of room, ENOSPC is now also true of a trim that ends within a block, once the run has had a snapshot; and of a read of a clone or a reverted volume. Other runs are judged as before. |
+| The simulator's check that a whole replica has no gap on its disk | The gap of a clone's or a revert's origin doesn't count, while the volume has that origin. |
+| `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: it also counts snapshots, clones, reverts and sunk blocks. |
+| The store's tests that build a `Want` or a `Patch` | They give the new fields their defaults. |
 ## Targets that were asserted to stay on a sick node
 
 [One judgement of health](health.md) moves them. Each test's other limits are unchanged.
@@ -529,3 +545,8 @@ Nor has anyone else read these. Four tests asserted that a shard keeps its ident
 | `an_emptied_drive_costs_what_was_on_it…`, `a_drive_that_returns_old_counts_as_empty…` | The store must say that writes may be lost. The assertions on its data stay. |
 | `an_emptied_drive_costs_only_the_shard…`, `an_old_or_empty_drive_with_homes_and_no_log…` | The identity must change, and the shard must keep its data. The limits on time stay. |
 | The model test, and `a_drive_is_added_and_another_drained…` | Their rig records a drive's removal in a roster, as a node does. The assertions stay. |
+## A second old disk, before the first was found out
+
+Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
+and gave a second node an old disk. The first was then made a voter, and only afterwards learnt from the catalog that it was old. That is two lost disks at once, which no promise
+covers. Nothing acknowledged was lost. The simulator now waits for an old disk to be found out before it harms another node.

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod attachment;
+mod backup;
 mod bench;
 mod cert;
 mod drive;
@@ -17,7 +18,9 @@ mod output;
 mod remote;
 mod role;
 mod size;
+mod snapshot;
 mod status;
+mod tool;
 mod up;
 mod volume;
 
@@ -67,6 +70,8 @@ enum Command {
     Status(Remote),
     /// Create, inspect and change volumes
     Volume(volume::Volumes),
+    /// Take, export and back up snapshots of volumes and of whole VMs
+    Snapshot(snapshot::Snapshots),
     /// Give a VM its volumes on a host
     Attachment(attachment::Attachments),
     /// Move a VM's volumes to another host
@@ -123,6 +128,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Join(join) => join.run(),
         Command::Status(remote) => remote.call(status::show),
         Command::Volume(volumes) => volumes.run(),
+        Command::Snapshot(snapshots) => snapshots.run(),
         Command::Attachment(attachments) => attachments.run(),
         Command::Migration(migrations) => migrations.run(),
         Command::Node(nodes) => nodes.run(),

@@ -12,6 +12,7 @@ use crate::failure::{CONTENDED, Failure, Result};
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Waits, WriteOffs};
 use crate::metrics::Metrics;
+use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::Stuck;
 
 /// A call that has not ended by now is answered as retryable.
@@ -63,6 +64,12 @@ impl Controller {
             keys,
             metrics,
         }
+    }
+
+    pub fn snapshots(&self) -> Snapshots<'_> {
+        let Self { catalog, generations, links, targets, fleet, .. } = self;
+        let metrics = &self.metrics.snapshots;
+        Snapshots::new(Parts { catalog, generations, links, targets, fleet, metrics })
     }
 }
 

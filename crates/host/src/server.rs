@@ -90,6 +90,7 @@ impl Server {
         while let Some(event) = self.agent.poll_event() {
             match event {
                 agent::Event::Done { id, result } => self.frontend.finish(now, id, result),
+                agent::Event::Marked { id } => self.exports.note_marked(id),
                 agent::Event::ExportChanged(generation) => {
                     self.exports.note_changed(generation, &self.agent)
                 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage, Salvaged,
-    ShardId, State, Time, VolumeCopy, VolumeId,
+    BootId, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage,
+    Salvaged, ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
@@ -109,6 +109,9 @@ pub struct Report {
     pub capacity_bytes: u64,
     pub replicas: u32,
     pub targets: u32,
+    /// The snapshots that those targets have, and how many of them are being filled from one.
+    pub snapshots: u32,
+    pub filling: u32,
     /// The highest id that has data here. A catalog that has gone back in time must not reuse it.
     pub last_volume: VolumeId,
     /// Likewise, the highest generation that any volume here has seen.
@@ -258,8 +261,9 @@ impl Sample {
 pub enum Command {
     /// To a shard: create its replica of a new volume. Every copy of this command must carry the
     /// same state, so the catalog remembers the volume's first members, its founders. It is enough
-    /// for two of them to obey, since either can then set up the third.
-    Create { volume: VolumeId, state: Box<State> },
+    /// for two of them to obey, since either can then set up the third. A clone has yet
+    /// to be filled with the extents of its origin that hold data.
+    Create { volume: VolumeId, state: Box<State>, unfilled: Extents },
     /// To a shard: erase the volume, which has been deleted or has all its replicas elsewhere.
     /// `as_of` is the version of the placement that says so. If a later placement has put a replica
     /// here again, the command is stale and does nothing.
@@ -283,6 +287,9 @@ pub enum Command {
     Unexport { generation: Generation },
     /// To a host: the generations that it exports.
     Exports,
+    /// To the host that owns these disks: put a marker in each one's stream of writes, at one
+    /// instant. It is answered once each has landed or never will; the volumes can tell which.
+    Mark { snapshot: SnapshotId, disks: Vec<(VolumeId, Generation)> },
     /// To a node, through any shard's driver. It is answered with the drives as they then are.
     Drive(DriveCommand),
 }
@@ -321,15 +328,24 @@ pub enum CommandError {
     Refused(String),
 }
 
-/// One VM's volumes on one host, under one generation.
+/// One VM's volumes on one host, under one generation; or one snapshot's, under a pin's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
+    /// Or the snapshot's name.
     pub attachment: String,
     pub grant: Grant,
     /// Every claim is known to be committed, so the first write need not make them.
     pub claimed: bool,
     /// The first is the lead volume.
     pub volumes: Vec<ExportedVolume>,
+    pub snapshot: Option<ExportedSnapshot>,
+}
+
+/// Makes an export read-only, with no session and no claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportedSnapshot {
+    /// The name of the earlier snapshot with which the pin compares it.
+    pub since: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

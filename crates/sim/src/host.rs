@@ -1,6 +1,6 @@
 //! A hypervisor: what `baton-host` does, with guests in place of NBD.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_core::agent::{Agent, DiskKey, Event, Standing};
@@ -29,6 +29,8 @@ pub struct Host {
     pub guests: BTreeMap<Generation, Guest>,
     /// Commands that are answered once their sessions are open.
     exporting: Vec<(u64, Generation)>,
+    /// Those that are answered once their markers have landed.
+    marking: BTreeSet<u64>,
     /// Answers for the controller.
     done: Vec<Output>,
 }
@@ -44,6 +46,7 @@ impl Host {
             unsaved: Vec::new(),
             guests: BTreeMap::new(),
             exporting: Vec::new(),
+            marking: BTreeSet::new(),
             done: Vec::new(),
         }
     }
@@ -64,6 +67,7 @@ impl Host {
         self.agent = None;
         self.guests.clear();
         self.exporting.clear();
+        self.marking.clear();
     }
 
     pub fn accepts(&self, key: DiskKey) -> bool {
@@ -95,6 +99,20 @@ impl Host {
                 self.guests.remove(&generation);
                 self.answer(tag, Ok(Done::Ok));
             }
+            Message::Admin(AdminMessage::Command {
+                tag,
+                command: Command::Mark { snapshot, disks },
+            }) => {
+                let disks =
+                    disks.into_iter().map(|(volume, generation)| DiskKey { volume, generation });
+                if self.marking.insert(tag)
+                    && let Err(error) =
+                        self.agent().mark(local, tag, snapshot, &Vec::from_iter(disks))
+                {
+                    self.marking.remove(&tag);
+                    self.answer(tag, Err(error));
+                }
+            }
             message => self.agent().handle_message(local, from, message),
         }
     }
@@ -120,6 +138,11 @@ impl Host {
                 Event::ExportChanged(generation) => {
                     self.unsaved
                         .extend(agent.exported(generation).map(|it| (now + SAVE_DELAY, it)));
+                }
+                Event::Marked { id: tag } => {
+                    self.marking.remove(&tag);
+                    let done = AdminMessage::Done { tag, result: Ok(Done::Ok) };
+                    self.done.push(Output::Send(CONTROL, Message::Admin(done)));
                 }
                 Event::Done { id, result } => {
                     let guest = self.guests.values_mut().find(|guest| guest.awaits(id));

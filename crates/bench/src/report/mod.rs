@@ -35,6 +35,7 @@ pub struct Findings {
     pub happenings: Vec<Happening>,
     pub moves: Moves,
     pub move_us: Spread,
+    pub snapshot_us: Spread,
     /// For each volume, when each new target first answered a host, if it did.
     pub target_changes: Vec<Vec<Option<Micros>>>,
     pub epoch_rises: u64,
@@ -84,6 +85,7 @@ pub struct Report {
     handoff_us: Quantiles<u64>,
     move_ms: Quantiles<f64>,
     moves: Moves,
+    snapshot_ms: Quantiles<f64>,
     stall_ms: Quantiles<f64>,
     target_changes: usize,
     max_target_changes: usize,
@@ -232,6 +234,7 @@ impl Report {
             handoff_us: Quantiles::in_us(&handoff_us),
             move_ms: Quantiles::in_ms(&findings.move_us),
             moves: findings.moves,
+            snapshot_ms: Quantiles::in_ms(&findings.snapshot_us),
             stall_ms: Quantiles::in_ms(&tally.stalls),
             target_changes: changes().sum(),
             max_target_changes: changes().max().unwrap_or(0),

@@ -13,8 +13,10 @@
 //! Until every claim is committed, a disk that has no majority holds up its siblings' writes. So the
 //! export is saved as claimed from then on. If a crash comes before that save, the agent merely
 //! repeats its claims.
+//!
+//! An exported snapshot is an attachment whose disks take no write, and so never claim anything.
 
-use baton_proto::admin::{CommandError, Export};
+use baton_proto::admin::{CommandError, Export, ExportedSnapshot};
 use baton_proto::limits::VOLUME_BLOCKS_MAX;
 use baton_proto::{Grant, Time, VolumeId};
 
@@ -26,6 +28,7 @@ pub struct Attachment {
     grant: Grant,
     /// Every claim is committed, as this agent has seen or a controller has said.
     claimed: bool,
+    snapshot: Option<ExportedSnapshot>,
     /// The switch is over, one way or the other.
     settled: bool,
     /// The first is the lead volume.
@@ -45,13 +48,23 @@ impl Attachment {
         if current.is_some_and(|c| c.grant != export.grant || c.disks[0].volume() != lead.id) {
             return refuse("a generation's host and lead volume never change");
         }
+        if current.is_some_and(|current| current.snapshot != export.snapshot) {
+            return refuse("a generation is either an attachment's or one snapshot's");
+        }
         Ok(())
     }
 
     /// It has no disks until its first [`update`](Self::update).
     pub fn new(export: &Export) -> Self {
-        let name = export.attachment.clone();
-        Self { name, grant: export.grant, claimed: false, settled: false, disks: Vec::new() }
+        let (name, snapshot) = (export.attachment.clone(), export.snapshot.clone());
+        Self {
+            name,
+            grant: export.grant,
+            snapshot,
+            claimed: false,
+            settled: false,
+            disks: Vec::new(),
+        }
     }
 
     pub fn update(&mut self, cx: &mut Context, export: Export) {
@@ -61,6 +74,7 @@ impl Attachment {
         for volume in export.volumes {
             let mut disk = match former.iter().position(|disk| disk.volume() == volume.id) {
                 Some(index) => former.swap_remove(index),
+                None if self.snapshot.is_some() => Disk::read_only(cx, self.grant, &volume),
                 None => Disk::new(cx, self.grant, &volume),
             };
             disk.update(cx, &volume);
@@ -78,6 +92,7 @@ impl Attachment {
             grant: self.grant,
             claimed: self.claimed,
             volumes: self.disks.iter().map(Disk::exported).collect(),
+            snapshot: self.snapshot.clone(),
         }
     }
 

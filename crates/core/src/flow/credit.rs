@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use baton_proto::Time;
-use baton_proto::limits::HICCUP;
+use baton_proto::limits::{HICCUP, SILENCE};
 
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
@@ -155,6 +155,8 @@ impl Credit {
 
     /// A request with this patience is waiting for credit.
     pub fn note_refusal(&mut self, patience: Duration) {
+        // One that is due is on its way to the greatest patience, which may yet be enough.
+        let patience = if patience >= PATIENCE { PATIENCE_MAX } else { patience };
         self.spell.refused = self.spell.refused.max(Some(patience));
     }
 
@@ -180,7 +182,7 @@ impl Credit {
         }
         self.spell.shortest = self.spell.shortest.min(took);
         (self.spell.total, self.spell.count) = (self.spell.total + took, self.spell.count + 1);
-        self.base = Some(self.base.unwrap_or(took).min(took).min(HICCUP));
+        self.base = Some(self.base.unwrap_or(took).min(took).min(SILENCE));
     }
 
     /// A moving average over a few round trips, since acknowledgements come in bursts.

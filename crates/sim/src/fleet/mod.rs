@@ -91,7 +91,8 @@ impl Fleet {
         self.generation.0 += 1;
         let grant = Grant { generation: self.generation, host: HostId(host as u64) };
         let volumes = placements.iter().map(|&shards| self.create(shards, grant)).collect();
-        let export = Export { attachment: vm.to_string(), grant, claimed: true, volumes };
+        let export =
+            Export { attachment: vm.to_string(), grant, claimed: true, volumes, snapshot: None };
         self.command(host, Command::Export(Box::new(export)));
     }
 
@@ -151,7 +152,10 @@ impl Fleet {
         state.ownership.claim(grant);
         for shard in shards {
             let state = Box::new(state.clone());
-            self.command(shard.node.0 as Pid, Command::Create { volume, state });
+            self.command(
+                shard.node.0 as Pid,
+                Command::Create { volume, state, unfilled: Default::default() },
+            );
         }
         self.targets.insert(volume, Vec::new());
         self.logbook.history.add_volume(volume, VOLUME_SECTORS);

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use baton_proto::Time;
+use baton_proto::{Time, VolumeId};
 
 use super::{Role, World};
 use crate::check::Verdict;
@@ -71,6 +71,8 @@ pub enum Fault {
     ClockJump(Pid, Duration),
     /// The clock runs at this percentage of the true rate.
     Drift(Pid, u64),
+    /// No other shard hears what this clone asks to borrow.
+    Withhold(VolumeId),
 }
 
 impl World {
@@ -101,6 +103,7 @@ impl World {
             }
             Fault::ClockJump(pid, by) => self.set_clock(pid, |clock| clock.jump(now, by)),
             Fault::Drift(pid, percent) => self.set_clock(pid, |clock| clock.run_at(now, percent)),
+            Fault::Withhold(_) => {}
         }
         self.wake_all();
     }
@@ -150,7 +153,7 @@ impl World {
                 }
                 Fault::Disk(..) | Fault::Drive(..) => self.afflict(fault, Ailments::default()),
                 Fault::Drift(pid, _) => self.set_clock(pid, |clock| clock.run_at(now, 100)),
-                Fault::Reset { .. } | Fault::ClockJump(..) => {}
+                Fault::Reset { .. } | Fault::ClockJump(..) | Fault::Withhold(_) => {}
             }
         }
         self.wake_all();

@@ -60,7 +60,6 @@ fn an_emptied_drive_costs_only_the_shard_whose_log_it_held() {
         wait(world, ms(5000), "it is rebuilt", is_current)?;
         assert!(disks(world)[0] != before[0] && disks(world)[1] != before[1]);
         let repaired = |shard| world.store(shard).expect("it runs").inner.stats().repaired_blocks;
-        println!("REPAIRED {} {}", repaired(NODE), repaired(SECOND_SHARD));
         assert!(4 * repaired(NODE) < repaired(SECOND_SHARD), "the first has lost its data too");
         assert_stall(world, STALL_MAX);
         Ok(())

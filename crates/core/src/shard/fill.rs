@@ -1,0 +1,261 @@
+//! Filling a clone, or a reverted volume, from its origin.
+//!
+//! Such a volume begins with a gap of one version in each extent that the origin has data for. Each
+//! of its replicas borrows those extents from any replica of the origin, and merges them as it
+//! would a patch. Whatever has been written or trimmed since has a higher version, and so stays.
+//!
+//! ```text
+//!  unfilled ──(in the background, or at once for a read)──▶ filled ──(all members are)──▶ `Filled`
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
+use baton_proto::peer::{Content, Loan, PeerMessage, Space};
+use baton_proto::{Extent, Index, Origin, Position, ShardId, Time, VolumeId};
+
+use super::Shard;
+use super::peers::Touch;
+use super::tuning::{FETCH_TIME, REPLICAS_PER_TURN};
+use crate::store::{Store, Ticket};
+
+/// How many extents a shard borrows at once in the background. Their lenders set the pace.
+const WIDTH: usize = 2;
+/// The pause of a volume that no lender can help now, or that waits for its other replicas.
+const REST: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Fills {
+    /// The volumes that have an origin, by when each is next due.
+    due: BTreeSet<(Time, VolumeId)>,
+    due_at: BTreeMap<VolumeId, Time>,
+    borrowing: BTreeMap<(VolumeId, Extent), Borrowing>,
+    /// Loans that have been merged. Each is repaid, and gives up its place, once it is on the disk.
+    flushing: Vec<(Position, ShardId, Loan)>,
+}
+
+#[derive(Clone, Copy)]
+struct Borrowing {
+    /// A read waits for it.
+    is_awaited: bool,
+    step: Step,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    /// `turn` is the lender's place among them all.
+    Asking {
+        lender: ShardId,
+        turn: usize,
+        until: Time,
+    },
+    Merging {
+        lender: ShardId,
+        loan: Loan,
+        ticket: Ticket,
+    },
+}
+
+impl Fills {
+    pub fn next_at(&self) -> Option<Time> {
+        let due = self.due.first().map(|(at, _)| *at).filter(|_| self.has_room());
+        self.borrowing.values().filter_map(Borrowing::deadline).chain(due).min()
+    }
+
+    /// The volume's replica is gone, and the store may never end what it had begun for it.
+    pub fn forget(&mut self, volume: VolumeId) {
+        self.unschedule(volume);
+        self.borrowing.retain(|(borrower, _), _| *borrower != volume);
+    }
+
+    pub fn is_merging(&self, ticket: Ticket) -> bool {
+        self.merging(ticket).is_some()
+    }
+
+    fn merging(&self, wanted: Ticket) -> Option<(ShardId, Loan)> {
+        self.borrowing.values().find_map(|it| match it.step {
+            Step::Merging { lender, loan, ticket } if ticket == wanted => Some((lender, loan)),
+            _ => None,
+        })
+    }
+
+    fn has_room(&self) -> bool {
+        self.borrowing.values().filter(|it| !it.is_awaited).count() + self.flushing.len() < WIDTH
+    }
+
+    fn schedule(&mut self, volume: VolumeId, at: Time) {
+        self.unschedule(volume);
+        self.due_at.insert(volume, at);
+        self.due.insert((at, volume));
+    }
+
+    fn unschedule(&mut self, volume: VolumeId) {
+        if let Some(at) = self.due_at.remove(&volume) {
+            self.due.remove(&(at, volume));
+        }
+    }
+}
+
+impl Borrowing {
+    fn deadline(&self) -> Option<Time> {
+        if let Step::Asking { until, .. } = self.step { Some(until) } else { None }
+    }
+}
+
+impl<S: Store + 'static> Shard<S> {
+    pub(super) fn fill(&mut self) {
+        let (now, flushed) = (self.cx.now, self.cx.store.flushed());
+        while let Some(at) = self.fills.flushing.iter().position(|it| it.0 <= flushed) {
+            let (_, lender, loan) = self.fills.flushing.swap_remove(at);
+            self.repay(lender, loan);
+        }
+        let is_overdue = |it: &Borrowing| it.deadline().is_some_and(|at| at <= now);
+        while let Some((
+            &(volume, extent),
+            &Borrowing { is_awaited, step: Step::Asking { turn, .. } },
+        )) = self.fills.borrowing.iter().find(|(_, it)| is_overdue(it))
+        {
+            self.borrow(volume, extent, turn + 1, is_awaited);
+        }
+        for _ in 0..REPLICAS_PER_TURN {
+            match self.fills.due.first() {
+                Some(&(at, volume)) if at <= now && self.fills.has_room() => self.fill_next(volume),
+                _ => break,
+            }
+        }
+        while let Some((volume, extent)) = self.cx.unfilled.pop() {
+            match extent {
+                None => self.fills.schedule(volume, now),
+                Some(extent) => self.fill_now(volume, extent),
+            }
+        }
+    }
+
+    pub(super) fn handle_lent(&mut self, lender: ShardId, loan: Loan, blocks: Vec<Content>) {
+        let Loan { borrower: volume, version, extent, .. } = loan;
+        let borrowing = self.fills.borrowing.get(&(volume, extent)).copied();
+        // An answer that comes after its time is as good, or none might ever be in time.
+        let is_wanted = self.origin(volume).is_some_and(|origin| origin.version == version)
+            && borrowing.is_none_or(|it| it.deadline().is_some())
+            && self.may_fill(volume, extent, version);
+        if !is_wanted || blocks.len() != EXTENT_BLOCKS as usize {
+            self.repay(lender, loan);
+            if let Some(Borrowing { is_awaited, step: Step::Asking { lender: asked, turn, .. } }) =
+                borrowing
+                && asked == lender
+            {
+                self.borrow(volume, extent, turn + 1, is_awaited);
+            }
+            return;
+        }
+        let (ticket, is_awaited) = (self.cx().ticket(), borrowing.is_some_and(|it| it.is_awaited));
+        let step = Step::Merging { lender, loan, ticket };
+        self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
+        self.cx.store.fill(ticket, volume, extent, blocks);
+    }
+
+    pub(super) fn handle_loan_merged(&mut self, ticket: Ticket) {
+        if let Some((lender, loan)) = self.fills.merging(ticket) {
+            self.cx.stats.filled_extents += 1;
+            self.fills.flushing.push((self.cx.store.sync(), lender, loan));
+            self.end_borrowing(loan.borrower, loan.extent);
+        }
+    }
+
+    fn origin(&self, volume: VolumeId) -> Option<Origin> {
+        let state = self.cx.store.state(volume).filter(|_| self.replicas.contains_key(&volume))?;
+        state.snapshots.origin().cloned()
+    }
+
+    /// A revert must know what has changed before it, so repair goes first unless that is hopeless.
+    fn may_fill(&mut self, volume: VolumeId, extent: Extent, version: Index) -> bool {
+        let store = &self.cx.store;
+        if !store.is_unfilled(volume, extent) || store.health(self.cx.now).space >= Space::Scarce {
+            return false;
+        }
+        let flaw = store.next_flaw(volume, extent).filter(|flaw| flaw.extent == extent);
+        let mut must_wait =
+            flaw.is_some_and(|flaw| flaw.gaps.iter().any(|gap| gap.start < version));
+        if must_wait {
+            self.with(volume, |replica, cx| must_wait = replica.mend(cx, extent, version));
+        }
+        !must_wait
+    }
+
+    fn fill_next(&mut self, volume: VolumeId) {
+        let Some(origin) = self.origin(volume) else { return self.fills.unschedule(volume) };
+        self.fills.schedule(volume, self.cx.now + REST);
+        match self.cx.store.next_unfilled(volume, 0) {
+            Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
+            Some(extent) if self.cx.health.space == Space::Ample => {
+                self.borrow(volume, extent, 0, false)
+            }
+            _ if self.cx.store.has_gaps(volume) => {}
+            _ => self.with(volume, |replica, cx| replica.report_filled(cx, origin.version)),
+        }
+    }
+
+    /// The background may have asked for the extent already, and be waiting in a queue.
+    fn fill_now(&mut self, volume: VolumeId, extent: Extent) {
+        match self.fills.borrowing.get(&(volume, extent)) {
+            None => self.borrow(volume, extent, 0, true),
+            Some(&Borrowing { is_awaited: false, step: Step::Asking { turn, .. } }) => {
+                self.borrow(volume, extent, turn, true);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Asks the first lender from this turn on that is in touch.
+    fn borrow(&mut self, volume: VolumeId, extent: Extent, turn: usize, is_awaited: bool) {
+        let origin = self.origin(volume).filter(|it| self.may_fill(volume, extent, it.version));
+        let Some(origin) = origin else {
+            return self.end_borrowing(volume, extent);
+        };
+        let lenders = self.lenders(volume, &origin);
+        lenders.iter().for_each(|lender| self.cx().need_peer(*lender));
+        let is_in_touch = |it: ShardId| it == self.cx.id || self.cx.peers.touch(it) > Touch::Lost;
+        let Some(turn) = (turn..REPLICAS).find(|turn| is_in_touch(lenders[*turn])) else {
+            return self.end_borrowing(volume, extent);
+        };
+        let until = self.cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
+        let step = Step::Asking { lender: lenders[turn], turn, until };
+        self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
+        let Origin { source, snapshot, index, version } = origin;
+        let source = source.map_or(volume, |(source, _)| source);
+        let loan = Loan { borrower: volume, version, source, snapshot, index, extent };
+        match lenders[turn] {
+            lender if lender == self.cx.id => self.handle_borrow(lender, loan, is_awaited),
+            lender => self.cx().send_peer(lender, PeerMessage::Borrow { loan, is_awaited }),
+        }
+    }
+
+    /// This shard first, if it is one. Otherwise each borrower begins with a different lender.
+    fn lenders(&self, volume: VolumeId, origin: &Origin) -> [ShardId; REPLICAS] {
+        let own = &self.cx.store.state(volume).expect("it has an origin").placement;
+        let mut shards = origin.source.as_ref().map_or(own, |(_, placement)| placement).shards;
+        let spread = (volume.0 + self.cx.store.vote(volume).me.0) as usize % REPLICAS;
+        let first = shards.iter().position(|shard| *shard == self.cx.id).unwrap_or(spread);
+        shards.rotate_left(first);
+        shards
+    }
+
+    fn repay(&mut self, lender: ShardId, loan: Loan) {
+        if lender != self.cx.id {
+            self.cx().send_peer(lender, PeerMessage::Repaid(loan));
+        }
+    }
+
+    fn end_borrowing(&mut self, volume: VolumeId, extent: Extent) {
+        self.fills.borrowing.remove(&(volume, extent));
+        if !self.replicas.contains_key(&volume) {
+            return;
+        }
+        let is_filled = !self.cx.store.is_unfilled(volume, extent);
+        if is_filled {
+            self.fills.schedule(volume, self.cx.now);
+        }
+        self.with(volume, |replica, cx| replica.handle_borrowed(cx, extent, is_filled));
+    }
+}
