@@ -538,12 +538,11 @@ The same reader made one change that nobody else has read. In half of the simula
 That adds a fault to the recorded seeds 21, 22, 26 and 2541, and changes none of their dice. And the simulator's leader now weighs only the volumes that have been created.
 A real one places none on a node that has never joined, but the simulator does, and seed 1293 then waited for ever.
 
-Nor has anyone else read these. Four tests asserted that a shard keeps its identity through a start that lacks another drive, which [seed 3806](write-offs.md) showed to be unsafe.
+Nor has anyone else read these. Two tests asserted that a shard keeps its identity through a start that lacks the other of two drives, which [seed 3806](write-offs.md) showed to be unsafe.
 
 | Test | Now |
 | --- | --- |
-| `an_emptied_drive_costs_what_was_on_it…`, `a_drive_that_returns_old_counts_as_empty…` | The store must say that writes may be lost. The assertions on its data stay. |
-| `an_emptied_drive_costs_only_the_shard…`, `an_old_or_empty_drive_with_homes_and_no_log…` | The identity must change, and the shard must keep its data. The limits on time stay. |
+| `a_drive_that_returns_old_counts_as_empty…`, `an_emptied_drive_costs_only_the_shard…` | With three drives, every old assertion holds. With two, the identity must change and the shard must keep its data. The limits on time stay. |
 | The model test, and `a_drive_is_added_and_another_drained…` | Their rig records a drive's removal in a roster, as a node does. The assertions stay. |
 ## A second old disk, before the first was found out
 

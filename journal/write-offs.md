@@ -65,7 +65,8 @@ Someone who wrote none of it then tried to lose data, and found these. Each has 
 - A written-off drive counted as "not blank", so a blank one beside it was made a new pool while the real one was away.
 - A retiring shard whose roots were both damaged was taken for one that had never been, and its space was reused.
 - A log left a drive that was unplugged, the drive that it went to was emptied, and the first returned (seed 3806). Nothing on that one could show that the shard had gone back,
-  and its witnesses had crashed, so it voted as its old self. Now every shard takes a new identity at a start that lacks a drive which the node had not given up.
+  and its witnesses had crashed, so it voted as its old self. Our first remedy (2fbeaa5) renewed every shard's identity at any start that lacked a drive, so on a node of twelve drives one loss
+  cost every replica its vote. Now a root counts only once two drives have it, and so outlives any one. The blunt rule is left for a pool of two, and for two drives lost together.
 
 Two more were mended from reading alone. The roster's check read a label apart from the pool's own read, so a drive that failed the first and answered the
 second got in. And adding a drive wrote to the labels of the others, a hung one's too.
@@ -77,5 +78,5 @@ second got in. And adding a drive wrote to the labels of the others, a hung one'
 - A salvage that is ordered and never carried out leaves its nodes' write-offs to an operator, for as long as they hold that volume.
 - The leader goes by the catalog. One that was restored knows nothing of later volumes, nor of a later salvage if the node has been down since.
 - If each of two drives was written off in the other's absence, and the roster is then lost, either may win. Peers find the older out, as they do any old disk.
-- A start that lacks a drive renews every shard's identity, and so has each read all its data. A log that moves could instead wait for its witnesses to save a later mark.
+- A start that lacks one of only two drives renews every shard's identity, and so has each read all its data. A log that moves could instead wait for its witnesses to save a later mark.
 - The simulator's leader knows of neither moves nor salvages. Only the tests on real processes cover those.

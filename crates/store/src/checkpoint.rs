@@ -72,7 +72,9 @@ impl Checkpointer {
                     revision: engine.log_mut().set_checkpoint(checkpoint, has_lost_writes),
                 }
             }
-            Stage::Rooting { start, revision } if engine.log().is_root_durable(revision) => {
+            Stage::Rooting { start, revision }
+                if engine.log().is_root_durable(revision, engine.lease()) =>
+            {
                 engine.stats_mut().checkpoints += 1;
                 self.start = start;
                 Stage::Resting

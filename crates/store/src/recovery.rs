@@ -21,10 +21,10 @@ use crate::layout::{
     Address, BOTTOM, DriveId, DriveNumber, Location, RootHead, RowId, Slab, UNIT_BLOCKS, bytes,
     header, unseal_sector,
 };
-use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
+use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
-use crate::{Config, Pool, Roster, ShardStore};
+use crate::{Config, Pool, ShardStore};
 
 /// What opening a store found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,8 +34,8 @@ pub struct Recovery {
     /// The log is damaged before its end, so changes that were reported flushed are lost. The store
     /// is as it was at some earlier time, and its flushed position says when: an old disk.
     pub cut_short: bool,
-    /// A drive is lost that the node had not given up. A log leaves a drive that fails, and can't say
-    /// so on that drive. So the lost one may have had a later root, and the log's true end.
+    /// The drives that are lost may have had the only copies of a later root, and the log's true end.
+    /// A log leaves a drive that fails, and can't say so on that drive.
     pub may_be_cut_short: bool,
     /// Unapplied writes whose data fails its checksums. They keep their place in the log, and
     /// their blocks count as damaged once they are applied and read.
@@ -114,8 +114,8 @@ impl<D: Device> Replayed<D> {
         };
         if let Some(root) = found {
             replayed.replay(root)?;
-            replayed.recovery.may_be_cut_short = pool.roster().is_any_absent(&pool.drive_ids());
-            replayed.check_marks(pool.roster());
+            replayed.check_marks();
+            replayed.recovery.may_be_cut_short = replayed.may_lack_latest_root(pool);
             replayed.load_entries()?;
             replayed.survey();
             replayed.footprint.close();
@@ -223,13 +223,12 @@ impl<D: Device> Replayed<D> {
         Ok(())
     }
 
-    fn check_marks(&mut self, roster: &Roster) {
+    fn check_marks(&mut self) {
         let reached = Mark { run: self.root.head.run, position: self.root.inherited };
         for (&number, known) in self.index.drives() {
             match Standing::of(&self.lease, self.root.salt, number, known) {
                 Standing::Lost => {
                     self.loss.drives.push(number);
-                    self.recovery.may_be_cut_short |= !roster.is_former(known.id);
                     // It is old. The roster makes a start wait only for one that is absent.
                     self.has_lost_data |=
                         self.lease.drive(number).is_some_and(|it| it.id == known.id);
@@ -242,6 +241,16 @@ impl<D: Device> Replayed<D> {
             }
         }
         self.recovery.lost_drives = self.loss.drives.len() as u64;
+    }
+
+    /// Whether a quorum for a root could be made of lost drives alone. The smallest pool in which one
+    /// of them could have taken a root is itself and the drives that the index knows and still has.
+    fn may_lack_latest_root(&self, pool: &Pool<D>) -> bool {
+        let (known, roster) = (self.index.drives(), pool.roster());
+        let mut lost = roster.absent(&pool.drive_ids());
+        lost.extend(self.loss.drives.iter().map(|number| known[number].id));
+        let kept = known.len() - self.loss.drives.len();
+        lost.iter().any(|id| !roster.is_former(*id)) && lost.len() >= root_quorum(kept + 1)
     }
 
     /// What can't be found reads as zeros, and so fails its checksum.

@@ -53,17 +53,21 @@ fn assert_nothing_lost(world: &mut World, before: [DiskId; 2]) -> Verdict {
 
 #[test]
 fn an_emptied_drive_costs_only_the_shard_whose_log_it_held() {
-    tell_of_drives(2, |world| {
-        let before = disks(world);
-        world.wipe_drive(NODE, 1, ms(50));
-        world.run_for(ms(100))?;
-        wait(world, ms(5000), "it is rebuilt", is_current)?;
-        assert!(disks(world)[0] != before[0] && disks(world)[1] != before[1]);
-        let repaired = |shard| world.store(shard).expect("it runs").inner.stats().repaired_blocks;
-        assert!(4 * repaired(NODE) < repaired(SECOND_SHARD), "the first has lost its data too");
-        assert_stall(world, STALL_MAX);
-        Ok(())
-    });
+    // One drive alone can't show that a log never left it.
+    for (drives, keeps_its_identity) in [(3, true), (2, false)] {
+        tell_of_drives(drives, |world| {
+            let before = disks(world);
+            world.wipe_drive(NODE, 1, ms(50));
+            world.run_for(ms(100))?;
+            wait(world, ms(5000), "it is rebuilt", is_current)?;
+            assert_eq!(disks(world)[0] == before[0], keeps_its_identity);
+            assert!(disks(world)[1] != before[1]);
+            let repaired = |it| world.store(it).expect("it runs").inner.stats().repaired_blocks;
+            assert!(4 * repaired(NODE) < repaired(SECOND_SHARD), "the first has lost its data too");
+            assert_stall(world, STALL_MAX);
+            Ok(())
+        });
+    }
 }
 
 /// Node 1 has the only other copy of recent writes, and forgets them while the target is silent.
@@ -111,7 +115,7 @@ fn an_old_or_empty_drive_with_homes_and_no_log_is_refilled_by_repair() {
             wait(world, ms(5000), "it is refilled", is_current)?;
             let store = &world.store(NODE).expect("it runs").inner;
             assert!(store.recovery().lost_drives == 1 && store.stats().repaired_blocks > 0);
-            assert!(!store.recovery().is_replaced && disks(world)[0] != before[0]);
+            assert_eq!(disks(world), before);
             Ok(())
         });
     }

@@ -25,7 +25,7 @@ use std::time::Duration;
 use baton_proto::Position;
 pub use frame::DirectWrite;
 pub use reader::{Reader, Sink, Tail};
-pub use root::{Checkpoint, Root, RootWriter};
+pub use root::{Checkpoint, Root, RootWriter, root_quorum};
 pub use segments::Segments;
 pub use writer::Log;
 

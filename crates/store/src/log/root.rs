@@ -85,8 +85,13 @@ impl Root {
     }
 }
 
-/// Brings each drive's copies up to date. A revision counts once any drive has it, since the drive
-/// that has failed may be the very reason for it.
+/// On how many of a pool's drives a revision must be before it counts. It can't be all, since one that
+/// has failed may be the very reason for it. Two is enough for it to outlive the loss of any one.
+pub fn root_quorum(drives: usize) -> usize {
+    if drives > 2 { 2 } else { 1 }
+}
+
+/// Brings each drive's copies up to date.
 pub struct RootWriter {
     root: Root,
     copies: BTreeMap<DriveId, Copies>,
@@ -132,8 +137,9 @@ impl RootWriter {
         self.root.head.revision
     }
 
-    pub fn is_durable(&self, revision: u64) -> bool {
-        self.copies.values().any(|copies| copies.revision >= revision)
+    pub fn is_durable<D: Device>(&self, revision: u64, lease: &Lease<D>) -> bool {
+        let copies = lease.drives().iter().filter_map(|drive| self.copies.get(&drive.id));
+        copies.filter(|it| it.revision >= revision).count() >= root_quorum(lease.drives().len())
     }
 
     /// Whether some drive lacks the latest revision. Until it has it, no other may be removed.

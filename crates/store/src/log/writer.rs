@@ -60,8 +60,8 @@ pub struct Log {
     awaited_settled: Position,
 
     commit: Option<Commit>,
-    /// No frame is written until the root has this revision, which names the latest detour.
-    detour_revision: u64,
+    /// No frame is written until the root has this revision, which names this run and the latest detour.
+    needed_revision: u64,
     /// When the oldest record that no commit has taken was first seen, and first due.
     lingering: Option<Time>,
     due_since: Option<Time>,
@@ -102,7 +102,7 @@ impl Log {
         commit_bytes_max: u64,
         lease: &Lease<D>,
     ) -> io::Result<Self> {
-        let last = root.inherited;
+        let (last, needed_revision) = (root.inherited, root.head.revision);
         Ok(Self {
             geometry: lease.geometry(),
             commit_blocks_max: blocks(commit_bytes_max),
@@ -121,7 +121,7 @@ impl Log {
             awaited: last,
             awaited_settled: last,
             commit: None,
-            detour_revision: 0,
+            needed_revision,
             lingering: None,
             due_since: None,
             wake_at: None,
@@ -306,8 +306,8 @@ impl Log {
         self.root.get()
     }
 
-    pub fn is_root_durable(&self, revision: u64) -> bool {
-        self.root.is_durable(revision)
+    pub fn is_root_durable<D: Device>(&self, revision: u64, lease: &Lease<D>) -> bool {
+        self.root.is_durable(revision, lease)
     }
 
     pub fn is_root_stale<D: Device>(&self, lease: &Lease<D>) -> bool {
@@ -473,7 +473,7 @@ impl Log {
         let slab = self.root.get().has_room_for_detour().then(|| lease.take_slab());
         let Some(slab) = slab.flatten() else { return false };
         self.segments.insert(from, slab);
-        self.detour_revision = self.root.update(|root| {
+        self.needed_revision = self.root.update(|root| {
             root.detours.retain(|(earlier, _)| *earlier != from);
             root.detours.push((from, slab));
         });
@@ -522,7 +522,7 @@ impl Log {
             }
             if now < at || lease.device_of(slab(self)).is_none() {
                 self.wake_by(at.max(now + SLAB_POLL));
-            } else if self.root.is_durable(self.detour_revision) {
+            } else if self.root.is_durable(self.needed_revision, lease) {
                 let (buffer, _) = waiting.take().expect("it is waiting");
                 let location = self.segments.locate(*address).expect("it is placed");
                 io.write(Purpose::Commit(number), location, buffer, true);

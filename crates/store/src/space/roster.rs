@@ -30,6 +30,11 @@ impl Roster {
         self.current.extend(drives.into_iter().filter(|id| !self.former.contains(id)));
     }
 
+    /// Those of the node's drives that are not `present`.
+    pub(crate) fn absent(&self, present: &BTreeSet<DriveId>) -> BTreeSet<DriveId> {
+        &self.current - present
+    }
+
     /// If so, going on with those that are `present` is a write-off.
     pub fn is_any_absent(&self, present: &BTreeSet<DriveId>) -> bool {
         !self.current.is_subset(present)

@@ -103,10 +103,7 @@ fn an_emptied_drive_costs_what_was_on_it_and_the_shard_whose_log_it_held() {
         let mut rig = filled(2, 3, is_thick);
         rig.disks[1] = disk(9, is_thick);
         let mut rig = rig.lose_power();
-        assert!(!rig.store.recovery().cut_short && rig.store.has_lost_writes());
-        // As a shard does once it has a new identity.
-        rig.store.save_notes(Vec::new());
-        rig.flush();
+        assert!(!rig.store.has_lost_writes());
         let store = &rig.select(1).store;
         assert!(store.volumes().is_empty() && store.flushed().0 == 0);
 
@@ -144,20 +141,24 @@ fn the_last_commit_outlives_the_drive_that_took_its_direct_write() {
 
 #[test]
 fn a_drive_that_returns_old_counts_as_empty_without_a_read_to_find_that_out() {
-    let mut rig = filled(1, 2, false);
-    rig.rest(8);
-    let old = rig.disks[1].drive().platter.clone();
-    fill(&mut rig, RUNS..RUNS + 16);
-    rig.rest(8);
-    rig.disks[1].drive().platter = old;
-    // Until the loss is on record, the evidence must stay.
-    let mut rig = rig.lose_power();
-    rig.drive().hold_writes(LOGS..u64::MAX);
-    rig.rest(1);
-    let mut rig = rig.lose_power();
-    assert_eq!((rig.store.recovery().lost_drives, rig.store.has_lost_writes()), (1, true));
-    repair(&mut rig, RUNS + 16);
-    assert_eq!(rig.lose_power().store.recovery().lost_drives, 0);
+    // One drive alone can't show that the log never left it.
+    for (drives, has_lost_writes) in [(3, false), (2, true)] {
+        let mut rig = filled(1, drives, false);
+        rig.rest(8);
+        let old = rig.disks[1].drive().platter.clone();
+        fill(&mut rig, RUNS..RUNS + 16);
+        rig.rest(8);
+        rig.disks[1].drive().platter = old;
+        // Until the loss is on record, the evidence must stay.
+        let mut rig = rig.lose_power();
+        rig.drive().hold_writes(LOGS..u64::MAX);
+        rig.rest(1);
+        let mut rig = rig.lose_power();
+        assert_eq!(rig.store.recovery().lost_drives, 1);
+        assert_eq!(rig.store.has_lost_writes(), has_lost_writes);
+        repair(&mut rig, RUNS + 16);
+        assert_eq!(rig.lose_power().store.recovery().lost_drives, 0);
+    }
 }
 
 #[test]

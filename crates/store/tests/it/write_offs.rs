@@ -64,6 +64,22 @@ fn a_drive_that_the_log_has_left_does_not_vouch_for_it_once_the_other_is_lost() 
 }
 
 #[test]
+fn a_log_that_leaves_one_of_three_drives_acknowledges_nothing_that_one_more_loss_could_hide() {
+    for (dead, emptied) in [(1, 1), (1, 2), (2, 2)] {
+        let mut rig = node(1, 3, false);
+        rig.rest(1);
+        rig.disks[..dead].iter().for_each(|disk| disk.drive().is_dead = true);
+        rig.write(VOLUME, Blocks { first: 0, count: 1 }, 1);
+        rig.rest(3);
+        let flushed = rig.store.flushed();
+        assert_eq!(flushed == rig.store.sync(), dead == 1);
+        rig.disks[emptied] = disk(9, false);
+        let rig = rig.restart(|drive| drive.is_dead = false).unwrap();
+        assert_eq!(rig.store.has_lost_writes(), rig.store.flushed() < flushed);
+    }
+}
+
+#[test]
 fn a_start_lacks_nothing_of_a_drive_that_was_drained() {
     let mut rig = filled(1, 2, false);
     rig.pool.set_draining("1", true).unwrap();
