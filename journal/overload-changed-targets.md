@@ -19,7 +19,7 @@ round trips to it is reasoned, not observed.
 - **Chosen:** date it from its sending, but count it as at most 100 ms old. Nothing changes on a quick
   link, and a slow one is lost only after 300 ms with no new echo.
 
-A unit test in `shard/peers.rs` holds it, and 2,000 simulated seeds passed with it.
+A unit test in `peers.rs` holds it, and 2,000 simulated seeds passed with it.
 
 ## The same flapping gave a false ENOSPC
 

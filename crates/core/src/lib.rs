@@ -1,10 +1,25 @@
 //! Baton's protocol, with no I/O, clock or unseeded randomness. Events and the time go in
 //! (`handle_*`), and actions come out (`poll_*`). The node, the host agent and the simulator all
 //! drive this same code.
+//!
+//! Each module imports only from the rows below its own:
+//!
+//! ```text
+//!  shard   agent       one core of a node; a host's agent
+//!  replication         one volume's Raft group
+//!  context             what a shard's replicas share
+//!  peers   identity    who is in touch; whether the disk is old
+//!  health  flow        a verdict from measurements; credit and the fair queue
+//!  store   tuning      what a shard needs of its drives; budgets and timers
+//! ```
 
 pub mod agent;
+mod context;
 mod flow;
 mod health;
+mod identity;
+mod peers;
 mod replication;
 pub mod shard;
 pub mod store;
+mod tuning;

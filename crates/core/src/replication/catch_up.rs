@@ -11,7 +11,7 @@ use baton_proto::{Index, ReplicaId, ShardId, State, VolumeId};
 
 use super::Fate;
 use super::group::Group;
-use crate::shard::context::Context;
+use crate::context::Context;
 use crate::store::Vote;
 
 /// Handles a message for a replica that this shard doesn't have. Returns whether it does now.

@@ -16,9 +16,9 @@ use raft::StateRole;
 use rustc_hash::FxBuildHasher;
 
 use super::group::Group;
-use crate::shard::context::Context;
-use crate::shard::peers::{Life, Peer, Touch};
-use crate::shard::tuning::{
+use crate::context::Context;
+use crate::peers::{Life, Peer, Touch};
+use crate::tuning::{
     BUSY_FOR, ELECTION_TIME, FIRST_WORD_TIME, IDLE_ELECTIONS, PRE_VOTE_AFTER, UNSTEADY_PATIENCE,
 };
 
@@ -77,7 +77,7 @@ impl Election {
     pub fn target(&self, cx: &Context, group: &Group) -> Option<Followed> {
         let followed = self.followed.filter(|followed| followed.epoch == group.epoch())?;
         let peer = cx.peers.get(followed.shard)?;
-        let lives = peer.touch > Touch::Lost && peer.life == followed.life;
+        let lives = peer.touch() > Touch::Lost && peer.life() == followed.life;
         lives.then_some(followed)
     }
 
@@ -100,11 +100,11 @@ impl Election {
     /// What ails the target, if it is sick and a majority that is well could do without it.
     fn sickness(&self, cx: &Context, group: &Group) -> Option<Diagnosis> {
         let target = self.target(cx, group)?;
-        let Verdict::Sick(diagnosis) = cx.peers.get(target.shard)?.verdict else { return None };
+        let Verdict::Sick(diagnosis) = cx.peers.get(target.shard)?.verdict() else { return None };
         let is_well =
             |verdict: Verdict, health: Health| !verdict.is_slow() && health.space == Space::Ample;
-        let can_do_without = is_well(cx.verdict(), cx.health)
-            && group.reaches_majority(cx, |peer| is_well(peer.verdict, peer.health));
+        let can_do_without = is_well(cx.verdict(), cx.health())
+            && group.reaches_majority(cx, |peer| is_well(peer.verdict(), peer.health()));
         can_do_without.then_some(diagnosis)
     }
 
@@ -140,7 +140,7 @@ impl Election {
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
         if !self.should_stand(cx, group) && !self.should_resign(cx, group) {
             if is_orphan {
-                cx.unable_to_stand.insert(group.volume);
+                cx.await_steady_peers(group.volume);
                 if group.raft.promotable() && group.reaches_majority(cx, |_| true) {
                     group.wake_after(cx, UNSTEADY_PATIENCE / 2);
                 }
@@ -245,11 +245,11 @@ impl Election {
 
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
     fn can_elect_with(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
-        let found_at = peer.found_at + cx.peers.monitor().slack();
+        let found_at = peer.found_at() + cx.peers.monitor().slack();
         let is_overdue = |since: Time| cx.now >= since.max(found_at) + UNSTEADY_PATIENCE;
         // A volume that has never had a target has none to wait for.
         let is_new = group.log().last().index == 0;
-        match peer.touch {
+        match peer.touch() {
             Touch::Lost => false,
             Touch::Recent => is_new || self.orphaned_at.is_some_and(is_overdue),
             Touch::Steady => true,

@@ -8,7 +8,7 @@ use raft::StateRole;
 
 use super::source::Source;
 use super::{Fate, Replica, catch_up};
-use crate::shard::context::Context;
+use crate::context::Context;
 
 impl Replica {
     pub fn handle_envelope(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
@@ -150,7 +150,7 @@ fn has_room(cx: &Context) -> bool {
     match cx.store.health(cx.now).space {
         Space::Ample | Space::Low => true,
         // Until the targets have heard, they also send what they could do without.
-        Space::Scarce => cx.now - cx.had_room_at >= SILENCE,
+        Space::Scarce => cx.short_of_room_for() >= SILENCE,
         Space::Exhausted => false,
     }
 }

@@ -29,8 +29,8 @@ use self::group::Group;
 use self::repair::{Repair, Verdict};
 use self::source::Source;
 use self::target::Target;
+use crate::context::{Caller, Context};
 use crate::flow::Call;
-use crate::shard::context::{Caller, Context};
 use crate::store::StoreEvent;
 
 /// What the shard must do with a replica after an event.
@@ -138,7 +138,7 @@ impl Replica {
                 match flawed {
                     // What the origin has comes first, since the other replicas may lack it too.
                     Some(extent) if cx.store.is_unfilled(group.volume, extent) => {
-                        cx.unfilled.push((group.volume, Some(extent)));
+                        cx.want_fill(group.volume, Some(extent));
                     }
                     Some(extent) => repair.fetch_now(cx, group, extent),
                     None => {}
@@ -207,7 +207,7 @@ impl Replica {
     pub fn mend(&mut self, cx: &mut Context, extent: Extent, index: Index) -> bool {
         let (volume, origin) = (self.group.volume, self.group.state(cx).snapshots.origin());
         if origin.is_some_and(|it| it.version < index) && cx.store.is_unfilled(volume, extent) {
-            cx.unfilled.push((volume, Some(extent)));
+            cx.want_fill(volume, Some(extent));
             return true;
         }
         let is_hopeless = self.repair.is_hopeless(extent);
@@ -368,7 +368,7 @@ impl Replica {
     fn step_up(&mut self, cx: &mut Context) {
         let (volume, epoch) = (self.group.volume, self.group.epoch());
         let cause = std::mem::take(&mut self.election).cause;
-        cx.takeovers.push(Takeover { volume, epoch, cause });
+        cx.note_takeover(Takeover { volume, epoch, cause });
         self.target = Some(Box::new(Target::new(cx, &mut self.group)));
     }
 

@@ -10,10 +10,10 @@ use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, ShardId, Time};
 use roaring::RoaringBitmap;
 
 use super::group::Group;
+use crate::context::Context;
 use crate::flow::FETCHES_PER_VOLUME;
-use crate::shard::context::Context;
-use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER};
 use crate::store::Ticket;
+use crate::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER};
 
 /// How the repair of an extent ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,7 +117,7 @@ impl Repair {
     /// The shard has room for one more background job, and it is this volume's turn.
     pub fn next(&mut self, cx: &mut Context, group: &mut Group) {
         let Pass::At(from) = self.pass else { return };
-        let can_fetch = cx.health.space == Space::Ample
+        let can_fetch = cx.health().space == Space::Ample
             && sources(group).any(|peer| cx.peers.reach(peer).is_some());
         match cx.store.next_flaw(group.volume, from) {
             Some(want) if can_fetch => {
@@ -280,8 +280,8 @@ impl Repair {
         let unasked = sources(group).filter(|peer| !job.asked.contains(&peer.id));
         let unasked = unasked.filter_map(|peer| Some((peer.id, cx.peers.reach(peer)?)));
         // Of the healthy shards, the target's is the surest to have applied all that we lack.
-        let best =
-            unasked.min_by_key(|(id, peer)| (peer.verdict.is_slow(), id.0 != group.raft.leader_id));
+        let best = unasked
+            .min_by_key(|(id, peer)| (peer.verdict().is_slow(), id.0 != group.raft.leader_id));
         match best {
             Some((from, _)) => {
                 job.asked.push(from);

@@ -8,10 +8,10 @@ use baton_proto::peer::{Body, Content, Patch, Want};
 use baton_proto::{Extent, ReplicaId, ShardId, Time};
 
 use super::group::Group;
+use crate::context::Context;
 use crate::flow::{Call, Class, Demand, PathId, Sender};
-use crate::shard::context::Context;
-use crate::shard::tuning::FETCH_TIME;
 use crate::store::Ticket;
+use crate::tuning::FETCH_TIME;
 
 struct Fetch {
     asker: ReplicaId,

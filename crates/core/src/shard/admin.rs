@@ -8,11 +8,11 @@ use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
-use super::context::Held;
-use super::identity::Witness;
 use super::salvage::{is_reserved, volume_of};
-use super::tuning::SALVAGE_WITHIN;
+use crate::context::Held;
+use crate::identity::Witness;
 use crate::store::{Store, Vote};
+use crate::tuning::SALVAGE_WITHIN;
 
 const LIST_PAGE: usize = 4096;
 

@@ -5,17 +5,14 @@
 
 use baton_proto::admin::{AdminMessage, Report};
 use baton_proto::limits::REPORT_INTERVAL;
-use baton_proto::{Message, Output, Party, Time, VolumeId};
+use baton_proto::{Message, Party, Time, VolumeId};
 
 use super::Shard;
-use super::context::Context;
-use super::heartbeat::on_the_heartbeat;
-use super::identity::Witness;
-use super::tuning::REPLICAS_PER_TURN;
+use crate::context::Context;
+use crate::identity::Witness;
 use crate::store::Store;
-
-/// Any more go missing from their volumes' histories.
-const TAKEOVERS_MAX: usize = 16 * 1024;
+use crate::tuning::REPLICAS_PER_TURN;
+use crate::tuning::on_the_heartbeat;
 
 pub struct Census {
     began: Time,
@@ -49,9 +46,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn send_report(&mut self, Census { began, draft, .. }: Census) {
         let cx: &mut Context = &mut self.cx;
-        let lately = began.saturating_sub(2 * REPORT_INTERVAL);
-        let unneeded = cx.peers.prune(lately);
-        cx.outputs.extend(unneeded.into_iter().map(Output::Forget));
+        cx.prune_peers(began.saturating_sub(2 * REPORT_INTERVAL));
         cx.identity.save(&mut cx.store);
 
         let held = self.quarantined.iter().copied().chain(self.histories.volumes());
@@ -61,20 +56,19 @@ impl<S: Store + 'static> Shard<S> {
             boot: cx.identity.boot,
             disk: cx.disk(),
             mark: cx.identity.mark_for(Witness::Catalog, cx.store.flushed()),
-            health: cx.health,
+            health: cx.health(),
             verdict: cx.peers.standing(cx.now),
             used_bytes: usage.used_bytes,
             capacity_bytes: usage.capacity_bytes,
             last_volume: held.fold(draft.last_volume, Ord::max),
-            last_generation: cx.last_generation,
+            last_generation: cx.last_generation(),
             repairs_per_s: cx.repairs_mut().take_pace() / REPORT_INTERVAL.as_secs() as u32,
             ..draft
         };
         self.quarantined.iter().for_each(|&volume| report.quarantined.add(volume));
         self.histories.volumes().for_each(|volume| report.set_aside.add(volume));
-        cx.takeovers.drain(..cx.takeovers.len().saturating_sub(TAKEOVERS_MAX));
         if !self.controllers.is_empty() {
-            report.takeovers = std::mem::take(&mut cx.takeovers);
+            report.takeovers = cx.take_takeovers();
         }
         for &control in &self.controllers {
             let message = AdminMessage::Report(Box::new(report.clone()));

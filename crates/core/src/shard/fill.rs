@@ -16,9 +16,9 @@ use baton_proto::peer::{Content, Loan, PeerMessage, Space};
 use baton_proto::{Extent, Index, Origin, Position, ShardId, Time, VolumeId};
 
 use super::Shard;
-use super::peers::Touch;
-use super::tuning::{FETCH_TIME, REPLICAS_PER_TURN};
+use crate::peers::Touch;
 use crate::store::{Store, Ticket};
+use crate::tuning::{FETCH_TIME, REPLICAS_PER_TURN};
 
 /// How many extents a shard borrows at once in the background. Their lenders set the pace.
 const WIDTH: usize = 2;
@@ -124,7 +124,7 @@ impl<S: Store + 'static> Shard<S> {
                 _ => break,
             }
         }
-        while let Some((volume, extent)) = self.cx.unfilled.pop() {
+        while let Some((volume, extent)) = self.cx.pop_wanted_fill() {
             match extent {
                 None => self.fills.schedule(volume, now),
                 Some(extent) => self.fill_now(volume, extent),
@@ -188,7 +188,7 @@ impl<S: Store + 'static> Shard<S> {
         self.fills.schedule(volume, self.cx.now + REST);
         match self.cx.store.next_unfilled(volume, 0) {
             Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
-            Some(extent) if self.cx.health.space == Space::Ample => {
+            Some(extent) if self.cx.health().space == Space::Ample => {
                 self.borrow(volume, extent, 0, false)
             }
             _ if self.cx.store.has_gaps(volume) => {}

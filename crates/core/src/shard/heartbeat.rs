@@ -3,32 +3,24 @@
 use std::time::Duration;
 
 use baton_proto::health::Verdict;
-use baton_proto::limits::HEARTBEAT_INTERVAL;
-use baton_proto::peer::{Echo, Heartbeat, PeerMessage, Space};
-use baton_proto::{DiskId, Mark, Message, ShardId, Time};
-use rand::RngExt;
+use baton_proto::peer::{Echo, Heartbeat, PeerMessage};
+use baton_proto::{Mark, Message, ShardId, Time};
 
 use super::Shard;
-use super::identity::Witness;
-use super::peers::Heard;
+use crate::identity::Witness;
+use crate::peers::Heard;
 use crate::replication::Replica;
 use crate::store::Store;
-
-/// The first heartbeat at or after `time`. Alarms that need no precision are set to one, so that they
-/// never wake the shard by themselves.
-pub fn on_the_heartbeat(time: Time) -> Time {
-    Time(time.0.next_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64))
-}
+use crate::tuning::on_the_heartbeat;
 
 impl<S: Store + 'static> Shard<S> {
     /// Gives the disk a new identity, because it has lost some of what it once held. Its replicas
     /// cease to be members, and their data is kept for their successors to start from.
     fn quarantine(&mut self) {
         self.report_loss();
-        let disk = DiskId(self.cx.rng.random());
-        self.cx.identity.renew(&mut self.cx.store, disk);
+        self.cx().renew_identity();
         self.load_all();
-        self.cx.held.clear();
+        self.cx().drop_held();
         self.next_report = self.cx.now;
     }
 
@@ -53,13 +45,13 @@ impl<S: Store + 'static> Shard<S> {
                 self.heartbeat(shard);
             }
         }
-        if std::mem::take(&mut self.cx.peers.steadied) {
-            for volume in std::mem::take(&mut self.cx.unable_to_stand) {
+        if self.cx.peers.take_steadied() {
+            for volume in self.cx.take_awaiting_steady_peers() {
                 self.with(volume, Replica::reconsider);
             }
         }
-        if !self.cx.peers.changed.is_empty() {
-            let changed = std::mem::take(&mut self.cx.peers.changed);
+        let changed = self.cx.peers.take_changed();
+        if !changed.is_empty() {
             for replica in self.replicas.values_mut() {
                 replica.handle_peers_changed(&mut self.cx, &changed);
             }
@@ -77,19 +69,19 @@ impl<S: Store + 'static> Shard<S> {
             boot: cx.identity.boot,
             disk: cx.disk(),
             sent: cx.now,
-            echo: peer.to_echo.map(|Heard { life, sent, arrived }| {
+            echo: peer.to_echo().map(|Heard { life, sent, arrived }| {
                 let mark = cx.identity.testimony(life.disk);
                 Echo { boot: life.boot, disk: life.disk, sent, arrived, mark }
             }),
             mark: peer
-                .life
+                .life()
                 .and_then(|life| cx.identity.mark_for(Witness::Peer(life.disk), flushed)),
-            health: cx.health,
+            health: cx.health(),
             queue_us: cx.scheduler().standing_queue(to).as_micros().try_into().unwrap_or(u32::MAX),
             latency_us: monitor.advertised_latency().as_micros().try_into().unwrap_or(u32::MAX),
             verdict: monitor.verdict(),
             segments,
-            needed: peer.needed_at.is_some(),
+            needed: peer.is_needed(),
         };
         cx.send_peer(to, PeerMessage::Heartbeat(heartbeat));
     }
@@ -121,11 +113,8 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn check_health(&mut self, lateness: Duration) {
-        let cx = &mut self.cx;
-        cx.health = cx.store.health(cx.now);
-        if cx.health.space < Space::Scarce {
-            cx.had_room_at = cx.now;
-        }
+        let cx = self.cx();
+        cx.poll_health();
         let was_sick = cx.verdict().is_sick();
         cx.peers.tick(cx.now, cx.id.node, lateness, cx.store.drive_sample(cx.now));
         match cx.verdict() {

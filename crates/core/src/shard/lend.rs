@@ -10,9 +10,9 @@ use baton_proto::peer::{Content, Loan, Patch, PeerMessage};
 use baton_proto::{ShardId, Time, VolumeId};
 
 use super::Shard;
-use super::tuning::FETCH_TIME;
 use crate::flow::{Call, Class, Demand, Sender};
 use crate::store::{Store, Ticket};
+use crate::tuning::FETCH_TIME;
 
 /// How many extents a shard gathers at once for others. The rest ask elsewhere, or later.
 const GATHERS_MAX: usize = 16;

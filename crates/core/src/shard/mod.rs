@@ -6,16 +6,11 @@
 
 mod admin;
 mod census;
-pub(crate) mod context;
 mod fill;
-pub(crate) mod heartbeat;
-pub(crate) mod identity;
+mod heartbeat;
 mod lend;
-pub(crate) mod peers;
-pub(crate) mod salvage;
-pub(crate) mod tuning;
+mod salvage;
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -28,39 +23,16 @@ use baton_proto::{ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
 use self::census::Census;
-use self::context::{Caller, Context, Held};
 use self::fill::Fills;
 use self::lend::Loans;
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
-use self::tuning::REPLICAS_PER_TURN;
+pub use crate::context::Stats;
+use crate::context::{Caller, Context, Held};
 pub use crate::flow::Memory;
 use crate::replication::{self, Fate, Replica};
 use crate::store::{Store, StoreEvent};
-
-/// Counts since the shard started.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Stats {
-    pub reads: u64,
-    pub writes: u64,
-    pub fenced_writes: u64,
-    pub relayed: u64,
-    /// Elections won.
-    pub elections: u64,
-    pub transfers: u64,
-    pub snapshots_installed: u64,
-    pub repaired_blocks: u64,
-    /// Extents that clones and reverted volumes have taken from their origins.
-    pub filled_extents: u64,
-    /// Reads refused because no replica had a good copy.
-    pub damaged_reads: u64,
-    /// Times that the disk was found to be old.
-    pub quarantines: u64,
-    /// Targets that stopped because an owner had seen an entry that they lack.
-    pub halts: u64,
-    /// Panics in the Raft library, each of which restarted one replica.
-    pub panics: u64,
-}
+use crate::tuning::REPLICAS_PER_TURN;
 
 pub struct Shard<S> {
     replicas: FxHashMap<VolumeId, Box<Replica>>,
@@ -160,25 +132,24 @@ impl<S: Store + 'static> Shard<S> {
         self.start_repairs();
         self.fill();
         self.take_census();
-        while let Some(volume) = self.cx.dirty.pop() {
+        while let Some(volume) = self.cx.pop_dirty() {
             self.with(volume, Replica::end_turn);
         }
         self.cx.store.submit(self.cx.now);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.cx.outputs.pop_front()
+        self.cx.poll_output()
     }
 
     /// When to call [`turn`](Self::turn) even if nothing has happened. It may have passed.
     pub fn poll_timeout(&self) -> Time {
         let cx = &self.cx;
-        let alarm = cx.alarms.peek().map(|Reverse((at, _))| *at);
         let may_call = cx.scheduler().may_call(cx.may_admit_writes());
         let call = (may_call || cx.repairs().may_start()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
-        let fill = if cx.unfilled.is_empty() { self.fills.next_at() } else { Some(cx.now) };
-        let others = [alarm, call, census, fill, cx.store.poll_timeout()];
+        let others =
+            [cx.poll_timeout(), call, census, self.fills.next_at(), cx.store.poll_timeout()];
         others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 
@@ -340,7 +311,7 @@ impl<S: Store + 'static> Shard<S> {
     fn release_held(&mut self) {
         let flushed = self.cx.store.flushed();
         self.cx.scheduler_mut().handle_flushed(flushed);
-        while let Some((_, held)) = self.cx.held.pop_front_if(|(at, _)| *at <= flushed) {
+        while let Some(held) = self.cx.pop_held(flushed) {
             match held {
                 Held::Send(to, envelope) => self.cx().send_envelope(to, envelope),
                 Held::Logged(volume, stamp) => {
@@ -354,13 +325,8 @@ impl<S: Store + 'static> Shard<S> {
 
     fn ring_alarms(&mut self) {
         for _ in 0..REPLICAS_PER_TURN {
-            match self.cx.alarms.peek() {
-                Some(&Reverse((at, volume))) if at <= self.cx.now => {
-                    self.cx.alarms.pop();
-                    self.with(volume, |replica, cx| replica.handle_alarm(cx, at));
-                }
-                _ => break,
-            }
+            let Some((at, volume)) = self.cx.pop_alarm() else { break };
+            self.with(volume, |replica, cx| replica.handle_alarm(cx, at));
         }
     }
 

@@ -22,7 +22,7 @@ use baton_proto::{VolumeCopy, VolumeId};
 use roaring::RoaringBitmap;
 
 use super::Shard;
-use super::context::Held;
+use crate::context::Held;
 use crate::store::{Store, Vote};
 
 /// In the store, a copy that is set aside has its volume's id, with a slot's number above this.

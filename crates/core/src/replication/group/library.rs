@@ -12,9 +12,9 @@ use raft::eraftpb::{ConfState, MessageType};
 use raft::{Raft, RaftState};
 
 use super::Group;
+use crate::context::Context;
 use crate::replication::Fate;
 use crate::replication::log::{Log, outline};
-use crate::shard::context::Context;
 use crate::store::Vote;
 
 static NO_LOGGER: LazyLock<slog::Logger> =

@@ -7,7 +7,6 @@
 mod library;
 mod outbox;
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use baton_proto::limits::REPLICAS;
@@ -20,10 +19,10 @@ use raft::{Raft, StateRole};
 
 use super::Fate;
 use super::log::{Log, outline};
-use crate::shard::context::{Context, Held};
-use crate::shard::heartbeat::on_the_heartbeat;
-use crate::shard::peers::Peer;
+use crate::context::{Context, Held};
+use crate::peers::Peer;
 use crate::store::Vote;
+use crate::tuning::on_the_heartbeat;
 
 pub struct Group {
     pub volume: VolumeId,
@@ -58,8 +57,10 @@ impl Group {
         let (members, applied) = (state.members.clone(), state.applied.index);
         let placed = state.placement.shards;
         let highest = state.ownership.highest.max(Generation(state.snapshots.highest_number()));
-        cx.last_generation = cx.last_generation.max(highest);
-        cx.unfilled.extend(state.snapshots.origin().map(|_| (volume, None)));
+        if state.snapshots.origin().is_some() {
+            cx.want_fill(volume, None);
+        }
+        cx.note_generation(highest);
         let flushed_at = cx.store.sync();
         Some(Self {
             volume,
@@ -146,7 +147,7 @@ impl Group {
     pub fn wake_by(&mut self, cx: &mut Context, time: Time) {
         if self.alarm.is_none_or(|alarm| time < alarm) {
             self.alarm = Some(time);
-            cx.alarms.push(Reverse((time, self.volume)));
+            cx.set_alarm(time, self.volume);
         }
     }
 
@@ -205,15 +206,15 @@ impl Group {
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
             Some(&(Record::Offer(Grant { generation, .. }) | Record::Withdraw(generation))) => {
-                cx.last_generation = cx.last_generation.max(generation);
+                cx.note_generation(generation);
             }
             Some(Record::Snapshot(_) | Record::Marker { .. } | Record::Pin(_)) => {
                 let highest = Generation(self.state(cx).snapshots.highest_number());
-                cx.last_generation = cx.last_generation.max(highest);
+                cx.note_generation(highest);
             }
             Some(&Record::Revert { generation, .. }) => {
-                cx.last_generation = cx.last_generation.max(generation);
-                cx.unfilled.push((self.volume, None));
+                cx.note_generation(generation);
+                cx.want_fill(self.volume, None);
             }
             Some(Record::Place(_)) => {
                 self.placed = self.state(cx).placement.shards;

@@ -5,7 +5,7 @@ use baton_proto::planted::Bug;
 use baton_proto::{Answer, Index, Position, ReplicaId, Reply, ShardId, Stamp};
 
 use super::Group;
-use crate::shard::context::{Caller, Context};
+use crate::context::{Caller, Context};
 
 impl Group {
     pub fn envelope(&self, to: ReplicaId, body: Body) -> Envelope {

@@ -3,8 +3,8 @@
 use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
 use baton_proto::{Op, Party, Record, Refusal, Request};
 
+use crate::context::Context;
 use crate::replication::group::Group;
-use crate::shard::context::Context;
 
 /// What can be refused without a look at the volume.
 pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {

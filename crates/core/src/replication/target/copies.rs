@@ -4,9 +4,9 @@
 use baton_proto::{Party, ROUND_BITS, ShardId};
 
 use super::Target;
+use crate::context::{Caller, Context};
 use crate::replication::group::Group;
-use crate::shard::context::{Caller, Context};
-use crate::shard::tuning::COPIES_SOUGHT_AMONG;
+use crate::tuning::COPIES_SOUGHT_AMONG;
 
 impl Target {
     /// Whether the caller's request, or a copy of it, is sure to be answered.

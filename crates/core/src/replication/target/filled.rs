@@ -3,8 +3,8 @@
 use baton_proto::{Index, Record, ReplicaId};
 
 use super::Target;
+use crate::context::Context;
 use crate::replication::group::Group;
-use crate::shard::context::Context;
 
 /// The members that have all of one origin's blocks on disk.
 #[derive(Default)]

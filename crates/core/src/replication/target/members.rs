@@ -7,12 +7,12 @@ use baton_proto::peer::Body;
 use baton_proto::{Index, Member, Position, Record, ReplicaId};
 
 use super::{Target, announce};
+use crate::context::{Context, Held};
+use crate::peers::Touch;
 use crate::replication::Fate;
 use crate::replication::group::Group;
 use crate::replication::reconfiguration::{Change, Configuration};
-use crate::shard::context::{Context, Held};
-use crate::shard::peers::Touch;
-use crate::shard::tuning::TRANSFER_TIME;
+use crate::tuning::TRANSFER_TIME;
 
 #[derive(Default)]
 pub struct Reshaping {

@@ -33,8 +33,8 @@ use self::members::Reshaping;
 use self::queries::{Queries, Question};
 use self::transfer::Transfer;
 use super::group::Group;
+use crate::context::{Caller, Context};
 use crate::flow::{Call, PathId, Sender};
-use crate::shard::context::{Caller, Context};
 
 pub struct Target {
     epoch: Epoch,
@@ -312,7 +312,7 @@ impl Target {
 
     fn mark_dirty(&mut self, cx: &mut Context, group: &Group) {
         if !std::mem::replace(&mut self.dirty, true) {
-            cx.dirty.push(group.volume);
+            cx.mark_dirty(group.volume);
         }
     }
 

@@ -15,11 +15,11 @@ use baton_proto::{
 
 use super::Target;
 use super::followers::Follower;
+use crate::context::{Caller, Context};
 use crate::replication::group::Group;
 use crate::replication::repair::Verdict;
-use crate::shard::context::{Caller, Context};
-use crate::shard::tuning::{HEDGE_AFTER, REFUSALS_KEPT, STUCK_AFTER};
 use crate::store::{Flawed, Ticket};
+use crate::tuning::{HEDGE_AFTER, REFUSALS_KEPT, STUCK_AFTER};
 
 #[derive(Clone, Copy)]
 pub enum Question {
@@ -178,7 +178,7 @@ impl Target {
     ) {
         // A read of a clone needs room for the extent. Until it gives up, a transfer may find some.
         let lacks_room =
-            cx.health.space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
+            cx.health().space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
@@ -260,7 +260,7 @@ impl Target {
         let mut voters: Vec<_> = self.followers.iter().filter(can_confirm).collect();
         if !hedge {
             let is_slow =
-                |f: &Follower| cx.peers.reach(&f.member).is_some_and(|it| it.verdict.is_slow());
+                |f: &Follower| cx.peers.reach(&f.member).is_some_and(|it| it.verdict().is_slow());
             voters.sort_by_key(|follower| (is_slow(follower), Reverse(follower.confirmed)));
             let suffice = |&count: &usize| {
                 group

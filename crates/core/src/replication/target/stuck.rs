@@ -5,9 +5,9 @@
 //! for requests. So when memory is short their requests are dropped, for the hosts to send again.
 
 use super::Target;
+use crate::context::Context;
 use crate::replication::group::Group;
-use crate::shard::context::Context;
-use crate::shard::tuning::STUCK_AFTER;
+use crate::tuning::STUCK_AFTER;
 
 impl Target {
     /// Called each second. Whatever it drops, the sender inquires about, and repeats.

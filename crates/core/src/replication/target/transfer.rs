@@ -8,10 +8,10 @@ use baton_proto::peer::{Body, Space};
 use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
 
 use super::Target;
+use crate::context::{Caller, Context};
+use crate::peers::Peer;
 use crate::replication::group::Group;
-use crate::shard::context::{Caller, Context};
-use crate::shard::peers::Peer;
-use crate::shard::tuning::TRANSFER_TIME;
+use crate::tuning::TRANSFER_TIME;
 
 pub struct Transfer {
     to: ReplicaId,
@@ -36,10 +36,10 @@ impl Target {
 
     /// Hands over if our disk is short of room, and the others could commit without it.
     pub(super) fn leave_if_full(&mut self, cx: &mut Context, group: &mut Group) {
-        let has_room = |peer: &Peer| peer.health.space == Space::Ample;
+        let has_room = |peer: &Peer| peer.health().space == Space::Ample;
         let is_other_with_room =
             |member: &Member| member.id != group.me && cx.peers.reach(member).is_some_and(has_room);
-        if cx.health.space != Space::Ample && is_quorum(&group.members, is_other_with_room) {
+        if cx.health().space != Space::Ample && is_quorum(&group.members, is_other_with_room) {
             self.begin_transfer(cx, group, None, |_, peer| has_room(peer));
         }
     }
@@ -64,7 +64,7 @@ impl Target {
         });
         let mut candidates: Vec<_> = candidates.map(|follower| follower.member).collect();
         let is_healthy = |member: &Member| {
-            cx.peers.reach(member).is_some_and(|it| it.verdict == Verdict::Healthy)
+            cx.peers.reach(member).is_some_and(|it| it.verdict() == Verdict::Healthy)
         };
         if self.failed_transfers == 0 && candidates.iter().any(is_healthy) {
             candidates.retain(is_healthy);

@@ -5,10 +5,10 @@ use baton_proto::{Answer, Member, Outcome, Record, Refusal, is_quorum};
 
 use super::Target;
 use super::queries::Question;
+use crate::context::{Caller, Context};
 use crate::flow::Class;
 use crate::replication::group::Group;
-use crate::shard::context::{Caller, Context};
-use crate::shard::tuning::STUCK_AFTER;
+use crate::tuning::STUCK_AFTER;
 
 impl Target {
     pub(super) fn take_write(
@@ -37,9 +37,9 @@ impl Target {
 
     /// Without a majority in touch, a write waits or is turned away, whatever the room.
     fn has_room(&self, cx: &Context, group: &Group) -> bool {
-        let others_have = group.reaches_majority(cx, |peer| peer.health.space == Space::Ample)
+        let others_have = group.reaches_majority(cx, |peer| peer.health().space == Space::Ample)
             && !self.followers.lean_on_a_full_disk(cx, group);
-        cx.health.space == Space::Ample && (others_have || !group.is_in_touch(cx))
+        cx.health().space == Space::Ample && (others_have || !group.is_in_touch(cx))
     }
 
     /// A full disk has room only for what is in the log. The rest is refused when it is repeated.
@@ -57,8 +57,8 @@ impl Target {
     /// write is dropped, for its host to repeat once a silent peer is back or we have handed over.
     fn may_find_room(&mut self, cx: &Context, group: &Group) -> bool {
         let may_have_room = |member: &Member| match member.id == group.me {
-            true => cx.health.space == Space::Ample,
-            false => cx.peers.reach(member).is_none_or(|peer| peer.health.space == Space::Ample),
+            true => cx.health().space == Space::Ample,
+            false => cx.peers.reach(member).is_none_or(|peer| peer.health().space == Space::Ample),
         };
         let since = *self.cramped_since.get_or_insert(cx.now);
         is_quorum(&group.members, may_have_room) && cx.now - since < STUCK_AFTER

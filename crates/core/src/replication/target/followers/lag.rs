@@ -3,7 +3,7 @@
 
 use baton_proto::{Index, Time};
 
-use crate::shard::tuning::STUCK_AFTER;
+use crate::tuning::STUCK_AFTER;
 
 /// One entry at a time is timed, from when it was the log's last until the follower has it.
 #[derive(Default)]

@@ -10,12 +10,12 @@ use raft::{Progress, ProgressState};
 
 use self::lag::Lag;
 use self::standing::Standing;
+use crate::context::Context;
 use crate::flow::{Call, Class, Demand, QUEUED, Sender};
+use crate::peers::Life;
 use crate::replication::group::Group;
-use crate::shard::context::Context;
-use crate::shard::heartbeat::on_the_heartbeat;
-use crate::shard::peers::Life;
-use crate::shard::tuning::RESEND_AFTER;
+use crate::tuning::RESEND_AFTER;
+use crate::tuning::on_the_heartbeat;
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
@@ -319,7 +319,7 @@ impl Follower {
         match cx.peers.reach(&self.member) {
             _ if self.gone || cx.peers.has_lost_disk(&self.member) => Condition::Lost,
             None => Condition::Unreachable,
-            Some(peer) if self.whole && follows && self.life == peer.life => Condition::Current,
+            Some(peer) if self.whole && follows && self.life == peer.life() => Condition::Current,
             Some(_) => Condition::CatchingUp,
         }
     }

@@ -8,10 +8,10 @@ use raft::ProgressState;
 
 use super::Follower;
 use super::standing::Standing;
+use crate::context::Context;
 use crate::flow::Demand;
 use crate::replication::group::Group;
-use crate::shard::context::Context;
-use crate::shard::tuning::{RESEND_AFTER, SETTLE_AFTER};
+use crate::tuning::{RESEND_AFTER, SETTLE_AFTER};
 
 impl Follower {
     pub(super) fn next_probe(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
@@ -19,7 +19,7 @@ impl Follower {
         let again = self.probed_at + RESEND_AFTER.wait(self.probes.saturating_sub(1));
         let lacks_entries = self.progress(group).matched < group.log().last().index;
         let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
-        if lacks_entries || self.life != peer.life {
+        if lacks_entries || self.life != peer.life() {
             // On a congested path, the wait is no sign of a loss.
             let tries = if cx.scheduler().is_congested(self.sender.path()) { u32::MAX } else { 0 };
             Some(again.max(self.waited_since + RESEND_AFTER.wait(tries)))

@@ -18,11 +18,11 @@ use baton_proto::{Member, is_quorum};
 use raft::ProgressState;
 
 use super::{Follower, Followers};
+use crate::context::Context;
 use crate::flow::{Class, PathId, QUEUED};
 use crate::health::FAR_SLOWER;
 use crate::replication::group::Group;
-use crate::shard::context::Context;
-use crate::shard::tuning::{RESEND_AFTER, STUCK_AFTER};
+use crate::tuning::{RESEND_AFTER, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -91,13 +91,13 @@ impl Followers {
 
     fn judge(&self, cx: &Context, group: &Group, follower: &Follower) -> Standing {
         let Some(peer) = cx.peers.reach(&follower.member) else { return Standing::Away };
-        if peer.health.space >= Space::Scarce {
+        if peer.health().space >= Space::Scarce {
             let is_needed = follower.member.is_voter() && !self.have_majority_with_room(cx, group);
             return if is_needed { Standing::Needed } else { Standing::Spared };
         }
         let (path, delay) = (follower.sender.path(), follower.delay(cx, group));
         // These are sent little, so a short round trip says little of them.
-        let is_known_to_lag = peer.verdict.is_sick()
+        let is_known_to_lag = peer.verdict().is_sick()
             || (follower.standing.is_outside() && cx.scheduler().is_backing_off(path));
         let may_do_without = match is_known_to_lag {
             true => self
@@ -152,11 +152,11 @@ impl Followers {
         let has_room = |health: Health| health.space < Space::Scarce && is_flushing(health);
         is_quorum(&group.members, |member| match self.get(member.id) {
             Some(follower) => {
-                cx.peers.reach(member).is_some_and(|peer| has_room(peer.health))
+                cx.peers.reach(member).is_some_and(|peer| has_room(peer.health()))
                     && !is_stalled(follower)
             }
             // The target's own disk has made room for its log already.
-            None => is_flushing(cx.health),
+            None => is_flushing(cx.health()),
         })
     }
 }
@@ -176,7 +176,7 @@ impl Follower {
     }
 
     fn is_short_of_room(&self, cx: &Context) -> bool {
-        cx.peers.reach(&self.member).is_some_and(|peer| peer.health.space >= Space::Scarce)
+        cx.peers.reach(&self.member).is_some_and(|peer| peer.health().space >= Space::Scarce)
     }
 }
 

@@ -46,21 +46,21 @@ pub enum Touch {
 #[derive(Default)]
 pub struct Peer {
     /// As proved by a round trip.
-    pub life: Option<Life>,
-    pub touch: Touch,
+    life: Option<Life>,
+    touch: Touch,
     /// When it last ceased to be lost.
-    pub found_at: Time,
-    pub health: Health,
-    pub verdict: Verdict,
+    found_at: Time,
+    health: Health,
+    verdict: Verdict,
     latency: Duration,
     link: LinkMonitor,
     /// Its last heartbeat, to be echoed.
-    pub to_echo: Option<Heard>,
+    to_echo: Option<Heard>,
     /// When a replica here last had it as a member, and when it last asked for heartbeats.
-    pub needed_at: Option<Time>,
+    needed_at: Option<Time>,
     asked_at: Option<Time>,
     /// When we sent the latest heartbeat that has come back.
-    pub echoed: Time,
+    echoed: Time,
     heard_at: Time,
     unbroken_since: Time,
     /// When any of its replicas last spoke. While they do, its heartbeat may be queued among their
@@ -69,6 +69,34 @@ pub struct Peer {
 }
 
 impl Peer {
+    pub fn life(&self) -> Option<Life> {
+        self.life
+    }
+
+    pub fn touch(&self) -> Touch {
+        self.touch
+    }
+
+    pub fn found_at(&self) -> Time {
+        self.found_at
+    }
+
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    pub fn to_echo(&self) -> Option<Heard> {
+        self.to_echo
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.needed_at.is_some()
+    }
+
     fn complete_round_trip(&mut self, now: Time, life: Life, sent: Time, slack: Duration) {
         let was_broken = self.touch == Touch::Lost || now - self.heard_at > HICCUP;
         if was_broken || self.life != Some(life) {
@@ -95,10 +123,8 @@ impl Peer {
 #[derive(Default)]
 pub struct Peers {
     peers: BTreeMap<ShardId, Peer>,
-    /// Those lost, found or restarted since the replicas were last told.
-    pub changed: Vec<ShardId>,
-    /// Some peer has become steady. That matters to few replicas, and happens often under strain.
-    pub steadied: bool,
+    changed: Vec<ShardId>,
+    steadied: bool,
     monitor: Monitor,
 }
 
@@ -117,6 +143,17 @@ impl Peers {
 
     pub fn touch(&self, shard: ShardId) -> Touch {
         self.get(shard).map_or(Touch::Lost, |peer| peer.touch)
+    }
+
+    /// The peers that have been lost, found or restarted since the last call.
+    pub fn take_changed(&mut self) -> Vec<ShardId> {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Whether any peer has become steady since the last call. That matters to few replicas, and
+    /// happens often under load, so it does not count as a change.
+    pub fn take_steadied(&mut self) -> bool {
+        std::mem::take(&mut self.steadied)
     }
 
     /// How this shard itself is doing.

@@ -4,6 +4,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use baton_proto::Time;
+use baton_proto::limits::HEARTBEAT_INTERVAL;
+
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -18,6 +21,12 @@ impl Backoff {
     pub fn wait(&self, tries: u32) -> Duration {
         (self.first * (1 << tries.min(16))).min(self.longest)
     }
+}
+
+/// The first heartbeat at or after `time`. Alarms that need no precision are set to one, so that they
+/// never wake the shard by themselves.
+pub fn on_the_heartbeat(time: Time) -> Time {
+    Time(time.0.next_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64))
 }
 
 // Work per turn, so that thousands of elections or repairs never hold up I/O for long.
@@ -64,6 +73,8 @@ pub const IDLE_ELECTIONS: RangeInclusive<Duration> = ms(30)..=ms(300);
 /// volume's replicas doesn't wait, and so becomes its target.
 pub const FIRST_WORD_TIME: Duration = ms(400);
 pub const TRANSFER_TIME: Duration = ms(300);
+/// How many elections are kept for the next report. Any more go missing from their volumes' histories.
+pub const TAKEOVERS_MAX: usize = 16 * 1024;
 
 // Repair.
 

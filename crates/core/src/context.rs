@@ -8,18 +8,41 @@ use std::time::Duration;
 
 use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::health::Verdict;
-use baton_proto::peer::{Body, Envelope, Health, PeerMessage};
+use baton_proto::peer::{Body, Envelope, Health, PeerMessage, Space};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
 use baton_proto::{Extent, Generation, HostId, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use super::Stats;
-use super::identity::{Identity, Witness};
-use super::peers::Peers;
-use super::tuning::FAREWELLS_MAX;
 use crate::flow::{Budget, Memory, Repairs, Scheduler};
+use crate::identity::{Identity, Witness};
+use crate::peers::Peers;
 use crate::store::{Store, Ticket};
+use crate::tuning::{FAREWELLS_MAX, TAKEOVERS_MAX};
+
+/// Counts since the shard started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub reads: u64,
+    pub writes: u64,
+    pub fenced_writes: u64,
+    pub relayed: u64,
+    /// Elections won.
+    pub elections: u64,
+    pub transfers: u64,
+    pub snapshots_installed: u64,
+    pub repaired_blocks: u64,
+    /// Extents that clones and reverted volumes have taken from their origins.
+    pub filled_extents: u64,
+    /// Reads refused because no replica had a good copy.
+    pub damaged_reads: u64,
+    /// Times that the disk was found to be old.
+    pub quarantines: u64,
+    /// Targets that stopped because an owner had seen an entry that they lack.
+    pub halts: u64,
+    /// Panics in the Raft library, each of which restarted one replica.
+    pub panics: u64,
+}
 
 /// Who has sent a request, and where its reply goes.
 #[derive(Clone, Copy, Debug)]
@@ -53,30 +76,25 @@ pub struct Context<S: ?Sized = dyn Store> {
     pub now: Time,
     pub identity: Identity,
     pub peers: Peers,
+    pub stats: Stats,
     scheduler: Scheduler,
     budget: Budget,
     repairs: Repairs,
-    /// The store's, as of the last heartbeat.
-    pub health: Health,
+    health: Health,
     /// The last heartbeat that told of no shortage of room.
-    pub had_room_at: Time,
-    pub stats: Stats,
-    pub outputs: VecDeque<Output>,
+    had_room_at: Time,
+    outputs: VecDeque<Output>,
     /// What waits for the store to flush, in order of position.
-    pub held: VecDeque<(Position, Held)>,
+    held: VecDeque<(Position, Held)>,
     /// The latest messages to or from removed replicas, oldest first. See `send_farewell`.
     farewells: VecDeque<(ShardId, Envelope)>,
-    pub alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
-    /// Targets with something to send at the end of this turn.
-    pub dirty: Vec<VolumeId>,
-    /// Volumes that have an origin, each with the extent that a read waits for, if one does.
-    pub unfilled: Vec<(VolumeId, Option<Extent>)>,
-    /// For the next report.
-    pub takeovers: Vec<Takeover>,
-    pub last_generation: Generation,
-    /// Replicas with no target, which wait for a majority to be steadily in touch.
-    pub unable_to_stand: BTreeSet<VolumeId>,
-    pub rng: Pcg64Mcg,
+    alarms: BinaryHeap<Reverse<(Time, VolumeId)>>,
+    dirty: Vec<VolumeId>,
+    wanted_fills: Vec<(VolumeId, Option<Extent>)>,
+    awaiting_steady_peers: BTreeSet<VolumeId>,
+    takeovers: VecDeque<Takeover>,
+    last_generation: Generation,
+    rng: Pcg64Mcg,
     last_ticket: Ticket,
     pub store: S,
 }
@@ -101,9 +119,9 @@ impl<S: Store> Context<S> {
             farewells: VecDeque::new(),
             alarms: BinaryHeap::new(),
             dirty: Vec::new(),
-            unfilled: Vec::new(),
-            unable_to_stand: BTreeSet::new(),
-            takeovers: Vec::new(),
+            wanted_fills: Vec::new(),
+            awaiting_steady_peers: BTreeSet::new(),
+            takeovers: VecDeque::new(),
             last_generation: Generation::default(),
             rng,
             last_ticket: 0,
@@ -149,6 +167,100 @@ impl<S: Store + ?Sized> Context<S> {
 
     pub fn repairs_mut(&mut self) -> &mut Repairs {
         &mut self.repairs
+    }
+
+    /// The store's health, as of the last heartbeat.
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    pub fn poll_health(&mut self) {
+        self.health = self.store.health(self.now);
+        if self.health.space < Space::Scarce {
+            self.had_room_at = self.now;
+        }
+    }
+
+    pub fn short_of_room_for(&self) -> Duration {
+        self.now - self.had_room_at
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When the first alarm or wanted fill is due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let alarm = self.alarms.peek().map(|Reverse((at, _))| *at);
+        if self.wanted_fills.is_empty() { alarm } else { Some(self.now) }
+    }
+
+    pub fn set_alarm(&mut self, at: Time, volume: VolumeId) {
+        self.alarms.push(Reverse((at, volume)));
+    }
+
+    /// An alarm that is due, with the time that it was set for.
+    pub fn pop_alarm(&mut self) -> Option<(Time, VolumeId)> {
+        self.alarms.peek().filter(|Reverse((at, _))| *at <= self.now)?;
+        self.alarms.pop().map(|Reverse(alarm)| alarm)
+    }
+
+    /// The volume's target has something to send at the end of this turn.
+    pub fn mark_dirty(&mut self, volume: VolumeId) {
+        self.dirty.push(volume);
+    }
+
+    pub fn pop_dirty(&mut self) -> Option<VolumeId> {
+        self.dirty.pop()
+    }
+
+    /// The volume has an origin to fill itself from. A read may be waiting for one extent.
+    pub fn want_fill(&mut self, volume: VolumeId, awaited: Option<Extent>) {
+        self.wanted_fills.push((volume, awaited));
+    }
+
+    pub fn pop_wanted_fill(&mut self) -> Option<(VolumeId, Option<Extent>)> {
+        self.wanted_fills.pop()
+    }
+
+    /// The volume has no target, and can't elect one until a majority is steadily in touch.
+    pub fn await_steady_peers(&mut self, volume: VolumeId) {
+        self.awaiting_steady_peers.insert(volume);
+    }
+
+    pub fn take_awaiting_steady_peers(&mut self) -> BTreeSet<VolumeId> {
+        std::mem::take(&mut self.awaiting_steady_peers)
+    }
+
+    /// Keeps the latest takeovers for the next report.
+    pub fn note_takeover(&mut self, takeover: Takeover) {
+        if self.takeovers.len() == TAKEOVERS_MAX {
+            self.takeovers.pop_front();
+        }
+        self.takeovers.push_back(takeover);
+    }
+
+    pub fn take_takeovers(&mut self) -> Vec<Takeover> {
+        self.takeovers.drain(..).collect()
+    }
+
+    /// The highest generation that any replica here has seen.
+    pub fn last_generation(&self) -> Generation {
+        self.last_generation
+    }
+
+    pub fn note_generation(&mut self, generation: Generation) {
+        self.last_generation = self.last_generation.max(generation);
+    }
+
+    /// Something that was held until the store had flushed no further than this.
+    pub fn pop_held(&mut self, flushed: Position) -> Option<Held> {
+        self.held.pop_front_if(|(at, _)| *at <= flushed).map(|(_, held)| held)
+    }
+
+    /// Ends the connections to the peers that no replica has needed since then.
+    pub fn prune_peers(&mut self, since: Time) {
+        self.outputs.extend(self.peers.prune(since).into_iter().map(Output::Forget));
     }
 }
 
@@ -214,6 +326,14 @@ impl Context {
         if shard != self.id && self.peers.need(self.now, shard) {
             self.outputs.push_back(Output::Connect(shard));
         }
+    }
+
+    pub fn renew_identity(&mut self) {
+        self.identity.renew(&mut self.store, DiskId(self.rng.random()));
+    }
+
+    pub fn drop_held(&mut self) {
+        self.held.clear();
     }
 
     pub fn disk(&self) -> DiskId {
