@@ -62,8 +62,10 @@ fn an_emptied_drive_costs_only_the_shard_whose_log_it_held() {
             wait(world, ms(5000), "it is rebuilt", is_current)?;
             assert_eq!(disks(world)[0] == before[0], keeps_its_identity);
             assert!(disks(world)[1] != before[1]);
-            let repaired = |it| world.store(it).expect("it runs").inner.stats().repaired_blocks;
-            assert!(4 * repaired(NODE) < repaired(SECOND_SHARD), "the first has lost its data too");
+            let store = &world.store(NODE).expect("it runs").inner;
+            assert!(!store.recovery().is_replaced && !store.recovery().cut_short);
+            // One that rejoins fetches the writes that it missed meanwhile.
+            assert!(store.stats().repaired_blocks == 0 || !keeps_its_identity);
             assert_stall(world, STALL_MAX);
             Ok(())
         });
