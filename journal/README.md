@@ -23,6 +23,7 @@ code was written.
 ## The data path
 
 - [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
+- [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
 - [Write-offs](write-offs.md): a node overwrites nothing that it can't read until that is whole elsewhere; hung drives.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.

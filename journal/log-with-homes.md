@@ -1,6 +1,6 @@
 # A log as a write buffer, and a home for every block
 
-**Status:** current, with [one open problem](#on-a-virtual-disk-with-a-write-cache). It replaces [the pure
+**Status:** current, with [a cold log](cold-log.md) added since. The figures here are from before that. It replaces [the pure
 log](store-layout.md), its cleaner, priming and pacing.
 
 ## Problem
@@ -43,7 +43,7 @@ A log with homes. Its cost hardly rises as a drive fills, and it alone keeps ord
   pages that are newer than itself.
 - **Nothing on disk lists a segment's blocks.** A pass over the index at start-up finds them.
 - **Write-back has one pace:** 2 operations in flight, rising to 64 with its debt. At the log's limit writes wait, and are not refused.
-- **A log is 256 MiB, or 0.25% of the data if that is more.** One of up to 384 MiB is also kept in memory, so write-back reads nothing.
+- **A log was 256 MiB, or 0.25% of the data if that is more.** [Its length has changed.](cold-log.md#decision) A short one is also kept in memory, so write-back reads nothing.
 
 ### At 100 TB
 
@@ -80,12 +80,7 @@ Six nodes share one disk. Each pair of rows is three runs in turns.
 With the full working sets, the benchmark machines carried 82 to 84% of the load with the long log, and 52 to 72% with the short one. The worst of those runs
 had 1,283 violations, whose text we did not keep. A forced overload elsewhere gave only stalls of over 10 s, which suggests what they were and does not show it.
 
-Those disks take [13 GB of distinct space](the-write-cache.md) between write-backs, and then slow to about 400 MiB/s. Our guess is that they count it
-in large pieces. Write-back in place then dirties all 16 GB of the working sets, however short the log: the model gives 22 GB in pieces of 256 KiB, and 10.5 in
-blocks. That fits the runs with half the data, and the short log's collapse within seconds. We have not tested it apart from Baton.
-
-Next to try: a second log for survivors, written in order, from which they go home only when room is short. The model gives it 13.8 GB in the first 70 s,
-as the pure log has, but 21.7 in the long run. So it may only put the collapse off until after the benchmark ends.
+[The cold log](cold-log.md) has the cause, and the remedy.
 
 ## What went wrong
 

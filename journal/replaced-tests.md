@@ -526,3 +526,13 @@ A real one places none on a node that has never joined, but the simulator does, 
 Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
 and gave a second node an old disk. The first was then made a voter, and only afterwards learnt from the catalog that it was old. That is two lost disks at once, which no promise
 covers. Nothing acknowledged was lost. The simulator now waits for an old disk to be found out before it harms another node.
+
+## The cold log
+
+These changed with [the cold log](cold-log.md). Not yet read by anyone else.
+
+| Test | Change |
+| --- | --- |
+| `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | Its store has no cold log. With one, it failed its own precondition: that the last run lands on the second drive. Its assertions stay. |
+| All that use `Config::tiny()` | Unchanged, but their stores now have a cold log of 4 MiB, so fewer of their blocks go straight home. |
+| `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: the seeds must reach the cold log too. |

@@ -148,6 +148,7 @@ const COUNTERS: &[Metric] = &[
     ("appended_blocks", "Blocks of volumes' writes", |r| r.store.appended_blocks as f64),
     ("direct_blocks", "Blocks that went straight to fresh units", |r| r.store.direct_blocks as f64),
     ("written_back_blocks", "Blocks moved from the log to their homes", |r| r.store.written_back_blocks as f64),
+    ("cold_blocks", "Blocks moved to the cold log, and not to their homes", |r| r.store.cold_blocks as f64),
     ("relogged_blocks", "Blocks that could not go home, and were logged again", |r| r.store.relogged_blocks as f64),
     ("written_pages", "Map pages written", |r| r.store.pages_written as f64),
     ("scrubbed_blocks", "Blocks checked by the scrub", |r| r.store.scrubbed_blocks as f64),

@@ -33,7 +33,7 @@ macro_rules! counts {
 }
 
 counts! {
-    of_stores: direct_blocks, written_back_blocks, relogged_blocks, pages_written, checkpoints,
-        detours, rescues;
+    of_stores: direct_blocks, written_back_blocks, cold_blocks, relogged_blocks, pages_written,
+        checkpoints, detours, rescues;
     of_nodes: torn_write_backs, lost_drives, write_offs, removed_drives
 }

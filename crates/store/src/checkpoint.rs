@@ -114,8 +114,9 @@ fn write_piece<Q: Queue>(
     // The segments before its start are all known only once that has been written.
     if is_finished && engine.log().written_end() > start {
         let earlier = engine.log().segments().iter().take_while(|(range, _)| range.start <= start);
+        let slabs = earlier.chain(engine.cold_segments().iter());
         engine.record(Change::Image(Image::End(
-            earlier.map(|(range, slab)| (range.start, slab)).collect(),
+            slabs.map(|(range, slab)| (range.start, slab)).collect(),
         )));
         return Stage::Flushing { start, last: engine.log_mut().sync(), has_lost_writes };
     }

@@ -17,6 +17,8 @@ pub struct Config {
     pub log_bytes: u64,
     /// A log whose target is no longer than this is kept in memory too, for write-back.
     pub cached_log_bytes: u64,
+    /// The most spare space that a shard takes for its cold log. With none, all survivors go home.
+    pub cold_log_bytes: u64,
     /// How much log a restart may have to replay.
     pub checkpoint_bytes: u64,
     /// How many deltas a shard holds before it folds them into pages.
@@ -38,8 +40,9 @@ impl Default for Config {
         Self {
             slab_bytes: 8 * MIB,
             commit_bytes_max: 4 * MIB,
-            log_bytes: 256 * MIB,
-            cached_log_bytes: 384 * MIB,
+            log_bytes: 512 * MIB,
+            cached_log_bytes: 576 * MIB,
+            cold_log_bytes: 4096 * MIB,
             checkpoint_bytes: 256 * MIB,
             deltas: 128 * 1024,
             cached_pages: 16 * 1024,
@@ -52,13 +55,14 @@ impl Default for Config {
 }
 
 impl Config {
-    /// So small that a short test meets write-back, checkpoints, page loads and the scrub.
+    /// So small that a short test meets write-back, the cold log, checkpoints, page loads and the scrub.
     pub fn tiny() -> Self {
         Self {
             slab_bytes: Geometry::SLAB_BYTES_MIN,
             commit_bytes_max: MIB / 4,
             log_bytes: 0,
             cached_log_bytes: 0,
+            cold_log_bytes: 8 * Geometry::SLAB_BYTES_MIN,
             checkpoint_bytes: MIB / 2,
             deltas: 32,
             cached_pages: 2,

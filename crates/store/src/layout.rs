@@ -19,6 +19,8 @@ const SUM_BYTES: usize = size_of::<u32>();
 
 /// The number of a block in a shard's log. It only grows.
 pub type Address = u64;
+/// The addresses from here on are the cold log's. The log itself would take 4 EiB to get this far.
+pub const COLD_START: Address = 1 << 50;
 
 pub type ExtentKey = (VolumeId, Extent);
 
@@ -108,6 +110,10 @@ impl Geometry {
     /// The number of the log's segment that holds `address`.
     pub fn segment(self, address: Address) -> u64 {
         address / self.slab_blocks
+    }
+
+    pub fn is_cold(self, segment: u64) -> bool {
+        segment >= self.segment(COLD_START)
     }
 
     pub fn addresses(self, segment: u64) -> std::ops::Range<Address> {

@@ -6,6 +6,7 @@
 //!
 //! ```text
 //!  small write ──▶ log ──(if not overwritten by then)── write-back ──▶ its home, in place
+//!                                 scattered, and with room to spare └──▶ the cold log, for a while
 //!  whole units ──────────────────────────────────────────────────────▶ fresh units, written once
 //!  versions and checksums ──▶ log, and deltas in memory ── fold ──▶ a page for each extent
 //! ```
@@ -22,7 +23,7 @@
 //! | `drive` | The traits for a drive and its queue, and the real ones. |
 //! | `io` | A shard's operations in flight, and its counts of them. |
 //! | `space` | The pool: the drives, their free space, and how full the node is. |
-//! | `log` | Frames, group commit, segments and the root; reading them back. |
+//! | `log` | Frames, group commit, segments and the root; reading them back; the cold log. |
 //! | `index` | Volumes and their maps, as a function of the changes. |
 //! | `engine` | The four above, joined: it records changes, and frees what they leave behind. |
 //! | `jobs` | Work on one extent that waits for reads: a read, a repair, a check. |

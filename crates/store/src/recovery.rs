@@ -7,7 +7,7 @@
 //! The second step writes off whatever the first could not find, and there is no way back. So a node
 //! first asks each shard what it [`lacks`](Replayed::lacks), and waits for approval.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use baton_proto::Position;
@@ -18,10 +18,10 @@ use crate::drive::{Device, Queue, read_now};
 use crate::engine::{Engine, References};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
-    Address, DriveId, DriveNumber, Location, RootHead, Slab, UNIT_BLOCKS, bytes, header,
-    unseal_sector,
+    Address, COLD_START, DriveId, DriveNumber, Location, RootHead, Slab, UNIT_BLOCKS, bytes,
+    header, unseal_sector,
 };
-use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
+use crate::log::{ColdLog, Log, Reader, Root, RootWriter, Segments, Sink, Tail};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
 use crate::{Config, Pool, ShardStore};
@@ -78,6 +78,8 @@ struct Replay<'a, D> {
     /// The changes that lie among the image's pieces, until that is whole.
     deferred: Option<Vec<(Change, Address)>>,
     earlier_slabs: Vec<(Address, Slab)>,
+    /// A restart may give a segment's number out again, so the latest slab for it holds.
+    cold_slabs: BTreeMap<Address, Slab>,
     /// Where the shard last saved its notes, which is how it acts on a loss.
     noted: Position,
     is_malformed: bool,
@@ -165,12 +167,17 @@ impl<D: Device> Replayed<D> {
             .collect()
     }
 
-    fn open<Q: Queue<Device = D>>(self, queue: Q, segments: Segments) -> io::Result<ShardStore<Q>> {
+    fn open<Q: Queue<Device = D>>(
+        self,
+        queue: Q,
+        mut segments: Segments,
+    ) -> io::Result<ShardStore<Q>> {
         let Self {
             config, lease, root, index, end, references, loss, is_in_doubt, recovery, ..
         } = self;
+        let cold = ColdLog::new(lease.geometry(), segments.split_off(COLD_START));
         let log = Log::open(root, segments, end, config.commit_bytes_max, &lease)?;
-        let mut engine = Engine::new(config, index, log, queue, lease, references);
+        let mut engine = Engine::new(config, index, log, cold, queue, lease, references);
         engine.reconcile_drives(loss);
         if is_in_doubt {
             engine.record(Change::Distrust);
@@ -186,6 +193,7 @@ impl<D: Device> Replayed<D> {
                 index: Index::default(),
                 deferred: (checkpoint.last > Position(0)).then(Vec::new),
                 earlier_slabs: Vec::new(),
+                cold_slabs: BTreeMap::new(),
                 noted: Position(0),
                 is_malformed: false,
             };
@@ -204,6 +212,7 @@ impl<D: Device> Replayed<D> {
                 checkpoint.slab.is_some() && *from == checkpoint.start
             };
             replay.earlier_slabs.extend(slabs.into_iter().filter(|it| !is_in_image(it)));
+            replay.earlier_slabs.extend(replay.cold_slabs);
             (self.root, self.index, self.slabs, self.end) =
                 (root, replay.index, replay.earlier_slabs, end);
             return Ok(());
@@ -308,7 +317,7 @@ impl<D: Device> Replayed<D> {
         let mut unplaced: BTreeSet<_> = self.references.segments().collect();
         for slabs in self.slabs.chunk_by(|a, b| geometry.segment(a.0) == geometry.segment(b.0)) {
             let segment = geometry.segment(slabs[0].0);
-            if !unplaced.remove(&segment) && segment < replayed {
+            if !unplaced.remove(&segment) && (segment < replayed || geometry.is_cold(segment)) {
                 continue;
             }
             for &(from, slab) in slabs {
@@ -362,7 +371,9 @@ impl<D: Device> Sink for Replay<'_, D> {
             self.noted = position;
         }
         match (change, &mut self.deferred) {
-            (Change::Image(Image::End(slabs)), Some(_)) => {
+            (Change::ColdSegment(from, slab), _) => drop(self.cold_slabs.insert(from, slab)),
+            (Change::Image(Image::End(mut slabs)), Some(_)) => {
+                self.cold_slabs.extend(slabs.extract_if(.., |(from, _)| *from >= COLD_START));
                 self.earlier_slabs = slabs;
                 for (change, address) in self.deferred.take().into_iter().flatten() {
                     self.index.make(change, address, &mut Vec::new());

@@ -17,6 +17,8 @@ pub struct Stats {
     /// Blocks that went straight to fresh units, and not through the log.
     pub direct_blocks: u64,
     pub written_back_blocks: u64,
+    /// Blocks that write-back put in the cold log, and not at home.
+    pub cold_blocks: u64,
     /// Blocks that could not go home, and were logged again.
     pub relogged_blocks: u64,
     pub written_back_segments: u64,

@@ -7,27 +7,36 @@
 //!
 //! Until that record is settled, a restart finds the blocks in the log, which hides a torn home.
 //! There is one batch at a time, so two versions of a block are never on their way home together.
+//!
+//! Scattered survivors cost the drive an operation each, all over its space. So while the cold log has
+//! room they go there instead, in long writes, and most are overwritten before they move again. The
+//! cold log's oldest segment is emptied in the same way as the log's.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::planted::Bug;
 use baton_proto::{Position, Time, checksum};
 use bytes::Bytes;
 
 use crate::drive::{Buffer, Queue};
-use crate::engine::Engine;
+use crate::engine::{Engine, LogLimits};
 use crate::index::{Change, Place, Slot, unit_of};
 use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
-use crate::layout::{Address, ExtentKey, Location, UNIT_BLOCKS, Unit, bytes};
+use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, bytes};
 
 /// Operations in flight while the log is at its target length, and when it is at its limit.
 const DEPTH: Range<u64> = 2..64;
+/// A batch waits for two commits and a flush however small it is, and one commit can fill half a
+/// segment. So to catch up with long commits, it takes up to this many segments.
+const BATCH_SEGMENTS_MAX: u64 = 4;
 /// Dead blocks that are read to save an operation: a frame's header, and one more.
 const READ_HOLES: u64 = 2;
+/// An extent with this many blocks in the log is written to often enough to be cheap to write back.
+const HOT_BLOCKS: usize = EXTENT_BLOCKS as usize / 4;
 /// After this long without a write, all goes home, so that what was written in order reads in order.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 /// The pause after a segment most of whose blocks could not go home.
@@ -45,11 +54,13 @@ pub struct WriteBack {
     /// The log's end at that time. Idleness sends home only what lies before it, since what had to
     /// be logged again would otherwise go round for ever.
     active_end: Address,
+    /// While both logs have a segment to empty, they take turns.
+    was_cold: bool,
     checks: Permit,
 }
 
 struct Batch {
-    segment: u64,
+    segments: Range<u64>,
     survivors: Vec<Survivor>,
     /// Of unapplied entries, which it has logged again.
     moved_blocks: u64,
@@ -78,6 +89,8 @@ struct Survivor {
     address: Address,
     /// `None` if it is ahead of the applied entry, or there is no room.
     home: Option<Unit>,
+    /// Its place in the cold log, if it goes there and not home.
+    cold: Option<Address>,
     /// Once it has been read, if it is intact.
     data: Option<Bytes>,
     is_written: bool,
@@ -103,9 +116,11 @@ impl WriteBack {
         }
         if self.batch.is_none()
             && now >= self.rest_until
-            && let Some(segment) = self.choose(now, engine)
+            && let Some(segments) = self.choose(now, engine)
         {
-            let batch = self.batch.insert(Batch::new(segment, engine));
+            self.was_cold = engine.lease().geometry().is_cold(segments.start);
+            let may_go_cold = self.may_go_cold(now, engine);
+            let batch = self.batch.insert(Batch::new(segments, may_go_cold, engine));
             return batch.advance(engine, depth(engine)).then_some(now);
         }
         let retry_at =
@@ -117,19 +132,64 @@ impl WriteBack {
         self.batch.as_mut().expect("an operation belongs to a batch").finish(number, done);
     }
 
-    fn choose<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<u64> {
+    fn is_idle(&self, now: Time) -> bool {
+        now - self.activity.1 >= IDLE_AFTER
+    }
+
+    fn is_due(&self, now: Time, segment: u64) -> bool {
+        self.stuck.get(&segment).is_none_or(|at| *at <= now)
+    }
+
+    /// Not counting those that are stuck.
+    fn cold_segments<Q: Queue>(&self, engine: &Engine<Q>) -> u64 {
+        let stuck = self.stuck.range(engine.lease().geometry().segment(COLD_START)..);
+        engine.cold_segments().count() - stuck.count() as u64
+    }
+
+    /// The cold log may run a batch over its target, or it could not be compacted.
+    fn may_go_cold<Q: Queue>(&self, now: Time, engine: &Engine<Q>) -> bool {
+        let limits = engine.log_limits();
+        limits.has_cold_room
+            && self.cold_segments(engine) <= limits.cold_target + BATCH_SEGMENTS_MAX
+            && !self.is_idle(now)
+            && !is_draining(engine)
+    }
+
+    fn choose<Q: Queue>(&self, now: Time, engine: &mut Engine<Q>) -> Option<Range<u64>> {
+        match self.was_cold {
+            true => self.choose_in_log(now, engine).or_else(|| self.choose_cold(now, engine)),
+            false => self.choose_cold(now, engine).or_else(|| self.choose_in_log(now, engine)),
+        }
+    }
+
+    fn choose_cold<Q: Queue>(&self, now: Time, engine: &Engine<Q>) -> Option<Range<u64>> {
+        let oldest = engine.cold_segments().numbers().find(|it| self.is_due(now, *it))?;
+        let is_wanted = self.cold_segments(engine) > engine.log_limits().cold_target
+            || self.is_idle(now)
+            || self.stuck.contains_key(&oldest)
+            || engine.is_leaving(oldest)
+            || is_draining(engine);
+        is_wanted.then_some(oldest..oldest + 1)
+    }
+
+    fn choose_in_log<Q: Queue>(&self, now: Time, engine: &mut Engine<Q>) -> Option<Range<u64>> {
         let (geometry, log) = (engine.lease().geometry(), engine.log());
-        let is_due = |segment: &u64| self.stuck.get(segment).is_none_or(|at| *at <= now);
-        let oldest = engine.referred_segments().find(is_due)?;
+        let oldest = engine.referred_segments().find(|it| self.is_due(now, *it))?;
         let Range { start, end } = geometry.addresses(oldest);
-        let is_idle = now - self.activity.1 >= IDLE_AFTER && start < self.active_end;
-        let is_wanted = engine.live_segments() > engine.log_limits().0
+        let is_idle = self.is_idle(now) && start < self.active_end;
+        let is_wanted = engine.live_segments() > engine.log_limits().target
             || !engine.has_log_room()
             || is_idle
             || self.stuck.contains_key(&oldest)
             || engine.is_leaving(oldest);
         if is_wanted && end <= log.written_end() {
-            return Some(oldest);
+            let debt = engine.live_segments().saturating_sub(engine.log_limits().target);
+            let more = (oldest + 1..oldest + debt.min(BATCH_SEGMENTS_MAX)).take_while(|it| {
+                *it < geometry.segment(log.written_end())
+                    && engine.is_referred_to(*it)
+                    && self.is_due(now, *it)
+            });
+            return Some(oldest..more.last().unwrap_or(oldest) + 1);
         }
         if is_idle && end > log.end() && engine.has_log_room() {
             engine.log_mut().close_segment();
@@ -144,38 +204,44 @@ impl WriteBack {
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
     ) {
-        let Batch { segment, mut survivors, moved_blocks, writes, .. } = batch;
+        let Batch { segments, mut survivors, moved_blocks, writes, .. } = batch;
         survivors.retain(|survivor| survivor.is_current(engine));
         survivors.sort_unstable_by_key(|survivor| (survivor.key, survivor.block));
         let mut left_in_log = moved_blocks;
-        for unit in
-            survivors.chunk_by(|a, b| (a.key, unit_of(a.block)) == (b.key, unit_of(b.block)))
-        {
+        for unit in survivors.chunk_by(Survivor::shares_unit) {
             let key = unit[0].key;
-            let is_home = |it: &&Survivor| {
+            let has_moved = |it: &&Survivor| {
                 it.is_written
-                    && it.has_its_home(engine)
-                    && it.home.is_some_and(|home| writes.is_durable(engine.io(), home.drive))
+                    && it
+                        .destination(engine)
+                        .is_some_and(|to| writes.is_durable(engine.io(), to.drive))
             };
-            let (home, rest): (Vec<_>, Vec<_>) = unit.iter().partition(is_home);
-            if !home.is_empty() {
-                engine.stats_mut().written_back_blocks += home.len() as u64;
-                let slots = home.iter().map(|it| (it.block, it.slot.at(Place::Home))).collect();
+            let (moved, rest): (Vec<_>, Vec<_>) = unit.iter().partition(has_moved);
+            if !moved.is_empty() {
+                let cold = moved.iter().filter(|it| it.cold.is_some()).count();
+                engine.stats_mut().cold_blocks += cold as u64;
+                engine.stats_mut().written_back_blocks += (moved.len() - cold) as u64;
+                let place = |it: &Survivor| it.cold.map_or(Place::Home, Place::Log);
+                let slots = moved.iter().map(|it| (it.block, it.slot.at(place(it)))).collect();
                 engine.record(Change::Put { key, homes: Vec::new(), slots });
             }
             left_in_log += rest.len() as u64;
             self.deal_with(key, &rest, engine, jobs);
         }
-        if is_empty(segment, engine) {
-            engine.stats_mut().written_back_segments += 1;
-            engine.note_segment_empty(segment);
-            self.stuck.remove(&segment);
-        } else {
-            self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
+        for segment in segments.clone() {
+            if is_empty(segment, engine) {
+                engine.stats_mut().written_back_segments += 1;
+                engine.note_segment_empty(segment);
+                self.stuck.remove(&segment);
+            } else {
+                self.stuck.insert(segment, now + 10 * RETRY_PAUSE);
+            }
         }
-        engine.set_stuck_segments(self.stuck.len() as u64);
+        let stuck = self.stuck.range(..engine.lease().geometry().segment(COLD_START));
+        engine.set_stuck_segments(stuck.count() as u64);
         // Logging the same blocks again frees nothing, so it must not go on at full speed.
-        if 2 * left_in_log > engine.lease().geometry().slab_blocks {
+        if 2 * left_in_log > (segments.end - segments.start) * engine.lease().geometry().slab_blocks
+        {
             self.rest_until = now + RETRY_PAUSE;
         }
     }
@@ -200,8 +266,10 @@ impl WriteBack {
             engine.put_unit(key, intact, false, None);
         }
         // A home that takes no writes may have a bad sector.
-        let failed =
-            survivors.iter().find(|it| it.data.is_some() && !it.is_written).and_then(|it| it.home);
+        let failed = survivors
+            .iter()
+            .find(|it| it.data.is_some() && !it.is_written && it.cold.is_none())
+            .and_then(|it| it.home);
         if let Some(home) = failed.filter(|_| self.checks.lent() < VACATES_MAX) {
             jobs.start(engine, key, Task::Vacate(self.checks.clone(), vec![home]));
         }
@@ -209,9 +277,11 @@ impl WriteBack {
 }
 
 impl Batch {
-    fn new<Q: Queue>(segment: u64, engine: &mut Engine<Q>) -> Self {
-        let (addresses, keys) =
-            (engine.lease().geometry().addresses(segment), engine.referrers(segment));
+    fn new<Q: Queue>(segments: Range<u64>, may_go_cold: bool, engine: &mut Engine<Q>) -> Self {
+        engine.close_cold_segment(segments.start);
+        let start_of = |segment| engine.lease().geometry().addresses(segment).start;
+        let addresses = start_of(segments.start)..start_of(segments.end);
+        let keys = engine.referrers(segments.clone());
         let relogged = engine.stats_mut().relogged_blocks;
         for volume in keys.chunk_by(|a, b| a.0 == b.0).map(|keys| keys[0].0) {
             let unapplied =
@@ -229,6 +299,9 @@ impl Batch {
         for key in keys {
             find_survivors(key, &addresses, engine, &mut survivors);
         }
+        if may_go_cold {
+            survivors.chunk_by_mut(|a, b| a.key == b.key).for_each(|it| send_cold(it, engine));
+        }
         survivors.sort_unstable_by_key(|survivor| survivor.address);
         let position =
             if Bug::HomeBeforeSettled.is_planted() { Position(0) } else { engine.log().last() };
@@ -237,7 +310,7 @@ impl Batch {
         }
         let (next, operations, reads, rereads, writes) = Default::default();
         Self {
-            segment,
+            segments,
             survivors,
             moved_blocks: engine.stats_mut().relogged_blocks - relogged,
             position,
@@ -266,7 +339,7 @@ impl Batch {
             {
                 return false;
             }
-            self.survivors.sort_unstable_by_key(Survivor::destination);
+            self.survivors.sort_by_cached_key(|survivor| survivor.destination(engine));
             (self.stage, self.next) = (Stage::Writing, 0);
         }
         while self.writes.in_flight() < depth && self.next < self.survivors.len() {
@@ -294,14 +367,14 @@ impl Batch {
         count.max(1)
     }
 
-    /// A home may have been let go since it was chosen, and be another's by now.
     fn start_write<Q: Queue>(&mut self, engine: &mut Engine<Q>) {
         let rest = &self.survivors[self.next..];
+        // To skip one that has been overwritten would split a write to the cold log.
         let may_go =
-            |it: &&Survivor| it.data.is_some() && it.is_current(engine) && it.has_its_home(engine);
-        let locations = rest.iter().take_while(may_go).map_while(Survivor::destination);
+            |it: &&Survivor| it.data.is_some() && (it.cold.is_some() || it.is_current(engine));
+        let locations = rest.iter().take_while(may_go).map_while(|it| it.destination(engine));
         let count = run_length(locations, 0, engine.lease().geometry().slab_blocks);
-        if let Some(start) = rest[0].destination().filter(|_| count > 0) {
+        if let Some(start) = rest[0].destination(engine).filter(|_| count > 0) {
             let mut buffer = Buffer::with_capacity(count * BLOCK_BYTES);
             rest[..count].iter().flat_map(|it| &it.data).for_each(|data| buffer.extend(data));
             self.writes.write(
@@ -341,8 +414,17 @@ impl Survivor {
         self.data = Some(data).filter(|data| checksum(data) == self.slot.sum);
     }
 
-    fn destination(&self) -> Option<Location> {
-        Some(self.home?.start().plus(u64::from(self.block) % UNIT_BLOCKS))
+    fn shares_unit(&self, other: &Self) -> bool {
+        (self.key, unit_of(self.block)) == (other.key, unit_of(other.block))
+    }
+
+    /// A home may have been let go since it was chosen, and be another's by now.
+    fn destination<Q: Queue>(&self, engine: &Engine<Q>) -> Option<Location> {
+        if let Some(address) = self.cold {
+            return engine.locate(address);
+        }
+        let home = engine.index().extent(self.key)?.row.homes[unit_of(self.block)];
+        Some(home.filter(|_| home == self.home)?.start().plus(u64::from(self.block) % UNIT_BLOCKS))
     }
 
     fn is_current<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
@@ -350,13 +432,6 @@ impl Survivor {
             .index()
             .extent(self.key)
             .is_some_and(|extent| extent.delta(self.block) == Some(self.slot))
-    }
-
-    fn has_its_home<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
-        engine
-            .index()
-            .extent(self.key)
-            .is_some_and(|it| it.row.homes[unit_of(self.block)] == self.home)
     }
 }
 
@@ -387,14 +462,28 @@ fn find_survivors<Q: Queue>(
     }
     survivors.extend(here.into_iter().map(|(block, slot, address)| {
         let home = homes[unit_of(block)].filter(|_| slot.version <= applied);
-        Survivor { key, block, slot, address, home, data: None, is_written: false }
+        Survivor { key, block, slot, address, home, cold: None, data: None, is_written: false }
     }));
 }
 
-fn is_empty<Q: Queue>(segment: u64, engine: &mut Engine<Q>) -> bool {
+/// Finds places in the cold log for those of an extent's survivors that are scattered: all but whole
+/// units, unless the extent is hot.
+fn send_cold<Q: Queue>(survivors: &mut [Survivor], engine: &mut Engine<Q>) {
+    let extent = engine.index().extent(survivors[0].key).expect("it has survivors");
+    let recent = extent.deltas().filter(|(_, slot)| matches!(slot.place, Place::Log(..COLD_START)));
+    if recent.count() < HOT_BLOCKS {
+        let units = survivors.chunk_by_mut(Survivor::shares_unit);
+        let scattered = units.filter(|unit| unit.len() < UNIT_BLOCKS as usize).flatten();
+        for survivor in scattered.filter(|it| it.home.is_some()) {
+            survivor.cold = engine.take_cold_address(survivor.key);
+        }
+    }
+}
+
+fn is_empty<Q: Queue>(segment: u64, engine: &Engine<Q>) -> bool {
     let addresses = engine.lease().geometry().addresses(segment);
     let is_here = |place| lies_in(place, &addresses).is_some();
-    engine.referrers(segment).chunk_by(|a, b| a.0 == b.0).all(|keys| {
+    engine.referrers(segment..segment + 1).chunk_by(|a, b| a.0 == b.0).all(|keys| {
         let Some(volume) = engine.index().get(keys[0].0) else { return true };
         let deltas = keys
             .iter()
@@ -410,6 +499,11 @@ fn is_empty<Q: Queue>(segment: u64, engine: &mut Engine<Q>) -> bool {
     })
 }
 
+/// All goes home meanwhile, which is the simplest way to get the cold log off that drive.
+fn is_draining<Q: Queue>(engine: &Engine<Q>) -> bool {
+    engine.lease().is_drain_unfinished()
+}
+
 fn lies_in(place: Place, addresses: &Range<Address>) -> Option<Address> {
     if let Place::Log(address) = place {
         Some(address).filter(|it| addresses.contains(it))
@@ -420,8 +514,8 @@ fn lies_in(place: Place, addresses: &Range<Address>) -> Option<Address> {
 
 /// It rises with the debt, so that write-back keeps up, and fills the drive's queue no more than that takes.
 fn depth<Q: Queue>(engine: &Engine<Q>) -> usize {
-    let (target, limit) = engine.log_limits();
-    let span = limit.saturating_sub(target).max(1);
+    let LogLimits { target, slabs_max, .. } = engine.log_limits();
+    let span = slabs_max.saturating_sub(target).max(1);
     let debt = if engine.has_log_room() {
         engine.live_segments().saturating_sub(target + 1)
     } else {

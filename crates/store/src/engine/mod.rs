@@ -1,9 +1,11 @@
 //! The index, the log and the pool, joined. Every change goes through [`Engine::record`], and the
 //! space that it leaves behind goes back to the pool from here.
 
+mod limits;
 mod page_space;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_proto::limits::BLOCK_BYTES;
@@ -12,25 +14,23 @@ use baton_proto::planted::Bug;
 use baton_proto::{Entry, Index as EntryIndex, Outcome, Position, Record, Time, VolumeId};
 use bytes::Bytes;
 
+pub use self::limits::LogLimits;
+use self::limits::RESERVE_SLABS;
 use self::page_space::PageSpace;
 use crate::drive::Queue;
 use crate::index::{Change, Garbage, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot};
-use crate::index::{Logged, Tally, View, unit_of, whole_units, within};
+use crate::index::{Logged, View, unit_of, whole_units, within};
 use crate::io::{Finished, Io};
 use crate::layout::{
-    Address, DriveNumber, ExtentKey, Location, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
+    Address, COLD_START, DriveNumber, ExtentKey, Location, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
 };
 use crate::layout::{blocks, bytes};
-use crate::log::{DirectWrite, Log};
+use crate::log::{ColdLog, DirectWrite, Log, Segments};
 use crate::space::{Demand, LOG_FLOOR_SLABS, Lease};
 use crate::{Config, Stats};
 
 /// A checkpoint is due once the log since the last is this many times its size.
 pub const CHECKPOINT_SPACING: u64 = 4;
-/// The slabs that writes leave for write-back's own records, which free the rest.
-const RESERVE_SLABS: u64 = 3;
-/// A large store's log holds one part in this many of its data.
-const DATA_PER_LOG: u64 = 400;
 /// Garbage waits this long for a commit to settle it, before one is made for the purpose.
 const GARBAGE_PATIENCE: Duration = Duration::from_secs(1);
 const GARBAGE_PER_TURN: usize = 64;
@@ -39,6 +39,9 @@ pub struct Engine<Q: Queue> {
     config: Config,
     index: Index,
     log: Log,
+    cold: ColdLog,
+    /// As of the end of the last turn.
+    limits: LogLimits,
     io: Io<Q>,
     lease: Lease<Q::Device>,
     pages: PageSpace,
@@ -47,7 +50,7 @@ pub struct Engine<Q: Queue> {
     /// Each with the position of the change that let it go.
     garbage: VecDeque<(Position, Freed)>,
     garbage_since: Option<Time>,
-    /// Segments that are kept only for blocks that can't be read or moved.
+    /// The log's segments that are kept only for blocks that can't be read or moved.
     stuck_segments: u64,
     /// No empty segment is left before this one, unless another has been emptied since.
     released_before: Option<u64>,
@@ -97,6 +100,7 @@ impl<Q: Queue> Engine<Q> {
         config: Config,
         index: Index,
         log: Log,
+        cold: ColdLog,
         queue: Q,
         lease: Lease<Q::Device>,
         references: References,
@@ -107,6 +111,8 @@ impl<Q: Queue> Engine<Q> {
             config,
             index,
             log,
+            cold,
+            limits: LogLimits::default(),
             io,
             lease,
             pages,
@@ -120,6 +126,7 @@ impl<Q: Queue> Engine<Q> {
             record,
         };
         engine.lease.provision_now(engine.demand());
+        engine.set_limits(engine.demand());
         engine
     }
 
@@ -293,6 +300,9 @@ impl<Q: Queue> Engine<Q> {
         let gone =
             self.log.segments().iter().filter(|(_, slab)| self.lease.device_of(*slab).is_none());
         loss.log.extend(gone.map(|(range, _)| range.start..range.end.min(written)));
+        let gone =
+            self.cold.segments().iter().filter(|(_, it)| self.lease.device_of(*it).is_none());
+        loss.log.extend(gone.map(|(range, _)| range));
         loss.log = baton_proto::union(std::mem::take(&mut loss.log));
         let is_loss = !loss.is_empty();
         if is_loss {
@@ -330,9 +340,8 @@ impl<Q: Queue> Engine<Q> {
     }
 
     pub fn locate(&self, address: Address) -> Option<Location> {
-        self.lease
-            .device_of(self.log.segments().slab(address)?)
-            .and(self.log.segments().locate(address))
+        let segments = self.segments_of(address);
+        self.lease.device_of(segments.slab(address)?).and(segments.locate(address))
     }
 
     // Space.
@@ -347,23 +356,14 @@ impl<Q: Queue> Engine<Q> {
         blocks(256 * volumes + 64 * tally.rows + 16 * tally.deltas)
     }
 
-    /// The segments that hold blocks, or may.
+    /// The log's segments that hold blocks, or may.
     pub fn live_segments(&self) -> u64 {
-        (self.referrers.len() as u64).saturating_sub(self.stuck_segments)
+        (self.referrers.len() as u64)
+            .saturating_sub(self.cold.segments().count() + self.stuck_segments)
     }
 
-    /// How many of those there may be before write-back begins, and how many slabs the whole log
-    /// may take before writes wait for it.
-    pub fn log_limits(&self) -> (u64, u64) {
-        let slab_blocks = self.lease.geometry().slab_blocks;
-        let Tally { data_blocks: data, unapplied, .. } = self.index.tally();
-        // A log much longer than the data would hold little but blocks that have been overwritten.
-        let wanted = blocks(self.config.log_bytes).min(data).max(data / DATA_PER_LOG) / slab_blocks;
-        // Write-back could only log these again. Each may have a header to itself.
-        let wanted = wanted + 2 * unapplied / slab_blocks;
-        let (floor, share) = (self.demand().log_floor_slabs, self.lease.outlook().log_share_slabs);
-        let target = wanted.min(share * 3 / 4).max(floor - LOG_FLOOR_SLABS + 2);
-        (target, (2 * target + LOG_FLOOR_SLABS).min(share).max(floor - RESERVE_SLABS + 1))
+    pub fn log_limits(&self) -> LogLimits {
+        self.limits
     }
 
     /// Whether the log can take another write. If not, write-back and a checkpoint will make room.
@@ -371,7 +371,7 @@ impl<Q: Queue> Engine<Q> {
         // Detours and frames in memory are no debt of write-back's. A target whose drive takes no
         // writes has both, and serves on from the other replicas.
         let length = self.log.segments().count();
-        length < self.log_limits().1 + self.stuck_segments && self.has_spare_slabs(RESERVE_SLABS)
+        length < self.limits.slabs_max + self.stuck_segments && self.has_spare_slabs(RESERVE_SLABS)
     }
 
     /// Whether the pool has that many slabs for this log, beyond what its frames so far need.
@@ -415,28 +415,55 @@ impl<Q: Queue> Engine<Q> {
 
     // Write-back's part in the life of a segment.
 
+    /// Those of the log, oldest first.
     pub fn referred_segments(&self) -> impl Iterator<Item = u64> {
-        self.referrers.keys().copied()
+        self.referrers.range(..self.lease.geometry().segment(COLD_START)).map(|(it, _)| *it)
+    }
+
+    pub fn cold_segments(&self) -> &Segments {
+        self.cold.segments()
+    }
+
+    /// A fresh place in the cold log, for a block of this extent.
+    pub fn take_cold_address(&mut self, key: ExtentKey) -> Option<Address> {
+        if !self.cold.open_slab().is_some_and(|slab| self.lease.is_active_slab(slab)) {
+            let slab = self.lease.take_cold_slab()?;
+            let from = self.cold.open(slab);
+            self.record(Change::ColdSegment(from, slab));
+        }
+        let address = self.cold.take_address();
+        note_referrer(&mut self.referrers, self.lease.geometry().segment(address), key);
+        Some(address)
+    }
+
+    /// Write-back is about to empty this segment, and must not put its blocks back there.
+    pub fn close_cold_segment(&mut self, segment: u64) {
+        self.cold.close(segment);
     }
 
     /// In order, each once.
-    pub fn referrers(&mut self, segment: u64) -> Vec<ExtentKey> {
-        let Some(keys) = self.referrers.get_mut(&segment) else { return Vec::new() };
+    pub fn referrers(&self, segments: Range<u64>) -> Vec<ExtentKey> {
+        let mut keys: Vec<_> =
+            self.referrers.range(segments).flat_map(|(_, it)| it).copied().collect();
         keys.sort_unstable();
         keys.dedup();
-        keys.clone()
+        keys
     }
 
     /// Whether any part of it is on a drive that is being drained, or has failed.
     pub fn is_leaving(&self, segment: u64) -> bool {
-        self.log.segments().slabs_of(segment).any(|slab| !self.lease.is_active_slab(slab))
+        let segments = self.segments_of(self.lease.geometry().addresses(segment).start);
+        segments.slabs_of(segment).any(|slab| !self.lease.is_active_slab(slab))
     }
 
     pub fn is_referred_to(&self, segment: u64) -> bool {
         self.referrers.contains_key(&segment)
     }
 
+    /// Replay needs no cold segment, so one of those is let go at once.
     pub fn note_segment_empty(&mut self, segment: u64) {
+        let position = self.log.last();
+        self.garbage.extend(self.cold.remove(segment).map(|slab| (position, Freed::Slab(slab))));
         self.referrers.remove(&segment);
         self.released_before = None;
     }
@@ -475,7 +502,9 @@ impl<Q: Queue> Engine<Q> {
         let collect_at = self.collect_garbage(now);
         self.trim_cache();
         self.log.step(now, &mut self.io, &mut self.lease);
-        self.lease.exchange(now, self.demand(), &mut self.io);
+        let demand = self.demand();
+        self.lease.exchange(now, demand, &mut self.io);
+        self.set_limits(demand);
         self.io.submit();
         let watch_at = self.io.watch(self.config.operation_patience);
         let at_once = (self.io.has_refusals() || self.lease.have_drives_changed()).then_some(now);
@@ -516,6 +545,16 @@ impl<Q: Queue> Engine<Q> {
     fn drive_of(&self, key: ExtentKey) -> Option<DriveNumber> {
         let homes = self.index.extent(key)?.row.homes.iter().flatten();
         homes.map(|unit| unit.drive).find(|drive| self.lease.is_active(*drive))
+    }
+
+    fn segments_of(&self, address: Address) -> &Segments {
+        if address < COLD_START { self.log.segments() } else { self.cold.segments() }
+    }
+
+    fn set_limits(&mut self, demand: Demand) {
+        let (floor, share) = (demand.log_floor_slabs, self.lease.outlook().log_share_slabs);
+        self.limits =
+            LogLimits::new(&self.config, self.lease.geometry(), self.index.tally(), floor, share);
     }
 
     fn demand(&self) -> Demand {
@@ -569,7 +608,7 @@ impl<Q: Queue> Engine<Q> {
     /// Write-back takes the oldest blocks, so the newest part of a longer log would be of no use.
     fn trim_cache(&mut self) {
         let (geometry, bytes_max) = (self.lease.geometry(), self.config.cached_log_bytes);
-        let fits = self.log_limits().0 * geometry.slab_bytes() <= bytes_max;
+        let fits = self.limits.target * geometry.slab_bytes() <= bytes_max;
         let oldest = self.referred_segments().next().filter(|_| fits);
         let needed = oldest.map_or(Address::MAX, |segment| geometry.addresses(segment).start);
         self.log.cache_mut().trim(needed, bytes_max);

@@ -59,7 +59,8 @@ pub enum Change {
         blocks: Blocks,
         version: Index,
     },
-    /// New homes and slots, from repair, write-back or a drain. Addresses count from the payload's.
+    /// New homes and slots, from repair, write-back or a drain. Addresses count from the payload's,
+    /// except in the cold log.
     Put {
         key: ExtentKey,
         homes: Vec<(usize, Option<Unit>)>,
@@ -90,6 +91,8 @@ pub enum Change {
     Distrust,
     Verified(ExtentKey),
     Image(Image),
+    /// The cold log goes on in this slab.
+    ColdSegment(Address, Slab),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +119,7 @@ pub enum Image {
     },
     Volume(VolumeId, Box<Replica>),
     Chunk(VolumeId, Extent, Arc<Chunk>),
-    /// With the slabs of the log before the checkpoint, and the address from which each holds.
+    /// With the slabs of the log before the checkpoint and those of the cold log, and the address
+    /// from which each holds.
     End(Vec<(Address, Slab)>),
 }

@@ -19,7 +19,7 @@ pub use page::{Page, PagePointer};
 pub use volume::{Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
 
 use self::map::Map;
-use crate::layout::{Address, DriveNumber, ExtentKey};
+use crate::layout::{Address, COLD_START, DriveNumber, ExtentKey};
 
 /// A clone shares its volumes until they change, so it costs little.
 #[derive(Clone, Default)]
@@ -112,7 +112,9 @@ impl Index {
             }
             Change::Put { key: (volume, extent), homes, slots } => {
                 let slots = slots.into_iter().map(|(block, slot)| match slot.place {
-                    Place::Log(offset) => (block, slot.at(Place::Log(address + offset))),
+                    Place::Log(offset @ ..COLD_START) => {
+                        (block, slot.at(Place::Log(address + offset)))
+                    }
                     _ => (block, slot),
                 });
                 self.edit(volume, |it| it.put(extent, homes, slots, garbage))?;
@@ -135,7 +137,7 @@ impl Index {
             Change::Verified((volume, extent)) => {
                 self.edit(volume, |it| it.set_verified(extent))?
             }
-            Change::Image(_) => {}
+            Change::Image(_) | Change::ColdSegment(..) => {}
         }
         None
     }

@@ -13,6 +13,7 @@
 //!   Only then may those units be changed or reused.
 
 mod cache;
+mod cold;
 mod frame;
 mod reader;
 mod root;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 #[cfg(doc)]
 use baton_proto::Position;
+pub use cold::ColdLog;
 pub use frame::DirectWrite;
 pub use reader::{Reader, Sink, Tail};
 pub use root::{Checkpoint, Root, RootWriter};

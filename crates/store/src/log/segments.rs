@@ -28,6 +28,11 @@ impl Segments {
         slabs.into_iter().map(|(_, slab)| slab)
     }
 
+    /// Takes out the segments from this address on.
+    pub fn split_off(&mut self, from: Address) -> Self {
+        Self { geometry: self.geometry, slabs: self.slabs.split_off(&self.geometry.segment(from)) }
+    }
+
     pub fn slab(&self, address: Address) -> Option<Slab> {
         let slabs = self.slabs.get(&self.geometry.segment(address))?;
         slabs.iter().rfind(|(from, _)| *from <= address).map(|(_, slab)| *slab)

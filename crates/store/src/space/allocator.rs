@@ -137,8 +137,8 @@ impl Allocator {
 
     // Handing out and taking back.
 
-    pub fn take_slab(&mut self) -> Option<u32> {
-        self.take_whole(Half::Logs).inspect(|_| self.log_slabs += 1)
+    pub fn take_slab(&mut self, half: Half) -> Option<u32> {
+        self.take_whole(half).inspect(|_| self.log_slabs += 1)
     }
 
     pub fn free_slab(&mut self, slab: u32) {

@@ -7,6 +7,7 @@ use baton_proto::Time;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::allocator::Half;
 use super::ledger::{Demand, DriveState, Ledger, Outlook, Provision};
 use crate::bits::Bits;
 use crate::drive::{Device, Queue};
@@ -191,7 +192,12 @@ impl<D: Device> Lease<D> {
     }
 
     pub fn take_slab(&mut self) -> Option<Slab> {
-        self.change(Ledger::take_slab)
+        self.change(|ledger, shard| ledger.take_slab(shard, Half::Logs))
+    }
+
+    /// It lies among the homes, so that commits keep the slabs that have been written before.
+    pub fn take_cold_slab(&mut self) -> Option<Slab> {
+        self.change(|ledger, shard| ledger.take_slab(shard, Half::Homes))
     }
 
     pub fn free_slab(&mut self, slab: Slab) {

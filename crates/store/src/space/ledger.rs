@@ -368,14 +368,14 @@ impl<D: Device> Ledger<D> {
 
     // Handing out and taking back.
 
-    pub fn take_slab(&mut self, shard: u16) -> Option<Slab> {
+    pub fn take_slab(&mut self, shard: u16, half: Half) -> Option<Slab> {
         if self.outlook(shard).available_slabs == 0 {
             return None;
         }
         // It waits for its own drive's stock, since a log on two drives is lost with either.
         let can_give = |it: &Allocator| it.free_slabs() + it.obtainable_slabs() > 0;
         let drive = self.choose(shard, None, f64::INFINITY, can_give)?;
-        let slab = drive.allocator.take_slab().map(|number| drive.slab(number))?;
+        let slab = drive.allocator.take_slab(half).map(|number| drive.slab(number))?;
         *self.accounts[usize::from(shard)].log_slabs.entry(slab.drive).or_default() += 1;
         Some(slab)
     }

@@ -1,5 +1,6 @@
 //! The store against a model, on a disk in memory that misbehaves, and on real files.
 
+mod cold_log;
 mod costs;
 mod cuts;
 mod damage;

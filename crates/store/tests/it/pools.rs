@@ -159,7 +159,12 @@ fn a_drive_that_returns_old_counts_as_empty_without_a_read_to_find_that_out() {
 
 #[test]
 fn a_log_whose_drive_returns_old_is_given_away_by_the_other_drives() {
-    let mut rig = filled(1, 2, false);
+    // With no cold log, the last run's home is on the drive that the log is not on.
+    let config = Config { cold_log_bytes: 0, ..Config::tiny() };
+    let mut rig = Rig::open(vec![disk(0, false), disk(1, false)], config).unwrap();
+    rig.create(VOLUME);
+    rig.flush();
+    fill(&mut rig, 0..RUNS);
     rig.rest(8);
     let old = rig.drive().platter.clone();
     let checkpoints = rig.store.stats().checkpoints;

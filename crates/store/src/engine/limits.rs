@@ -1,0 +1,55 @@
+//! How long a shard's logs may grow, given its data and its share of the node's spare space.
+
+use crate::Config;
+use crate::index::Tally;
+use crate::layout::{Geometry, blocks};
+use crate::space::LOG_FLOOR_SLABS;
+
+/// The slabs that writes leave for write-back's own records, which free the rest.
+pub const RESERVE_SLABS: u64 = 3;
+/// A large store's log holds one part in this many of its data.
+const DATA_PER_LOG: u64 = 400;
+/// A log is this many times shorter in front of a cold log that could hold all of the data, since
+/// its survivors then cost little to move.
+const SHORTENING: u64 = 4;
+/// The cold log is kept this many times as long as the blocks that it has to hold, so its oldest
+/// segment is mostly dead.
+const COLD_SLACK: u64 = 2;
+
+#[derive(Clone, Copy, Default)]
+pub struct LogLimits {
+    /// How many of the log's segments may hold blocks before write-back begins.
+    pub target: u64,
+    /// How many slabs the log may take before writes wait for write-back.
+    pub slabs_max: u64,
+    /// How many segments the cold log may have before its oldest is emptied.
+    pub cold_target: u64,
+    /// Whether the cold log could hold every block that is not at home. Only then does it take more.
+    pub has_cold_room: bool,
+}
+
+impl LogLimits {
+    /// `floor` is the slabs that the pool keeps for this log, and `share` the most that it may take.
+    pub fn new(config: &Config, geometry: Geometry, tally: Tally, floor: u64, share: u64) -> Self {
+        let (slab_blocks, data) = (geometry.slab_blocks, tally.data_blocks);
+        // It leaves half of the spare space, so it shrinks well before the data needs that.
+        let cold_room = blocks(config.cold_log_bytes)
+            .min((share * slab_blocks / 2).saturating_sub(blocks(config.log_bytes)));
+        let shortening = if COLD_SLACK * data <= cold_room { SHORTENING } else { 1 };
+        // A log much longer than the data would hold little but blocks that have been overwritten.
+        let wanted = (blocks(config.log_bytes) / shortening).min(data).max(data / DATA_PER_LOG);
+        // One that is as long as the data leaves too few survivors to be worth a cold log.
+        let cold_room = if wanted < data { cold_room } else { 0 };
+        // Write-back could only log these again. Each may have a header to itself.
+        let wanted = wanted / slab_blocks + 2 * tally.unapplied / slab_blocks;
+        let target = wanted.min(share * 3 / 4).max(floor - LOG_FLOOR_SLABS + 2);
+        let slabs_max = (2 * target + LOG_FLOOR_SLABS).min(share).max(floor - RESERVE_SLABS + 1);
+
+        // Its last segment may be all but empty.
+        let to_hold = |blocks: u64| (COLD_SLACK * blocks).div_ceil(slab_blocks) + 1;
+        let cold_target =
+            to_hold(data).min(cold_room / slab_blocks).min(share.saturating_sub(slabs_max) / 2);
+        let has_cold_room = to_hold(tally.logged) <= cold_target;
+        Self { target, slabs_max, cold_target, has_cold_room }
+    }
+}

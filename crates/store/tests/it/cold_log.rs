@@ -1,0 +1,96 @@
+//! Scattered survivors, which go to the cold log and not home.
+
+use baton_core::store::{Flawed, Store};
+use baton_proto::Blocks;
+use baton_store::{Config, DriveState};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64;
+
+use crate::pools::{VOLUME, disk};
+use crate::rig::{Rig, payload};
+
+const MIB: u64 = 1 << 20;
+const BLOCKS: u32 = 2048;
+const DATA_BYTES: u64 = 4096 * BLOCKS as u64;
+
+struct Scattered {
+    rig: Rig,
+    /// What each block should hold.
+    fills: Vec<u64>,
+    random: Pcg64,
+}
+
+impl Scattered {
+    fn new(drives: u64, cold_log_bytes: u64) -> Self {
+        let disks = (0..drives).map(|seed| disk(seed, false)).collect();
+        let mut rig = Rig::open(disks, Config { cold_log_bytes, ..Config::tiny() }).unwrap();
+        rig.create(VOLUME);
+        for first in (0..BLOCKS).step_by(64) {
+            rig.commit(VOLUME, Blocks { first, count: 64 }, 1 + u64::from(first));
+        }
+        Self { rig, fills: (1..=BLOCKS.into()).collect(), random: Pcg64::seed_from_u64(1) }
+    }
+
+    fn overwrite(&mut self, count: u32) {
+        for _ in 0..count {
+            let (first, fill) = (self.random.random_range(0..BLOCKS), self.random.random::<u32>());
+            self.rig.wait_until("room in the log", Store::takes_writes);
+            self.rig.commit(VOLUME, Blocks { first, count: 1 }, fill.into());
+            self.fills[first as usize] = fill.into();
+        }
+    }
+
+    /// How many blocks are refused. All others must be right.
+    fn refused(&mut self) -> usize {
+        let is_refused = |&(first, fill): &(u32, &u64)| {
+            let read = self.rig.read(VOLUME, Blocks { first, count: 1 });
+            assert!(read == Err(Flawed) || read == Ok(payload(*fill, 1)), "block {first} is wrong");
+            read.is_err()
+        };
+        (0..).zip(&self.fills).filter(is_refused).count()
+    }
+}
+
+#[test]
+fn scattered_blocks_stay_in_a_cold_log_of_twice_the_data_through_power_cuts() {
+    let mut it = Scattered::new(1, 1 << 30);
+    for _ in 0..16 {
+        it.overwrite(BLOCKS / 2 + 77);
+        let stats = it.rig.store.stats();
+        assert!(stats.cold_blocks > 500.max(4 * stats.written_back_blocks), "{stats:?}");
+        assert!(it.rig.drive().used_bytes() < 3 * DATA_BYTES + 16 * MIB);
+        it.rig = it.rig.lose_power();
+        assert_eq!(it.refused(), 0);
+    }
+    it.rig.rest(30);
+    assert!(it.rig.drive().used_bytes() < DATA_BYTES + 12 * MIB, "an idle store gives it back");
+    assert_eq!(it.refused(), 0);
+}
+
+#[test]
+fn what_the_cold_log_has_no_room_for_goes_home() {
+    let mut it = Scattered::new(1, DATA_BYTES);
+    it.overwrite(4 * BLOCKS);
+    let stats = it.rig.store.stats();
+    assert!(stats.cold_blocks > 1000 && stats.written_back_blocks > 1000, "{stats:?}");
+    assert!(it.rig.drive().used_bytes() < 2 * DATA_BYTES + 16 * MIB);
+    it.rig = it.rig.lose_power();
+    assert_eq!(it.refused(), 0);
+}
+
+#[test]
+fn the_cold_log_leaves_a_drive_that_is_drained_under_load() {
+    let mut it = Scattered::new(2, 1 << 30);
+    it.overwrite(BLOCKS);
+    assert!(it.rig.store.stats().cold_blocks > 1000);
+    it.rig.pool.set_draining("0", true).unwrap();
+    let is_drained = |it: &mut Scattered| {
+        it.overwrite(16);
+        it.rig.pool.status().drives[0].state == DriveState::Drained
+    };
+    assert!((0..200).any(|_| is_drained(&mut it)));
+    it.rig.pool.remove("0").unwrap();
+    it.rig.disks.remove(0);
+    it.rig = it.rig.lose_power();
+    assert_eq!(it.refused(), 0);
+}
