@@ -342,14 +342,15 @@ impl<D: Device> Replayed<D> {
         let mut unplaced: BTreeSet<_> = self.references.segments().collect();
         for slabs in self.slabs.chunk_by(|a, b| geometry.segment(a.0) == geometry.segment(b.0)) {
             let segment = geometry.segment(slabs[0].0);
-            if !unplaced.remove(&segment) && (segment < replayed || geometry.is_cold(segment)) {
+            let is_replayed = segment >= replayed && !geometry.is_cold(segment);
+            if !unplaced.remove(&segment) && !is_replayed {
                 continue;
             }
             for &(from, slab) in slabs {
-                segments.insert(
-                    from,
-                    if self.lease.claim_slab(slab) { slab } else { slab.into_lost() },
-                );
+                // Nothing has checked what an old drive holds of the others.
+                let is_old = !is_replayed && self.loss.drives.contains(&slab.drive);
+                let is_ours = !is_old && self.lease.claim_slab(slab);
+                segments.insert(from, if is_ours { slab } else { slab.into_lost() });
             }
         }
         self.loss.log.extend(unplaced.into_iter().map(|segment| geometry.addresses(segment)));

@@ -6,7 +6,7 @@ use baton_store::{Config, DriveState};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
-use crate::pools::{VOLUME, disk};
+use crate::pools::{VOLUME, disk, state};
 use crate::rig::{Rig, payload};
 
 const MIB: u64 = 1 << 20;
@@ -93,4 +93,23 @@ fn the_cold_log_leaves_a_drive_that_is_drained_under_load() {
     it.rig.disks.remove(0);
     it.rig = it.rig.lose_power();
     assert_eq!(it.refused(), 0);
+}
+
+#[test]
+fn cold_blocks_on_a_drive_that_returns_old_are_known_to_be_lost_without_a_read() {
+    let mut it = Scattered::new(3, 1 << 30);
+    it.rig.pool.set_draining("0", true).unwrap();
+    it.rig.wait_for("the drain", |rig| (state(rig, 0) == DriveState::Drained).then_some(()));
+    it.rig.rest(8);
+    let old = it.rig.disks[1].drive().platter.clone();
+    it.overwrite(BLOCKS / 2);
+    // The log goes back to the first drive, and leaves the cold log behind.
+    it.rig.pool.set_draining("0", false).unwrap();
+    it.overwrite(BLOCKS / 2);
+    it.rig.rest(1);
+    assert!(it.rig.pool.status().drives[1].log_bytes > 0);
+    it.rig.disks[1].drive().platter = old;
+    it.rig = it.rig.lose_power();
+    assert!(!it.rig.store.has_lost_writes() && it.refused() > 0);
+    assert_eq!(it.rig.store.stats().damaged_blocks, 0);
 }

@@ -286,6 +286,37 @@ proptest! {
 }
 
 #[test]
+fn blocks_in_the_cold_log_stay_with_their_snapshots_and_sink_with_their_rows() {
+    let config = Config { cold_log_bytes: 1 << 30, ..Config::tiny() };
+    let mut volume = Volume::new(Rig::open(vec![MemoryDisk::new(1)], config).unwrap());
+    volume.write_all(ALL);
+    let mut scattered = (0..).map(|step: u32| Blocks { first: step * 37 % ALL.count, count: 1 });
+    let mut kept = Vec::new();
+    for round in 0..12 {
+        kept.push(volume.take());
+        for (blocks, step) in scattered.by_ref().zip(0..300) {
+            volume.write(blocks);
+            volume.rig.flush();
+            // In turn the oldest snapshot goes, one in the middle, and the latest.
+            if kept.len() > 3 && step == 20 * round {
+                volume.delete(kept.remove([0, 2, 3][round % 3]));
+            }
+        }
+        let stats = volume.rig.store.stats();
+        assert!(round == 0 || stats.cold_blocks > 0, "{stats:?}");
+        volume.check_own();
+        volume = volume.crash();
+        volume.check_own();
+        volume.check_counts();
+    }
+    kept.into_iter().for_each(|id| volume.delete(id));
+    volume.sink();
+    volume.rig.rest(30);
+    volume.check_own();
+    assert!(used_bytes(&volume.rig) < 3 * MIB + EMPTY_BYTES);
+}
+
+#[test]
 fn taking_a_snapshot_copies_nothing_and_the_first_write_after_it_costs_one_block() {
     let mut volume = Volume::new(Rig::tiny());
     volume.write_all(ALL);
