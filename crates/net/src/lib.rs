@@ -15,6 +15,7 @@ mod frame;
 mod gateways;
 mod greeting;
 mod pki;
+mod ring;
 mod socket;
 mod tls;
 
