@@ -3,18 +3,15 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
-use std::os::fd::AsRawFd;
 
 use baton_proto::health::{Segments, TcpSample};
 use baton_proto::limits::FRAME_BYTES_MAX;
 use baton_proto::{Identity, Message};
 use mio::net::TcpStream;
-use mio::{Registry, Token};
 
 use crate::fault::Fault;
 use crate::frame::{self, Deframer};
 use crate::greeting::Greeting;
-use crate::ring::Ring;
 use crate::socket::{self, Delivery};
 use crate::tls::Tls;
 
@@ -47,14 +44,6 @@ impl Scratch {
     }
 }
 
-/// The state of a socket's multishot receive.
-#[derive(PartialEq)]
-enum Receive {
-    Stopped,
-    Running,
-    Stopping,
-}
-
 pub(crate) struct Connection {
     stream: TcpStream,
     tls: Tls,
@@ -70,9 +59,6 @@ pub(crate) struct Connection {
     readable: bool,
     writable: bool,
     hung_up: bool,
-    /// On a ring: a copy of `untaken` and what has come since, or nothing.
-    received: Vec<u8>,
-    receive: Receive,
     /// TCP's totals, as of the last inspection.
     segments: Segments,
 }
@@ -91,8 +77,6 @@ impl Connection {
             readable: true,
             writable: true,
             hung_up: false,
-            received: Vec::new(),
-            receive: Receive::Stopped,
             segments: Segments::default(),
         }
     }
@@ -137,13 +121,7 @@ impl Connection {
 
     /// Reads once, into `scratch.greeting` and `scratch.messages`, and returns how many bytes.
     pub fn read(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
-        let mut incoming = mem::take(&mut scratch.incoming);
-        let result = self.read_into(&mut incoming, scratch);
-        scratch.incoming = incoming;
-        result
-    }
-
-    fn read_into(&mut self, incoming: &mut [u8], scratch: &mut Scratch) -> Result<usize, Fault> {
+        let Scratch { incoming, greeting, messages, .. } = scratch;
         let (old, room) = incoming.split_at_mut(self.untaken.len());
         old.copy_from_slice(&self.untaken);
         let count = match self.stream.read(room) {
@@ -155,94 +133,7 @@ impl Connection {
         // of the stream won't, if it came with these.
         self.readable = count == room.len() || (self.hung_up && count > 0);
 
-        self.take_in(&mut incoming[..self.untaken.len() + count], scratch).map(|()| count)
-    }
-
-    pub fn leave_poll(&mut self, registry: &Registry) {
-        registry.deregister(&mut self.stream).expect("it is registered");
-        (self.readable, self.writable) = (true, true);
-    }
-
-    pub fn handle_received(&mut self, bytes: &[u8], is_last: bool, is_closed: bool) {
-        if self.received.is_empty() && !bytes.is_empty() {
-            self.received.reserve(self.untaken.len() + bytes.len());
-            self.received.extend_from_slice(&self.untaken);
-        }
-        self.received.extend_from_slice(bytes);
-        if is_last {
-            self.receive = Receive::Stopped;
-        }
-        self.hung_up |= is_closed;
-        self.readable = true;
-    }
-
-    pub fn handle_sent(&mut self, is_closed: bool) {
-        self.hung_up |= is_closed;
-        self.readable |= is_closed;
-        self.writable = true;
-    }
-
-    /// What isn't being read must wait in the socket, so that its sender is held back.
-    pub fn must_stop_receiving(&mut self) -> bool {
-        let must = self.receive == Receive::Running && self.received.len() > BATCH_BYTES;
-        if must {
-            self.receive = Receive::Stopping;
-        }
-        must
-    }
-
-    /// Like [`read`](Self::read), for what the ring has received.
-    pub fn read_by(
-        &mut self,
-        ring: &mut Ring,
-        token: Token,
-        scratch: &mut Scratch,
-    ) -> Result<usize, Fault> {
-        let mut input = mem::take(&mut self.received);
-        self.readable = self.hung_up;
-        if self.receive == Receive::Stopped && !self.hung_up {
-            ring.receive(token, self.stream.as_raw_fd());
-            self.receive = Receive::Running;
-        }
-        match input.len().saturating_sub(self.untaken.len()) {
-            0 if self.hung_up => Err(Fault::Closed),
-            0 => Ok(0),
-            count => self.take_in(&mut input, scratch).map(|()| count),
-        }
-    }
-
-    /// Hands the ring one batch, and returns how many bytes.
-    pub fn write_by(
-        &mut self,
-        ring: &mut Ring,
-        token: Token,
-        scratch: &mut Scratch,
-    ) -> Result<usize, Fault> {
-        if !self.can_write() {
-            return Ok(0);
-        }
-        let (length, buffer) = match self.unsent.len() {
-            0 => (self.seal_batch(scratch)?.len(), &mut scratch.outgoing),
-            length => (length, &mut mem::take(&mut self.unsent)),
-        };
-        ring.send(token, self.stream.as_raw_fd(), buffer, length);
-        self.writable = false;
-        Ok(length)
-    }
-
-    fn seal_batch<'a>(&mut self, scratch: &'a mut Scratch) -> Result<&'a [u8], Fault> {
-        let Scratch { plain, outgoing, .. } = scratch;
-        plain.clear();
-        while plain.len() < BATCH_BYTES
-            && let Some(message) = self.queue.pop_front()
-        {
-            self.queued_bytes -= frame::append(plain, |buffer| message.encode(buffer));
-        }
-        self.tls.encrypt(plain, &mut self.untaken, outgoing)
-    }
-
-    fn take_in(&mut self, input: &mut [u8], scratch: &mut Scratch) -> Result<(), Fault> {
-        let Scratch { greeting, messages, .. } = scratch;
+        let input = &mut incoming[..self.untaken.len() + count];
         let mut take_frame = |frame: &[u8]| {
             match mem::replace(&mut self.greeted, true) {
                 true => messages.push(Message::decode(frame)?),
@@ -256,7 +147,7 @@ impl Connection {
             return Err(Fault::BadGreeting);
         }
         self.untaken = input[taken..].to_vec();
-        Ok(())
+        Ok(count)
     }
 
     /// Queues the frame that must come first.
@@ -287,7 +178,14 @@ impl Connection {
             self.writable = self.unsent.is_empty();
         }
         while self.writable && !self.queue.is_empty() {
-            let sealed = self.seal_batch(scratch)?;
+            let Scratch { plain, outgoing, .. } = scratch;
+            plain.clear();
+            while plain.len() < BATCH_BYTES
+                && let Some(message) = self.queue.pop_front()
+            {
+                self.queued_bytes -= frame::append(plain, |buffer| message.encode(buffer));
+            }
+            let sealed = self.tls.encrypt(plain, &mut self.untaken, outgoing)?;
             let count = write_once(&mut self.stream, sealed)?;
             self.unsent = sealed[count..].to_vec();
             self.writable = self.unsent.is_empty();

@@ -8,7 +8,6 @@
 
 mod admit;
 mod renew;
-mod ringed;
 mod watch;
 
 use std::collections::VecDeque;
@@ -28,7 +27,6 @@ use crate::dial::{Dials, Goal};
 use crate::fault::Fault;
 use crate::gateways::{Change, Gateways};
 use crate::greeting::{Hello, Refusal};
-use crate::ring::Ring;
 use crate::{Credentials, Directory, NEVER, entropy, socket};
 
 /// The endpoint uses tokens from this one up. Those below are the caller's.
@@ -120,7 +118,6 @@ struct Readable {
 
 pub struct Endpoint {
     registry: Registry,
-    ring: Option<Ring>,
     credentials: Credentials,
     renewal: renew::Renewal,
     place: Place,
@@ -148,8 +145,6 @@ pub struct Endpoint {
     watched: Vec<Token>,
     sweep_at: Time,
     hosts_paused: bool,
-    /// The last flush left something, which may follow as soon as the ring has sent the rest.
-    has_more_to_send: bool,
 
     /// The time that the caller gave last.
     now: Time,
@@ -167,7 +162,6 @@ impl Endpoint {
         }
         Ok(Self {
             registry: registry.try_clone()?,
-            ring: None,
             credentials: credentials.clone(),
             renewal: renew::Renewal::new(credentials),
             place,
@@ -190,7 +184,6 @@ impl Endpoint {
             watched: Vec::new(),
             sweep_at: NEVER,
             hosts_paused: false,
-            has_more_to_send: false,
             now: Time(0),
             scratch: Scratch::new(),
             events: VecDeque::new(),
@@ -233,7 +226,6 @@ impl Endpoint {
             && strangers.is_empty()
             && (hosts.is_empty() || self.hosts_paused)
             && self.writable.is_empty()
-            && !(self.has_more_to_send && self.has_ring())
             && self.events.is_empty();
         let timers = self.dials.poll_timeout().min(self.renewal.poll_timeout());
         match is_idle {
@@ -310,18 +302,12 @@ impl Endpoint {
     /// Ends a turn, with one write for each connection that has something to send.
     pub fn flush(&mut self, now: Time) {
         self.now = now;
-        self.has_more_to_send = false;
         let mut writable = mem::take(&mut self.writable);
         for token in writable.drain(..) {
             let Some(line) = self.lines.get_mut(&token) else { continue };
             line.to_write = false;
-            let written = match self.ring.as_mut().filter(|_| line.party().is_some()) {
-                Some(ring) => line.connection.write_by(ring, token, &mut self.scratch),
-                None => line.connection.write(&mut self.scratch),
-            };
-            match written {
+            match line.connection.write(&mut self.scratch) {
                 Ok(count) => {
-                    self.has_more_to_send |= line.connection.backlog_bytes() > 0;
                     if count > 0 && line.party().is_none() {
                         line.since = now;
                     }
@@ -423,10 +409,7 @@ impl Endpoint {
     fn read(&mut self, token: Token) -> usize {
         let Some(line) = self.lines.get_mut(&token) else { return 0 };
         line.to_read = false;
-        let result = match self.ring.as_mut().filter(|_| line.party().is_some()) {
-            Some(ring) => line.connection.read_by(ring, token, &mut self.scratch),
-            None => line.connection.read(&mut self.scratch),
-        };
+        let result = line.connection.read(&mut self.scratch);
         let result = result.and_then(|count| self.take_in(token).map(|()| count));
         self.scratch.greeting = None;
         self.scratch.messages.clear();

@@ -15,7 +15,6 @@ mod frame;
 mod gateways;
 mod greeting;
 mod pki;
-mod ring;
 mod socket;
 mod tls;
 

@@ -6,12 +6,10 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
 
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now, until};
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::{Message, NodeId, Output, Party, ShardId, Time};
-use baton_store::drive::SharedRing;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -28,10 +26,6 @@ type Shard = baton_core::shard::Shard<Store>;
 const DISK: Token = Token(0);
 const UPLINK: Token = Token(1);
 const EVENTS_PER_TURN: usize = 1024;
-/// A call that starts a drive's operations waits half of this at most. If it takes longer, it has
-/// slept on the drive, and the kernel's own threads start them for a while.
-const BLOCKED_AFTER: Duration = Duration::from_millis(20);
-const DELEGATED_FOR: Duration = Duration::from_secs(10);
 
 pub struct Driver {
     id: ShardId,
@@ -47,7 +41,6 @@ pub struct Driver {
     keeper: Keeper,
     /// The keeper's answers to the commands that came by this shard. Any turn will do for them.
     answers: (Sender<Answer>, Receiver<Answer>),
-    delegated_until: Time,
     turns: u64,
     busy_us: u64,
 }
@@ -80,7 +73,6 @@ impl Driver {
             gauge: Gauge::default(),
             keeper: keeper.clone(),
             answers: mpsc::channel(),
-            delegated_until: Time(0),
             turns: 0,
             busy_us: 0,
         })
@@ -95,17 +87,8 @@ impl Driver {
         let mut shard = self.open(store)?;
         self.take_core()?;
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        if let Err(error) = self.endpoint.use_ring(self.poll.as_raw_fd()) {
-            info!(%error, "no io_uring for sockets, so they are polled");
-        }
-        let drives = self.endpoint.has_ring().then(|| shard.store().queue().share_ring());
         loop {
-            match &drives {
-                Some(drives) => {
-                    self.enter(&mut drives.lock(), &mut events, shard.poll_timeout())?
-                }
-                None => self.wait(&mut events, shard.poll_timeout())?,
-            }
+            self.wait(&mut events, shard.poll_timeout())?;
             let start = now();
             self.turn(&mut shard, start);
             self.publish(&shard, start);
@@ -127,36 +110,6 @@ impl Driver {
         self.poll.registry().register(&mut SourceFd(&queue), DISK, Interest::READABLE)?;
         info!(id = %self.id, recovery = ?store.recovery(), "opened the store");
         Ok(Shard::new(self.id, store, entropy(), now()))
-    }
-
-    /// Starts the last turn's sends, reads and writes, and waits, all in one system call.
-    #[allow(unsafe_code)]
-    fn enter(
-        &mut self,
-        drives: &mut SharedRing,
-        events: &mut Events,
-        deadline: Time,
-    ) -> io::Result<()> {
-        let (began, starts_io) = (now(), !drives.entries.is_empty());
-        let mut deadline = deadline.min(self.endpoint.poll_timeout());
-        if starts_io {
-            deadline = deadline.min(began + BLOCKED_AFTER / 2);
-        }
-        for entry in drives.entries.drain(..) {
-            // SAFETY: the store keeps an operation's buffer and file until it has its result.
-            unsafe { self.endpoint.push_guest(entry) };
-        }
-        let finish = |tag, result| drives.results.push((tag, result));
-        let mut has_events = self.endpoint.enter(until(deadline), finish)?;
-        if starts_io && now() - began >= BLOCKED_AFTER {
-            self.delegated_until = now() + DELEGATED_FOR;
-        }
-        drives.is_delegated = began < self.delegated_until;
-        while has_events {
-            self.wait(events, Time(0))?;
-            has_events = events.iter().count() == EVENTS_PER_TURN;
-        }
-        Ok(())
     }
 
     /// The disk's event needs no handling, since every turn takes in what the disk has finished.

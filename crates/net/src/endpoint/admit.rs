@@ -221,9 +221,6 @@ impl Endpoint {
         let line = self.lines.get_mut(&token).expect("the line is being read");
         debug!(peer = %identity, address = %line.address, "connected");
         (line.stage, line.since) = (Stage::Up { identity, party, hello }, now);
-        if self.ring.is_some() {
-            line.connection.leave_poll(&self.registry);
-        }
         self.stats.resumed += u64::from(line.connection.is_resumed());
         self.parties.insert(party, token);
         self.controllers += usize::from(matches!(party, Party::Control(_)));
@@ -238,7 +235,6 @@ impl Endpoint {
         let party = line.party();
         match party {
             Some(party) => {
-                self.ring.iter_mut().for_each(|ring| ring.forget(token));
                 self.parties.remove(&party);
                 self.controllers -= usize::from(matches!(party, Party::Control(_)));
                 self.events.push_back(Event::Link(party, Link::Down));

@@ -15,7 +15,6 @@ pub use buffer::Buffer;
 pub use files::{Faults, FileDevice, Slowdown};
 pub use lockstep::Lockstep;
 pub use queue::FileQueue;
-pub use ring::SharedRing;
 use serde::Serialize;
 
 use crate::layout::{SECTOR_BYTES, bytes, seal};

@@ -5,14 +5,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::files::WeakDevice;
-use super::ring::{Ring, SharedRing};
+use super::ring::Ring;
 use super::workers::Workers;
 use super::{Completion, FileDevice, Operation, Queue, Tag};
 
@@ -23,7 +22,6 @@ const RESUBMIT_PAUSE: Duration = Duration::from_millis(1);
 pub struct FileQueue {
     signal: Arc<OwnedFd>,
     has_rings: bool,
-    shared: OnceLock<Arc<Mutex<SharedRing>>>,
     lanes: Vec<Lane>,
     /// The operations under way on drives that a test has slowed, and those that are sitting that out.
     delays: BTreeMap<Tag, Duration>,
@@ -46,13 +44,8 @@ impl FileQueue {
     /// What [`new`](Self::new) falls back to where io_uring is forbidden.
     pub fn with_threads() -> io::Result<Self> {
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        let (shared, lanes, delays, delayed) = Default::default();
-        Ok(Self { signal, has_rings: false, shared, lanes, delays, delayed })
-    }
-
-    /// From now on, reads and writes are started by whoever holds this.
-    pub fn share_ring(&self) -> Arc<Mutex<SharedRing>> {
-        self.shared.get_or_init(Arc::default).clone()
+        let (lanes, delays, delayed) = Default::default();
+        Ok(Self { signal, has_rings: false, lanes, delays, delayed })
     }
 
     fn lane(&mut self, device: &FileDevice) -> &mut Lane {
@@ -90,9 +83,6 @@ impl Queue for FileQueue {
 
     fn submit(&mut self) {
         for lane in &mut self.lanes {
-            if let (Some(ring), Some(shared)) = (&mut lane.ring, self.shared.get()) {
-                ring.share(shared);
-            }
             if let Some(Err(error)) = lane.ring.as_mut().map(Ring::submit) {
                 tracing::debug!(%error, "the kernel took no more operations");
                 lane.workers.set_alarm(Instant::now() + RESUBMIT_PAUSE);

@@ -8,12 +8,10 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_proto::planted::Bug;
 use io_uring::{IoUring, opcode, squeue, types};
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::io::ReadWriteFlags;
 
@@ -31,17 +29,7 @@ const DELEGATED_FOR: Duration = Duration::from_secs(10);
 const BATCH: usize = 16;
 const THREADS_MAX: u32 = 8;
 
-/// A ring that the shard's sockets use too. Its owner starts the entries, and tells their results.
-#[derive(Default)]
-pub struct SharedRing {
-    pub entries: Vec<squeue::Entry>,
-    pub results: Vec<(Tag, i32)>,
-    /// Whether the kernel's own threads should start them.
-    pub is_delegated: bool,
-}
-
 pub struct Ring {
-    shared: Option<Arc<Mutex<SharedRing>>>,
     ring: IoUring,
     queued: VecDeque<(Tag, FileDevice, Operation)>,
     lent: FxHashMap<Tag, (FileDevice, Operation)>,
@@ -63,13 +51,7 @@ impl Ring {
         // Since Linux 5.15.
         let _ = ring.submitter().register_iowq_max_workers(&mut [THREADS_MAX; 2]);
         let (queued, lent) = Default::default();
-        Ok(Self { shared: None, ring, queued, lent, delegated_until: Instant::now() })
-    }
-
-    pub fn share(&mut self, shared: &Arc<Mutex<SharedRing>>) {
-        if self.shared.is_none() && self.lent.is_empty() {
-            self.shared = Some(shared.clone());
-        }
+        Ok(Self { ring, queued, lent, delegated_until: Instant::now() })
     }
 
     pub fn push(&mut self, tag: Tag, device: FileDevice, operation: Operation) {
@@ -93,17 +75,13 @@ impl Ring {
     }
 
     pub fn poll(&mut self) -> Option<Completion> {
-        let (tag, result) = match &self.shared {
-            Some(shared) => {
-                let results = &mut shared.lock().results;
-                results.remove(results.iter().position(|(tag, _)| self.lent.contains_key(tag))?)
-            }
-            None => self.ring.completion().next().map(|it| (it.user_data(), it.result()))?,
-        };
+        let entry = self.ring.completion().next()?;
+        let tag = entry.user_data();
         let (device, mut operation) =
             self.lent.remove(&tag).expect("the kernel finishes what it was lent");
-        let failure = |_| io::Error::from_raw_os_error(-result);
-        let result = device.finish(&mut operation, usize::try_from(result).map_err(failure));
+        let failure = |_| io::Error::from_raw_os_error(-entry.result());
+        let result =
+            device.finish(&mut operation, usize::try_from(entry.result()).map_err(failure));
         Some(Completion { tag, operation, result })
     }
 
@@ -117,13 +95,9 @@ impl Ring {
         let mut flags = squeue::Flags::empty();
         flags.set(squeue::Flags::ASYNC, began < self.delegated_until);
         let room = BATCH.min(ENTRIES as usize - self.lent.len());
-        let count = room.min(self.queued.len());
-        for _ in 0..count {
+        for _ in 0..room.min(self.queued.len()) {
             let (tag, device, operation) = self.queued.pop_front().expect("they were counted");
             self.lend(tag, device, operation, flags);
-        }
-        if self.shared.is_some() {
-            return Ok(count);
         }
         let taken = self.ring.submit()?;
         if began.elapsed() >= BLOCKED_AFTER {
@@ -160,10 +134,6 @@ impl Ring {
         };
         assert!(!self.lent.contains_key(&tag), "a tag names one operation at a time");
         self.lent.insert(tag, (device, operation));
-        if let Some(mut shared) = self.shared.as_ref().map(|shared| shared.lock()) {
-            let flags = if shared.is_delegated { squeue::Flags::ASYNC } else { flags };
-            return shared.entries.push(entry.flags(flags).user_data(tag));
-        }
         // SAFETY: the buffer's bytes are on the heap, where moving the operation leaves them, and
         // nothing touches them while it is in `lent`. The device there keeps the file open.
         let pushed = unsafe { self.ring.submission().push(&entry.flags(flags).user_data(tag)) };
@@ -173,9 +143,6 @@ impl Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
-        if self.shared.is_some() {
-            return std::mem::forget(std::mem::take(&mut self.lent));
-        }
         while !self.lent.is_empty() {
             match self.ring.submit_and_wait(1) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => {
