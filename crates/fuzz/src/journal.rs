@@ -42,7 +42,8 @@ pub fn run(input: &[u8]) {
             is_forged = true;
         }
         let offset = place * BLOCK_BYTES as u64;
-        disk.run(&mut Operation::Write { offset, buffer, durable: true }).expect("it has room");
+        disk.run(&mut Operation::Write { offset, buffer: buffer.into(), durable: true })
+            .expect("it has room");
     }
     if let (Some(store), false) = (open(&disk), is_forged) {
         read_back(store, &disk);

@@ -1,16 +1,14 @@
 //! Moves messages through one socket: frames inside TLS inside TCP.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
 
 use baton_proto::health::{Segments, TcpSample};
-use baton_proto::limits::FRAME_BYTES_MAX;
-use baton_proto::{Identity, Message};
+use baton_proto::{Buffer, Identity, Message};
 use mio::net::TcpStream;
 
 use crate::fault::Fault;
-use crate::frame::{self, Deframer};
+use crate::frame::{self, Deframer, Framer};
 use crate::greeting::Greeting;
 use crate::socket::{self, Delivery};
 use crate::tls::Tls;
@@ -19,8 +17,6 @@ use crate::tls::Tls;
 pub(crate) const BATCH_BYTES: usize = 256 * 1024;
 /// More than a record, or all of a handshake, that an honest member sends.
 const UNTAKEN_BYTES_MAX: usize = 32 * 1024;
-/// How long a queue an idle connection may keep room for.
-const IDLE_QUEUE_MAX: usize = 64;
 
 /// The space that a thread's connections work in, one at a time.
 pub(crate) struct Scratch {
@@ -51,9 +47,8 @@ pub(crate) struct Connection {
     untaken: Vec<u8>,
     deframer: Deframer,
     greeted: bool,
-    /// Encoded only once the socket has room, so that until then payloads stay shared.
-    queue: VecDeque<Message>,
-    queued_bytes: usize,
+    /// Taken from only once the socket has room.
+    framer: Framer,
     /// Encrypted bytes for which the socket had no room.
     unsent: Vec<u8>,
     readable: bool,
@@ -71,8 +66,7 @@ impl Connection {
             untaken: Vec::new(),
             deframer: Deframer::default(),
             greeted: false,
-            queue: VecDeque::new(),
-            queued_bytes: 0,
+            framer: Framer::default(),
             unsent: Vec::new(),
             readable: true,
             writable: true,
@@ -95,9 +89,8 @@ impl Connection {
         self.writable && self.backlog_bytes() > 0
     }
 
-    /// In memory, where a `Pong` takes over a hundred times what it does on the wire.
     pub fn backlog_bytes(&self) -> usize {
-        self.queued_bytes + self.queue.len() * size_of::<Message>() + self.unsent.len()
+        self.framer.backlog_bytes() + self.unsent.len()
     }
 
     pub fn peer(&self) -> Result<Option<Identity>, Fault> {
@@ -134,10 +127,11 @@ impl Connection {
         self.readable = count == room.len() || (self.hung_up && count > 0);
 
         let input = &mut incoming[..self.untaken.len() + count];
-        let mut take_frame = |frame: &[u8]| {
+        let mut take_frame = |frame: &[u8], bulk: Vec<Buffer>| {
             match mem::replace(&mut self.greeted, true) {
-                true => messages.push(Message::decode(frame)?),
-                false => *greeting = Some(Greeting::decode(frame)?),
+                true => messages.push(Message::decode(frame)?.with_bulk(bulk)?),
+                false if bulk.is_empty() => *greeting = Some(Greeting::decode(frame)?),
+                false => return Err(Fault::BadGreeting),
             }
             Ok(())
         };
@@ -154,19 +148,14 @@ impl Connection {
     pub fn greet(&mut self, greeting: Greeting, scratch: &mut Scratch) -> Result<(), Fault> {
         scratch.plain.clear();
         frame::append(&mut scratch.plain, |buffer| greeting.encode(buffer));
-        let sealed = self.tls.encrypt(&scratch.plain, &mut self.untaken, &mut scratch.outgoing)?;
-        self.unsent.extend_from_slice(sealed);
+        let Scratch { plain, outgoing, .. } = scratch;
+        let length = self.tls.encrypt(plain, &mut self.untaken, outgoing, 0)?;
+        self.unsent.extend_from_slice(&outgoing[..length]);
         Ok(())
     }
 
     pub fn enqueue(&mut self, message: Message) -> Result<(), Fault> {
-        let length = message.encoded_len();
-        if length > FRAME_BYTES_MAX {
-            return Err(Fault::HugeFrame(length));
-        }
-        self.queued_bytes += length;
-        self.queue.push_back(message);
-        Ok(())
+        self.framer.push(message)
     }
 
     /// Writes until all is sent or the socket is full, and returns how many bytes.
@@ -177,22 +166,18 @@ impl Connection {
             self.unsent = self.unsent.split_off(total);
             self.writable = self.unsent.is_empty();
         }
-        while self.writable && !self.queue.is_empty() {
+        while self.writable && !self.framer.is_empty() {
             let Scratch { plain, outgoing, .. } = scratch;
-            plain.clear();
-            while plain.len() < BATCH_BYTES
-                && let Some(message) = self.queue.pop_front()
-            {
-                self.queued_bytes -= frame::append(plain, |buffer| message.encode(buffer));
-            }
-            let sealed = self.tls.encrypt(plain, &mut self.untaken, outgoing)?;
+            let mut length = 0;
+            self.framer.take(BATCH_BYTES, plain, |bytes| {
+                length += self.tls.encrypt(bytes, &mut self.untaken, outgoing, length)?;
+                Ok(())
+            })?;
+            let sealed = &outgoing[..length];
             let count = write_once(&mut self.stream, sealed)?;
             self.unsent = sealed[count..].to_vec();
             self.writable = self.unsent.is_empty();
             total += count;
-        }
-        if self.queue.is_empty() {
-            self.queue.shrink_to(IDLE_QUEUE_MAX);
         }
         Ok(total)
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use baton_proto::limits::{FRAME_BYTES_MAX, PROTOCOL_VERSION};
+use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX, PROTOCOL_VERSION};
 use baton_proto::{DecodeError, Identity};
 
 use crate::greeting::Refusal;
@@ -39,6 +39,8 @@ pub(crate) enum Fault {
     Refused(Refusal),
     #[error("a frame of {0} bytes is over the limit of {FRAME_BYTES_MAX}")]
     HugeFrame(usize),
+    #[error("a bulk frame of {0} bytes is under the least, which is {BULK_BYTES_MIN}")]
+    SmallBulk(usize),
     #[error("the handshake or the greeting is malformed")]
     BadGreeting,
     #[error("{0}")]
@@ -54,7 +56,7 @@ impl Fault {
             Outdated => false,
             Refusing(refusal) | Refused(refusal) => *refusal != Refusal::Duplicate,
             Tls(_) | Nameless | Impostor(_) | Version(_) => true,
-            HugeFrame(_) | BadGreeting | BadMessage(_) => true,
+            HugeFrame(_) | SmallBulk(_) | BadGreeting | BadMessage(_) => true,
         }
     }
 }

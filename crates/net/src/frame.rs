@@ -1,10 +1,22 @@
-//! A frame is four bytes of length, little-endian, and then that many bytes.
+//! A frame is four bytes of length, little-endian, and then that many bytes. It holds a message.
+//!
+//! A large payload's data, its *bulk*, travels ahead of its message in a frame of its own, whose
+//! length has its top bit set. So the sender encrypts it from where it lies, and the receiver
+//! gathers it in aligned memory, which the drive can write from.
 
-use baton_proto::limits::FRAME_BYTES_MAX;
+use std::collections::VecDeque;
+use std::mem;
+
+use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX};
+use baton_proto::{Buffer, Message};
+use bytes::Bytes;
 
 use crate::fault::Fault;
 
 const HEADER_BYTES: usize = size_of::<u32>();
+const IS_BULK: u32 = 1 << 31;
+/// How long a queue an idle connection may keep room for.
+const IDLE_QUEUE_MAX: usize = 64;
 
 /// Appends a frame that holds whatever `encode` appends, and returns the length of that.
 pub(crate) fn append(buffer: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
@@ -16,50 +28,181 @@ pub(crate) fn append(buffer: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) ->
     length
 }
 
-/// Finds the frames in a stream. It holds memory only while one has arrived in part.
+/// The messages that wait to be sent. They are encoded only when taken, so that until then their
+/// payloads stay shared.
+#[derive(Default)]
+pub(crate) struct Framer {
+    queue: VecDeque<Queued>,
+    queued_bytes: usize,
+}
+
+enum Queued {
+    Message(Message),
+    Bulk(Bytes),
+    /// Its frame's header has been taken already.
+    RestOfBulk(Bytes),
+}
+
+impl Framer {
+    pub fn push(&mut self, mut message: Message) -> Result<(), Fault> {
+        let length = message.encoded_len();
+        if length > FRAME_BYTES_MAX {
+            return Err(Fault::HugeFrame(length));
+        }
+        let bulk = message.detach_bulk();
+        self.queued_bytes += match bulk.is_empty() {
+            true => length,
+            false => message.encoded_len() + bulk.iter().map(Bytes::len).sum::<usize>(),
+        };
+        self.queue.extend(bulk.into_iter().map(Queued::Bulk));
+        self.queue.push_back(Queued::Message(message));
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// In memory, where a `Pong` takes over a hundred times what it does on the wire.
+    pub fn backlog_bytes(&self) -> usize {
+        self.queued_bytes + self.queue.len() * size_of::<Queued>()
+    }
+
+    /// Emits about the stream's next `bytes_wanted`. All but bulk is gathered in `scratch` first.
+    pub fn take(
+        &mut self,
+        bytes_wanted: usize,
+        scratch: &mut Vec<u8>,
+        mut emit: impl FnMut(&[u8]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let queued_before = self.queued_bytes;
+        scratch.clear();
+        while let Some(queued) = self.queue.pop_front_if(|next| {
+            // A message follows its bulk at once, since the bulk is of no use without it.
+            let is_small = matches!(next, Queued::Message(_)) && scratch.is_empty();
+            is_small || queued_before - self.queued_bytes < bytes_wanted
+        }) {
+            match queued {
+                Queued::Message(message) => {
+                    self.queued_bytes -= append(scratch, |buffer| message.encode(buffer));
+                }
+                Queued::Bulk(bulk) => {
+                    scratch.extend((bulk.len() as u32 | IS_BULK).to_le_bytes());
+                    self.queue.push_front(Queued::RestOfBulk(bulk));
+                }
+                Queued::RestOfBulk(mut rest) => {
+                    let part = rest.split_to(rest.len().min(bytes_wanted));
+                    self.queued_bytes -= part.len();
+                    emit(scratch)?;
+                    emit(&part)?;
+                    scratch.clear();
+                    if !rest.is_empty() {
+                        self.queue.push_front(Queued::RestOfBulk(rest));
+                    }
+                }
+            }
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to(IDLE_QUEUE_MAX);
+        }
+        emit(scratch)
+    }
+}
+
+/// Finds the frames in a stream. It holds memory only while a message has arrived in part.
 #[derive(Default)]
 pub(crate) struct Deframer {
+    /// The start of a message's frame, or of any frame's header.
     partial: Vec<u8>,
+    /// The next message's bulk, and how many bytes the last of it still lacks.
+    bulk: Vec<Buffer>,
+    bulk_missing: usize,
 }
 
 impl Deframer {
+    /// Delivers each message's frame, with the bulk that came ahead of it.
     pub fn feed(
         &mut self,
         mut bytes: &[u8],
-        mut deliver: impl FnMut(&[u8]) -> Result<(), Fault>,
+        mut deliver: impl FnMut(&[u8], Vec<Buffer>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         while !bytes.is_empty() {
-            if self.partial.is_empty()
-                && let Some((frame, rest)) = bytes.split_at_checked(needed(bytes)?)
+            if let Some(bulk) = self.bulk.last_mut().filter(|_| self.bulk_missing > 0) {
+                let more = take_up_to(&mut bytes, self.bulk_missing);
+                bulk.extend(more);
+                self.bulk_missing -= more.len();
+            } else if self.partial.is_empty()
+                && let Some(frame) = bytes.split_off(..needed(bytes)?)
             {
-                deliver(&frame[HEADER_BYTES..])?;
-                bytes = rest;
-                continue;
-            }
-            let missing = needed(&self.partial)? - self.partial.len();
-            let (more, rest) = bytes.split_at(missing.min(bytes.len()));
-            self.partial.reserve_exact(missing);
-            self.partial.extend_from_slice(more);
-            bytes = rest;
-            if self.partial.len() == needed(&self.partial)? {
-                deliver(&std::mem::take(&mut self.partial)[HEADER_BYTES..])?;
+                self.finish(frame, &mut deliver)?;
+            } else {
+                let missing = needed(&self.partial)? - self.partial.len();
+                self.partial.reserve_exact(missing);
+                self.partial.extend_from_slice(take_up_to(&mut bytes, missing));
+                if self.partial.len() == needed(&self.partial)? {
+                    let frame = mem::take(&mut self.partial);
+                    self.finish(&frame, &mut deliver)?;
+                }
             }
         }
         Ok(())
     }
+
+    /// Takes a message's whole frame, or the header of a bulk frame.
+    fn finish(
+        &mut self,
+        frame: &[u8],
+        deliver: impl FnOnce(&[u8], Vec<Buffer>) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let Some(length) = header(frame).checked_sub(IS_BULK).map(|length| length as usize) else {
+            return deliver(&frame[HEADER_BYTES..], mem::take(&mut self.bulk));
+        };
+        let total = length + self.bulk.iter().map(|bulk| bulk.len()).sum::<usize>();
+        if total > FRAME_BYTES_MAX {
+            return Err(Fault::HugeFrame(total));
+        } else if length < BULK_BYTES_MIN {
+            return Err(Fault::SmallBulk(length));
+        }
+        self.bulk.push(Buffer::with_capacity(length));
+        self.bulk_missing = length;
+        Ok(())
+    }
 }
 
-/// The length of the frame that starts with `bytes`, header included, as far as they tell.
+fn take_up_to<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
+    bytes.split_off(..count.min(bytes.len())).expect("it is no longer")
+}
+
+/// Zero until all of it has come.
+fn header(bytes: &[u8]) -> u32 {
+    bytes.first_chunk().map_or(0, |header| u32::from_le_bytes(*header))
+}
+
+/// How much [`Deframer::finish`] needs of the frame that starts with `bytes`, as far as they tell.
 fn needed(bytes: &[u8]) -> Result<usize, Fault> {
-    match bytes.first_chunk().map_or(0, |header| u32::from_le_bytes(*header) as usize) {
-        length @ ..=FRAME_BYTES_MAX => Ok(HEADER_BYTES + length),
-        length => Err(Fault::HugeFrame(length)),
+    match header(bytes) {
+        IS_BULK.. => Ok(HEADER_BYTES),
+        length if length as usize > FRAME_BYTES_MAX => Err(Fault::HugeFrame(length as usize)),
+        length => Ok(HEADER_BYTES + length as usize),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use baton_proto::limits::BLOCK_BYTES;
+    use baton_proto::{Aligned, Answer, Epoch, Payload, Reply, VolumeId};
+
     use super::*;
+
+    fn reply(bytes: usize) -> Message {
+        let data: Vec<u8> = (0..bytes).map(|at| (at % 251) as u8).collect();
+        let answer = Answer::Data(Payload::new(data.into()));
+        Message::Reply(Reply { tag: 0, volume: VolumeId(1), epoch: Epoch(1), target: None, answer })
+    }
+
+    fn bulk_frame(length: usize) -> Vec<u8> {
+        [(length as u32 | IS_BULK).to_le_bytes().into(), vec![0; length]].concat()
+    }
 
     #[test]
     fn frames_come_out_whole_however_the_stream_is_cut() {
@@ -71,7 +214,7 @@ mod tests {
         for size in 1..=stream.len() {
             let (mut deframer, mut found) = (Deframer::default(), Vec::new());
             for chunk in stream.chunks(size) {
-                let deliver = |frame: &[u8]| {
+                let deliver = |frame: &[u8], _| {
                     found.push(frame.to_vec());
                     Ok(())
                 };
@@ -83,8 +226,49 @@ mod tests {
     }
 
     #[test]
+    fn bulk_arrives_aligned_however_the_stream_is_cut() {
+        let sent = [BULK_BYTES_MIN, BLOCK_BYTES, 3 * BULK_BYTES_MIN, BULK_BYTES_MIN].map(reply);
+        for size in [1, 3, 5, 16 * 1024, BULK_BYTES_MIN + 5, FRAME_BYTES_MAX] {
+            let (mut framer, mut stream) = (Framer::default(), Vec::new());
+            sent.iter().for_each(|message| framer.push(message.clone()).unwrap());
+            while !framer.is_empty() {
+                let emit = |bytes: &[u8]| {
+                    stream.extend_from_slice(bytes);
+                    Ok(())
+                };
+                framer.take(size, &mut Vec::new(), emit).unwrap();
+            }
+            assert_eq!(framer.backlog_bytes(), 0);
+
+            let (mut deframer, mut found) = (Deframer::default(), Vec::new());
+            for chunk in stream.chunks(size) {
+                let deliver = |frame: &[u8], bulk| {
+                    found.push(Message::decode(frame)?.with_bulk(bulk)?);
+                    Ok(())
+                };
+                deframer.feed(chunk, deliver).unwrap();
+            }
+            assert_eq!(found, sent, "in chunks of {size}");
+            let bulk = found.iter_mut().flat_map(Message::detach_bulk);
+            assert_eq!(bulk.filter_map(Aligned::new).count(), 3);
+        }
+    }
+
+    #[test]
     fn a_huge_frame_is_refused_by_its_header() {
         let header = (FRAME_BYTES_MAX as u32 + 1).to_le_bytes();
-        assert!(matches!(Deframer::default().feed(&header, |_| Ok(())), Err(Fault::HugeFrame(_))));
+        let result = Deframer::default().feed(&header, |_, _| Ok(()));
+        assert!(matches!(result, Err(Fault::HugeFrame(_))));
+    }
+
+    #[test]
+    fn bulk_cannot_pile_up_without_a_message() {
+        let feed = |stream: Vec<u8>| Deframer::default().feed(&stream, |_, _| Ok(()));
+        assert!(feed(bulk_frame(FRAME_BYTES_MAX / 2).repeat(2)).is_ok());
+        assert!(matches!(
+            feed(bulk_frame(FRAME_BYTES_MAX / 2).repeat(3)),
+            Err(Fault::HugeFrame(_))
+        ));
+        assert!(matches!(feed(bulk_frame(0)), Err(Fault::SmallBulk(0))));
     }
 }

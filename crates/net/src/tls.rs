@@ -100,24 +100,29 @@ impl Tls {
         }
     }
 
-    /// Encrypts into `output`, which only ever grows, and returns the part that it has filled.
+    /// Encrypts into `output` from `start` on, and returns how many bytes. `output` only ever grows.
     /// `untaken` is what [`decrypt`](Self::decrypt) left over, which rustls must see again.
-    pub fn encrypt<'a>(
+    pub fn encrypt(
         &mut self,
         plain: &[u8],
         untaken: &mut [u8],
-        output: &'a mut Vec<u8>,
-    ) -> Result<&'a [u8], Fault> {
+        output: &mut Vec<u8>,
+        start: usize,
+    ) -> Result<usize, Fault> {
+        if plain.is_empty() {
+            return Ok(0);
+        }
         // Each record of 16 KiB grows by 22 bytes, and a key update may go before them.
-        let room = plain.len() + plain.len() / 512 + 256;
+        let room = start + plain.len() + plain.len() / 512 + 256;
         if output.len() < room {
             output.resize(room, 0);
         }
+        let output = &mut output[start..];
         let length = either!(self, end => match end.process_tls_records(untaken).state? {
             ConnectionState::WriteTraffic(mut traffic) => traffic.encrypt(plain, output).ok(),
             _ => None,
         });
-        Ok(&output[..length.ok_or(Fault::Closed)?])
+        length.ok_or(Fault::Closed)
     }
 }
 

@@ -3,6 +3,7 @@
 
 pub mod admin;
 mod blocks;
+mod buffer;
 pub mod gateway;
 pub mod health;
 mod identity;
@@ -20,6 +21,7 @@ mod state;
 mod time;
 
 pub use blocks::*;
+pub use buffer::*;
 pub use identity::*;
 pub use ids::*;
 pub use membership::*;

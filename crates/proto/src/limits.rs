@@ -23,6 +23,8 @@ pub const RANGE_BLOCKS_MAX: u64 = 1024 * EXTENT_BLOCKS;
 /// The entries in one append, unless a single one is larger.
 pub const APPEND_BYTES_MAX: usize = 256 * KIB;
 pub const FRAME_BYTES_MAX: usize = 4 * MIB;
+/// A payload's data of this size or more travels apart from its message, and is copied less often.
+pub const BULK_BYTES_MIN: usize = 64 * KIB;
 
 pub const REPLICAS: usize = 3;
 

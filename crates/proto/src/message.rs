@@ -1,11 +1,13 @@
 //! The one type that travels on every connection, and its encoding.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::AdminMessage;
 use crate::gateway::{Forwarded, Gossip};
-use crate::peer::PeerMessage;
-use crate::{Epoch, Party, Reply, Request, ShardId, VolumeId};
+use crate::limits::BULK_BYTES_MIN;
+use crate::peer::{Body, Envelope, PeerMessage};
+use crate::{Answer, Buffer, Epoch, Op, Party, Payload, Record, Reply, Request, ShardId, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -32,6 +34,8 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("{0} stray bytes follow the message")]
     Trailing(usize),
+    #[error("bulk came with a message that has no place for it")]
+    StrayBulk,
 }
 
 impl Message {
@@ -50,6 +54,56 @@ impl Message {
         match postcard::take_from_bytes(frame)? {
             (message, []) => Ok(message),
             (_, rest) => Err(DecodeError::Trailing(rest.len())),
+        }
+    }
+
+    /// Takes out its *bulk*: the data of each payload of [`BULK_BYTES_MIN`] or more.
+    pub fn detach_bulk(&mut self) -> Vec<Bytes> {
+        let mut bulk = Vec::new();
+        self.visit_payloads(|payload| {
+            if payload.data.len() >= BULK_BYTES_MIN {
+                bulk.push(std::mem::take(&mut payload.data));
+            }
+        });
+        bulk
+    }
+
+    /// Undoes [`detach_bulk`](Self::detach_bulk). A payload that gets none is not intact.
+    pub fn with_bulk(mut self, bulk: Vec<Buffer>) -> Result<Self, DecodeError> {
+        let mut bulk = bulk.into_iter();
+        self.visit_payloads(|payload| {
+            if payload.data.is_empty() && payload.blocks() > 0 {
+                payload.data = bulk.next().map(Bytes::from).unwrap_or_default();
+            }
+        });
+        bulk.next().map_or(Ok(self), |_| Err(DecodeError::StrayBulk))
+    }
+
+    /// Leaves out a patch's, which are single blocks.
+    fn visit_payloads(&mut self, mut visit: impl FnMut(&mut Payload)) {
+        let mut visit_record = |record: &mut Record| {
+            if let Record::Write { payload, .. } = record {
+                visit(payload);
+            }
+        };
+        match self {
+            Self::Request(request) | Self::Peer(PeerMessage::Relay { request, .. }) => {
+                if let Op::Commit(record) = &mut request.op {
+                    visit_record(record);
+                }
+            }
+            Self::Reply(reply) | Self::Peer(PeerMessage::Relayed { reply, .. }) => {
+                if let Answer::Data(payload) = &mut reply.answer {
+                    visit(payload);
+                }
+            }
+            Self::Peer(PeerMessage::Replica(Envelope {
+                body: Body::Append { entries, .. },
+                ..
+            })) => {
+                entries.iter_mut().for_each(|entry| visit_record(&mut entry.record));
+            }
+            _ => {}
         }
     }
 }

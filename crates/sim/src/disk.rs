@@ -360,8 +360,9 @@ impl Device {
                 self.free_at = self.free_at.max(self.now) + takes;
                 self.free_at
             }
-            (Operation::Write { buffer, .. } | Operation::Read { buffer, .. }, _, Some(ration)) => {
-                let takes = us(buffer.len() as u64 * RATION_PERIOD_US / ration);
+            (Operation::Write { .. } | Operation::Read { .. }, _, Some(ration)) => {
+                let range = operation.range();
+                let takes = us((range.end - range.start) * RATION_PERIOD_US / ration);
                 self.free_at = self.free_at.max(period_of(self.now)) + takes;
                 period_of(self.free_at).max(self.now)
             }

@@ -17,7 +17,7 @@ use slab::Slab;
 
 use crate::DriveCounts;
 use crate::bits::Bits;
-use crate::drive::{Buffer, Completion, Device, Operation, Queue};
+use crate::drive::{Aligned, Buffer, Completion, Device, Operation, Queue};
 use crate::layout::{DriveId, DriveNumber, Location, blocks, bytes};
 
 /// The longest read or write in the background. A longer one would keep the drive from commits.
@@ -52,13 +52,14 @@ impl Finished {
         self.operation.is_none()
     }
 
-    pub fn into_buffer(self) -> Option<Buffer> {
-        self.operation?.into_buffer()
+    /// What a write was given, unless it was abandoned.
+    pub fn into_written(self) -> Option<Aligned> {
+        if let Operation::Write { buffer, .. } = self.operation? { Some(buffer) } else { None }
     }
 
     /// What a read has found, if it succeeded.
     pub fn into_data(self) -> Option<Bytes> {
-        self.result.ok().and(self.into_buffer()).map(Bytes::from)
+        self.result.ok().and(self.operation?.into_buffer()).map(Bytes::from)
     }
 }
 
@@ -163,7 +164,7 @@ impl<Q: Queue> Io<Q> {
         self.start(purpose, at.drive, Operation::read(at.block, blocks));
     }
 
-    pub fn write(&mut self, purpose: Purpose, at: Location, buffer: Buffer, durable: bool) {
+    pub fn write(&mut self, purpose: Purpose, at: Location, buffer: Aligned, durable: bool) {
         self.start(
             purpose,
             at.drive,
@@ -339,7 +340,7 @@ impl WriteBatch {
         assert!(!self.is_flushed, "a write would miss the batch's flush");
         self.drives.entry(at.drive).or_insert_with(|| io.failed_flushes(at.drive));
         self.in_flight += 1;
-        io.write(purpose, at, buffer, false);
+        io.write(purpose, at, buffer.into(), false);
     }
 
     pub fn in_flight(&self) -> usize {

@@ -1,6 +1,5 @@
 //! What the store needs of its drives, and the real ones: a folder, or a raw block device.
 
-mod buffer;
 mod files;
 mod lockstep;
 mod queue;
@@ -11,7 +10,7 @@ use std::io;
 use std::ops::Range;
 
 use baton_proto::limits::BLOCK_BYTES;
-pub use buffer::Buffer;
+pub use baton_proto::{Aligned, Buffer};
 pub use files::{Faults, FileDevice, Slowdown};
 pub use lockstep::Lockstep;
 pub use queue::FileQueue;
@@ -67,7 +66,7 @@ pub enum Operation {
     /// Fills the buffer.
     Read { offset: u64, buffer: Buffer },
     /// A `durable` write survives a power loss once it has finished. That says nothing of others.
-    Write { offset: u64, buffer: Buffer, durable: bool },
+    Write { offset: u64, buffer: Aligned, durable: bool },
     /// Makes durable every write to the device that had finished before this began.
     Flush,
     /// Takes room on a thin device, so that no write there fails for want of it. Contents stay.
@@ -77,19 +76,16 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// What a read was given to fill.
     pub fn into_buffer(self) -> Option<Buffer> {
-        match self {
-            Self::Read { buffer, .. } | Self::Write { buffer, .. } => Some(buffer),
-            Self::Flush | Self::Allocate { .. } | Self::Discard { .. } => None,
-        }
+        if let Self::Read { buffer, .. } = self { Some(buffer) } else { None }
     }
 
     /// The bytes that it touches.
     pub fn range(&self) -> Range<u64> {
         match *self {
-            Self::Read { offset, ref buffer } | Self::Write { offset, ref buffer, .. } => {
-                offset..offset + buffer.len() as u64
-            }
+            Self::Read { offset, ref buffer } => offset..offset + buffer.len() as u64,
+            Self::Write { offset, ref buffer, .. } => offset..offset + buffer.len() as u64,
             Self::Allocate { offset, bytes } | Self::Discard { offset, bytes } => {
                 offset..offset + bytes
             }
@@ -105,7 +101,7 @@ impl Operation {
     pub(crate) fn write_sector(block: u64, value: &impl Serialize) -> Self {
         let mut buffer = Buffer::zeroed(BLOCK_BYTES);
         seal(&mut buffer[..SECTOR_BYTES], value, &[]);
-        Self::Write { offset: bytes(block), buffer, durable: true }
+        Self::Write { offset: bytes(block), buffer: buffer.into(), durable: true }
     }
 }
 

@@ -196,7 +196,8 @@ impl<Q: Queue> Engine<Q> {
         let head = rest.split_to(head_blocks as usize * BLOCK_BYTES);
         let direct = units.iter().zip(0..).map(|(&unit, at)| {
             let first_block = blocks.first + head_blocks + at * UNIT_BLOCKS as u32;
-            DirectWrite { unit, first_block, data: rest.split_to(UNIT_BYTES) }
+            let after = rest.slice(UNIT_BYTES..);
+            DirectWrite::new(unit, first_block, std::mem::replace(&mut rest, after))
         });
         let direct = direct.collect();
         let payloads = [head, rest].into_iter().filter(|part| !part.is_empty()).collect();
@@ -224,8 +225,7 @@ impl<Q: Queue> Engine<Q> {
                 blocks.iter().map(|(block, slot, _)| (*block, slot.at(Place::Home))).collect();
             let data =
                 blocks.iter().map(|(.., data)| &data[..]).collect::<Vec<_>>().concat().into();
-            let direct =
-                DirectWrite { unit, first_block: key.1 << u8::BITS | u32::from(first), data };
+            let direct = DirectWrite::new(unit, key.1 << u8::BITS | u32::from(first), data);
             let homes = vec![(unit_of(first), Some(unit))];
             self.record_with(Change::Put { key, homes, slots }, None, Vec::new(), vec![direct]);
         } else {
@@ -531,7 +531,8 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// Logs whatever the index still expects to find in a unit whose direct write has failed.
-    fn rescue(&mut self, DirectWrite { unit, first_block, data }: DirectWrite) {
+    fn rescue(&mut self, write: DirectWrite) {
+        let (unit, first_block, data) = (write.unit, write.first_block, write.data());
         let whole = baton_proto::Blocks { first: first_block, count: UNIT_BLOCKS as u32 };
         let (extent, at) = (whole.extent(), unit_of(first_block as u8));
         self.move_entries(|logged| logged.units.contains(&unit));

@@ -9,8 +9,8 @@ use baton_proto::{Position, checksum};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::drive::Buffer;
-use crate::layout::{Address, Slab, Unit, blocks, bytes, seal};
+use crate::drive::{Aligned, Buffer};
+use crate::layout::{Address, Slab, UNIT_BYTES, Unit, blocks, bytes, seal};
 
 /// What a header block has left after its checksum and the largest [`Header`] with no unit.
 const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
@@ -58,7 +58,33 @@ pub struct DirectWrite {
     pub unit: Unit,
     /// Its place in its volume.
     pub first_block: u32,
-    pub data: Bytes,
+    /// Its data, and then whatever followed that in the same payload.
+    onward: Bytes,
+}
+
+impl DirectWrite {
+    /// Of the unit's worth of data that `onward` starts with.
+    pub fn new(unit: Unit, first_block: u32, onward: Bytes) -> Self {
+        assert!(onward.len() >= UNIT_BYTES, "a direct write fills its unit");
+        Self { unit, first_block, onward }
+    }
+
+    pub fn data(&self) -> Bytes {
+        self.onward.slice(..UNIT_BYTES)
+    }
+
+    /// The data of them all. It is not copied if it lies in one piece of aligned memory, as a
+    /// payload from the network does.
+    pub fn join(run: &[Self]) -> Aligned {
+        let (onward, length) = (&run[0].onward, run.len() * UNIT_BYTES);
+        let starts = onward.chunks_exact(UNIT_BYTES).take(run.len()).map(<[u8]>::as_ptr);
+        let is_one_piece = starts.eq(run.iter().map(|write| write.onward.as_ptr()));
+        is_one_piece.then(|| Aligned::new(onward.slice(..length))).flatten().unwrap_or_else(|| {
+            let mut buffer = Buffer::with_capacity(length);
+            run.iter().for_each(|write| buffer.extend(&write.data()));
+            buffer.into()
+        })
+    }
 }
 
 /// A frame that is not yet durable.
@@ -118,7 +144,7 @@ impl Frame {
             record_bytes: self.records.len() as u16,
             payload_blocks: self.payload_blocks as u32,
             payload_sum: checksum(payload),
-            units: self.direct.iter().map(|write| (write.unit, checksum(&write.data))).collect(),
+            units: self.direct.iter().map(|write| (write.unit, checksum(&write.data()))).collect(),
         };
         seal(block, &header, &self.records);
     }

@@ -17,10 +17,10 @@ use super::cache::Cache;
 use super::frame::{DirectWrite, Frame, Prefix, Stamp};
 use super::root::{Checkpoint, Root, RootWriter};
 use super::segments::Segments;
-use crate::drive::{Buffer, Device, Queue};
+use crate::drive::{Aligned, Buffer, Device, Queue};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{
-    Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit, blocks, bytes,
+    Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes,
 };
 use crate::space::Lease;
 
@@ -88,7 +88,7 @@ enum Write {
     Frames {
         address: Address,
         tries: u32,
-        waiting: Option<(Buffer, Time)>,
+        waiting: Option<(Aligned, Time)>,
     },
     Direct(Vec<DirectWrite>),
 }
@@ -163,7 +163,7 @@ impl Log {
         assert!(fits(frame), "a record with data fits in a frame");
         let address = frame.end();
         payloads.into_iter().for_each(|payload| frame.attach(payload));
-        self.direct.extend(direct.iter().map(|write| (write.unit, write.data.clone())));
+        self.direct.extend(direct.iter().map(|write| (write.unit, write.data())));
         self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
         frame.direct.extend(direct);
         frame.records.extend_from_slice(prefix);
@@ -360,7 +360,7 @@ impl Log {
     /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.
     pub fn finish_write(&mut self, number: usize, done: Finished, now: Time) -> Vec<DirectWrite> {
         let mut commit = self.commit.take().expect("a write belongs to a commit");
-        let (result, buffer) = (done.result, done.into_buffer());
+        let (result, buffer) = (done.result, done.into_written());
         match (commit.writes[number].take().expect("it ends once"), result) {
             (Write::Frames { address, .. }, Ok(())) => {
                 self.cache.add(address, buffer.expect("a write has a buffer").into())
@@ -447,8 +447,7 @@ impl Log {
                 && self.geometry.split(b.unit.number).1 > 0
         };
         for run in direct.chunk_by(are_neighbours) {
-            let mut buffer = Buffer::with_capacity(run.len() * UNIT_BYTES);
-            run.iter().for_each(|write| buffer.extend(&write.data));
+            let buffer = DirectWrite::join(run);
             io.write(Purpose::Commit(writes.len()), run[0].unit.start(), buffer, true);
             writes.push(Some(Write::Direct(run.to_vec())));
         }
@@ -481,7 +480,7 @@ impl Log {
     }
 
     /// One buffer for each segment that the first `count` frames touch, which is nearly always one.
-    fn encode(&self, count: usize) -> Vec<(Address, Buffer)> {
+    fn encode(&self, count: usize) -> Vec<(Address, Aligned)> {
         let (salt, run) = (self.root.get().salt, self.root.get().head.run);
         let (stamp, geometry) = (Stamp { salt, run, attested: self.attested }, self.geometry);
         let mut runs = Vec::<(Address, Buffer)>::new();
@@ -502,7 +501,7 @@ impl Log {
                 runs.push((segment.end, overflow));
             }
         }
-        runs
+        runs.into_iter().map(|(address, buffer)| (address, buffer.into())).collect()
     }
 
     fn start_frame_writes<Q: Queue>(

@@ -110,7 +110,7 @@ fn a_delayed_operation_finishes_late_and_wakes_the_loop() {
     disk.push(
         7,
         &device,
-        Operation::Write { offset: 0, buffer: Buffer::zeroed(4096), durable: true },
+        Operation::Write { offset: 0, buffer: Buffer::zeroed(4096).into(), durable: true },
     );
     disk.submit();
     let done = loop {

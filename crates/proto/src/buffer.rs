@@ -3,8 +3,9 @@
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
-use baton_proto::limits::BLOCK_BYTES;
 use bytes::Bytes;
+
+use crate::limits::BLOCK_BYTES;
 
 /// Bytes that start on a 4 KiB boundary, and stay there when the buffer is moved.
 pub struct Buffer {
@@ -80,5 +81,41 @@ impl From<Buffer> for Bytes {
 impl fmt::Debug for Buffer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Buffer({} bytes)", self.len())
+    }
+}
+
+/// Shared bytes that start on a 4 KiB boundary.
+pub struct Aligned(Bytes);
+
+impl Aligned {
+    /// `None` if they would have to be copied.
+    pub fn new(bytes: Bytes) -> Option<Self> {
+        bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES).then_some(Self(bytes))
+    }
+}
+
+impl Deref for Aligned {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl From<Buffer> for Aligned {
+    fn from(buffer: Buffer) -> Self {
+        Self(buffer.into())
+    }
+}
+
+impl From<Aligned> for Bytes {
+    fn from(aligned: Aligned) -> Bytes {
+        aligned.0
+    }
+}
+
+impl fmt::Debug for Aligned {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Aligned({} bytes)", self.len())
     }
 }
