@@ -149,3 +149,27 @@ impl Frame {
         seal(block, &header, &self.records);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn direct_writes_are_copied_unless_they_are_one_aligned_piece() {
+        let mut buffer = Buffer::zeroed(4 * UNIT_BYTES);
+        buffer.iter_mut().enumerate().for_each(|(at, byte)| *byte = (at % 251) as u8);
+        let payload = Bytes::from(buffer);
+        let unit = Unit { drive: 1.try_into().unwrap(), number: 0 };
+        let is_copied = |starts: &[usize]| {
+            let write = |&start| DirectWrite::new(unit, 0, payload.slice(start..));
+            let run: Vec<_> = starts.iter().map(write).collect();
+            let joined = DirectWrite::join(&run);
+            assert!(*joined == run.iter().map(DirectWrite::data).collect::<Vec<_>>().concat());
+            !payload.as_ptr_range().contains(&joined.as_ptr())
+        };
+        assert!(!is_copied(&[BLOCK_BYTES, BLOCK_BYTES + UNIT_BYTES]));
+        assert!(is_copied(&[1, 1 + UNIT_BYTES]));
+        assert!(is_copied(&[0, 2 * UNIT_BYTES]));
+        assert!(is_copied(&[3 * UNIT_BYTES, 0]));
+    }
+}
