@@ -1,9 +1,9 @@
 //! The controller: the catalog, migrations and the HTTP API.
 //!
 //! ```text
-//!  http ──▶ calls ──┬──▶ catalog     what should be, and what has been begun
-//!             ▲     ├──▶ members     volumes' targets, shards and hosts
-//!  upkeep ────┘     └──▶ keys        the authority, renewals and invitations
+//!  http ──▶ calls, snapshots ──┬──▶ catalog     what should be, and what has been begun
+//!             ▲                ├──▶ members     volumes' targets, shards and hosts
+//!  upkeep ────┘                └──▶ keys        the authority, renewals and invitations
 //! ```
 //!
 //! No I/O, failover or switch waits for anything here.
@@ -17,7 +17,9 @@ mod http;
 mod keys;
 mod members;
 mod metrics;
+mod paging;
 mod process;
+mod snapshots;
 mod tls;
 mod upkeep;
 

@@ -16,7 +16,14 @@ pub struct Call {
     pub status: u16,
 }
 
+#[derive(Default)]
+pub struct SnapshotMetrics {
+    pub taken: Counter,
+    pub undone: Counter,
+}
+
 pub struct Metrics {
+    pub snapshots: SnapshotMetrics,
     pub calls: Family<Call, Counter>,
     pub call_seconds: Histogram,
     pub leader: Gauge,
@@ -34,6 +41,8 @@ pub struct Metrics {
     volumes_unavailable: Gauge,
     volumes_unreadable: Gauge,
     volumes_set_aside: Gauge,
+    volumes_filling: Gauge,
+    volume_snapshots: Gauge,
 }
 
 impl Metrics {
@@ -43,16 +52,24 @@ impl Metrics {
             (Family::default(), Histogram::new(exponential_buckets(0.001, 2.0, 14)));
         registry.register("calls", "API calls answered", calls.clone());
         registry.register("call_seconds", "How long API calls took", call_seconds.clone());
+        let snapshots = SnapshotMetrics::default();
+        registry.register("snapshots_taken", "Snapshots found whole", snapshots.taken.clone());
+        let help = "Attempts at a snapshot that a handoff or a fault spoiled";
+        registry.register("snapshots_undone", help, snapshots.undone.clone());
         let mut gauge = |name, help| {
             let gauge = Gauge::default();
             registry.register(name, help, gauge.clone());
             gauge
         };
         Self {
+            snapshots,
             calls,
             call_seconds,
             leader: gauge("leader", "1 on the controller that repairs and balances"),
-            unfinished: gauge("unfinished", "Creations, attachments and migrations under way"),
+            unfinished: gauge(
+                "unfinished",
+                "Calls and fills that have been begun, and not finished",
+            ),
             stuck: gauge("stuck", "Those of them that the reconciler can't complete"),
             moves: gauge("moves", "Volumes with a replica on its way to another node"),
             machines: gauge("machines", "Nodes and hosts that are connected to this controller"),
@@ -66,6 +83,8 @@ impl Metrics {
                 "volumes_degraded",
                 "Volumes with a replica that is not current",
             ),
+            volumes_filling: gauge("volumes_filling", "Volumes still copying from a snapshot"),
+            volume_snapshots: gauge("volume_snapshots", "Snapshots, counted once for each volume"),
             volumes_unavailable: gauge("volumes_unavailable", "Volumes that have no target"),
             volumes_unreadable: gauge(
                 "volumes_unreadable",
@@ -92,6 +111,8 @@ impl Controller {
         metrics.volumes_degraded.set(self.tally(|report| &report.degraded).count as i64);
         metrics.volumes_unavailable.set(self.tally(|report| &report.leaderless).count as i64);
         metrics.volumes_unreadable.set(self.tally(|report| &report.unreadable).count as i64);
+        metrics.volumes_filling.set(self.fleet.total(|report| report.filling) as i64);
+        metrics.volume_snapshots.set(self.fleet.total(|report| report.snapshots) as i64);
         metrics.volumes_set_aside.set(self.tally(|report| &report.set_aside).count as i64);
     }
 }

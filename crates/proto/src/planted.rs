@@ -12,6 +12,7 @@ pub enum Bug {
     ResendAppliedTwice,
     DroppedRequest,
     AbortSwitchesOneDisk,
+    SnapshotDiskByDisk,
     SalvageErasesTheRest,
     SalvageTakesPartBuilt,
     UnreadableIsHealthy,
@@ -23,6 +24,9 @@ pub enum Bug {
     HomeBeforeSettled,
     HomesNotFlushed,
     FreedBeforeSettled,
+    PinKeepsNothing,
+    PatchReachesFrozenLayer,
+    TrimExposesOrigin,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

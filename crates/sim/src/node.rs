@@ -11,7 +11,7 @@ use baton_core::shard::{Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::health::TcpSample;
 use baton_proto::{
-    Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, Time, VolumeId,
+    Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, SnapshotId, Time, VolumeId,
 };
 use baton_store::{
     Config, DriveSpec, DriveState, Pool, PoolError, PoolStatus, Replayed, Roster, ShardStore,
@@ -460,10 +460,14 @@ impl Node {
         index: u16,
         (now, clock): (&mut Time, &Clock),
         volume: VolumeId,
+        snapshot: Option<SnapshotId>,
         blocks: Blocks,
     ) -> Result<Payload, Flawed> {
-        self.scrub(index, volume, blocks);
         let store = self.shards[usize::from(index)].store_mut();
+        match snapshot {
+            Some(snapshot) => store.read_snapshot(OUR_TICKET, volume, snapshot, blocks),
+            None => store.read(OUR_TICKET, volume, blocks),
+        }
         loop {
             let mut answer = None;
             while let Some(event) = store.poll_event(clock.read(*now)) {

@@ -56,6 +56,8 @@ impl Controller {
             hosts: roster.hosts.len() as u64,
             hosts_up: (roster.hosts.len() - self.absent_hosts().len()) as u64,
             volumes: nodes.iter().map(|node| node.targets).sum(),
+            snapshots: self.fleet.total(|report| report.snapshots),
+            filling: self.fleet.total(|report| report.filling),
             nodes,
             degraded,
             stranded,
@@ -348,6 +350,10 @@ fn describe(work: Work) -> &'static str {
         Work::Attachment => "a change to attachment",
         Work::Update => "an update to the hosts of",
         Work::Migration => "migration",
+        Work::Snapshot => "snapshot",
+        Work::Fill => "the filling of the clone with id",
+        Work::Release => "the end of the snapshot or export with id",
+        Work::Erasure => "the erasure of volume",
     }
 }
 

@@ -96,6 +96,10 @@ impl Reconciler {
             Work::Attachment => controller.finish_attachment(name).await,
             Work::Update => controller.update_exports(name).await,
             Work::Migration => controller.tend_migration(name).await,
+            Work::Snapshot => controller.snapshots().finish(name).await,
+            Work::Fill => controller.snapshots().clones().tend(name).await,
+            Work::Release => controller.snapshots().holds().release(name).await,
+            Work::Erasure => controller.erase_unless_held(name).await,
         }
     }
 }

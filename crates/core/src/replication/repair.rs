@@ -6,12 +6,13 @@
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::planted::Bug;
-use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, Time};
+use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, ShardId, Time};
+use roaring::RoaringBitmap;
 
 use super::group::Group;
 use crate::flow::FETCHES_PER_VOLUME;
 use crate::shard::context::Context;
-use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER, RETRY_POSTPONED_AFTER};
+use crate::shard::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER};
 use crate::store::Ticket;
 
 /// How the repair of an extent ended.
@@ -31,6 +32,10 @@ struct Job {
     asked: Vec<ReplicaId>,
     answered: usize,
     step: Step,
+    /// The source of the patch in hand has more versions, from this one on.
+    more: Option<(ReplicaId, Index)>,
+    /// The blocks that the source's patches have so far shown to be damaged there too.
+    lost: Vec<u8>,
     /// It is part of the background pass.
     paced: bool,
     /// A read waits for it.
@@ -62,6 +67,8 @@ pub struct Repair {
     pass: Pass,
     /// This pass has left something that another might mend.
     postponed: bool,
+    /// The extents whose last repair was hopeless.
+    hopeless: RoaringBitmap,
     /// Ended jobs, for the reads that wait on them.
     pub verdicts: Vec<(Extent, Verdict)>,
 }
@@ -79,9 +86,19 @@ impl Repair {
     }
 
     /// A source may have gone, or come back.
-    pub fn handle_peers_changed(&mut self, cx: &mut Context, group: &mut Group) {
-        if matches!(self.pass, Pass::Due(_)) {
-            self.look_for_flaws(cx, group);
+    pub fn handle_peers_changed(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        changed: &[ShardId],
+    ) {
+        match self.pass {
+            Pass::Due(_) => self.look_for_flaws(cx, group),
+            // It may now have fewer copies. Its old place in the queue does no harm.
+            Pass::At(_) if sources(group).any(|it| changed.contains(&it.shard)) => {
+                enqueue(cx, group, false)
+            }
+            _ => {}
         }
         for job in &mut self.jobs {
             if let Step::Fetching { from, until } = &mut job.step
@@ -91,6 +108,10 @@ impl Repair {
                 group.wake_now(cx);
             }
         }
+    }
+
+    pub fn is_hopeless(&self, extent: Extent) -> bool {
+        self.hopeless.contains(extent)
     }
 
     /// The shard has room for one more background job, and it is this volume's turn.
@@ -144,10 +165,19 @@ impl Repair {
             let job = self.jobs.swap_remove(at);
             return self.end(cx, group, &job, Verdict::Postponed);
         }
+        // Until we have applied the same snapshots as its source, we can't tell which versions to keep.
+        if patch.snapshots_changed_at > group.applied && !Bug::PatchReachesFrozenLayer.is_planted()
+        {
+            group.tell(cx, from, decline);
+            let job = self.jobs.swap_remove(at);
+            return self.proceed(cx, group, job);
+        }
+        job.more = patch.more_from.map(|version| (from, version));
         let was_asked = matches!(job.step, Step::Fetching { from: asked, .. } if asked == from);
         // A slow answer from an earlier source is as good, or none might ever be in time.
-        job.answered +=
-            usize::from(was_asked && patch.applied >= job.applied && !has_good_copy(&patch));
+        job.answered += usize::from(
+            was_asked && patch.applied >= job.applied && job.learns_nothing_more(&patch),
+        );
         let data = patch.blocks.iter().filter(|block| matches!(block.content, Content::Data(_)));
         cx.stats.repaired_blocks += data.count() as u64;
         let ticket = cx.ticket();
@@ -200,13 +230,23 @@ impl Repair {
 
     fn start(&mut self, cx: &mut Context, group: &mut Group, extent: Extent, paced: bool) {
         if self.jobs.iter().all(|job| job.want.extent != extent) {
-            let want = Want { extent, gaps: Vec::new(), damaged: Vec::new() };
+            let want = Want { extent, ..Want::default() };
             let step = Step::Merging { from: group.me, ticket: 0 };
             if paced {
                 cx.repairs_mut().note_started();
             }
-            let (asked, is_awaited) = (Vec::new(), !paced);
-            let job = Job { want, applied: 0, asked, answered: 0, step, paced, is_awaited };
+            let (asked, lost, is_awaited) = (Vec::new(), Vec::new(), !paced);
+            let job = Job {
+                want,
+                applied: 0,
+                asked,
+                answered: 0,
+                step,
+                more: None,
+                lost,
+                paced,
+                is_awaited,
+            };
             self.proceed(cx, group, job);
         }
     }
@@ -227,6 +267,13 @@ impl Repair {
         else {
             return self.end(cx, group, &job, Verdict::Sound);
         };
+        if let Some((source, version)) = job.more.take() {
+            job.want.from = version;
+            job.ask(cx, group, source);
+            return self.jobs.push(job);
+        }
+        job.want.from = 0;
+        job.lost.clear();
         if want != job.want {
             job = Job { want, applied: group.applied, asked: Vec::new(), answered: 0, ..job };
         }
@@ -259,6 +306,11 @@ impl Repair {
         }
         self.postponed |= verdict == Verdict::Postponed;
         group.has_lost_blocks |= verdict == Verdict::Hopeless;
+        match verdict {
+            Verdict::Hopeless => _ = self.hopeless.insert(job.want.extent),
+            Verdict::Sound => _ = self.hopeless.remove(job.want.extent),
+            Verdict::Postponed => {}
+        }
         self.verdicts.push((job.want.extent, verdict));
         self.maybe_end_pass(cx, group);
     }
@@ -278,7 +330,7 @@ impl Repair {
         group.has_lost_blocks &= !is_sound;
         self.pass = Pass::None;
         if !is_sound {
-            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { RETRY_POSTPONED_AFTER };
+            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { FETCH_TIME / 4 };
             self.pass = Pass::Due(at);
             group.wake_by(cx, at);
         }
@@ -286,11 +338,19 @@ impl Repair {
 }
 
 impl Job {
+    /// Whether this is the source's last patch, and it has none of the blocks that we found damaged.
+    /// If it has one that we still lack afterwards, our disk is failing, and the block is not lost.
+    fn learns_nothing_more(&mut self, patch: &Patch) -> bool {
+        let damaged = patch.blocks.iter().filter(|block| block.content == Content::Damaged);
+        self.lost.extend(damaged.map(|block| block.block));
+        let has_good_copy = patch.want.damaged.iter().any(|block| !self.lost.contains(block));
+        patch.more_from.is_none() && !(has_good_copy && patch.gaps.is_empty())
+    }
+
     fn ask(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
         // A target that is not whole holds up its volume, and is not a matter for the background.
         let is_awaited = self.is_awaited || (group.leads() && !group.whole);
-        let may_move_on = is_awaited && self.asked.len() < sources(group).count();
-        let until = cx.now + if may_move_on { FETCH_TIME / 4 } else { FETCH_TIME };
+        let until = cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
         self.step = Step::Fetching { from, until };
         group.tell(cx, from, Body::Fetch { want: self.want.clone(), is_awaited });
         group.wake_by(cx, until);
@@ -306,11 +366,4 @@ fn sources(group: &Group) -> impl Iterator<Item = &Member> {
 fn enqueue(cx: &mut Context, group: &Group, has_begun: bool) {
     let copies = sources(group).filter(|source| cx.peers.reach(source).is_some()).count();
     cx.repairs_mut().push(group.volume, copies, has_begun);
-}
-
-/// Whether the sender has a block that we found damaged. If we still lack it afterwards, it is our
-/// disk that is failing, and the block is not lost.
-fn has_good_copy(patch: &Patch) -> bool {
-    let mut wanted = patch.blocks.iter().filter(|block| patch.want.damaged.contains(&block.block));
-    patch.gaps.is_empty() && wanted.any(|block| block.content != Content::Damaged)
 }

@@ -7,8 +7,10 @@
 mod admin;
 mod census;
 pub(crate) mod context;
+mod fill;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
+mod lend;
 pub(crate) mod peers;
 pub(crate) mod salvage;
 pub(crate) mod tuning;
@@ -27,9 +29,11 @@ use rustc_hash::FxHashMap;
 
 use self::census::Census;
 use self::context::{Caller, Context, Held};
+use self::fill::Fills;
+use self::lend::Loans;
 use self::salvage::Histories;
 pub use self::salvage::is_reserved;
-use self::tuning::{CALLS_PER_TURN, REPLICAS_PER_TURN};
+use self::tuning::REPLICAS_PER_TURN;
 pub use crate::flow::Memory;
 use crate::replication::{self, Fate, Replica};
 use crate::store::{Store, StoreEvent};
@@ -46,6 +50,8 @@ pub struct Stats {
     pub transfers: u64,
     pub snapshots_installed: u64,
     pub repaired_blocks: u64,
+    /// Extents that clones and reverted volumes have taken from their origins.
+    pub filled_extents: u64,
     /// Reads refused because no replica had a good copy.
     pub damaged_reads: u64,
     /// Times that the disk was found to be old.
@@ -61,6 +67,8 @@ pub struct Shard<S> {
     /// Volumes whose data is in the store, but belongs to no member on this disk.
     quarantined: BTreeSet<VolumeId>,
     histories: Histories,
+    fills: Fills,
+    loans: Loans,
     controllers: BTreeSet<ControlId>,
     /// Those whose requests have come, since the last heartbeat, to a shard that is slow to answer.
     kept_waiting: BTreeSet<Party>,
@@ -82,6 +90,8 @@ impl<S: Store + 'static> Shard<S> {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
             histories: Histories::found_in(&store),
+            fills: Fills::default(),
+            loans: Loans::default(),
             controllers: BTreeSet::new(),
             kept_waiting: BTreeSet::new(),
             report: Report::default(),
@@ -148,6 +158,7 @@ impl<S: Store + 'static> Shard<S> {
         self.ring_alarms();
         self.call_queues();
         self.start_repairs();
+        self.fill();
         self.take_census();
         while let Some(volume) = self.cx.dirty.pop() {
             self.with(volume, Replica::end_turn);
@@ -166,7 +177,8 @@ impl<S: Store + 'static> Shard<S> {
         let may_call = cx.scheduler().may_call(cx.may_admit_writes());
         let call = (may_call || cx.repairs().may_start()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
-        let others = [alarm, call, census, cx.store.poll_timeout()];
+        let fill = if cx.unfilled.is_empty() { self.fills.next_at() } else { Some(cx.now) };
+        let others = [alarm, call, census, fill, cx.store.poll_timeout()];
         others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 
@@ -253,6 +265,8 @@ impl<S: Store + 'static> Shard<S> {
 
     fn unload(&mut self, volume: VolumeId) {
         self.quarantined.remove(&volume);
+        self.fills.forget(volume);
+        self.loans.forget(volume);
         if let Some(replica) = self.replicas.remove(&volume) {
             replica.retire(&mut self.cx);
         }
@@ -279,6 +293,11 @@ impl<S: Store + 'static> Shard<S> {
                 self.handle_request(Caller::of(&request, party, Some(sender)), request);
             }
             PeerMessage::Salvaged(news) => news.into_iter().for_each(|it| self.hear_of_salvage(it)),
+            PeerMessage::Borrow { loan, is_awaited } => {
+                self.handle_borrow(sender, loan, is_awaited)
+            }
+            PeerMessage::Repaid(loan) => self.handle_repaid(sender, loan),
+            PeerMessage::Lent { loan, blocks } => self.handle_lent(sender, loan, blocks),
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
         }
     }
@@ -301,11 +320,20 @@ impl<S: Store + 'static> Shard<S> {
 
     fn take_store_events(&mut self) {
         while let Some(event) = self.cx.store.poll_event(self.cx.now) {
-            let (StoreEvent::Read { volume, .. }
-            | StoreEvent::Gathered { volume, .. }
-            | StoreEvent::Merged { volume, .. }
-            | StoreEvent::Damaged { volume }) = event;
-            self.with(volume, |replica, cx| replica.handle_store_event(cx, event));
+            match event {
+                StoreEvent::Gathered { ticket, patch, .. } if self.loans.is_gathering(ticket) => {
+                    self.handle_loan_gathered(ticket, patch);
+                }
+                StoreEvent::Merged { ticket, .. } if self.fills.is_merging(ticket) => {
+                    self.handle_loan_merged(ticket)
+                }
+                StoreEvent::Read { volume, .. }
+                | StoreEvent::Gathered { volume, .. }
+                | StoreEvent::Merged { volume, .. }
+                | StoreEvent::Damaged { volume } => {
+                    self.with(volume, |replica, cx| replica.handle_store_event(cx, event))
+                }
+            }
         }
     }
 
@@ -337,10 +365,12 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn call_queues(&mut self) {
-        for _ in 0..CALLS_PER_TURN {
+        for _ in 0..REPLICAS_PER_TURN {
             let is_drive_open = self.cx.may_admit_writes();
             let Some(call) = self.cx.scheduler_mut().call(is_drive_open) else { break };
-            self.with(call.volume, |replica, cx| replica.handle_call(cx, call));
+            if !self.take_loan_call(call) {
+                self.with(call.volume, |replica, cx| replica.handle_call(cx, call));
+            }
         }
     }
 

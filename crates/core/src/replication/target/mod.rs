@@ -6,6 +6,7 @@
 
 mod checks;
 mod copies;
+mod filled;
 mod followers;
 mod members;
 mod queries;
@@ -13,7 +14,7 @@ mod stuck;
 mod transfer;
 mod writes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_proto::admin::Report;
@@ -26,6 +27,7 @@ use baton_proto::{
 
 pub use self::checks::check;
 use self::checks::has_seen;
+use self::filled::Filled;
 use self::followers::Followers;
 use self::members::Reshaping;
 use self::queries::{Queries, Question};
@@ -51,6 +53,7 @@ pub struct Target {
     followers: Followers,
     queries: Queries,
     reshaping: Reshaping,
+    filled: Filled,
     transfer: Option<Transfer>,
     /// How many target transfers have come to nothing, and when another may begin. Each holds up I/O.
     failed_transfers: usize,
@@ -84,6 +87,7 @@ impl Target {
             followers: Followers::new(cx, group),
             queries: Queries::default(),
             reshaping: Reshaping::default(),
+            filled: Filled::default(),
             transfer: None,
             failed_transfers: 0,
             next_transfer: cx.now,
@@ -140,7 +144,9 @@ impl Target {
             Op::Commit(Record::Write { .. }) if self.holds_record_of(caller) => {
                 self.dropped_copy = Some(caller)
             }
-            Op::Commit(record @ (Record::Write { .. } | Record::Zero { .. })) => {
+            Op::Commit(
+                record @ (Record::Write { .. } | Record::Zero { .. } | Record::Marker { .. }),
+            ) => {
                 let backlog = Duration::from_millis(request.backlog_ms.into());
                 self.followers.set_backlogged_since(cx.now.saturating_sub(backlog));
                 self.take_write(cx, group, caller, record);
@@ -148,7 +154,7 @@ impl Target {
             Op::Commit(record) => self.take_change(cx, group, caller, record),
             // No memory is set aside for data that will never be read.
             Op::Read { grant, .. } | Op::Allocation { grant, .. }
-                if self.is_ready(group) && !group.state(cx).ownership.may_read(grant) =>
+                if self.is_ready(group) && group.state(cx).access(grant).is_none() =>
             {
                 self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
             }
@@ -162,6 +168,11 @@ impl Target {
                 self.ask(cx, group, caller, Question::Allocation { grant, blocks });
             }
             Op::Describe => self.ask(cx, group, caller, Question::Describe),
+            Op::Changes { grant, blocks } => {
+                self.ask(cx, group, caller, Question::Changes { grant, blocks });
+            }
+            Op::Extents { snapshot } => self.ask(cx, group, caller, Question::Extents(snapshot)),
+            Op::SnapshotSpace => self.ask(cx, group, caller, Question::SnapshotSpace),
             Op::Locate => group.route_here(cx, caller),
             Op::Inquire if self.holds(caller) => {}
             Op::Inquire => group.route_here(cx, caller),
@@ -319,7 +330,8 @@ impl Target {
 
 /// Tells the volume's hosts where it is served, so that none has to wait for its own next try.
 fn announce(cx: &mut Context, group: &Group) {
-    let hosts: Vec<_> = group.state(cx).ownership.hosts().collect();
+    let state = group.state(cx);
+    let hosts: BTreeSet<_> = state.ownership.hosts().chain(state.snapshots.hosts()).collect();
     for host in hosts {
         let (volume, epoch, shards) = (group.volume, group.epoch(), group.shards());
         cx.send(Party::Host(host), Message::Serving { volume, epoch, shards });
