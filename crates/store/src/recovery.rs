@@ -21,7 +21,7 @@ use crate::layout::{
     Address, BOTTOM, DriveId, DriveNumber, Location, RootHead, RowId, Slab, UNIT_BLOCKS, bytes,
     header, unseal_sector,
 };
-use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail};
+use crate::log::{Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
 use crate::{Config, Pool, ShardStore};
@@ -34,12 +34,22 @@ pub struct Recovery {
     /// The log is damaged before its end, so changes that were reported flushed are lost. The store
     /// is as it was at some earlier time, and its flushed position says when: an old disk.
     pub cut_short: bool,
+    /// The drives that are lost may have had the only copies of a later root, and the log's true end.
+    /// A log leaves a drive that fails, and can't say so on that drive.
+    pub may_be_cut_short: bool,
     /// Unapplied writes whose data fails its checksums. They keep their place in the log, and
     /// their blocks count as damaged once they are applied and read.
     pub damaged_entries: u64,
     /// Drives that are gone, empty or old. What they held must be repaired.
     pub lost_drives: u64,
     pub replayed_bytes: u64,
+}
+
+impl Recovery {
+    /// Whether the shard may have lost changes that were reported flushed.
+    pub fn has_lost_writes(&self) -> bool {
+        self.cut_short || self.may_be_cut_short || self.damaged_entries > 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +115,7 @@ impl<D: Device> Replayed<D> {
         if let Some(root) = found {
             replayed.replay(root)?;
             replayed.check_marks();
+            replayed.recovery.may_be_cut_short = replayed.may_lack_latest_root(pool);
             replayed.load_entries()?;
             replayed.survey();
             replayed.footprint.close();
@@ -113,8 +124,7 @@ impl<D: Device> Replayed<D> {
         }
         let RootHead { run, revision, .. } = replayed.root.head;
         replayed.root.head = RootHead { run: run + 1, revision: revision + 1, is_in_use: true };
-        replayed.root.has_lost_writes |=
-            replayed.recovery.cut_short || replayed.recovery.damaged_entries > 0;
+        replayed.root.has_lost_writes |= replayed.recovery.has_lost_writes();
         Ok(replayed)
     }
 
@@ -217,7 +227,12 @@ impl<D: Device> Replayed<D> {
         let reached = Mark { run: self.root.head.run, position: self.root.inherited };
         for (&number, known) in self.index.drives() {
             match Standing::of(&self.lease, self.root.salt, number, known) {
-                Standing::Lost => self.loss.drives.push(number),
+                Standing::Lost => {
+                    self.loss.drives.push(number);
+                    // It is old. The roster makes a start wait only for one that is absent.
+                    self.has_lost_data |=
+                        self.lease.drive(number).is_some_and(|it| it.id == known.id);
+                }
                 Standing::InDoubt => self.is_in_doubt = true,
                 Standing::Marked(mark) if mark > reached => {
                     (self.recovery.cut_short, self.has_lost_data) = (true, true)
@@ -226,6 +241,16 @@ impl<D: Device> Replayed<D> {
             }
         }
         self.recovery.lost_drives = self.loss.drives.len() as u64;
+    }
+
+    /// Whether a quorum for a root could be made of lost drives alone. The smallest pool in which one
+    /// of them could have taken a root is itself and the drives that the index knows and still has.
+    fn may_lack_latest_root(&self, pool: &Pool<D>) -> bool {
+        let (known, roster) = (self.index.drives(), pool.roster());
+        let mut lost = roster.absent(&pool.drive_ids());
+        lost.extend(self.loss.drives.iter().map(|number| known[number].id));
+        let kept = known.len() - self.loss.drives.len();
+        lost.iter().any(|id| !roster.is_former(*id)) && lost.len() >= root_quorum(kept + 1)
     }
 
     /// What can't be found reads as zeros, and so fails its checksum.
