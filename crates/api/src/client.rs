@@ -362,6 +362,14 @@ impl Client {
         self.post("authority/retire", &AuthorityNumber { number }).await
     }
 
+    pub async fn versions(&self) -> Result<Versions, Error> {
+        self.call(Method::GET, "upgrade").await
+    }
+
+    pub async fn finalise(&self, version: u8) -> Result<Versions, Error> {
+        self.post("upgrade/finalise", &Finalisation { version }).await
+    }
+
     pub async fn invite(&self, invitation: &NewInvitation) -> Result<Invitation, Error> {
         self.post("invitations", invitation).await
     }

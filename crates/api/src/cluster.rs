@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Migration, words};
+use crate::{Migration, Versions, words};
 
 /// A storage node. The figures come from its shards' latest reports.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -193,6 +193,8 @@ pub struct Status {
     /// The first of the migrations under way.
     pub migrations: Vec<Migration>,
     pub latency: Latency,
+    #[serde(default)]
+    pub versions: Versions,
 }
 
 /// From a VM's request to its answer, as the host agents timed those of the last second or two.

@@ -7,6 +7,7 @@ mod error;
 mod keys;
 mod snapshot;
 mod token;
+mod version;
 mod volume;
 
 pub use attachment::*;
@@ -16,6 +17,7 @@ pub use error::*;
 pub use keys::*;
 pub use snapshot::*;
 pub use token::*;
+pub use version::*;
 pub use volume::*;
 
 use serde::{Deserialize, Serialize};

@@ -22,6 +22,7 @@ mod snapshot;
 mod status;
 mod tool;
 mod up;
+mod upgrade;
 mod volume;
 
 use std::path::PathBuf;
@@ -92,6 +93,8 @@ enum Command {
     Control(role::Verb),
     /// List and revoke members' certificates, and replace the cluster's authority
     Cert(cert::Certs),
+    /// Show what each member runs, and finalise an upgrade
+    Upgrade(upgrade::Upgrade),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(baton completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -137,6 +140,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::BenchWorker(worker) => worker.run(),
         Command::Control(verb) => verb.run(Role::Control),
         Command::Cert(certs) => certs.run(),
+        Command::Upgrade(upgrade) => upgrade.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);

@@ -28,6 +28,7 @@ fn describe(status: &Status) -> String {
     let capacity = size::show(in_use().map(|node| node.capacity_bytes).sum());
     let summary = [
         ("health", status.health.to_string()),
+        ("version", status.versions.cluster.to_string()),
         ("nodes", format!("{up} of {} up", in_use().count())),
         ("hosts", format!("{} of {} up", status.hosts_up, status.hosts)),
         ("space", format!("{used} of {capacity}")),
@@ -54,7 +55,7 @@ fn describe(status: &Status) -> String {
     for problem in &status.problems {
         parts.push(format!("{}: {}\n  {}", problem.severity, problem.message, problem.advice));
     }
-    parts.extend([table(nodes), table(&drive::of_all(nodes))]);
+    parts.extend([table(nodes), table(&drive::of_all(nodes)), table(&status.versions.groups)]);
     if !status.migrations.is_empty() {
         parts.push(table(&status.migrations));
     }

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use baton_net::CERTIFICATE_LIFE;
+use baton_proto::Version;
 use serde::{Deserialize, Serialize};
 
 const TOKEN_CHARS_MIN: usize = 16;
@@ -43,6 +44,10 @@ pub struct Config {
     /// cluster's, or etcd would let every host change the catalog.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub etcd_credentials: Option<PathBuf>,
+    /// The version at which the cluster was founded, and so that of an empty catalog. Without it,
+    /// an empty one begins at the oldest, since the members may be half-way through an upgrade.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founded_at_version: Option<Version>,
     #[serde(default)]
     pub upkeep: Upkeep,
 }

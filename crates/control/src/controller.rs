@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_daemon::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use crate::Upkeep;
 use crate::catalog::{Catalog, Counter};
 use crate::failure::{CONTENDED, Failure, Result};
 use crate::keys::Keys;
-use crate::members::{Fleet, Links, Marks, Registrar, Targets, Waits, WriteOffs};
+use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, WriteOffs};
 use crate::metrics::Metrics;
 use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::Stuck;
@@ -30,6 +31,7 @@ pub struct Controller {
     pub targets: Targets,
     pub fleet: Arc<Fleet>,
     pub registrar: Registrar,
+    pub versions: Versions,
     pub marks: Marks,
     pub waits: Waits,
     pub write_offs: WriteOffs,
@@ -44,10 +46,12 @@ impl Controller {
         catalog: Catalog,
         links: Arc<Links>,
         keys: Keys,
+        version: ClusterVersion,
         metrics: Metrics,
     ) -> Self {
         let fleet = Arc::new(Fleet::new());
         Self {
+            versions: Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()),
             name,
             upkeep,
             volume_ids: Counter::new(catalog.clone(), "volumes"),

@@ -5,7 +5,7 @@ use baton_net::PkiError;
 use baton_plan::placement::NoPlace;
 use baton_proto::admin::CommandError;
 use baton_proto::limits::{BLOCK_BYTES, PINS_MAX, SNAPSHOTS_MAX, VOLUME_BLOCKS_MAX};
-use baton_proto::{Identity, NAME_RULE, Refusal};
+use baton_proto::{Identity, NAME_RULE, Refusal, Version};
 
 use crate::catalog::CatalogError;
 use crate::catalog::rows::DISKS_MAX;
@@ -131,6 +131,10 @@ pub enum Failure {
     Replacing(u32),
     #[error("authority {0} has no successor: replace it first")]
     Unreplaced(u32),
+    #[error("version {0} is unknown to {1}: upgrade every member first")]
+    OlderMembers(Version, String),
+    #[error("what {0} would run is unknown: start each one that is away, or remove or revoke it")]
+    AbsentMembers(String),
     #[error("node {0} refuses: {1}")]
     DriveRefused(String, String),
     #[error("volumes {0} and {1} are not in one attachment: snapshot each by itself")]
@@ -217,6 +221,7 @@ impl Failure {
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
+            OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,

@@ -6,17 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use baton_daemon::{DataFolder, FolderError, Monitor};
+use baton_daemon::{ClusterVersion, DataFolder, FolderError, Monitor};
 use baton_net::{Authority, Credentials, PkiError, Place};
-use baton_proto::{Identity, Role};
+use baton_proto::{Identity, Role, Version};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
 
-use crate::catalog::rows::Format;
 use crate::catalog::{Catalog, CatalogError};
 use crate::controller::Controller;
 use crate::keys::{Keys, Signer};
-use crate::members::{self, Links, Peers, Reception};
+use crate::members::{self, Links, Peers, Reception, VersionError, Versions};
 use crate::metrics::Metrics;
 use crate::tls::{self, TlsError};
 use crate::upkeep::{self, Election, Reconciler};
@@ -38,8 +37,8 @@ pub enum Error {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Catalog(#[from] CatalogError),
-    #[error("the catalog has format {0}, and this version only {known}", known = Format::CURRENT.0)]
-    Format(u32),
+    #[error(transparent)]
+    Version(#[from] VersionError),
     #[error("can't listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
     #[error("can't start threads: {0}")]
@@ -70,15 +69,17 @@ pub fn run(config: Config) -> Result<(), Error> {
 async fn serve(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
-    let folder =
-        DataFolder::claim(&config.data, &cluster, &identity.to_string(), Format::CURRENT.0)?;
+    let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string())?;
+    let version = folder.cluster_version(|_| Ok(()));
     let signer = Signer::open(&config, credentials.clone())?;
     let at = |port| SocketAddr::new(config.address, port);
     let listening = |port| move |error| Error::Listen(at(port), error);
 
     let mut registry = Registry::default();
     let metrics = Metrics::new(&mut registry);
-    registry.sub_registry_with_prefix("baton").register_collector(credentials.metrics());
+    let common = registry.sub_registry_with_prefix("baton");
+    common.register_collector(credentials.metrics());
+    common.register_collector(version.metrics());
     let ready = Arc::new(AtomicBool::new(false));
     let is_ready = ready.clone();
     let monitor = Monitor::new(registry, move || is_ready.load(Ordering::Relaxed));
@@ -91,16 +92,18 @@ async fn serve(config: Config) -> Result<(), Error> {
         let credentials = config.etcd_credentials.as_ref().unwrap_or(&config.credentials);
         Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(credentials)?)
     };
-    check_format(&catalog).await?;
+    settle_version(&catalog, &version, config.founded_at_version.unwrap_or(Version::OLDEST))
+        .await?;
 
     let api_tls =
         (!config.address.is_loopback()).then(|| tls::for_api(&credentials)).transpose()?;
     let api = http::listen(at(config.api_port)).map_err(listening(config.api_port))?;
     let place = Place { address: config.address, listen: Some(config.port), shard: 0 };
-    let (links, notices) = Links::listen(&credentials, place).map_err(listening(config.port))?;
+    let (links, notices) =
+        Links::listen(&credentials, &version, place).map_err(listening(config.port))?;
     let keys = Keys::new(&config, signer, &catalog, &links);
-    let controller =
-        Controller::new(config.name.clone(), config.upkeep.clone(), catalog, links, keys, metrics);
+    let (name, upkeep) = (config.name.clone(), config.upkeep.clone());
+    let controller = Controller::new(name, upkeep, catalog, links, keys, version, metrics);
     let controller = Arc::new(controller);
     // Until then, it would not know whom to shut out.
     while let Err(failure) = controller.registrar.refresh().await {
@@ -126,6 +129,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
+        error = controller.versions.run() => Err(error.into()),
         () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),
         served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
             served.map_err(listening(config.api_port))
@@ -135,25 +139,21 @@ async fn serve(config: Config) -> Result<(), Error> {
 }
 
 /// Waits for the catalog, and labels a new one.
-async fn check_format(catalog: &Catalog) -> Result<(), Error> {
+async fn settle_version(
+    catalog: &Catalog,
+    version: &ClusterVersion,
+    if_empty: Version,
+) -> Result<(), VersionError> {
     loop {
-        let mut transaction = catalog.transaction();
-        let labelled = match transaction.get::<Format>("").await {
-            Ok(Some(Format::CURRENT)) => return Ok(()),
-            Ok(Some(Format(other))) => return Err(Error::Format(other)),
-            Ok(None) => {
-                transaction.put(&Format::CURRENT);
-                transaction.commit().await
-            }
-            Err(error) => Err(error),
-        };
-        match labelled {
-            Ok(()) | Err(CatalogError::Contended) => {}
-            Err(error @ CatalogError::Unreadable { .. }) => return Err(error.into()),
-            Err(error) => {
+        match Versions::settle(catalog, version, if_empty).await {
+            Err(VersionError::Catalog(CatalogError::Contended)) => {}
+            Err(VersionError::Catalog(error))
+                if !matches!(error, CatalogError::Unreadable { .. }) =>
+            {
                 tracing::warn!(%error, "waiting for the catalog");
                 tokio::time::sleep(CATALOG_RETRY).await;
             }
+            settled => return settled,
         }
     }
 }

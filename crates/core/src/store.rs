@@ -18,6 +18,9 @@ use serde::{Deserialize, Serialize};
 ///
 /// A call that names a volume which the store lacks is a bug, unless it says otherwise.
 pub trait Store {
+    /// The cluster's version. Nothing that a later one has added may be stored.
+    fn version(&self) -> baton_proto::Version;
+
     // The shard's own record.
 
     /// What was last given to [`save_notes`](Self::save_notes); empty on a new disk.

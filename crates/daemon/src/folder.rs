@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use baton_proto::{UnknownVersion, Version};
 use serde::{Deserialize, Serialize};
+
+use crate::ClusterVersion;
 
 const LABEL_FILE: &str = "baton.toml";
 /// A process that has just been killed keeps its lock until the kernel has torn it down.
@@ -31,8 +34,8 @@ pub enum Problem {
     OtherCluster { found: String, ours: String },
     #[error("belongs to {found}, not to {ours}; use that member's name, or an empty folder")]
     OtherMember { found: String, ours: String },
-    #[error("has format version {found}, and this program knows only version {ours}")]
-    UnknownFormat { found: u32, ours: u32 },
+    #[error("was left untouched: it has format {0}")]
+    UnknownFormat(#[from] UnknownVersion),
     #[error(
         "has an unreadable {LABEL_FILE} ({0}); if the folder is this member's, delete that file"
     )]
@@ -42,9 +45,10 @@ pub enum Problem {
 }
 
 /// Says whose folder this is.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Label {
-    format: u32,
+    /// The cluster's version. Nothing in the folder is of a later one.
+    format: Version,
     cluster: String,
     member: String,
 }
@@ -52,34 +56,51 @@ struct Label {
 /// The part of the label that every later format keeps.
 #[derive(Deserialize)]
 struct Format {
-    format: u32,
+    format: Version,
 }
 
 /// The folder is this process's until the value is dropped.
 #[derive(Debug)]
 pub struct DataFolder {
     path: PathBuf,
+    label: Label,
     _lock: File,
 }
 
 impl DataFolder {
     /// Locks the folder and checks its label. A new folder is made and labelled.
-    pub fn claim(
-        path: impl AsRef<Path>,
-        cluster: &str,
-        member: &str,
-        format: u32,
-    ) -> Result<Self, FolderError> {
+    pub fn claim(path: impl AsRef<Path>, cluster: &str, member: &str) -> Result<Self, FolderError> {
         let path = path.as_ref().to_owned();
-        let ours = Label { format, cluster: cluster.into(), member: member.into() };
-        match lock(&path).and_then(|lock| check_label(&path, ours).map(|()| lock)) {
-            Ok(lock) => Ok(Self { path, _lock: lock }),
+        let ours =
+            Label { format: Version::OLDEST, cluster: cluster.into(), member: member.into() };
+        match lock(&path).and_then(|lock| Ok((check_label(&path, ours)?, lock))) {
+            Ok((label, lock)) => Ok(Self { path, label, _lock: lock }),
             Err(problem) => Err(FolderError { path, problem }),
         }
     }
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// The version that the label has, and keeps from now on. `also` records it wherever else the
+    /// process has data.
+    pub fn cluster_version(
+        &self,
+        mut also: impl FnMut(Version) -> io::Result<()> + Send + 'static,
+    ) -> ClusterVersion {
+        let (folder, label) = (self.path.clone(), self.label.clone());
+        ClusterVersion::new(label.format, move |format| {
+            Label { format, ..label.clone() }.write(&folder)?;
+            also(format)
+        })
+    }
+}
+
+impl Label {
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        let text = toml::to_string(self).expect("a label is plain TOML");
+        write_atomically(folder.join(LABEL_FILE), text.as_bytes())
     }
 }
 
@@ -97,22 +118,19 @@ fn lock(path: &Path) -> Result<File, Problem> {
     }
 }
 
-fn check_label(folder: &Path, ours: Label) -> Result<(), Problem> {
-    let path = folder.join(LABEL_FILE);
-    let text = match fs::read(&path) {
+fn check_label(folder: &Path, ours: Label) -> Result<Label, Problem> {
+    let text = match fs::read(folder.join(LABEL_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            let text = toml::to_string(&ours).expect("a label is plain TOML");
-            write_atomically(&path, text.as_bytes())?;
+            ours.write(folder)?;
             // The folder itself may be new too.
-            return Ok(File::open(folder.join(".."))?.sync_all()?);
+            File::open(folder.join(".."))?.sync_all()?;
+            return Ok(ours);
         }
         text => text?,
     };
     let bad = |error: toml::de::Error| Problem::BadLabel(error.message().into());
     let Format { format } = toml::from_slice(&text).map_err(bad)?;
-    if format != ours.format {
-        return Err(Problem::UnknownFormat { found: format, ours: ours.format });
-    }
+    format.check()?;
     let found: Label = toml::from_slice(&text).map_err(bad)?;
     if found.cluster != ours.cluster {
         return Err(Problem::OtherCluster { found: found.cluster, ours: ours.cluster });
@@ -120,7 +138,7 @@ fn check_label(folder: &Path, ours: Label) -> Result<(), Problem> {
     if found.member != ours.member {
         return Err(Problem::OtherMember { found: found.member, ours: ours.member });
     }
-    Ok(())
+    Ok(found)
 }
 
 /// Replaces a file durably: after a power loss it has the old contents or the new, and once this
@@ -150,33 +168,35 @@ fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    fn second_claim(cluster: &str, member: &str, format: u32) -> Result<DataFolder, Problem> {
+    fn second_claim(cluster: &str, member: &str) -> Result<DataFolder, Problem> {
         let folder = tempfile::tempdir().unwrap();
-        drop(DataFolder::claim(&folder, "c1", "n1", 1).unwrap());
-        DataFolder::claim(&folder, cluster, member, format).map_err(|error| error.problem)
+        drop(DataFolder::claim(&folder, "c1", "n1").unwrap());
+        DataFolder::claim(&folder, cluster, member).map_err(|error| error.problem)
     }
 
     #[test]
-    fn a_folder_is_claimed_again_only_by_the_same_member_cluster_and_format() {
-        assert!(second_claim("c1", "n1", 1).is_ok());
-        assert!(matches!(second_claim("c2", "n1", 1), Err(Problem::OtherCluster { .. })));
-        assert!(matches!(second_claim("c1", "n2", 1), Err(Problem::OtherMember { .. })));
-        assert!(matches!(second_claim("c1", "n1", 2), Err(Problem::UnknownFormat { .. })));
+    fn a_folder_is_claimed_again_only_by_the_same_member_and_cluster() {
+        assert!(second_claim("c1", "n1").is_ok());
+        assert!(matches!(second_claim("c2", "n1"), Err(Problem::OtherCluster { .. })));
+        assert!(matches!(second_claim("c1", "n2"), Err(Problem::OtherMember { .. })));
     }
 
     #[test]
     fn a_folder_in_use_is_refused() {
         let folder = tempfile::tempdir().unwrap();
-        let _first = DataFolder::claim(&folder, "c1", "n1", 1).unwrap();
-        let error = DataFolder::claim(&folder, "c1", "n1", 1).unwrap_err();
+        let _first = DataFolder::claim(&folder, "c1", "n1").unwrap();
+        let error = DataFolder::claim(&folder, "c1", "n1").unwrap_err();
         assert!(matches!(error.problem, Problem::InUse), "{error}");
     }
 
     #[test]
     fn a_later_format_is_named_even_if_its_label_has_changed() {
         let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join(LABEL_FILE), "format = 7\nowner = 'n1'").unwrap();
-        let error = DataFolder::claim(&folder, "c1", "n1", 1).unwrap_err();
-        assert!(matches!(error.problem, Problem::UnknownFormat { found: 7, ours: 1 }), "{error}");
+        fs::write(folder.path().join(LABEL_FILE), "format = 207\nowner = 'n1'").unwrap();
+        let error = DataFolder::claim(&folder, "c1", "n1").unwrap_err();
+        assert!(
+            matches!(error.problem, Problem::UnknownFormat(UnknownVersion(Version(207)))),
+            "{error}"
+        );
     }
 }

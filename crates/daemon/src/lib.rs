@@ -1,10 +1,13 @@
-//! What each of Baton's processes needs: a data folder of its own, and a port for monitoring.
+//! What each of Baton's processes needs: a data folder of its own, the cluster's version,
+//! and a port for monitoring.
 
 mod folder;
 mod monitor;
+mod version;
 
 pub use folder::{DataFolder, FolderError, Problem, write_atomically, write_secret};
 pub use monitor::{Monitor, Response};
+pub use version::ClusterVersion;
 
 /// Tells systemd, if it started this process, that the config is good, and that an agent's
 /// exports are open. It must not wait for any other member: they may start in any order.

@@ -28,9 +28,6 @@ use baton_proto::{Identity, Role};
 pub use crate::config::{Config, ConfigError};
 use crate::server::Server;
 
-/// Rises with each incompatible change to what the data folder holds.
-const FORMAT_VERSION: u32 = 1;
-
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -63,8 +60,8 @@ pub fn check(config: &Config) -> Result<Credentials, Error> {
 pub fn run(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let cluster = credentials.cluster().to_string();
-    let _claimed = DataFolder::claim(&config.data, &cluster, &config.name, FORMAT_VERSION)?;
-    let mut server = Server::new(&config, &credentials)?;
+    let folder = DataFolder::claim(&config.data, &cluster, &config.name)?;
+    let mut server = Server::new(&config, &credentials, &folder.cluster_version(|_| Ok(())))?;
     baton_daemon::announce_start();
     loop {
         server.turn()?;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_core::agent::{self, Agent};
+use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, NEVER, Place};
 use baton_proto::admin::AdminMessage;
 use baton_proto::{HostId, Link, Message, Party, Time};
@@ -35,7 +36,11 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(config: &Config, credentials: &Credentials) -> Result<Self, Error> {
+    pub fn new(
+        config: &Config,
+        credentials: &Credentials,
+        version: &ClusterVersion,
+    ) -> Result<Self, Error> {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let wake = move || waker.wake().expect("an eventfd can always be written");
@@ -43,11 +48,14 @@ impl Server {
         let directory = Directory::open(config.data.join("directory"));
         let place = Place { address: config.address, listen: None, shard: 0 };
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &config.controllers);
 
         let mut registry = prometheus_client::registry::Registry::default();
         let metrics = Metrics::new(&mut registry);
-        registry.sub_registry_with_prefix("baton").register_collector(credentials.metrics());
+        let common = registry.sub_registry_with_prefix("baton");
+        common.register_collector(credentials.metrics());
+        common.register_collector(version.metrics());
         let folder = config.sockets.clone().unwrap_or_else(|| config.data.join("sockets"));
         let sockets = Sockets::prepare(&folder, config.socket_group_id()?)
             .map_err(|source| Error::Sockets { folder, source })?;

@@ -53,6 +53,7 @@ fn text(layout: &Layout, member: &Member) -> String {
         config["api_port"] = json!(subnet.api_port());
         config["admin_tokens"] = json!({ "admin": layout.token });
         config["read_tokens"] = json!({ "reader": layout.read_token });
+        config["founded_at_version"] = json!(layout.founded_at);
         config["etcd"] = json!(shape.etcd);
         for (key, seconds) in
             [("grace_s", shape.repair_grace_s), ("hold_down_s", shape.hold_down_s)]

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
+use baton_proto::Version;
 use rand::distr::{Alphanumeric, SampleString};
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +95,7 @@ pub struct Layout {
     pub subnet: Subnet,
     pub token: String,
     pub read_token: String,
+    pub founded_at: Version,
 }
 
 pub struct Member {
@@ -119,7 +121,8 @@ impl Layout {
         let (subnet, reservation) = Subnet::draw()?;
         let [token, read_token] =
             [(); 2].map(|()| Alphanumeric.sample_string(&mut rand::rng(), TOKEN_CHARS));
-        let layout = Self { dir: dir.to_owned(), shape: shape.clone(), subnet, token, read_token };
+        let (shape, founded_at) = (shape.clone(), Version::NEWEST);
+        let layout = Self { dir: dir.to_owned(), shape, subnet, token, read_token, founded_at };
         write_json(&Self::path(dir), &layout)?;
         Ok((layout, reservation))
     }

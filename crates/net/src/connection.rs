@@ -6,7 +6,7 @@ use std::mem;
 
 use baton_proto::health::{Segments, TcpSample};
 use baton_proto::limits::FRAME_BYTES_MAX;
-use baton_proto::{Identity, Message};
+use baton_proto::{Identity, Message, Version};
 use mio::net::TcpStream;
 
 use crate::fault::Fault;
@@ -30,6 +30,8 @@ pub(crate) struct Scratch {
     /// What the last read brought.
     pub greeting: Option<Greeting>,
     pub messages: Vec<Message>,
+    /// The latest version that any of it was in.
+    pub version: Option<Version>,
 }
 
 impl Scratch {
@@ -40,6 +42,7 @@ impl Scratch {
             outgoing: Vec::new(),
             greeting: None,
             messages: Vec::new(),
+            version: None,
         }
     }
 }
@@ -52,7 +55,7 @@ pub(crate) struct Connection {
     deframer: Deframer,
     greeted: bool,
     /// Encoded only once the socket has room, so that until then payloads stay shared.
-    queue: VecDeque<Message>,
+    queue: VecDeque<(Version, Message)>,
     queued_bytes: usize,
     /// Encrypted bytes for which the socket had no room.
     unsent: Vec<u8>,
@@ -121,7 +124,7 @@ impl Connection {
 
     /// Reads once, into `scratch.greeting` and `scratch.messages`, and returns how many bytes.
     pub fn read(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
-        let Scratch { incoming, greeting, messages, .. } = scratch;
+        let Scratch { incoming, greeting, messages, version, .. } = scratch;
         let (old, room) = incoming.split_at_mut(self.untaken.len());
         old.copy_from_slice(&self.untaken);
         let count = match self.stream.read(room) {
@@ -135,11 +138,15 @@ impl Connection {
 
         let input = &mut incoming[..self.untaken.len() + count];
         let mut take_frame = |frame: &[u8]| {
-            match mem::replace(&mut self.greeted, true) {
-                true => messages.push(Message::decode(frame)?),
-                false => *greeting = Some(Greeting::decode(frame)?),
-            }
-            Ok(())
+            let (stamp, taken) = Version::unstamp(frame, |frame| {
+                match mem::replace(&mut self.greeted, true) {
+                    true => messages.push(Message::decode(frame)?),
+                    false => *greeting = Some(Greeting::decode(frame)?),
+                }
+                Ok(())
+            })?;
+            *version = Some(stamp).max(*version);
+            taken
         };
         let take_plain = |plain: &[u8]| self.deframer.feed(plain, &mut take_frame);
         let taken = self.tls.decrypt(input, &mut self.unsent, take_plain)?;
@@ -151,21 +158,26 @@ impl Connection {
     }
 
     /// Queues the frame that must come first.
-    pub fn greet(&mut self, greeting: Greeting, scratch: &mut Scratch) -> Result<(), Fault> {
+    pub fn greet(
+        &mut self,
+        version: Version,
+        greeting: Greeting,
+        scratch: &mut Scratch,
+    ) -> Result<(), Fault> {
         scratch.plain.clear();
-        frame::append(&mut scratch.plain, |buffer| greeting.encode(buffer));
+        frame::append(&mut scratch.plain, |frame| version.stamp(frame, |it| greeting.encode(it)));
         let sealed = self.tls.encrypt(&scratch.plain, &mut self.untaken, &mut scratch.outgoing)?;
         self.unsent.extend_from_slice(sealed);
         Ok(())
     }
 
-    pub fn enqueue(&mut self, message: Message) -> Result<(), Fault> {
-        let length = message.encoded_len();
+    pub fn enqueue(&mut self, version: Version, message: Message) -> Result<(), Fault> {
+        let length = size_of::<Version>() + version.coding(|| message.encoded_len());
         if length > FRAME_BYTES_MAX {
             return Err(Fault::HugeFrame(length));
         }
         self.queued_bytes += length;
-        self.queue.push_back(message);
+        self.queue.push_back((version, message));
         Ok(())
     }
 
@@ -181,9 +193,10 @@ impl Connection {
             let Scratch { plain, outgoing, .. } = scratch;
             plain.clear();
             while plain.len() < BATCH_BYTES
-                && let Some(message) = self.queue.pop_front()
+                && let Some((version, message)) = self.queue.pop_front()
             {
-                self.queued_bytes -= frame::append(plain, |buffer| message.encode(buffer));
+                self.queued_bytes -=
+                    frame::append(plain, |frame| version.stamp(frame, |it| message.encode(it)));
             }
             let sealed = self.tls.encrypt(plain, &mut self.untaken, outgoing)?;
             let count = write_once(&mut self.stream, sealed)?;

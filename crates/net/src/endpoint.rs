@@ -8,6 +8,7 @@
 
 mod admit;
 mod renew;
+mod version;
 mod watch;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use std::io;
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
 
+use baton_daemon::ClusterVersion;
 use baton_proto::admin::AdminMessage;
 use baton_proto::health::TcpSample;
 use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time};
@@ -120,6 +122,7 @@ pub struct Endpoint {
     registry: Registry,
     credentials: Credentials,
     renewal: renew::Renewal,
+    version: version::Following,
     place: Place,
     me: Party,
     boot: BootId,
@@ -164,6 +167,7 @@ impl Endpoint {
             registry: registry.try_clone()?,
             credentials: credentials.clone(),
             renewal: renew::Renewal::new(credentials),
+            version: version::Following::new(ClusterVersion::in_memory()),
             place,
             me: credentials.identity().party(place.shard),
             boot: BootId(entropy()),
@@ -271,6 +275,7 @@ impl Endpoint {
         self.admit((self.stats.bytes_received - received_before) as usize);
         self.sweep();
         self.follow_renewal();
+        self.show_new_version();
     }
 
     /// All messages from a connection come after its [`Link::Up`] and before its [`Link::Down`].
@@ -290,7 +295,7 @@ impl Endpoint {
     pub fn send(&mut self, party: Party, message: Message) {
         let Some(&token) = self.parties.get(&party) else { return };
         let line = self.lines.get_mut(&token).expect("a party has a line");
-        match line.connection.enqueue(message) {
+        match line.connection.enqueue(self.version.spoken(), message) {
             Err(fault) => self.close(token, fault),
             Ok(()) if line.connection.backlog_bytes() > BACKLOG_BYTES_MAX => {
                 self.close(token, Fault::Overflow);
@@ -412,6 +417,7 @@ impl Endpoint {
         let result = line.connection.read(&mut self.scratch);
         let result = result.and_then(|count| self.take_in(token).map(|()| count));
         self.scratch.greeting = None;
+        self.scratch.version = None;
         self.scratch.messages.clear();
         let count = result.unwrap_or_else(|fault| {
             self.close(token, fault);
@@ -429,6 +435,7 @@ impl Endpoint {
         let line = self.lines.get_mut(&token).expect("only a fault closes the line being read");
         line.schedule(token, &mut self.readable, &mut self.writable);
         let Some(party) = line.party() else { return Ok(()) };
+        self.scratch.version.map_or(Ok(()), |heard| self.hear_version(party, heard))?;
         let mut messages = mem::take(&mut self.scratch.messages);
         for message in messages.drain(..) {
             self.deliver(party, message);

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use baton_proto::limits::{FRAME_BYTES_MAX, PROTOCOL_VERSION};
-use baton_proto::{DecodeError, Identity};
+use baton_proto::limits::FRAME_BYTES_MAX;
+use baton_proto::{DecodeError, Identity, UnknownVersion};
 
 use crate::greeting::Refusal;
 
@@ -31,8 +31,10 @@ pub(crate) enum Fault {
     Nameless,
     #[error("{0} answered, in place of the member that was dialled")]
     Impostor(Identity),
-    #[error("the other end speaks protocol version {0}, and this one version {PROTOCOL_VERSION}")]
-    Version(u32),
+    #[error("the other end speaks {0}")]
+    Version(#[from] UnknownVersion),
+    #[error("can't record the cluster's new version: {0}")]
+    Unrecorded(io::Error),
     #[error("we refused it: {0}")]
     Refusing(Refusal),
     #[error("the other end refused it: {0}")]
@@ -53,7 +55,7 @@ impl Fault {
             Closed | Io(_) | Lossy | SlowHandshake | Overflow | Replaced | Unwanted => false,
             Outdated => false,
             Refusing(refusal) | Refused(refusal) => *refusal != Refusal::Duplicate,
-            Tls(_) | Nameless | Impostor(_) | Version(_) => true,
+            Tls(_) | Nameless | Impostor(_) | Version(_) | Unrecorded(_) => true,
             HugeFrame(_) | BadGreeting | BadMessage(_) => true,
         }
     }

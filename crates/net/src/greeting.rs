@@ -1,7 +1,8 @@
 //! The first frame each way. The dialler says hello, and the acceptor answers it.
+//!
+//! Two members connect if each one's build knows the version that the other is at.
 
-use baton_proto::limits::PROTOCOL_VERSION;
-use baton_proto::{BootId, ShardId};
+use baton_proto::{BootId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::fault::Fault;
@@ -14,6 +15,9 @@ pub(crate) enum Greeting {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
+    /// The range of versions that the sender's build knows.
+    pub oldest: Version,
+    pub newest: Version,
     /// Which of its node's shards the sender is. The certificate says the rest.
     pub shard: u16,
     /// The shard that the sender has dialled.
@@ -38,20 +42,16 @@ pub(crate) enum Refusal {
     WrongNumber,
     #[error("the two have another connection")]
     Duplicate,
+    #[error("the build of one does not know the version that the other is at")]
+    Version,
 }
 
 impl Greeting {
-    /// The version comes first, in a form that no later version may change.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        buffer.extend(PROTOCOL_VERSION.to_le_bytes());
         postcard::to_io(self, buffer).expect("a greeting always fits in a growing buffer");
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, Fault> {
-        let (version, rest) = frame.split_first_chunk().ok_or(Fault::BadGreeting)?;
-        match u32::from_le_bytes(*version) {
-            PROTOCOL_VERSION => postcard::from_bytes(rest).map_err(|_| Fault::BadGreeting),
-            version => Err(Fault::Version(version)),
-        }
+        postcard::from_bytes(frame).map_err(|_| Fault::BadGreeting)
     }
 }

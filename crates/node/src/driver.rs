@@ -7,6 +7,8 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::mpsc::{self, Receiver, Sender};
 
+use baton_core::shard::Departure;
+use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now, until};
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::{Message, NodeId, Output, Party, ShardId, Time};
@@ -17,6 +19,7 @@ use tracing::{info, info_span};
 
 use crate::keeper::{Answer, Keeper, Order};
 use crate::monitor::{Gauge, Reading};
+use crate::stop::Stop;
 use crate::stores::Store;
 use crate::uplink::{News, Tap, Uplink};
 use crate::{Config, ConfigError, Error};
@@ -51,6 +54,7 @@ impl Driver {
         config: &Config,
         index: u16,
         credentials: &Credentials,
+        version: &ClusterVersion,
         directory: &Directory,
         keeper: &Keeper,
         uplink: &mut Uplink,
@@ -61,6 +65,7 @@ impl Driver {
         let poll = Poll::new()?;
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)
             .map_err(|error| Error::Listen { address, error })?;
+        endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &[]);
         Ok(Self {
             id: ShardId { node: NodeId::named(&config.name), index },
@@ -82,15 +87,19 @@ impl Driver {
         self.gauge.clone()
     }
 
-    pub fn run(mut self, store: Store) -> Result<Infallible, Error> {
+    pub fn run(mut self, store: Store, stop: Stop) -> Result<Infallible, Error> {
         let _span = info_span!("shard", index = self.id.index).entered();
         let mut shard = self.open(store)?;
         self.take_core()?;
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        let (mut stop, mut departure) = (Some(stop), None);
         loop {
             self.wait(&mut events, shard.poll_timeout())?;
             let start = now();
+            let is_ready_to_stop = stop.as_ref().is_some_and(Stop::is_asked)
+                && departure.get_or_insert_with(|| Departure::begin(&shard)).step(start, &mut shard);
             self.turn(&mut shard, start);
+            stop.take_if(|_| is_ready_to_stop);
             self.publish(&shard, start);
         }
     }

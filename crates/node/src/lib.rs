@@ -10,6 +10,7 @@ mod driver;
 mod drives;
 mod keeper;
 mod monitor;
+mod stop;
 mod stores;
 mod uplink;
 
@@ -27,10 +28,8 @@ use baton_store::PoolError;
 pub use self::config::{Config, ConfigError};
 use self::driver::Driver;
 use self::keeper::Keeper;
+use self::stop::Stop;
 use self::uplink::Uplink;
-
-/// The version of the data folder's layout. Each drive has a version of its own.
-const FOLDER_FORMAT: u32 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -62,50 +61,65 @@ pub fn check(config: &Config) -> Result<Credentials, Error> {
     Ok(Credentials::load_as(&config.credentials, &Identity::new(Role::Node, &config.name))?)
 }
 
-/// Runs the node. It returns only if it can't start or a shard fails, and the process must then
-/// end: the other replicas take over at once from a dead node, but must time out a crippled one.
-/// There is no orderly stop, since a node is always ready to be killed.
+/// Runs the node. It returns after SIGTERM, or if it can't start or a shard fails. The process must
+/// then end: the other replicas take over at once from a dead node, but must time out a crippled one.
 pub fn run(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
-    let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string(), FOLDER_FORMAT)?;
+    let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string())?;
     let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
     let (drives, stores) = stores::open(&config, &credentials, owner)?;
+    let pool = drives.pool().clone();
+    let version = folder.cluster_version(move |version| pool.raise_version(version));
+    // The folder or the drives may be new, or a crash may have come between their labels.
+    version.raise(drives.pool().version()).map_err(Error::Store)?;
+    drives.pool().raise_version(version.get()).map_err(Error::Store)?;
     let (keeper, keep) = Keeper::new(drives);
 
     // Every port is taken before any shard dials, which might otherwise borrow one of them.
     let (directory, shards) =
         (Directory::open(folder.path().join("directory")), stores.len() as u16);
-    let mut uplink = Uplink::new(&config, shards, &credentials, &directory)?;
-    let bind = |index| Driver::bind(&config, index, &credentials, &directory, &keeper, &mut uplink);
+    let mut uplink = Uplink::new(&config, shards, &credentials, &version, &directory)?;
+    let bind = |index| {
+        Driver::bind(&config, index, &credentials, &version, &directory, &keeper, &mut uplink)
+    };
     let drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
-    monitor::serve(&config, &credentials, drivers.iter().map(Driver::gauge).collect(), keeper)?;
+    monitor::serve(
+        &config,
+        &credentials,
+        &version,
+        drivers.iter().map(Driver::gauge).collect(),
+        keeper,
+    )?;
     baton_daemon::announce_start();
 
-    let (failures, first_failure) = mpsc::channel();
-    spawn("drives".into(), &failures, || {
+    let (ends, first_end) = mpsc::channel();
+    let (stop, wait_for_stop) = Stop::on_sigterm()?;
+    spawn("stop".into(), &ends, || {
+        wait_for_stop();
+        Ok(())
+    })?;
+    spawn("drives".into(), &ends, || {
         keep();
         Ok(())
     })?;
-    spawn("uplink".into(), &failures, || Ok(uplink.run().map(drop)?))?;
-    for (index, (driver, store)) in drivers.into_iter().zip(stores).enumerate() {
-        spawn(format!("shard-{index}"), &failures, || driver.run(store).map(drop))?;
+    spawn("uplink".into(), &ends, || Ok(uplink.run().map(drop)?))?;
+    let stops = std::iter::repeat_n(stop, drivers.len());
+    for (index, ((driver, store), stop)) in drivers.into_iter().zip(stores).zip(stops).enumerate() {
+        spawn(format!("shard-{index}"), &ends, || driver.run(store, stop).map(drop))?;
     }
-    Err(first_failure.recv().expect("this thread holds a sender"))
+    first_end.recv().expect("this thread holds a sender")
 }
 
-/// Starts a thread that the node can't do without.
+/// Starts a thread whose end is the node's.
 fn spawn(
     name: String,
-    failures: &mpsc::Sender<Error>,
+    ends: &mpsc::Sender<Result<(), Error>>,
     work: impl FnOnce() -> Result<(), Error> + Send + 'static,
 ) -> io::Result<()> {
-    let failures = failures.clone();
+    let ends = ends.clone();
     let thread = thread::Builder::new().name(name.clone()).spawn(move || {
-        if let Err(error) = catch_unwind(AssertUnwindSafe(work)).unwrap_or(Err(Error::Panic(name)))
-        {
-            let _ = failures.send(error);
-        }
+        let _ = ends.send(catch_unwind(AssertUnwindSafe(work)).unwrap_or(Err(Error::Panic(name))));
     });
     thread.map(drop)
 }

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use baton_daemon::{Monitor, Response};
+use baton_daemon::{ClusterVersion, Monitor, Response};
 use baton_proto::Time;
 use baton_proto::admin::DriveState;
 use baton_proto::health::Verdict;
@@ -71,11 +71,13 @@ impl Gauge {
 pub fn serve(
     config: &Config,
     credentials: &baton_net::Credentials,
+    version: &ClusterVersion,
     gauges: Vec<Gauge>,
     keeper: Keeper,
 ) -> Result<(), Error> {
     let mut registry = Registry::with_prefix("baton");
     registry.register_collector(credentials.metrics());
+    registry.register_collector(version.metrics());
     for (prefix, counters, levels) in
         [("node", COUNTERS, GAUGES), ("device", DEVICE, &[]), ("client", CLIENT, &[])]
     {

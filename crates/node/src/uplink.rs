@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, NEVER, Place, now, until};
 use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::{ControlMessage, Forwarded};
@@ -73,11 +74,13 @@ impl Uplink {
         config: &Config,
         shards: u16,
         credentials: &Credentials,
+        version: &ClusterVersion,
         directory: &Directory,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         let place = Place { address: config.address, listen: None, shard: 0 };
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &config.controllers);
         Ok(Self {
             node: NodeId::named(&config.name),

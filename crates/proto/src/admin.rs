@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage,
-    Salvaged, ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
+    BootId, Build, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId,
+    Salvage, Salvaged, ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
@@ -65,6 +65,8 @@ pub enum AdminMessage {
     Holds(Certificates),
     /// From a controller: certificates to use from now on.
     Certify(Certificates),
+    /// From a member, on each connection to a controller, and when its version rises.
+    Runs(Build),
 }
 
 /// The public part of a member's credentials, in PEM.

@@ -12,7 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminMessage, Latencies, Report, WriteOff};
-use crate::{Message, Party, Reply, Request, ShardId};
+use crate::{Build, Identity, Message, Party, Reply, Request, ShardId};
 
 /// A message to or from `member`, on a connection that is not that member's own: between a node and
 /// its gateway, or between two controllers.
@@ -54,6 +54,8 @@ pub enum Gossip {
     },
     /// The sender has changed the catalog's list of members.
     RosterChanged,
+    /// Every second: the sender and its machines, by what they run.
+    Runs(Vec<(Build, Vec<Identity>)>),
 }
 
 impl Forwarded {

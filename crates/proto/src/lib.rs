@@ -19,6 +19,7 @@ mod salvage;
 mod snapshots;
 mod state;
 mod time;
+mod version;
 
 pub use blocks::*;
 pub use identity::*;
@@ -32,3 +33,4 @@ pub use salvage::*;
 pub use snapshots::*;
 pub use state::*;
 pub use time::*;
+pub use version::*;

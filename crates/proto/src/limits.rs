@@ -5,9 +5,6 @@ use std::time::Duration;
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
-/// Checked when a connection opens. It rises with every incompatible change to a message.
-pub const PROTOCOL_VERSION: u32 = 17;
-
 /// The unit of checksums and versions. Nodes see only whole blocks; agents widen the rest.
 pub const BLOCK_BYTES: usize = 4 * KIB;
 /// The unit of a volume's map, and of repair.

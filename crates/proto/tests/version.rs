@@ -2,12 +2,12 @@
 
 use std::net::SocketAddr;
 
+use baton_proto::Version;
 use baton_proto::admin::{
     AdminMessage, Cause, Command, CommandError, Done, DriveCommand, DriveState,
 };
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::health::{Symptom, Verdict};
-use baton_proto::limits::PROTOCOL_VERSION;
 use baton_proto::peer::{Body, CatchUp, Content, PeerMessage, Round, Space};
 use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
 use baton_proto::{Extents, MemberRole, RackId, Reader, Refusal, Role, ShardId, State};
@@ -56,8 +56,8 @@ fn the_protocol_version_rises_whenever_a_message_changes() -> Result<()> {
     let digest = checksum(CrcAlgorithm::Crc64Nvme, &postcard::to_stdvec(&layout()?).unwrap());
     assert!(LAYOUTS.is_sorted_by(|earlier, later| earlier.0 < later.0));
     assert!(
-        LAYOUTS.last() == Some(&(PROTOCOL_VERSION, digest)),
-        "a message has changed: raise PROTOCOL_VERSION, and add it to LAYOUTS with {digest:#018x}"
+        LAYOUTS.last() == Some(&(Version::NEWEST.0.into(), digest)),
+        "a message has changed: raise Version::NEWEST, and add it to LAYOUTS with {digest:#018x}"
     );
     Ok(())
 }

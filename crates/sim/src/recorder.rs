@@ -55,6 +55,10 @@ macro_rules! forward {
 }
 
 impl<S: Store> Store for Recorder<S> {
+    fn version(&self) -> baton_proto::Version {
+        self.store.version()
+    }
+
     fn append(&mut self, volume: VolumeId, entry: Entry) -> Position {
         let stamp = entry.stamp;
         let position = self.inner.append(volume, entry);

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use baton_proto::Position;
+use baton_proto::Version;
 use baton_proto::limits::BLOCK_BYTES;
 use bytes::Bytes;
 
@@ -355,7 +356,7 @@ impl<D: Device> Sink for Replay<'_, D> {
     }
 
     fn take(&mut self, record: &[u8], position: Position, address: Address) {
-        let Ok(change) = postcard::from_bytes::<Change>(record) else {
+        let Ok((_, Ok(change))) = Version::unstamp(record, |it| postcard::from_bytes(it)) else {
             return self.is_malformed = true;
         };
         if let Change::Notes(_) = change {

@@ -8,7 +8,7 @@ use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{
     Blocks, Entry, Extent, Index, Outcome, Position, ReplicaId, Snapshot, SnapshotId, State, Time,
-    VolumeId,
+    Version, VolumeId,
 };
 use roaring::RoaringBitmap;
 
@@ -139,6 +139,10 @@ impl<Q: Queue> ShardStore<Q> {
 }
 
 impl<Q: Queue> Store for ShardStore<Q> {
+    fn version(&self) -> Version {
+        self.engine.lease().version()
+    }
+
     fn notes(&self) -> &[u8] {
         self.engine.index().notes()
     }

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::thread::available_parallelism;
 
 use baton_control::Tokens;
-use baton_proto::{Identity, Role};
+use baton_proto::{Identity, Role, Version};
 use nix::unistd::User;
 use toml::{Table, Value};
 
@@ -139,6 +139,7 @@ impl Machine {
         admin_tokens: Tokens,
         read_tokens: Tokens,
         etcd: Vec<String>,
+        founded_at: Option<Version>,
     ) -> Result<SocketAddr, Error> {
         let mut config = self.example(Role::Control);
         config.insert("admin_tokens".into(), admin_tokens.into());
@@ -147,6 +148,7 @@ impl Machine {
             config.remove("etcd_credentials");
         }
         config.insert("etcd".into(), etcd.into());
+        config.extend(founded_at.map(|it| ("founded_at_version".into(), it.0.into())));
         self.write_config(Role::Control, &config)?;
         Ok(SocketAddr::new(self.address, self.paths().controller_config()?.port))
     }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use baton_api::{Client, ControllerSecrets, JoinToken, NewInvitation};
 use baton_net::{Authority, Credentials, Key, Trust, unix_s};
 use baton_proto::Role;
+use baton_proto::Version;
 use baton_proto::admin::Certificates;
 use rand::distr::{Alphanumeric, SampleString};
 
@@ -60,7 +61,12 @@ impl Init {
             authority.issue(&machine.identity(role), machine.paths().credentials(role))?;
         }
         let urls = etcd.as_ref().map(Etcd::found).transpose()?.unwrap_or_default();
-        let controller = machine.configure_controller(token("admin"), token("dashboard"), urls)?;
+        let controller = machine.configure_controller(
+            token("admin"),
+            token("dashboard"),
+            urls,
+            Some(Version::NEWEST),
+        )?;
         for &role in &roles[1..] {
             machine.configure_member(role, &[controller.to_string()])?;
         }
@@ -218,7 +224,7 @@ fn add_controller(machine: &Machine, secrets: ControllerSecrets) -> Result<(), E
         }
         None => secrets.etcd,
     };
-    machine.configure_controller(secrets.admin_tokens, secrets.read_tokens, urls).map(drop)
+    machine.configure_controller(secrets.admin_tokens, secrets.read_tokens, urls, None).map(drop)
 }
 
 /// Issues this machine's credentials for etcd again, from the authority in its controller's

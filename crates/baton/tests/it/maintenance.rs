@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use baton_api::{Attachment, History, Node, NodeMode, Volume};
+use baton_api::{Attachment, Change, History, Node, NodeMode, Volume};
 use baton_local::{Role, Shape};
 use serde_json::json;
 
@@ -100,6 +100,26 @@ fn a_drained_node_serves_nothing_and_the_history_says_why() {
         history.events.iter().any(|event| event.reason.contains("drain"))
     });
     println!("the longest stall was {:?}", fleet.stop());
+}
+
+#[test]
+fn a_node_that_is_stopped_without_a_drain_transfers_its_targets_first() {
+    let cluster = TestCluster::start();
+    let fleet = Fleet::on(&cluster);
+    let node = cluster.api.volume("vm0").target.unwrap();
+    let mut served = fleet.volumes(&cluster);
+    served.retain(|volume| volume.target.as_ref() == Some(&node));
+    cluster.process(&node).stop().unwrap();
+    for Volume { name, epoch, .. } in served {
+        let mut takeover = None;
+        wait_until("the history had the new target", || {
+            let History { events, .. } = cluster.api.get(&format!("volumes/{name}/history")).ok();
+            takeover = events.into_iter().find(|it| it.change == Change::Target && it.number > epoch);
+            takeover.is_some()
+        });
+        assert!(takeover.as_ref().unwrap().reason.contains("handed over"), "{takeover:?}");
+    }
+    fleet.stop();
 }
 
 #[test]

@@ -68,12 +68,14 @@ impl Controller {
             rebuild_left_s,
             migrations,
             latency: self.waits.summary(),
+            versions: self.versions.show(),
         };
         let mut problems = self.volume_problems(&status);
         problems.extend(remedies);
         problems.extend(self.node_problems(&status.nodes));
         problems.extend(self.control_problems());
         problems.extend(self.keys.issuer.problems(&roster.revoked));
+        problems.extend(self.versions.problem());
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);
         status.problems = problems;

@@ -11,7 +11,7 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
 };
-use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, VolumeId};
+use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -519,10 +519,6 @@ pub struct Leader {
     pub heartbeat: u64,
 }
 
-/// Rises with each change to these rows that an earlier version would misread.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Format(pub u32);
-
-impl Format {
-    pub const CURRENT: Self = Self(3);
-}
+/// The cluster's version. No row is of a later one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Format(pub Version);

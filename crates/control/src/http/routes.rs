@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Json, Router};
 use baton_api::*;
+use baton_proto::Version;
 use baton_proto::admin::DriveCommand;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
@@ -66,6 +67,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(authority))
             .routes(routes!(replace_authority))
             .routes(routes!(retire_authority))
+            .routes(routes!(versions))
+            .routes(routes!(finalise))
             .routes(routes!(invite))
             .routes(routes!(withdraw_invitation))
             .routes(routes!(join))
@@ -527,6 +530,20 @@ async fn retire_authority(
     Body(old): Body<AuthorityNumber>,
 ) -> Result<Json<Authority>> {
     repeat(|| control.retire_authority(old.number)).await.map(Json)
+}
+
+/// Gives the cluster's version, and what each member runs.
+#[utoipa::path(get, path = "/v1/upgrade", responses((status = OK, body = Versions)))]
+async fn versions(State(control): Control) -> Json<Versions> {
+    Json(control.versions.show())
+}
+
+/// Raises the cluster's version, after which no member can be rolled back. It is refused while any
+/// member is older, or is not connected.
+#[utoipa::path(post, path = "/v1/upgrade/finalise", request_body = Finalisation,
+    responses((status = OK, body = Versions)))]
+async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Result<Json<Versions>> {
+    repeat(|| control.versions.finalise(Version(to.version))).await.map(Json)
 }
 
 /// Makes the token with which one machine can join.

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Endpoint, Event, Place, now};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Report};
 use baton_proto::gateway::{ControlMessage, Gossip};
@@ -34,10 +35,12 @@ pub struct Links {
 impl Links {
     pub fn listen(
         credentials: &Credentials,
+        version: &ClusterVersion,
         place: Place,
     ) -> io::Result<(Arc<Self>, mpsc::Receiver<Notice>)> {
         let poll = mio::Poll::new()?;
-        let endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.follow(version.clone());
         let links = Arc::new(Self {
             waker: mio::Waker::new(poll.registry(), mio::Token(0))?,
             switchboard: Mutex::new(Switchboard::new(rand::random())),

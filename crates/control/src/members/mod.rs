@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  sockets ─▶ links ─▶ switchboard ─▶ reception ─┬─▶ joins ─▶ registrar ─▶ roster
-//!               ▲                                └─▶ fleet, marks, latency, history
+//!               ▲                                └─▶ fleet, marks, latency, history, versions
 //!  calls ─▶ targets        peers: finds the other controllers
 //! ```
 
@@ -18,6 +18,7 @@ mod registrar;
 mod roster;
 mod switchboard;
 mod targets;
+mod versions;
 mod write_offs;
 
 pub use fleet::Fleet;
@@ -31,4 +32,5 @@ pub use roster::Roster;
 pub use switchboard::Machine;
 use switchboard::Notice;
 pub use targets::{Described, Targets};
+pub use versions::{VersionError, Versions};
 pub use write_offs::{Wanted, WriteOffs};

@@ -64,6 +64,7 @@ impl Reception {
         if let Some(identity) = self.connected.remove(&machine) {
             // Its next gateway judges it afresh.
             self.controller.fleet.note_join(&identity, None);
+            self.controller.versions.note_gone(&identity);
         }
         if let Machine::Node(node) = machine {
             self.nodes.remove(&node);
@@ -113,6 +114,7 @@ impl Reception {
             (_, AdminMessage::Holds(certificates)) => {
                 controller.keys.issuer.hear(machine, identity.clone(), certificates);
             }
+            (_, AdminMessage::Runs(build)) => controller.versions.note_member(identity, build),
             _ => tracing::warn!(member = %identity, "a message out of place"),
         }
     }
@@ -131,6 +133,7 @@ impl Reception {
                 fleet.note_turned_away_by(peer, turned_away);
             }
             Gossip::WantsWriteOff(shard, wanted) => write_offs.note(shard, wanted),
+            Gossip::Runs(builds) => self.controller.versions.note_peer(peer, builds),
             Gossip::RosterChanged => registrar.note_change(),
             Gossip::Heartbeat { .. } | Gossip::Linked(_) | Gossip::Unlinked(_) => {
                 unreachable!("the switchboard keeps these")

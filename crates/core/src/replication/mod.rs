@@ -243,6 +243,18 @@ impl Replica {
         self.settle(cx);
     }
 
+    /// If this replica is the target, it tries to pass that role to any other that is current.
+    pub fn transfer_target(&mut self, cx: &mut Context) {
+        if let Some(target) = &mut self.target {
+            target.begin_transfer(cx, &mut self.group, None, |_, _| true);
+            self.settle(cx);
+        }
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| target.is_transferring())
+    }
+
     pub fn repair_next(&mut self, cx: &mut Context) {
         self.repairing(cx, Repair::next);
         self.settle(cx);

@@ -7,6 +7,7 @@
 mod admin;
 mod census;
 pub(crate) mod context;
+mod departure;
 mod fill;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
@@ -29,6 +30,7 @@ use rustc_hash::FxHashMap;
 
 use self::census::Census;
 use self::context::{Caller, Context, Held};
+pub use self::departure::Departure;
 use self::fill::Fills;
 use self::lend::Loans;
 use self::salvage::Histories;

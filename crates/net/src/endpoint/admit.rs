@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
 
-use baton_proto::{Identity, Link, NodeId, Party, Role, ShardId, Time};
+use baton_proto::{Identity, Link, NodeId, Party, Role, ShardId, Time, Version};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use tracing::{debug, info, warn};
@@ -168,8 +168,9 @@ impl Endpoint {
         self.hellos += 1;
         let line = self.lines.get_mut(&token).expect("the line is being read");
         let to = if let Some(Goal::Shard(shard)) = line.goal { Some(shard) } else { None };
-        let hello = Hello { shard: self.place.shard, to, boot: self.boot, serial: self.hellos };
-        line.connection.greet(Greeting::Hello(hello), &mut self.scratch)
+        let (oldest, newest, shard) = (Version::OLDEST, Version::NEWEST, self.place.shard);
+        let hello = Hello { oldest, newest, shard, to, boot: self.boot, serial: self.hellos };
+        line.connection.greet(self.version.spoken(), Greeting::Hello(hello), &mut self.scratch)
     }
 
     fn judge(
@@ -181,6 +182,11 @@ impl Endpoint {
     ) -> Result<(), Refusal> {
         if self.revoked.contains(who) {
             return Err(Refusal::Revoked);
+        }
+        if !(hello.oldest..=hello.newest).contains(&self.version.spoken())
+            || self.scratch.version.is_some_and(|theirs| theirs < Version::OLDEST)
+        {
+            return Err(Refusal::Version);
         }
         if party == self.me || hello.to.is_some_and(|shard| Party::Shard(shard) != self.me) {
             return Err(Refusal::WrongNumber);
@@ -227,6 +233,7 @@ impl Endpoint {
         self.stats.opened += 1;
         self.events.push_back(Event::Link(party, Link::Up));
         self.show_certificates(party);
+        self.show_build(party);
     }
 
     pub(super) fn close(&mut self, token: Token, fault: Fault) {
@@ -259,13 +266,13 @@ impl Endpoint {
     fn explain(&mut self, line: &mut Line, fault: &Fault) {
         let refusal = match fault {
             Fault::Refusing(refusal) => Some(*refusal),
-            // It will get no further than our version.
-            Fault::Version(_) => Some(Refusal::WrongNumber),
+            Fault::Version(_) => Some(Refusal::Version),
             Fault::Tls(_) => None,
             _ => return,
         };
         if let (Some(refusal), None) = (refusal, line.goal) {
-            let _ = line.connection.greet(Greeting::Refused(refusal), &mut self.scratch);
+            let (version, refused) = (self.version.spoken(), Greeting::Refused(refusal));
+            let _ = line.connection.greet(version, refused, &mut self.scratch);
         }
         let _ = line.connection.write(&mut self.scratch);
     }

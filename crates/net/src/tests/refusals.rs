@@ -3,8 +3,9 @@ use std::net::TcpStream;
 use std::thread;
 
 use baton_proto::BootId;
+use baton_proto::Version;
 use baton_proto::admin::AdminMessage;
-use baton_proto::limits::{FRAME_BYTES_MAX, PROTOCOL_VERSION};
+use baton_proto::limits::FRAME_BYTES_MAX;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use super::*;
@@ -31,9 +32,14 @@ fn config_of(cluster: &Cluster, name: &str) -> ClientConfig {
 }
 
 fn hello() -> Vec<u8> {
-    let hello = Greeting::Hello(Hello { shard: 0, to: None, boot: BootId(1), serial: 1 });
+    hello_in(Version::OLDEST, [Version::OLDEST, Version::NEWEST])
+}
+
+fn hello_in(version: Version, [oldest, newest]: [Version; 2]) -> Vec<u8> {
+    let hello =
+        Greeting::Hello(Hello { oldest, newest, shard: 0, to: None, boot: BootId(1), serial: 1 });
     let mut bytes = Vec::new();
-    frame::append(&mut bytes, |buffer| hello.encode(buffer));
+    frame::append(&mut bytes, |frame| version.stamp(frame, |it| hello.encode(it)));
     bytes
 }
 
@@ -91,19 +97,25 @@ fn a_dialler_talks_only_to_the_shard_that_it_wanted() {
 
 #[test]
 fn another_protocol_version_is_refused_and_told_ours() {
-    let cluster = Cluster::new();
-    let mut node = cluster.start(Role::Node, "n1");
-    let mut bytes = hello();
-    bytes[4..8].copy_from_slice(&(PROTOCOL_VERSION + 1).to_le_bytes());
-    let answer = converse(config_of(&cluster, "h1"), &mut node, bytes);
-    assert_eq!(answer[4..8], PROTOCOL_VERSION.to_le_bytes());
-    assert_eq!((node.rejected(), node.links.len()), (1, 0));
+    let (ours, earlier, later) =
+        (Version::OLDEST, Version(Version::OLDEST.0 - 1), Version(Version::NEWEST.0 + 1));
+    for bytes in [
+        hello_in(later, [ours, later]),
+        hello_in(earlier, [earlier, earlier]),
+        hello_in(earlier, [earlier, ours]),
+    ] {
+        let cluster = Cluster::new();
+        let mut node = cluster.start(Role::Node, "n1");
+        let answer = converse(config_of(&cluster, "h1"), &mut node, bytes);
+        assert_eq!(answer[4], ours.0);
+        assert_eq!((node.rejected(), node.links.len()), (1, 0));
+    }
 }
 
 #[test]
 fn a_members_garbage_or_huge_frame_costs_only_its_own_connection() {
     let huge = (FRAME_BYTES_MAX as u32 + 1).to_le_bytes();
-    for bad in [&huge[..], &[2, 0, 0, 0, 0x7f, 0x7f]] {
+    for bad in [&huge[..], &[3, 0, 0, 0, Version::OLDEST.0, 0x7f, 0x7f]] {
         let cluster = Cluster::new();
         let (mut host, mut node) = host_and_node(&cluster);
         converse(config_of(&cluster, "h2"), &mut node, [&hello(), bad].concat());

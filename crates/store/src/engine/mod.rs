@@ -515,7 +515,9 @@ impl<Q: Queue> Engine<Q> {
         direct: Vec<DirectWrite>,
     ) -> Option<Outcome> {
         self.record.clear();
-        postcard::to_io(&change, &mut self.record).expect("a change is plain data");
+        self.lease.version().stamp(&mut self.record, |record| {
+            postcard::to_io(&change, record).expect("a change is plain data");
+        });
         let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
         self.stats.direct_blocks += direct.len() as u64 * UNIT_BLOCKS;
         let address = self.log.push(&self.record, payloads, direct);

@@ -3,6 +3,7 @@
 use std::io;
 
 use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{UnknownVersion, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::drive::{Device, Operation, Provisioning, read_now};
@@ -14,11 +15,16 @@ use crate::layout::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Format {
     pub magic: [u8; 8],
-    pub version: u32,
+    /// The cluster's version. Nothing on the drive is of a later one.
+    pub version: Version,
 }
 
 impl Format {
-    pub const CURRENT: Self = Self { magic: *b"BatonLog", version: 5 };
+    const MAGIC: [u8; 8] = *b"BatonLog";
+
+    pub fn of(version: Version) -> Self {
+        Self { magic: Self::MAGIC, version }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +51,7 @@ pub struct PoolIdentity {
 pub enum Contents {
     Blank,
     Labelled(Label),
-    OtherFormat(u32),
+    OtherFormat(UnknownVersion),
     Foreign,
 }
 
@@ -61,8 +67,9 @@ impl Label {
 pub fn examine(device: &impl Device) -> io::Result<Contents> {
     for copy in header::LABELS {
         let Ok(block) = read_now(device, copy, 1) else { continue };
-        match unseal_sector::<Format>(&block) {
-            Some(Format::CURRENT) => {
+        let format = unseal_sector::<Format>(&block).filter(|it| it.magic == Format::MAGIC);
+        match format.map(|format| format.version.check()) {
+            Some(Ok(_)) => {
                 let is_sound = |label: &Label| {
                     let geometry = label.pool.geometry;
                     geometry == Geometry::at_most(geometry.slab_blocks.saturating_mul(bytes(1)))
@@ -71,10 +78,8 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
                     return Ok(Contents::Labelled(label));
                 }
             }
-            Some(other) if other.magic == Format::CURRENT.magic => {
-                return Ok(Contents::OtherFormat(other.version));
-            }
-            _ => {}
+            Some(Err(unknown)) => return Ok(Contents::OtherFormat(unknown)),
+            None => {}
         }
     }
     // File systems, volume managers and partition tables all leave a signature near one end.

@@ -1,9 +1,10 @@
 //! The pool as one shard sees it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use baton_proto::Time;
+use baton_proto::{Time, Version};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -60,6 +61,7 @@ impl Footprint {
 
 pub struct Lease<D> {
     ledger: Arc<Mutex<Ledger<D>>>,
+    version: Arc<AtomicU8>,
     geometry: Geometry,
     shard: u16,
     outlook: Outlook,
@@ -71,12 +73,22 @@ pub struct Lease<D> {
 }
 
 impl<D: Device> Lease<D> {
-    pub fn new(ledger: Arc<Mutex<Ledger<D>>>, geometry: Geometry, shard: u16) -> Self {
+    pub fn new(
+        ledger: Arc<Mutex<Ledger<D>>>,
+        version: Arc<AtomicU8>,
+        geometry: Geometry,
+        shard: u16,
+    ) -> Self {
         let (outlook, drives, suspects, told, provision) = Default::default();
         let mut lease =
-            Self { ledger, geometry, shard, outlook, drives, suspects, told, provision };
+            Self { ledger, version, geometry, shard, outlook, drives, suspects, told, provision };
         lease.refresh_drives();
         lease
+    }
+
+    /// The one to write in. The drives' labels have it already.
+    pub fn version(&self) -> Version {
+        Version(self.version.load(Ordering::Acquire))
     }
 
     pub fn geometry(&self) -> Geometry {

@@ -15,7 +15,7 @@ use baton_proto::Time;
 use baton_proto::peer::Space;
 
 use super::allocator::{Allocator, Half};
-use super::label::Label;
+use super::label::{Format, Label};
 use crate::DriveCounts;
 use crate::bits::Bits;
 use crate::drive::{Device, Operation};
@@ -242,6 +242,10 @@ impl<D: Device> Ledger<D> {
             is_paused,
         };
         assert!(self.drives.insert(label.number, drive).is_none(), "two drives have one number");
+    }
+
+    pub fn set_format(&mut self, number: DriveNumber, format: Format) {
+        self.drives.entry(number).and_modify(|drive| drive.label.format = format);
     }
 
     pub fn set_joins(&mut self, joins: u64) {

@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use baton_proto::admin::WriteOff;
 use baton_proto::peer::Space;
+use baton_proto::{UnknownVersion, Version};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -40,10 +42,8 @@ pub enum PoolError {
         "drive {0} holds someone else's data, and was left untouched; erase it if it is meant for this node"
     )]
     Foreign(String),
-    #[error(
-        "drive {0} has format {1}, which this version of Baton cannot read; run the version that wrote it"
-    )]
-    Format(String, u32),
+    #[error("drive {0} was left untouched: it has format {1}")]
+    Format(String, UnknownVersion),
     #[error(
         "drive {0} is from another life of this node than its other drives; erase whichever is out of date"
     )]
@@ -103,6 +103,7 @@ pub struct Pool<D> {
     identity: PoolIdentity,
     /// Tells this opening's write-offs from those of any other.
     boot: u64,
+    version: Arc<AtomicU8>,
     ledger: Arc<Mutex<Ledger<D>>>,
     /// Held through each change to the set of drives.
     admin: Arc<Mutex<Admin>>,
@@ -158,7 +159,10 @@ impl<D: Device> Pool<D> {
         let shards = shards.max(shards_in_use(labelled.map(|(_, spec)| &spec.device)));
         let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
         let boot = Pcg64::seed_from_u64(!seed).random();
-        let pool = Self { config, identity, boot, ledger, admin: Arc::new(Mutex::new(admin)) };
+        let versions = found.iter().filter_map(|(label, _)| Some(label.as_ref()?.format.version));
+        let version = Arc::new(versions.fold(Version::OLDEST, Ord::max).0.into());
+        let pool =
+            Self { config, identity, boot, version, ledger, admin: Arc::new(Mutex::new(admin)) };
         // Those that keep their numbers go first, or another might take one.
         let mut numbers = BTreeSet::new();
         for (label, _) in &mut found {
@@ -215,6 +219,36 @@ impl<D: Device> Pool<D> {
         drop(ledger);
         label.write(&device).map_err(|error| PoolError::Io(name.into(), error))?;
         self.ledger.lock().set_draining(label.number, is_draining);
+        Ok(())
+    }
+
+    /// The one that the stores write in.
+    pub fn version(&self) -> Version {
+        Version(self.version.load(Ordering::Acquire))
+    }
+
+    /// Labels the drives with a version, after which the stores write in it. One drive that takes
+    /// the label is enough for an older build to refuse the pool, so a hung one is not waited for.
+    pub fn raise_version(&self, version: Version) -> io::Result<()> {
+        let _admin = self.admin.lock();
+        let format = Format::of(version.max(self.version()));
+        let ledger = self.ledger.lock();
+        let working = || ledger.drives().filter(|drive| !drive.has_failed);
+        let are_all_suspect = working().all(|drive| drive.is_suspect);
+        let behind = working().filter(|it| it.label.format != format);
+        let behind = behind.filter(|it| are_all_suspect || !it.is_suspect);
+        let behind: Vec<_> =
+            behind.map(|it| (Label { format, ..it.label }, it.device.clone())).collect();
+        drop(ledger);
+        for (label, device) in behind {
+            if label.write(&device).is_ok() {
+                self.ledger.lock().set_format(label.number, format);
+            }
+        }
+        if !self.ledger.lock().drives().any(|drive| drive.label.format == format) {
+            return Err(io::Error::other("no drive's label can be written"));
+        }
+        self.version.store(format.version.0, Ordering::Release);
         Ok(())
     }
 
@@ -309,7 +343,7 @@ impl<D: Device> Pool<D> {
     }
 
     pub(crate) fn lease(&self, shard: u16) -> Lease<D> {
-        Lease::new(self.ledger.clone(), self.identity.geometry, shard)
+        Lease::new(self.ledger.clone(), self.version.clone(), self.identity.geometry, shard)
     }
 
     /// Without a label, the drive gets a new one, and so a new identity.
@@ -327,7 +361,7 @@ impl<D: Device> Pool<D> {
                 let mut ledger = self.ledger.lock();
                 let joins = ledger.drives().map(|drive| drive.label.joins + 1).max().unwrap_or(0);
                 let label = Label {
-                    format: Format::CURRENT,
+                    format: Format::of(self.version()),
                     pool: self.identity,
                     id: DriveId(admin.random.random()),
                     number: ledger.unused_number(joins).ok_or(PoolError::TooManyDrives)?,

@@ -44,7 +44,11 @@ impl Target {
         }
     }
 
-    pub(super) fn begin_transfer(
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    pub fn begin_transfer(
         &mut self,
         cx: &mut Context,
         group: &mut Group,

@@ -1,0 +1,250 @@
+//! The cluster's version: what each member runs, and finalising an upgrade.
+//!
+//! The catalog has the version. Members learn of a rise from the first message that is written in
+//! it. What they run is known only while they are connected, since one that is away may come back
+//! with any build.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_api::{self as api, Problem, Severity};
+use baton_daemon::ClusterVersion;
+use baton_proto::gateway::Gossip;
+use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::{Build, ControlId, Identity, Role, UnknownVersion, Version};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{Fleet, Links};
+use crate::catalog::rows::{Format, Presence, RosterVersion};
+use crate::catalog::{Catalog, CatalogError};
+use crate::failure::{Failure, Result};
+
+/// A controller that has not listed its members for this long no longer accounts for them.
+const LIST_LIFE: Duration = REPORT_INTERVAL.saturating_mul(3);
+const RELEASE_CHARS_MAX: usize = 40;
+const NAMED_MAX: usize = 8;
+
+/// Members, by what they run.
+type Builds = Vec<(Build, Vec<Identity>)>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum VersionError {
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error("the catalog is at {0}")]
+    Unknown(#[from] UnknownVersion),
+    #[error("can't record the cluster's version in the data folder: {0}")]
+    Unrecorded(#[from] std::io::Error),
+}
+
+pub struct Versions {
+    me: Identity,
+    cluster: ClusterVersion,
+    catalog: Catalog,
+    links: Arc<Links>,
+    fleet: Arc<Fleet>,
+    heard: Mutex<Heard>,
+}
+
+#[derive(Default)]
+struct Heard {
+    /// From the machines whose gateway this controller is.
+    here: HashMap<Identity, Build>,
+    /// Each peer's latest list, with itself in it.
+    elsewhere: HashMap<ControlId, (Instant, Builds)>,
+    /// Those that have ever run.
+    controllers: Vec<String>,
+}
+
+impl Versions {
+    pub fn new(
+        name: &str,
+        cluster: ClusterVersion,
+        catalog: Catalog,
+        links: Arc<Links>,
+        fleet: Arc<Fleet>,
+    ) -> Self {
+        let me = Identity::new(Role::Control, name);
+        Self { me, cluster, catalog, links, fleet, heard: Mutex::default() }
+    }
+
+    /// Brings the catalog and this controller to the later of their two versions. The catalog is
+    /// behind if it has been restored. An empty one is taken to be at `if_empty`.
+    pub async fn settle(
+        catalog: &Catalog,
+        cluster: &ClusterVersion,
+        if_empty: Version,
+    ) -> Result<(), VersionError> {
+        let mut transaction = catalog.transaction();
+        let recorded = transaction.get::<Format>("").await?.map(|Format(version)| version);
+        let version = recorded.map_or(Ok(if_empty), Version::check)?.max(cluster.get()).check()?;
+        if recorded != Some(version) {
+            transaction.put(&Format(version));
+            transaction.commit().await?;
+        }
+        Ok(cluster.raise(version)?)
+    }
+
+    pub fn in_force(&self) -> Version {
+        self.cluster.get()
+    }
+
+    /// Follows the catalog, and tells the peers what the machines here run. It returns only if the
+    /// cluster has left this build behind.
+    pub async fn run(&self) -> VersionError {
+        let share = async {
+            loop {
+                self.links.gossip(&Gossip::Runs(self.builds_here()));
+                sleep(REPORT_INTERVAL).await;
+            }
+        };
+        let follow = async {
+            loop {
+                match Self::settle(&self.catalog, &self.cluster, Version::OLDEST).await {
+                    Err(error @ VersionError::Unknown(_)) => return error,
+                    Err(error @ VersionError::Unrecorded(_)) => tracing::error!(%error),
+                    // The catalog's troubles are reported elsewhere.
+                    _ => drop(self.list_controllers().await),
+                }
+                sleep(REPORT_INTERVAL).await;
+            }
+        };
+        tokio::select! { never = share => never, error = follow => error }
+    }
+
+    pub fn note_member(&self, member: &Identity, mut build: Build) {
+        build.release = build.release.escape_default().take(RELEASE_CHARS_MAX).collect();
+        self.heard.lock().here.insert(member.clone(), build);
+    }
+
+    pub fn note_gone(&self, member: &Identity) {
+        self.heard.lock().here.remove(member);
+    }
+
+    pub fn note_peer(&self, peer: ControlId, builds: Builds) {
+        self.heard.lock().elsewhere.insert(peer, (Instant::now(), builds));
+    }
+
+    /// Raises the cluster's version, if every member is connected and knows the new one. A member
+    /// that is rolled back at this very moment is shut out, unharmed, until it is upgraded again.
+    pub async fn finalise(&self, version: Version) -> Result<api::Versions> {
+        let (asked_at, mut transaction) = (Instant::now(), self.catalog.transaction());
+        if transaction.get::<Format>("").await?.is_none_or(|Format(at)| at < version) {
+            // No member joins between the check and the commit.
+            if transaction.get::<RosterVersion>("").await? != self.fleet.roster().version {
+                return Err(crate::failure::CONTENDED);
+            }
+            self.list_controllers().await?;
+            // A list from before the call may show a build that has since been rolled back.
+            let is_stale = |(at, _): &(Instant, _)| *at < asked_at && at.elapsed() < LIST_LIFE;
+            while self.heard.lock().elsewhere.values().any(is_stale) {
+                sleep(REPORT_INTERVAL / 20).await;
+            }
+            let members = self.members();
+            if let Some(who) = name_some(&members, |it| it.is_some_and(|it| it.newest < version)) {
+                return Err(Failure::OlderMembers(version, who));
+            } else if let Some(who) = name_some(&members, |it| it.is_none()) {
+                return Err(Failure::AbsentMembers(who));
+            }
+            transaction.put(&Format(version));
+            transaction.commit().await?;
+        }
+        // If this fails, `run` says so and tries again.
+        drop(self.cluster.raise(version));
+        Ok(self.show())
+    }
+
+    pub fn show(&self) -> api::Versions {
+        let mut groups = BTreeMap::<_, api::VersionGroup>::new();
+        for (Identity { role, name }, build) in self.members() {
+            let group = groups.entry(build).or_default();
+            match role {
+                Role::Control => group.controllers.push(name),
+                Role::Node => group.nodes.push(name),
+                Role::Host => group.hosts.push(name),
+            }
+        }
+        let show = |Build { release, newest, in_force }| api::Build {
+            release,
+            newest: newest.0,
+            in_force: in_force.0,
+        };
+        let groups = groups.into_iter().rev();
+        let groups = groups.map(|(build, it)| api::VersionGroup { build: build.map(show), ..it });
+        api::Versions { cluster: self.in_force().0, groups: groups.collect() }
+    }
+
+    pub fn problem(&self) -> Option<Problem> {
+        let members = self.members();
+        let newest = members.values().flatten().map(|build| build.newest).max()?;
+        let older = name_some(&members, |it| it.is_some_and(|it| it.newest < newest));
+        let unrecorded = name_some(&members, |it| it.is_some_and(|it| it.in_force < newest));
+        let (message, advice) = match (self.in_force() < newest, older) {
+            (true, Some(who)) => (
+                format!("an upgrade to version {newest} is under way, and has yet to reach {who}"),
+                "Upgrade those too, or roll the others back.",
+            ),
+            (true, None) => (
+                format!("the upgrade to version {newest} has not been finalised"),
+                "`baton upgrade finalise` starts what is new, and ends the chance to roll back.",
+            ),
+            (false, _) => (
+                format!("version {newest} has yet to be recorded by {}", unrecorded?),
+                "If this lasts, see their logs: they must be able to write to their `data`.",
+            ),
+        };
+        Some(Problem { severity: Severity::Warning, message, advice: advice.into() })
+    }
+
+    async fn list_controllers(&self) -> Result<(), CatalogError> {
+        let present = self.catalog.all::<Presence>("").await?;
+        self.heard.lock().controllers = present.into_iter().map(|it| it.controller).collect();
+        Ok(())
+    }
+
+    fn builds_here(&self) -> Builds {
+        let mut builds = BTreeMap::from([(Build::ours(self.in_force()), vec![self.me.clone()])]);
+        for (member, build) in &self.heard.lock().here {
+            builds.entry(build.clone()).or_default().push(member.clone());
+        }
+        builds.into_iter().collect()
+    }
+
+    /// Every member that counts, with what it runs if that is known. Where two gateways disagree,
+    /// the older build is taken.
+    fn members(&self) -> BTreeMap<Identity, Option<Build>> {
+        let (roster, here) = (self.fleet.roster(), self.builds_here());
+        let heard = self.heard.lock();
+        let nodes = roster.nodes_in_use().map(|node| Identity::new(Role::Node, &node.name));
+        let hosts = roster.hosts.values().map(|name| Identity::new(Role::Host, name));
+        let controllers = heard.controllers.iter().map(|name| Identity::new(Role::Control, name));
+        let mut members: BTreeMap<_, Option<Build>> =
+            nodes.chain(hosts).chain(controllers).map(|member| (member, None)).collect();
+        let fresh = heard.elsewhere.values().filter(|(at, _)| at.elapsed() < LIST_LIFE);
+        for (build, some) in fresh.flat_map(|(_, builds)| builds).chain(&here) {
+            for member in some {
+                let known = members.entry(member.clone()).or_default();
+                if known.as_ref().is_none_or(|known| build < known) {
+                    *known = Some(build.clone());
+                }
+            }
+        }
+        members.retain(|member, _| !roster.revoked.contains(member));
+        members
+    }
+}
+
+/// Such as `node n1, host h3`.
+fn name_some(
+    members: &BTreeMap<Identity, Option<Build>>,
+    pick: impl Fn(Option<&Build>) -> bool,
+) -> Option<String> {
+    let mut picked = members.iter().filter(|(_, build)| pick(build.as_ref()));
+    let named: Vec<_> = picked.by_ref().take(NAMED_MAX).map(|(it, _)| it.to_string()).collect();
+    match picked.count() {
+        0 => (!named.is_empty()).then(|| named.join(", ")),
+        more => Some(format!("{} and {more} more", named.join(", "))),
+    }
+}

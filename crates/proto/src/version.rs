@@ -1,0 +1,149 @@
+//! One number versions the protocol and every format on disk. `docs/VERSIONS.md` says how to add one.
+//!
+//! A cluster is at one version, which rises only when an operator finalises an upgrade. A build
+//! knows a range of them, and writes and says everything in the cluster's. Each message and each
+//! record of a store begins with a byte that says which that was.
+
+use std::cell::Cell;
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Version(pub u8);
+
+impl Version {
+    /// The oldest that a cluster may be at, for this build to run in it.
+    pub const OLDEST: Self = Self(17);
+    pub const NEWEST: Self = Self(17);
+}
+
+thread_local! {
+    /// What this thread is encoding or decoding. Serde has no other way to tell a field.
+    static CODING: Cell<Version> = const { Cell::new(Version::NEWEST) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "version {0}, and this build of Baton ({RELEASE}) knows {known}; {advice}",
+    known = Version::known(),
+    advice = match *.0 > Version::NEWEST {
+        true => "there is no way back once an upgrade is finalised, so install a later release",
+        false => "upgrade by way of the releases in between, and finalise each",
+    }
+)]
+pub struct UnknownVersion(pub Version);
+
+/// The name that people know this build by.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+impl Version {
+    /// Whether this build can run in a cluster that is at this version.
+    pub fn check(self) -> Result<Self, UnknownVersion> {
+        (Self::OLDEST..=Self::NEWEST).contains(&self).then_some(self).ok_or(UnknownVersion(self))
+    }
+
+    /// Appends this version, and then whatever `encode` appends in it.
+    pub fn stamp(self, buffer: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+        buffer.push(self.0);
+        self.coding(|| encode(buffer));
+    }
+
+    /// Undoes [`stamp`](Self::stamp). It takes versions below [`OLDEST`](Self::OLDEST) too, since a
+    /// record can lie in a store through any number of upgrades.
+    pub fn unstamp<T>(
+        bytes: &[u8],
+        decode: impl FnOnce(&[u8]) -> T,
+    ) -> Result<(Self, T), UnknownVersion> {
+        let (version, rest) =
+            bytes.split_first().map_or((Self(0), bytes), |it| (Self(*it.0), it.1));
+        match version <= Self::NEWEST {
+            true => Ok((version, version.coding(|| decode(rest)))),
+            false => Err(UnknownVersion(version)),
+        }
+    }
+
+    /// Runs `code`, in which each [`Since`] is encoded and decoded as this version has it.
+    pub fn coding<T>(self, code: impl FnOnce() -> T) -> T {
+        let outer = CODING.replace(self);
+        let result = code();
+        CODING.set(outer);
+        result
+    }
+
+    fn known() -> String {
+        match Self::OLDEST == Self::NEWEST {
+            true => format!("only version {}", Self::NEWEST),
+            false => format!("versions {} to {}", Self::OLDEST, Self::NEWEST),
+        }
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A field that version `V` has added to a message, or to a record of the store. In an earlier
+/// version it takes no bytes, and is read as its default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Since<const V: u8, T>(pub T);
+
+impl<const V: u8, T: Serialize> Serialize for Since<V, T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if CODING.get().0 >= V { self.0.serialize(to) } else { to.serialize_unit() }
+    }
+}
+
+impl<'de, const V: u8, T: Deserialize<'de> + Default> Deserialize<'de> for Since<V, T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        match CODING.get().0 >= V {
+            true => T::deserialize(from).map(Self),
+            false => <()>::deserialize(from).map(|()| Self::default()),
+        }
+    }
+}
+
+/// What a member runs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Build {
+    pub newest: Version,
+    pub release: String,
+    /// The cluster's version, as this member has it on its disk.
+    pub in_force: Version,
+}
+
+impl Build {
+    pub fn ours(in_force: Version) -> Self {
+        Self { newest: Version::NEWEST, release: RELEASE.into(), in_force }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_takes_no_bytes_before_its_version_and_is_then_read_as_its_default() {
+        type Three = (u8, Since<5, u8>, u8);
+        let there_and_back = |version: Version| {
+            let mut bytes = Vec::new();
+            let three: Three = (1, Since(2), 3);
+            version.stamp(&mut bytes, |it| it.extend(postcard::to_stdvec(&three).unwrap()));
+            let (stamp, back) =
+                Version::unstamp(&bytes, |it| postcard::from_bytes::<Three>(it).unwrap()).unwrap();
+            assert_eq!(stamp, version);
+            (bytes, back)
+        };
+        assert_eq!(there_and_back(Version(4)), (vec![4, 1, 3], (1, Since(0), 3)));
+        assert_eq!(there_and_back(Version(5)), (vec![5, 1, 2, 3], (1, Since(2), 3)));
+    }
+
+    #[test]
+    fn a_later_version_is_not_decoded() {
+        let next = Version(Version::NEWEST.0 + 1);
+        assert_eq!(Version::unstamp(&[next.0], |_| panic!()), Err(UnknownVersion(next)));
+    }
+}
