@@ -97,7 +97,9 @@ impl Driver {
             self.wait(&mut events, shard.poll_timeout())?;
             let start = now();
             let is_ready_to_stop = stop.as_ref().is_some_and(Stop::is_asked)
-                && departure.get_or_insert_with(|| Departure::begin(&shard)).step(start, &mut shard);
+                && departure
+                    .get_or_insert_with(|| Departure::begin(&shard))
+                    .step(start, &mut shard);
             self.turn(&mut shard, start);
             stop.take_if(|_| is_ready_to_stop);
             self.publish(&shard, start);

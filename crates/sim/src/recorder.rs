@@ -56,7 +56,7 @@ macro_rules! forward {
 
 impl<S: Store> Store for Recorder<S> {
     fn version(&self) -> baton_proto::Version {
-        self.store.version()
+        self.inner.version()
     }
 
     fn append(&mut self, volume: VolumeId, entry: Entry) -> Position {

@@ -114,7 +114,8 @@ fn a_node_that_is_stopped_without_a_drain_transfers_its_targets_first() {
         let mut takeover = None;
         wait_until("the history had the new target", || {
             let History { events, .. } = cluster.api.get(&format!("volumes/{name}/history")).ok();
-            takeover = events.into_iter().find(|it| it.change == Change::Target && it.number > epoch);
+            takeover =
+                events.into_iter().find(|it| it.change == Change::Target && it.number > epoch);
             takeover.is_some()
         });
         assert!(takeover.as_ref().unwrap().reason.contains("handed over"), "{takeover:?}");

@@ -3,9 +3,9 @@
 use baton_proto::{Time, VolumeId};
 
 use super::Shard;
-use super::tuning::REPLICAS_PER_TURN;
 use crate::replication::Replica;
 use crate::store::Store;
+use crate::tuning::REPLICAS_PER_TURN;
 
 /// Each target is tried once. Otherwise nodes that stop together would pass them round for ever.
 pub struct Departure {
@@ -20,8 +20,9 @@ impl Departure {
 
     /// To be called before each turn. Returns whether it is over.
     pub fn step<S: Store + 'static>(&mut self, now: Time, shard: &mut Shard<S>) -> bool {
-        let is_under_way =
-            |shard: &Shard<S>, id: &_| shard.replicas.get(id).is_some_and(|it| it.is_transferring());
+        let is_under_way = |shard: &Shard<S>, id: &_| {
+            shard.replicas.get(id).is_some_and(|it| it.is_transferring())
+        };
         shard.observe(now);
         self.under_way.retain(|volume| is_under_way(shard, volume));
         while self.under_way.len() < REPLICAS_PER_TURN
