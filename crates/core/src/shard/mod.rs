@@ -24,7 +24,6 @@ use baton_proto::{ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
 use self::census::Census;
-use self::context::{Caller, Context, Held};
 pub use self::departure::Departure;
 use self::fill::Fills;
 use self::lend::Loans;
