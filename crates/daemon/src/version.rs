@@ -31,11 +31,6 @@ impl ClusterVersion {
         Self { in_force, spoken, record: Arc::new(Mutex::new(record)) }
     }
 
-    /// For one who keeps nothing that depends on the version.
-    pub fn in_memory() -> Self {
-        Self::new(Version::OLDEST, |_| Ok(()))
-    }
-
     pub fn get(&self) -> Version {
         Version(self.in_force.load(Ordering::Acquire))
     }

@@ -16,7 +16,6 @@ use std::io;
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
 
-use baton_daemon::ClusterVersion;
 use baton_proto::admin::AdminMessage;
 use baton_proto::health::TcpSample;
 use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time};
@@ -167,7 +166,7 @@ impl Endpoint {
             registry: registry.try_clone()?,
             credentials: credentials.clone(),
             renewal: renew::Renewal::new(credentials),
-            version: version::Following::new(ClusterVersion::in_memory()),
+            version: version::Following::in_memory(),
             place,
             me: credentials.identity().party(place.shard),
             boot: BootId(entropy()),

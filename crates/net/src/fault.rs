@@ -2,7 +2,7 @@
 
 use std::io;
 
-use baton_proto::limits::FRAME_BYTES_MAX;
+use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX};
 use baton_proto::{DecodeError, Identity, UnknownVersion};
 
 use crate::greeting::Refusal;
@@ -41,6 +41,8 @@ pub(crate) enum Fault {
     Refused(Refusal),
     #[error("a frame of {0} bytes is over the limit of {FRAME_BYTES_MAX}")]
     HugeFrame(usize),
+    #[error("a bulk frame of {0} bytes is under the least, which is {BULK_BYTES_MIN}")]
+    SmallBulk(usize),
     #[error("the handshake or the greeting is malformed")]
     BadGreeting,
     #[error("{0}")]
@@ -56,7 +58,7 @@ impl Fault {
             Outdated => false,
             Refusing(refusal) | Refused(refusal) => *refusal != Refusal::Duplicate,
             Tls(_) | Nameless | Impostor(_) | Version(_) | Unrecorded(_) => true,
-            HugeFrame(_) | BadGreeting | BadMessage(_) => true,
+            HugeFrame(_) | SmallBulk(_) | BadGreeting | BadMessage(_) => true,
         }
     }
 }

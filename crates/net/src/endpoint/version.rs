@@ -19,15 +19,19 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Following {
     cluster: ClusterVersion,
-    /// What the controllers were last told.
-    shown: Version,
+    /// What the controllers were last told. An endpoint that keeps no version tells them nothing.
+    shown: Option<Version>,
     /// A host's latest attempt to record a version, and when it began.
     recording: Option<(JoinHandle<()>, Time)>,
 }
 
 impl Following {
-    pub fn new(cluster: ClusterVersion) -> Self {
-        Self { shown: cluster.get(), cluster, recording: None }
+    pub fn in_memory() -> Self {
+        Self {
+            cluster: ClusterVersion::new(Version::OLDEST, |_| Ok(())),
+            shown: None,
+            recording: None,
+        }
     }
 
     pub fn spoken(&self) -> Version {
@@ -59,7 +63,7 @@ impl Endpoint {
     /// Speaks this version from now on, and raises it when another member is found to be ahead.
     /// Until this is called, the endpoint keeps a version in memory alone.
     pub fn follow(&mut self, version: ClusterVersion) {
-        self.version = Following::new(version);
+        self.version = Following { shown: Some(version.get()), cluster: version, recording: None };
     }
 
     pub(super) fn hear_version(&mut self, from: Party, heard: Version) -> Result<(), Fault> {
@@ -74,8 +78,10 @@ impl Endpoint {
     }
 
     pub(super) fn show_build(&mut self, to: Party) {
-        if matches!(to, Party::Control(_)) && !matches!(self.me, Party::Control(_)) {
-            let build = Build::ours(self.version.in_force());
+        if matches!(to, Party::Control(_))
+            && !matches!(self.me, Party::Control(_))
+            && let Some(build) = self.version.shown.map(Build::ours)
+        {
             self.send(to, Message::Admin(AdminMessage::Runs(build)));
         }
     }
@@ -83,7 +89,8 @@ impl Endpoint {
     /// Tells the controllers of a rise, whichever of the process's threads has made it.
     pub(super) fn show_new_version(&mut self) {
         let in_force = self.version.in_force();
-        if std::mem::replace(&mut self.version.shown, in_force) != in_force {
+        if self.version.shown.is_some_and(|shown| shown != in_force) {
+            self.version.shown = Some(in_force);
             self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.show_build(it));
         }
     }

@@ -9,8 +9,8 @@ use baton_proto::{Position, checksum};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::drive::Buffer;
-use crate::layout::{Address, Slab, Unit, blocks, bytes, seal};
+use crate::drive::{Aligned, Buffer};
+use crate::layout::{Address, Slab, UNIT_BYTES, Unit, blocks, bytes, seal};
 
 /// What a header block has left after its checksum and the largest [`Header`] with no unit.
 const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
@@ -58,7 +58,33 @@ pub struct DirectWrite {
     pub unit: Unit,
     /// Its place in its volume.
     pub first_block: u32,
-    pub data: Bytes,
+    /// Its data, and then whatever followed that in the same payload.
+    onward: Bytes,
+}
+
+impl DirectWrite {
+    /// Of the unit's worth of data that `onward` starts with.
+    pub fn new(unit: Unit, first_block: u32, onward: Bytes) -> Self {
+        assert!(onward.len() >= UNIT_BYTES, "a direct write fills its unit");
+        Self { unit, first_block, onward }
+    }
+
+    pub fn data(&self) -> Bytes {
+        self.onward.slice(..UNIT_BYTES)
+    }
+
+    /// The data of them all. It is not copied if it lies in one piece of aligned memory, as a
+    /// payload from the network does.
+    pub fn join(run: &[Self]) -> Aligned {
+        let (onward, length) = (&run[0].onward, run.len() * UNIT_BYTES);
+        let starts = onward.chunks_exact(UNIT_BYTES).take(run.len()).map(<[u8]>::as_ptr);
+        let is_one_piece = starts.eq(run.iter().map(|write| write.onward.as_ptr()));
+        is_one_piece.then(|| Aligned::new(onward.slice(..length))).flatten().unwrap_or_else(|| {
+            let mut buffer = Buffer::with_capacity(length);
+            run.iter().for_each(|write| buffer.extend(&write.data()));
+            buffer.into()
+        })
+    }
 }
 
 /// A frame that is not yet durable.
@@ -118,8 +144,32 @@ impl Frame {
             record_bytes: self.records.len() as u16,
             payload_blocks: self.payload_blocks as u32,
             payload_sum: checksum(payload),
-            units: self.direct.iter().map(|write| (write.unit, checksum(&write.data))).collect(),
+            units: self.direct.iter().map(|write| (write.unit, checksum(&write.data()))).collect(),
         };
         seal(block, &header, &self.records);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn direct_writes_are_copied_unless_they_are_one_aligned_piece() {
+        let mut buffer = Buffer::zeroed(4 * UNIT_BYTES);
+        buffer.iter_mut().enumerate().for_each(|(at, byte)| *byte = (at % 251) as u8);
+        let payload = Bytes::from(buffer);
+        let unit = Unit { drive: 1.try_into().unwrap(), number: 0 };
+        let is_copied = |starts: &[usize]| {
+            let write = |&start| DirectWrite::new(unit, 0, payload.slice(start..));
+            let run: Vec<_> = starts.iter().map(write).collect();
+            let joined = DirectWrite::join(&run);
+            assert!(*joined == run.iter().map(DirectWrite::data).collect::<Vec<_>>().concat());
+            !payload.as_ptr_range().contains(&joined.as_ptr())
+        };
+        assert!(!is_copied(&[BLOCK_BYTES, BLOCK_BYTES + UNIT_BYTES]));
+        assert!(is_copied(&[1, 1 + UNIT_BYTES]));
+        assert!(is_copied(&[0, 2 * UNIT_BYTES]));
+        assert!(is_copied(&[3 * UNIT_BYTES, 0]));
     }
 }

@@ -104,6 +104,8 @@ pub struct Pool<D> {
     /// Tells this opening's write-offs from those of any other.
     boot: u64,
     version: Arc<AtomicU8>,
+    /// As it was when the pool was opened.
+    roster: Roster,
     ledger: Arc<Mutex<Ledger<D>>>,
     /// Held through each change to the set of drives.
     admin: Arc<Mutex<Admin>>,
@@ -159,10 +161,10 @@ impl<D: Device> Pool<D> {
         let shards = shards.max(shards_in_use(labelled.map(|(_, spec)| &spec.device)));
         let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
         let boot = Pcg64::seed_from_u64(!seed).random();
+        let (roster, admin) = (roster.clone(), Arc::new(Mutex::new(admin)));
         let versions = found.iter().filter_map(|(label, _)| Some(label.as_ref()?.format.version));
         let version = Arc::new(versions.fold(Version::OLDEST, Ord::max).0.into());
-        let pool =
-            Self { config, identity, boot, version, ledger, admin: Arc::new(Mutex::new(admin)) };
+        let pool = Self { config, identity, boot, version, roster, ledger, admin };
         // Those that keep their numbers go first, or another might take one.
         let mut numbers = BTreeSet::new();
         for (label, _) in &mut found {
@@ -332,6 +334,10 @@ impl<D: Device> Pool<D> {
     /// How many stores must be opened. One that was left out would see its space reused.
     pub fn shards(&self) -> u16 {
         self.ledger.lock().shards()
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     pub(crate) fn config(&self) -> &Config {
