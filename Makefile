@@ -2,11 +2,12 @@
 
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 BATON := $(TARGET)/release/baton
+CINDER := $(abspath $(TARGET))/cinder
 
-.PHONY: help build package demo test check lint setup rehearse compare
+.PHONY: help build package demo test test-openstack check lint setup rehearse compare
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-9s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 build: ## Build target/release/baton
 	@scripts/setup.sh build
@@ -25,6 +26,13 @@ test: lint ## Lint, then run every test, those with real clusters and guests inc
 	cargo test --workspace --all-features --locked --doc
 	python3 -m unittest discover -s check -t .
 	$(MAKE) check ARGS="--minutes 1 --seed 1"
+
+test-openstack: build ## Drive a real cluster through the real Cinder, installed under target/
+	@scripts/setup.sh openstack
+	test -x $(CINDER)/bin/pip || python3 -m venv $(CINDER)
+	$(CINDER)/bin/pip install --quiet --editable './openstack[test]'
+	cd openstack && BATON=$(abspath $(BATON)) BATON_TEST_LOG=$(CINDER)/test.log PYTHONPATH=.. \
+		$(CINDER)/bin/python -m unittest --verbose $(ARGS)
 
 check: build ## Run the independent check of the promises (ARGS=--help for options)
 	@scripts/setup.sh check

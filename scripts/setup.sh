@@ -1,7 +1,7 @@
 #!/bin/bash
 # Installs what a make target needs on Debian 12, and returns at once if it is all there.
 #
-#   setup.sh build|package|demo|check|test|rehearse|compare
+#   setup.sh build|package|demo|check|test|openstack|rehearse|compare
 #
 # Packages are installed as root, or through sudo. None of their services is started or enabled.
 set -euo pipefail
@@ -19,6 +19,7 @@ test_packages=(
     fuse3                                             # a disk that loses power
     python3                                           # the independent check
 )
+openstack_packages=(python3 python3-dev python3-venv)
 rehearse_packages=(
     curl debootstrap e2fsprogs iproute2 jq libvirt-clients openssh-client openssl qemu-system-x86 qemu-utils
 )
@@ -101,14 +102,14 @@ install_packages() {
 # Unpacked, not installed: the machine's own boot loader must not hear of it.
 fetch_guest_kernel() {
     local package
-    [[ -e $kernel_dir/vmlinuz ]] && return
+    [[ -e $kernel_dir/vmlinuz && -e $kernel_dir/nbd.ko ]] && return
     update_lists
     package=$(LC_ALL=C apt-cache depends linux-image-cloud-amd64 | awk '/Depends:/ { print $2 }')
     say "unpacking $package into $kernel_dir"
     (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package")
     dpkg-deb -x "$scratch"/linux-image-*.deb "$scratch/kernel"
     mkdir -p "$kernel_dir"
-    find "$scratch/kernel" -name 'virtio*.ko' -exec cp -t "$kernel_dir" {} +
+    find "$scratch/kernel" \( -name 'virtio*.ko' -o -name nbd.ko \) -exec cp -t "$kernel_dir" {} +
     cp "$scratch"/kernel/boot/vmlinuz-* "$kernel_dir/vmlinuz"
 }
 
@@ -127,6 +128,7 @@ build) install_packages "${build_packages[@]}" ;;
 package) install_packages "${build_packages[@]}" "${package_packages[@]}" ;;
 check) install_packages "${build_packages[@]}" "${check_packages[@]}" ;;
 demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
+openstack) install_packages "${build_packages[@]}" "${openstack_packages[@]}" ;;
 rehearse) install_packages "${build_packages[@]}" "${rehearse_packages[@]}" ;;
 compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
 test)
@@ -134,5 +136,5 @@ test)
     fetch_guest_kernel
     install_rust_tools
     ;;
-*) fail "usage: $0 build|package|demo|check|test|rehearse|compare" ;;
+*) fail "usage: $0 build|package|demo|check|test|openstack|rehearse|compare" ;;
 esac

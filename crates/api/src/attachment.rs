@@ -40,6 +40,41 @@ pub struct Attachment {
     pub exports: Exports,
     /// The migration that is open, or switched and not yet finished.
     pub migration: Option<String>,
+    /// Empty unless it was made one volume at a time.
+    #[serde(default)]
+    pub connections: Vec<Connection>,
+}
+
+/// A VM's use of one volume on one host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Connection {
+    pub name: String,
+    pub volume: String,
+    pub host: String,
+    /// A migration has ended on the other host, so its export is gone for good.
+    pub is_closed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewConnection {
+    /// One that this volume has never had, so that a late call can't end the wrong connection.
+    pub name: String,
+    /// The VM's name.
+    pub attachment: String,
+    pub host: String,
+    /// Ask for a block device too. The host's agent must have `devices` set.
+    #[serde(default)]
+    pub device: bool,
+}
+
+/// Where a connection's volume is on its host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Connected {
+    /// An NBD URI.
+    pub export: String,
+    /// The path of a link to its block device, if that was asked for.
+    pub device: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

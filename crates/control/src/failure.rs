@@ -73,6 +73,20 @@ pub enum Failure {
     #[error("{0} is the attachment's first volume, which stays until it is detached")]
     LeadDisk(String),
     #[error(
+        "attachment {0} is on {1}: connect its other volumes to this host first, or disconnect them"
+    )]
+    Elsewhere(String, String),
+    #[error(
+        "connection {0} was closed when its VM's migration ended: delete it, and use a new name"
+    )]
+    Closed(String),
+    #[error("attachment {0} is made of connections: add or delete one of those")]
+    Connected(String),
+    #[error("volume {0} has too many connections: delete those that are closed")]
+    TooManyConnections(String),
+    #[error("{0} presents no block devices: set `devices = true` in its agent's configuration")]
+    NoDevices(String),
+    #[error(
         "volume {0} has a majority, and needs no salvage, unless from a copy that is set aside: name its node"
     )]
     HasMajority(String),
@@ -221,6 +235,9 @@ impl Failure {
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
+            Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {
+                Code::Conflict
+            }
             Busy | TooManyPins(_) => Code::Busy,
             NoPlace(self::NoPlace::NoRoom) | NoRoomForSnapshot(_) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)

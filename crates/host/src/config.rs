@@ -26,6 +26,9 @@ pub struct Config {
     /// The name or number of a group that may use the exports, besides the agent's own user.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub socket_group: Option<String>,
+    /// Also present each attached volume as a kernel block device. See docs/OPENSTACK.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub devices: bool,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]

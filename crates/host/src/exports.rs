@@ -9,6 +9,7 @@ use baton_proto::{Generation, HostId, Party, Time};
 use tracing::error;
 
 use crate::archive::{Archive, News, Revision};
+use crate::devices::Devices;
 use crate::frontend::Frontend;
 
 /// A controller repeats its command for as long as a volume is unavailable.
@@ -29,6 +30,7 @@ struct Waiting {
 pub struct Exports {
     host: HostId,
     archive: Archive,
+    devices: Option<Devices<Caller>>,
     saved: Revision,
     waiting: Vec<Waiting>,
     /// Who waits for each order's markers.
@@ -38,10 +40,11 @@ pub struct Exports {
 }
 
 impl Exports {
-    pub fn new(host: HostId, archive: Archive) -> Self {
+    pub fn new(host: HostId, archive: Archive, devices: Option<Devices<Caller>>) -> Self {
         Self {
             host,
             archive,
+            devices,
             saved: 0,
             waiting: Vec::new(),
             marking: BTreeMap::new(),
@@ -59,6 +62,7 @@ impl Exports {
     ) -> io::Result<()> {
         let serve = |export| self.serve(baton_net::now(), export, agent, frontend).map(drop);
         saved.into_iter().try_for_each(serve).map_err(io::Error::other)?;
+        agent.generations().for_each(|generation| self.present(generation, agent));
         self.take_in_news(frontend)
     }
 
@@ -96,6 +100,10 @@ impl Exports {
                     Err(error) => Err(error),
                 }
             }
+            Command::Device { generation, volume } => match &self.devices {
+                Some(devices) => return devices.locate(caller, generation, volume),
+                None => Err(CommandError::Unsupported),
+            },
             _ => Err(CommandError::Unsupported),
         };
         self.answers.push_back((caller, result));
@@ -131,6 +139,7 @@ impl Exports {
         for waiting in std::mem::take(&mut self.waiting) {
             let result = match agent.standing(waiting.generation) {
                 Some(Standing::Open) if waiting.revision <= self.saved => {
+                    self.present(waiting.generation, agent);
                     let socket = frontend.socket(waiting.generation).display().to_string();
                     Ok(Done::Exported { socket })
                 }
@@ -151,7 +160,13 @@ impl Exports {
     }
 
     pub fn poll_answer(&mut self) -> Option<(Caller, Result<Done, CommandError>)> {
-        self.answers.pop_front()
+        self.answers.pop_front().or_else(|| self.devices.as_ref()?.poll_answer())
+    }
+
+    fn present(&self, generation: Generation, agent: &Agent) {
+        if let Some(devices) = &self.devices {
+            devices.present(&agent.exported(generation).expect("it is exported"));
+        }
     }
 
     fn serve(
@@ -196,6 +211,7 @@ impl Exports {
     fn remove(&mut self, generation: Generation, agent: &mut Agent, frontend: &mut Frontend) {
         agent.unexport(generation);
         frontend.close(generation);
+        self.devices.iter().for_each(|devices| devices.remove(generation));
         self.archive.note(generation, None);
     }
 }

@@ -1,12 +1,14 @@
 //! The host agent's process: NBD in, sessions out.
 //!
 //! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
-//! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). Two more threads sleep
-//! most of the time: one does all that touches a file (`archive`), and one serves metrics.
+//! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). The other threads sleep
+//! most of the time: one does all that touches a file (`archive`), one serves metrics, and one may
+//! look after the kernel's block devices (`devices`).
 
 mod archive;
 mod client;
 mod config;
+mod devices;
 mod exports;
 mod frontend;
 mod latency;
@@ -46,6 +48,8 @@ pub enum Error {
         path.display()
     )]
     Exports { path: PathBuf, source: io::Error },
+    #[error("`devices` is set, but the kernel's nbd driver is out of reach; `modprobe nbd`: {0}")]
+    Devices(io::Error),
     #[error("can't serve metrics on {address}: {source}")]
     Metrics { address: SocketAddr, source: io::Error },
     #[error("can't wait for events: {0}")]

@@ -12,6 +12,7 @@ use mio::{Events, Poll, Token, Waker};
 use tracing::info;
 
 use crate::archive::Archive;
+use crate::devices::Devices;
 use crate::exports::Exports;
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
@@ -54,11 +55,14 @@ impl Server {
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
 
+        let devices = config.devices.then(|| Devices::start(sockets.clone(), wake.clone()));
+        let devices = devices.transpose().map_err(Error::Devices)?;
+
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
         let path = config.data.join("exports");
         let exports = Archive::open(&path, sockets, directory.clone(), wake.clone())
             .and_then(|(archive, saved)| {
-                let mut exports = Exports::new(HostId::named(&config.name), archive);
+                let mut exports = Exports::new(HostId::named(&config.name), archive, devices);
                 exports.restore(saved, &mut agent, &mut frontend).map(|()| exports)
             })
             .map_err(|source| Error::Exports { path, source })?;

@@ -40,6 +40,11 @@ impl Sockets {
         self.folder.join(format!("{generation}.sock"))
     }
 
+    /// The folder for the links to the exports' block devices.
+    pub fn links(&self) -> PathBuf {
+        self.folder.join("devices")
+    }
+
     pub fn bind(&self, generation: Generation) -> io::Result<UnixListener> {
         self.unlink(generation);
         let listener = UnixListener::bind(self.path(generation))?;

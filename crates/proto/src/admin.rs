@@ -257,6 +257,8 @@ pub enum Command {
     Mark { snapshot: SnapshotId, disks: Vec<(VolumeId, Generation)> },
     /// To a node, through any shard's driver. It is answered with the drives as they then are.
     Drive(DriveCommand),
+    /// To a host that presents block devices: the path of an exported volume's, once it is usable.
+    Device { generation: Generation, volume: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -270,6 +272,9 @@ pub enum Done {
         socket: String,
     },
     Drives(Vec<DriveReport>),
+    Device {
+        path: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

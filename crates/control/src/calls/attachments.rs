@@ -29,13 +29,7 @@ impl Controller {
         let mut transaction = self.catalog.transaction();
         let attachment = match transaction.get::<Attachment>(&new.name).await? {
             None => {
-                let mut attachment = Attachment {
-                    name: new.name.clone(),
-                    host: new.host.clone(),
-                    disks: Vec::new(),
-                    highest: Generation::default(),
-                    migration: None,
-                };
+                let mut attachment = Attachment::new(&new.name, &new.host);
                 self.record_joining(&mut transaction, &mut attachment, &new.volumes).await?;
                 attachment
             }
@@ -69,6 +63,7 @@ impl Controller {
         };
         self.check_not_migrating(&attachment).await?;
         attachment.disks.iter_mut().for_each(|disk| disk.stage = DiskStage::Leaving);
+        attachment.connections.clear();
         record_unsettled(&mut transaction, &attachment).await?;
         self.settle(transaction, attachment).await.map(drop)
     }
@@ -76,6 +71,7 @@ impl Controller {
     pub async fn add_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
         let mut transaction = self.catalog.transaction();
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
+        check_not_connected(&attachment)?;
         self.check_not_migrating(&attachment).await?;
         if attachment.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
             self.settle(transaction, attachment).await?;
@@ -93,13 +89,13 @@ impl Controller {
     pub async fn remove_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
         let mut transaction = self.catalog.transaction();
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
+        check_not_connected(&attachment)?;
         self.check_not_migrating(&attachment).await?;
-        // A host keeps a generation's lead for life, so that disk would be leaving for ever.
+        // So that this call never leaves an attachment with no disks.
         if attachment.disks[0].name == volume {
             return Err(Failure::LeadDisk(volume.to_owned()));
         }
         if let Some(disk) = attachment.disks.iter_mut().find(|disk| disk.name == volume) {
-            // No migration begins while a disk is leaving, and it leaves only with its host's help.
             self.ready_host(&attachment.host).await?;
             disk.stage = DiskStage::Leaving;
             record_unsettled(&mut transaction, &attachment).await?;
@@ -149,7 +145,7 @@ impl Controller {
         Ok(Generation(self.generations.next_above(floor.0).await?))
     }
 
-    async fn record_joining(
+    pub(super) async fn record_joining(
         &self,
         transaction: &mut Transaction,
         attachment: &mut Attachment,
@@ -199,7 +195,7 @@ impl Controller {
         let (leaving, staying): (Vec<_>, _) =
             attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
         attachment.disks = staying;
-        self.settle_staying(&mut transaction, &mut attachment).await?;
+        self.settle_staying(&mut transaction, &mut attachment, &generations(&leaving)).await?;
         if was_settled {
             return Ok(attachment);
         }
@@ -213,10 +209,12 @@ impl Controller {
         Ok(attachment)
     }
 
+    /// `shrinking` has the generations that are losing disks.
     async fn settle_staying(
         &self,
         transaction: &mut Transaction,
         attachment: &mut Attachment,
+        shrinking: &BTreeSet<Generation>,
     ) -> Result<()> {
         let Attachment { name, host, disks, .. } = attachment;
         let volumes = volumes_of(transaction, disks).await?;
@@ -228,8 +226,16 @@ impl Controller {
         if try_join_all(claims).await?.contains(&Outcome::Fenced) {
             return Err(Failure::Fenced(name.clone()));
         }
+        let growing = generations(disks.iter().filter(|disk| disk.stage == DiskStage::Joining));
         for export in self.owner_exports(transaction, name, host, disks).await? {
             let generation = export.grant.generation;
+            if !shrinking.is_empty() && !growing.contains(&generation) {
+                // A disk leaves even a dead host: its Release fences it, and the sweep tells the host.
+                if shrinking.contains(&generation) && self.export(export).await.is_err() {
+                    transaction.put(&Work::Update.on(name));
+                }
+                continue;
+            }
             let socket = self.export(export).await?;
             for disk in disks.iter_mut().filter(|disk| disk.generation == generation) {
                 if disk.stage == DiskStage::Joining {
@@ -311,7 +317,17 @@ pub fn record_owner(
     transaction.put(&Happening::new(disk.id, disk.owner_changes, event));
 }
 
-async fn record_unsettled(transaction: &mut Transaction, attachment: &Attachment) -> Result<()> {
+fn check_not_connected(attachment: &Attachment) -> Result<()> {
+    match attachment.connections.is_empty() {
+        true => Ok(()),
+        false => Err(Failure::Connected(attachment.name.clone())),
+    }
+}
+
+pub async fn record_unsettled(
+    transaction: &mut Transaction,
+    attachment: &Attachment,
+) -> Result<()> {
     transaction.put(attachment);
     transaction.put(&Work::Attachment.on(&attachment.name));
     Ok(transaction.commit().await?)
@@ -322,7 +338,7 @@ fn shown(attachment: Attachment) -> api::Attachment {
         DiskStage::Exported { socket } => Some(socket),
         _ => None,
     });
-    let Attachment { name, host, disks, migration, .. } = attachment;
+    let Attachment { name, host, disks, migration, connections, .. } = attachment;
     let volumes = disks.into_iter().map(|disk| disk.name).collect();
-    api::Attachment { name, host, volumes, exports, migration }
+    api::Attachment { name, host, volumes, exports, migration, connections }
 }

@@ -81,6 +81,19 @@ impl Controller {
         }
     }
 
+    /// Returns the path of an exported volume's block device.
+    pub(super) async fn device(&self, grant: Grant, volume: &str) -> Result<String> {
+        let name = || format!("host {}", self.fleet.roster().host_name(grant.host));
+        let command = Command::Device { generation: grant.generation, volume: volume.to_owned() };
+        let answer = self.links.command(Party::Host(grant.host), command);
+        match tokio::time::timeout(EXPORT_TIMEOUT, answer).await.ok().flatten() {
+            Some(Ok(Done::Device { path })) => Ok(path),
+            Some(Err(CommandError::Unsupported)) => Err(Failure::NoDevices(name())),
+            Some(Err(error)) => Err(Failure::Command(name(), error)),
+            _ => Err(Failure::Silent(name())),
+        }
+    }
+
     /// Waits for a live host only. Any other is reconciled when it is back.
     pub(super) async fn unexport(&self, grant: Grant) {
         let command = Command::Unexport { generation: grant.generation };

@@ -34,7 +34,7 @@ use crate::failure::{CONTENDED, Failure, Result, check_name};
 const BEGINNING_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Wish {
+pub enum Wish {
     /// Only to know how things stand.
     Look,
     Begin,
@@ -56,7 +56,11 @@ impl Controller {
         let migration = match transaction.get::<Migration>(&new.id).await? {
             Some(old) if old.attachment == new.attachment && old.to == new.to => old,
             Some(old) => return Err(Failure::Exists("migration", old.id)),
-            None => self.record_migration(&mut transaction, new).await?,
+            None => {
+                let name = &new.attachment;
+                let attachment = known(transaction.get(name).await?, "attachment", name)?;
+                self.record_migration(&mut transaction, attachment, new).await?
+            }
         };
         self.advance(transaction, migration, Wish::Begin).await
     }
@@ -96,13 +100,13 @@ impl Controller {
         self.wish(id, if is_hopeless { Wish::Abort } else { Wish::Begin }).await.map(drop)
     }
 
-    async fn record_migration(
+    pub(super) async fn record_migration(
         &self,
         transaction: &mut Transaction,
+        mut attachment: Attachment,
         new: &api::NewMigration,
     ) -> Result<Migration> {
         let name = &new.attachment;
-        let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
         self.registrar.known_host(&new.to).await?;
         if attachment.migration.as_ref() == Some(&new.id) {
             return Err(CONTENDED);
@@ -139,7 +143,7 @@ impl Controller {
         Ok(migration)
     }
 
-    async fn wish(&self, id: &str, wish: Wish) -> Result<api::Migration> {
+    pub(super) async fn wish(&self, id: &str, wish: Wish) -> Result<api::Migration> {
         let mut transaction = self.catalog.transaction();
         let migration = known(transaction.get(id).await?, "migration", id)?;
         self.advance(transaction, migration, wish).await
@@ -308,6 +312,9 @@ impl Handoff<'_> {
     fn record_end(&mut self, state: State, over: &[Grant]) {
         self.migration.state = state;
         self.attachment.migration = None;
+        for connection in &mut self.attachment.connections {
+            connection.is_closed |= connection.host != self.attachment.host;
+        }
         self.transaction.put(&self.attachment);
         for &grant in over {
             self.transaction.delete(&Exported { grant, attachment: self.attachment.name.clone() });

@@ -5,6 +5,7 @@
 //! on another controller, and the sweep can take it up from wherever it stopped.
 
 mod attachments;
+mod connections;
 mod drives;
 mod exports;
 mod keys;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+pub use baton_api::Connection;
 use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
 pub use baton_proto::admin::DELETED;
@@ -188,6 +189,23 @@ pub struct Attachment {
     pub highest: Generation,
     /// The id of the migration that has been begun, and is not yet finished or aborted.
     pub migration: Option<String>,
+    /// If there are any, each disk that is not leaving has one.
+    #[serde(default)]
+    pub connections: Vec<Connection>,
+}
+
+impl Attachment {
+    /// It has no disks yet.
+    pub fn new(name: &str, host: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            host: host.to_owned(),
+            disks: Vec::new(),
+            highest: Generation::default(),
+            migration: None,
+            connections: Vec::new(),
+        }
+    }
 }
 
 /// A volume in an attachment. Disks that join together, or migrate, share a generation. One that

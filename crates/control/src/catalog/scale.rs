@@ -68,7 +68,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
     }
     let grant = Grant { generation, host: HostId::named(&host) };
     transaction.put(&Exported { grant, attachment: name.clone() });
-    transaction.put(&Attachment { name, host, disks, highest: generation, migration: None });
+    transaction.put(&Attachment { disks, highest: generation, ..Attachment::new(&name, &host) });
     transaction.commit().await
 }
 

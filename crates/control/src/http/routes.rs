@@ -44,6 +44,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(attach, attachments))
             .routes(routes!(attachment, detach))
             .routes(routes!(add_disk, remove_disk))
+            .routes(routes!(connect))
+            .routes(routes!(disconnect))
             .routes(routes!(begin_migration, migrations))
             .routes(routes!(migration))
             .routes(routes!(switch_migration))
@@ -310,6 +312,28 @@ async fn remove_disk(
     Names([name, volume]): Names<2>,
 ) -> Result<Json<Attachment>> {
     repeat(|| control.remove_disk(&name, &volume)).await.map(Json)
+}
+
+/// Gives a VM one volume on a host. On a second host, it begins a migration of all of the VM's.
+#[utoipa::path(post, path = "/v1/volumes/{name}/connections", params(("name" = String, Path)),
+    request_body = NewConnection, responses((status = OK, body = Connected)))]
+async fn connect(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<NewConnection>,
+) -> Result<Json<Connected>> {
+    repeat(|| control.connect(&name, &body)).await.map(Json)
+}
+
+/// Ends a connection, even on a dead host. That may detach its volume, or end its VM's migration.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/connections/{connection}",
+    params(("name" = String, Path), ("connection" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn disconnect(
+    State(control): Control,
+    Names([name, connection]): Names<2>,
+) -> Result<StatusCode> {
+    repeat(|| control.disconnect(&name, &connection)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Offers a VM's volumes to another host, whose first write is the switch.

@@ -45,8 +45,11 @@ impl Attachment {
         if export.volumes.iter().any(|v| v.shards.is_empty() || v.size_blocks > VOLUME_BLOCKS_MAX) {
             return refuse("each volume needs replicas, and a size within the limit");
         }
-        if current.is_some_and(|c| c.grant != export.grant || c.disks[0].volume() != lead.id) {
-            return refuse("a generation's host and lead volume never change");
+        if current.is_some_and(|current| current.grant != export.grant) {
+            return refuse("a generation's host never changes");
+        }
+        if current.is_some_and(|current| current.disks[0].volume() != lead.id) && !export.claimed {
+            return refuse("a generation's lead volume stays until every claim is committed");
         }
         if current.is_some_and(|current| current.snapshot != export.snapshot) {
             return refuse("a generation is either an attachment's or one snapshot's");

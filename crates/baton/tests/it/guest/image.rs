@@ -124,7 +124,7 @@ impl Guest {
 }
 
 /// Where `scripts/setup.sh` unpacks it.
-fn kernel_folder() -> PathBuf {
+pub fn kernel_folder() -> PathBuf {
     let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
     cache.unwrap_or_else(|| env::home_dir().unwrap().join(".cache")).join("baton/guest-kernel")
 }

@@ -1,0 +1,300 @@
+//! Attaching and migrating one volume at a time, as Cinder does, still moves a VM's disks as one.
+
+use std::thread;
+use std::time::Duration;
+
+use baton_api::{Attachment, Connected, Migration, Page};
+use baton_nbd_client::Client;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::api::repeated;
+use crate::harness::{Answer, Api, GIB, Load, TestCluster, wait_until};
+
+const DISKS: [&str; 3] = ["a", "b", "c"];
+
+/// The connections that one stay of the VM on a host has, all of one name.
+#[derive(Clone)]
+struct Stay<'a> {
+    api: &'a Api,
+    name: String,
+    host: &'static str,
+}
+
+impl<'a> Stay<'a> {
+    fn new(api: &'a Api, name: &str, host: &'static str) -> Self {
+        Self { api, name: name.to_owned(), host }
+    }
+
+    /// Creates the VM on `h1`.
+    fn first(api: &'a Api) -> (Self, [String; 3]) {
+        let stay = Self::new(api, "first", "h1");
+        for disk in DISKS {
+            api.post("volumes", json!({ "name": disk, "size_bytes": GIB })).ok::<Value>();
+        }
+        let exports = DISKS.map(|disk| stay.connect(disk));
+        (stay, exports)
+    }
+
+    fn body(&self) -> Value {
+        json!({ "name": self.name, "attachment": "vm", "host": self.host })
+    }
+
+    fn try_connect(&self, disk: &str) -> Answer {
+        self.api.post(&format!("volumes/{disk}/connections"), self.body())
+    }
+
+    #[track_caller]
+    fn connect(&self, disk: &str) -> String {
+        self.try_connect(disk).ok::<Connected>().export
+    }
+
+    fn path(&self, disk: &str) -> String {
+        format!("volumes/{disk}/connections/{}", self.name)
+    }
+
+    #[track_caller]
+    fn disconnect(&self, disk: &str) {
+        let answer = self.api.delete(&self.path(disk));
+        assert_eq!(answer.status, 204, "{answer:?}");
+    }
+}
+
+/// It writes beyond the blocks that a [`Load`] checks.
+fn writes(uri: &str) -> bool {
+    Client::connect(uri).and_then(|mut disk| disk.write(GIB / 2, &[1; 4096])).is_ok()
+}
+
+fn owners(api: &Api) -> [String; 3] {
+    DISKS.map(|disk| api.volume(disk).owner.unwrap_or_default())
+}
+
+fn vm(api: &Api) -> Attachment {
+    api.get("attachments/vm").ok()
+}
+
+#[test]
+fn the_first_write_takes_the_disks_that_have_yet_to_arrive() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (source, exports) = Stay::first(api);
+    let destination = Stay::new(api, "second", "h2");
+    let early = destination.connect("b");
+    let written = Load::start(&exports[2]).stop();
+    assert!(writes(&early));
+    assert_eq!(owners(api), ["h2"; 3]);
+    assert!(!exports.iter().any(|uri| writes(uri)));
+
+    source.try_connect("a").refused(409, "closed");
+    written.assert_on(&destination.connect("c"));
+    assert!(writes(&destination.connect("a")));
+    // A repeat of the source's call does not call the VM back.
+    source.try_connect("a").refused(409, "closed");
+    DISKS.iter().for_each(|disk| source.disconnect(disk));
+    let moved = vm(api);
+    assert_eq!((moved.migration, moved.connections.len(), moved.volumes.len()), (None, 3, 3));
+}
+
+#[test]
+fn the_source_keeps_every_disk_until_its_last_connection_ends() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (source, exports) = Stay::first(api);
+    let destination = Stay::new(api, "second", "h2");
+    let arrived = DISKS.map(|disk| destination.connect(disk));
+    for disk in ["a", "b"] {
+        source.disconnect(disk);
+        assert!(writes(&exports[2]));
+    }
+    source.disconnect("c");
+    assert_eq!((owners(api), vm(api).migration), (["h2"; 3].map(String::from), None));
+    assert!(arrived.iter().all(|uri| writes(uri)));
+}
+
+#[test]
+fn a_rollback_shuts_the_destination_out_of_every_disk_and_its_repeat_spares_the_next_try() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (_, exports) = Stay::first(api);
+    let load = Load::start(&exports[0]);
+    let given_up = Stay::new(api, "given-up", "h2");
+    let arrived = DISKS.map(|disk| given_up.connect(disk));
+    given_up.disconnect("c");
+    assert!(!arrived.iter().any(|uri| writes(uri)));
+    given_up.try_connect("a").refused(409, "closed");
+
+    let again = Stay::new(api, "again", "h2");
+    let arrived = DISKS.map(|disk| again.connect(disk));
+    DISKS.iter().for_each(|disk| given_up.disconnect(disk));
+    let written = load.stop();
+    assert!(arrived.iter().all(|uri| writes(uri)));
+    written.assert_on(&arrived[0]);
+}
+
+#[test]
+fn unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (source, exports) = Stay::first(api);
+    let forgotten = Stay::new(api, "forgotten", "h2").connect("b");
+    source.disconnect("a");
+    assert_eq!(owners(api), ["", "h1", "h1"]);
+    assert_eq!([&exports[0], &exports[1], &forgotten].map(|uri| writes(uri)), [false, true, false]);
+}
+
+#[test]
+fn after_a_rollback_that_came_too_late_new_connections_bring_the_vm_back() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (source, exports) = Stay::first(api);
+    let destination = Stay::new(api, "second", "h2");
+    let written = Load::start(&destination.connect("a")).stop();
+    destination.disconnect("a");
+    assert!(!exports.iter().any(|uri| writes(uri)));
+
+    let again = Stay::new(api, "again", "h1");
+    for disk in DISKS {
+        source.disconnect(disk);
+        again.connect(disk);
+    }
+    assert_eq!(owners(api), ["h1"; 3]);
+    written.assert_on(&again.connect("a"));
+}
+
+#[test]
+fn disks_leave_in_any_order_and_from_a_dead_host() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (source, _) = Stay::first(api);
+    // After a move they share one generation, whose lead is `a`.
+    let destination = Stay::new(api, "second", "h2");
+    let exports = DISKS.map(|disk| destination.connect(disk));
+    DISKS.iter().for_each(|disk| source.disconnect(disk));
+    let load = Load::start(&exports[2]);
+    destination.disconnect("a");
+    assert!(Client::connect(&exports[0]).is_err());
+    load.wait_for_writes(10);
+
+    cluster.process("h2").kill().unwrap();
+    destination.disconnect("b");
+    assert_eq!(owners(api), ["", "", "h2"]);
+    cluster.revive("h2");
+    assert!(!writes(&exports[1]));
+    wait_until("the host closed the disk that had left", || Client::connect(&exports[1]).is_err());
+    let written = load.stop();
+
+    cluster.process("h2").kill().unwrap();
+    destination.disconnect("c");
+    api.get("attachments/vm").refused(404, "vm");
+    written.assert_on(&Stay::new(api, "rescued", "h1").connect("c"));
+}
+
+#[test]
+fn a_connection_that_would_split_a_vm_or_share_a_disk_is_refused() {
+    let cluster = TestCluster::with(baton_local::Shape { hosts: 3, ..Default::default() });
+    let api = &cluster.api;
+    let (source, _) = Stay::first(api);
+    api.vm("plain", "h1", &["taken"], GIB);
+    api.post("volumes", json!({ "name": "spare", "size_bytes": GIB })).ok::<Value>();
+    let post = |disk: &str, body| api.post(&format!("volumes/{disk}/connections"), body);
+    source.try_connect("taken").refused(409, "attached to plain");
+    post("spare", json!({ "name": "x", "attachment": "plain", "host": "h1" }))
+        .refused(409, "exists");
+    Stay::new(api, "first", "h2").try_connect("a").refused(409, "other arguments");
+    Stay::new(api, "x", "h2").try_connect("spare").refused(409, "is on h1");
+    api.delete("attachments/vm/volumes/b").refused(409, "connections");
+    let with_device = json!({ "name": "first", "attachment": "vm", "host": "h1", "device": true });
+    post("a", with_device).refused(409, "devices = true");
+
+    Stay::new(api, "second", "h2").connect("a");
+    Stay::new(api, "x", "h3").try_connect("b").refused(409, "under way");
+    source.try_connect("spare").refused(409, "under way");
+    assert_eq!(vm(api).connections.len(), 4);
+}
+
+#[test]
+fn disks_that_arrive_at_once_and_repeatedly_make_one_migration() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let (source, _) = Stay::first(api);
+    let body = Stay::new(api, "second", "h2").body();
+    let at_once = |call: &(dyn Fn(&str) -> Value + Sync)| {
+        thread::scope(|scope| {
+            DISKS.map(|disk| scope.spawn(move || call(disk))).map(|it| it.join().unwrap())
+        })
+    };
+    let arrived = at_once(&|disk| {
+        repeated(api, "POST", &format!("volumes/{disk}/connections"), body.clone(), &["export"])
+    });
+    at_once(&|disk| json!([(); 2].map(|()| source.disconnect(disk))));
+    assert_eq!(api.get("migrations").ok::<Page<Migration>>().items.len(), 1);
+    assert_eq!(owners(api), ["h2"; 3]);
+    assert!(arrived.iter().all(|it| writes(it["export"].as_str().unwrap())));
+}
+
+/// In each round the disks arrive in some order, the destination's first write races with them and
+/// perhaps with a rollback, and the controller is killed somewhere in between.
+#[test]
+fn whatever_the_race_and_wherever_the_controller_dies_one_host_has_every_disk() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let control = cluster.with_role(baton_local::Role::Control).next().unwrap();
+    let (mut here, mut exports) = Stay::first(api);
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    let until_answered = |method, path: &str, body: Value| {
+        let mut answer = None;
+        wait_until("the call was answered", || {
+            answer.insert(api.call(method, path, body.clone())).status != 0
+        });
+        answer.unwrap()
+    };
+    for round in 0..16 {
+        let there =
+            Stay::new(api, &format!("r{round}"), if here.host == "h1" { "h2" } else { "h1" });
+        let mut order = DISKS;
+        order.shuffle(&mut rng);
+        let [write_at, kill_at] =
+            [(); 2].map(|()| Duration::from_micros(rng.random_range(0..30_000)));
+        let (first, rolls_back) = (there.connect(order[0]), round % 2 == 0);
+        let has_written = thread::scope(|scope| {
+            let write = scope.spawn(|| {
+                thread::sleep(write_at);
+                writes(&first)
+            });
+            let calls = scope.spawn(|| {
+                for disk in &order[1..] {
+                    until_answered("POST", &format!("volumes/{disk}/connections"), there.body())
+                        .ok::<Value>();
+                }
+                for disk in order {
+                    let path = if rolls_back { there.path(disk) } else { here.path(disk) };
+                    assert_eq!(until_answered("DELETE", &path, Value::Null).status, 204);
+                }
+            });
+            if round % 4 < 2 {
+                thread::sleep(kill_at);
+                control.kill().unwrap();
+                cluster.revive(control.name());
+            }
+            calls.join().unwrap();
+            write.join().unwrap()
+        });
+
+        let settled = vm(api);
+        assert_eq!((&settled.migration, settled.connections.len()), (&None, 3), "round {round}");
+        assert_eq!(owners(api), [settled.host.as_str(); 3], "round {round}");
+        let has_moved = settled.host == there.host;
+        assert!(has_moved || (rolls_back && !has_written), "round {round}");
+        assert_eq!(exports.each_ref().map(|uri| writes(uri)), [!has_moved; 3], "round {round}");
+        if has_moved {
+            let there = Stay {
+                name: format!("r{round}{}", if rolls_back { "-again" } else { "" }),
+                ..there
+            };
+            exports = DISKS.map(|disk| there.connect(disk));
+            DISKS.iter().for_each(|disk| here.disconnect(disk));
+            here = there;
+        }
+    }
+}

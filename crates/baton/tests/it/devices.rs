@@ -1,0 +1,45 @@
+//! Exports as kernel block devices. That needs root and the nbd module, so it is tried in a guest.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::guest::{KERNEL_ARGUMENTS, kernel_folder};
+use crate::harness::{BATON, Ran, run, temporary_folder};
+
+/// A hung device never fails by itself.
+const GUEST_SECONDS_MAX: u32 = 240;
+
+/// The steps are in `guest/hypervisor.sh`.
+#[test]
+fn a_device_outlives_its_agent_and_ends_with_its_export() {
+    let dir = temporary_folder();
+    let (root, initrd) = (dir.path().join("root"), dir.path().join("initrd"));
+    let add = |from: &Path, to: &str| {
+        fs::create_dir_all(root.join(to).parent().unwrap()).unwrap();
+        let copied = fs::copy(from, root.join(to));
+        copied.unwrap_or_else(|error| panic!("{from:?}: {error}; run `make setup`"));
+    };
+    add(Path::new("/bin/busybox"), "bin/busybox");
+    add(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/it/guest/hypervisor.sh"), "init");
+    add(&kernel_folder().join("nbd.ko"), "nbd.ko");
+    run(&format!("strip -o {}/bin/baton {BATON}", root.display())).ok();
+    for word in run(&format!("ldd {BATON}")).ok().split_whitespace() {
+        word.strip_prefix('/').inspect(|library| add(Path::new(word), library));
+    }
+    for folder in ["cluster", "dev", "proc", "sys", "tmp"] {
+        fs::create_dir(root.join(folder)).unwrap();
+    }
+    let pack = format!("find . | busybox cpio -o -H newc -F {}", initrd.display());
+    Ran::from(Command::new("sh").args(["-c", &pack]).current_dir(root)).ok();
+
+    let qemu = format!(
+        "{GUEST_SECONDS_MAX} qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2048 -nodefaults \
+         -display none -no-reboot -serial stdio -kernel {} -initrd {} -append",
+        kernel_folder().join("vmlinuz").display(),
+        initrd.display()
+    );
+    let console =
+        Ran::from(Command::new("timeout").args(qemu.split(' ')).arg(KERNEL_ARGUMENTS)).ok();
+    assert!(console.contains("passed."), "{console}");
+}

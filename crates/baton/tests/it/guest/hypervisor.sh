@@ -1,0 +1,103 @@
+#!/bin/busybox sh
+# The only program of a guest that plays a hypervisor: it runs a whole cluster, and uses its agents'
+# block devices. It says "passed." at the end. Any failure ends it sooner, at which QEMU exits.
+set -e -o pipefail
+/bin/busybox --install -s /bin
+mount -t devtmpfs none /dev
+mount -t proc none /proc
+mount -t sysfs none /sys
+mount -t tmpfs none /cluster
+exec >/dev/console 2>&1
+trap 'tail -n 15 /cluster/logs/*' EXIT
+ip link set lo up
+# No device to begin with, so the kernel has to make each.
+insmod /nbd.ko nbds_max=0 max_part=0
+
+wait_until() { until "$@"; do sleep 0.1; done; }
+refuse() { if "$@"; then echo "this should have failed: $*"; exit 1; fi; }
+# field NAME: the first string of that name in the JSON on standard input.
+field() { grep -o "\"$1\": *\"[^\"]*" | sed -n '1s/.*"//p'; }
+
+baton up --dir /cluster &
+wait_until test -e /cluster/cluster.json
+BATON_API=$(field api </cluster/cluster.json) BATON_TOKEN=$(field token </cluster/cluster.json)
+export BATON_API BATON_TOKEN
+
+config() { echo "/cluster/config/$1.toml"; }
+agent() { pgrep -f "host run --config $(config "$1")"; }
+is_down() { ! agent "$1" >/dev/null; }
+crash() { kill -KILL "$(agent "$1")"; wait_until is_down "$1"; }
+start() { baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 & }
+for host in h1 h2; do
+    crash $host
+    echo 'devices = true' >>"$(config $host)"
+    start $host
+done
+
+# connect VOLUME HOST: prints the device's path.
+connect() {
+    wait_until wget -q -O - --header "Authorization: Bearer $BATON_TOKEN" \
+        --header 'Content-Type: application/json' \
+        --post-data "{\"name\":\"$2\",\"attachment\":\"vm\",\"host\":\"$2\",\"device\":true}" \
+        "$BATON_API/v1/volumes/$1/connections" | field device
+}
+# put DEVICE N, has DEVICE N: record N is 64 KiB, in a place of its own, and bypasses the page cache.
+record() { dd if=/records bs=64k skip="$1" count=1 status=none; }
+put() { dd if=/records of="$1" bs=64k skip="$2" seek="$2" count=1 oflag=direct conv=notrunc status=none; }
+has() { [ "$(dd if="$1" bs=64k skip="$2" count=1 iflag=direct status=none | md5sum)" = "$(record "$2" | md5sum)" ]; }
+has_size() { [ "$(blockdev --getsize64 "$1")" = "$2" ]; }
+is_sent() { [ "$(tr -d ' ' <"/sys/block/$(basename "$(readlink "$1")")/inflight")" != 00 ]; }
+devices() { cat /sys/block/nbd*/backend 2>/dev/null | wc -l || true; }
+are_devices() { [ "$(devices)" = "$1" ]; }
+dd if=/dev/urandom of=/records bs=64k count=8 iflag=fullblock status=none
+
+echo "A volume is a device of its size, and grows with it"
+for volume in a b; do baton volume create $volume --size 64M; done
+a=$(connect a h1) b=$(connect b h1)
+has_size "$a" $((64 << 20))
+put "$a" 0; has "$a" 0
+put "$b" 1; has "$b" 1
+refuse has "$b" 0
+baton volume grow a --size 128M
+wait_until has_size "$a" $((128 << 20))
+
+echo "A write that was sent to an agent that crashed lands, as does one made while it was down"
+exec 3<"$a"
+before=$(readlink "$a")
+kill -STOP "$(agent h1)"
+put "$a" 2 & sent=$!
+wait_until is_sent "$a"
+crash h1
+put "$b" 3 & held=$!
+# Longer than the kernel's interval between looks at a request, each of which could fail it.
+sleep 7
+start h1
+wait $sent
+wait $held
+has "$a" 0; has "$a" 2; has "$b" 1; has "$b" 3
+[ "$(readlink "$a")" = "$before" ]
+are_devices 2
+
+echo "The destination's first write fences the source's devices, that of a disk yet to arrive too"
+there=$(connect a h2)
+has "$there" 2
+put "$a" 4
+put "$there" 5
+refuse put "$a" 6
+refuse put "$b" 6
+has "$there" 4
+has "$(connect b h2)" 3
+
+echo "A device that is over loses its link, and its number is not reused while it is open"
+wait_until test ! -L "$a" -a ! -L "$b"
+baton volume create c --size 64M
+[ "$(readlink "$(connect c h2)")" != "$before" ]
+refuse dd bs=512 count=1 status=none <&3
+exec 3<&-
+
+echo "Detaching leaves no device"
+baton attachment delete vm
+wait_until are_devices 0
+trap - EXIT
+echo passed.
+poweroff -f

@@ -1,0 +1,207 @@
+//! Connections: attaching and migrating for an orchestrator that speaks of one volume at a time.
+//!
+//! A connection says that a VM uses a volume on a host. These calls keep the VM's attachment in line
+//! with its connections, so that its disks still move as one:
+//!
+//! | Call | Effect |
+//! | --- | --- |
+//! | A volume's first connection | It joins the attachment. |
+//! | The VM's first on another host | A migration begins, of **all** of its disks. |
+//! | Any on the destination ends | The migration is aborted, unless it has switched. |
+//! | The last on the source ends | The migration is finished. |
+//! | Any begins or ends after the switch | The migration is finished. |
+//! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
+//!
+//! The disks that have yet to arrive are offered with the first. So the destination's first write
+//! takes all of them, whenever it comes. A migration's end leaves the losing host's connections on
+//! record as closed, so that a repeat of one can't call the VM back.
+
+use baton_api::{self as api, MigrationState};
+use baton_proto::Generation;
+
+use super::attachments::{is_settled, record_unsettled};
+use super::exports::grant;
+use super::known;
+use super::migrations::Wish;
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, DiskStage, Migration, Volume};
+use crate::controller::Controller;
+use crate::failure::{CONTENDED, Failure, Result, check_name};
+
+/// A migration needs two. The rest is for those that an orchestrator has yet to clear away.
+const CONNECTIONS_PER_VOLUME_MAX: usize = 8;
+
+impl Controller {
+    pub async fn connect(&self, volume: &str, new: &api::NewConnection) -> Result<api::Connected> {
+        [&new.name, &new.attachment, &new.host].into_iter().try_for_each(|it| check_name(it))?;
+        let wanted = Connection {
+            name: new.name.clone(),
+            volume: volume.to_owned(),
+            host: new.host.clone(),
+            is_closed: false,
+        };
+        let mut transaction = self.catalog.transaction();
+        let attachment = transaction.get::<Attachment>(&new.attachment).await?;
+        let attachment = attachment.unwrap_or_else(|| Attachment::new(&new.attachment, &new.host));
+        if position(&attachment, volume, &new.name).is_none() {
+            self.record_connection(transaction, attachment, wanted.clone()).await?;
+        }
+        let (generation, socket) = self.ready_export(&new.attachment, &wanted).await?;
+        let device = match new.device {
+            true => Some(self.device(grant(&new.host, generation), volume).await?),
+            false => None,
+        };
+        Ok(api::Connected { export: api::uri(volume, &socket), device })
+    }
+
+    pub async fn disconnect(&self, volume: &str, name: &str) -> Result<()> {
+        let row = self.catalog.get::<Volume>(volume).await?;
+        let Some(vm) = row.and_then(|row| row.attachment) else { return Ok(()) };
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = transaction.get(&vm).await?.ok_or(CONTENDED)?;
+        let Some(index) = position(&attachment, volume, name) else {
+            // A copy of this call may have stopped half-way.
+            let is_unneeded = attachment.connections.iter().all(|it| it.volume != volume);
+            return if is_unneeded { self.finish_attachment(&vm).await } else { Ok(()) };
+        };
+        let ended = attachment.connections.remove(index);
+        if let Some(id) = &attachment.migration {
+            let migration: Migration = self.row("migration", id).await?;
+            self.stay_open(id, wish_without(&ended, &attachment.connections, &migration)).await?;
+        }
+        if attachment.connections.iter().any(|it| it.volume == volume) {
+            transaction.put(&attachment);
+            return Ok(transaction.commit().await?);
+        }
+        let disk = attachment.disks.iter_mut().find(|disk| disk.name == volume);
+        disk.expect("a connection's volume is one of the disks").stage = DiskStage::Leaving;
+        record_unsettled(&mut transaction, &attachment).await?;
+        self.settle(transaction, attachment).await.map(drop)
+    }
+
+    /// Records the connection in one commit with the attachment or migration that it calls for.
+    async fn record_connection(
+        &self,
+        mut transaction: Transaction,
+        mut attachment: Attachment,
+        new: Connection,
+    ) -> Result<()> {
+        let row: Volume = known(transaction.get(&new.volume).await?, "volume", &new.volume)?;
+        if let Some(other) = row.attachment.filter(|other| *other != attachment.name) {
+            return Err(Failure::Attached { volume: row.name, attachment: other });
+        }
+        if attachment.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
+            return self.settle(transaction, attachment).await.and(Err(CONTENDED));
+        }
+        if attachment.connections.is_empty() && !attachment.disks.is_empty() {
+            return Err(Failure::Exists("attachment", attachment.name));
+        }
+        let siblings = attachment.connections.iter().filter(|it| it.volume == new.volume).count();
+        if siblings == CONNECTIONS_PER_VOLUME_MAX {
+            return Err(Failure::TooManyConnections(new.volume));
+        }
+        let (is_disk, is_in_use) =
+            (siblings > 0, is_open_on(&attachment.connections, &attachment.host));
+        if let Some(id) = attachment.migration.clone() {
+            let open =
+                self.stay_open(&id, if is_in_use { Wish::Look } else { Wish::Finish }).await?;
+            if !is_disk || ![open.from, open.to].contains(&new.host) {
+                return Err(Failure::Migrating(id));
+            }
+        } else if new.host != attachment.host {
+            if is_in_use && !is_disk {
+                return Err(Failure::Elsewhere(attachment.name, attachment.host));
+            }
+            let (vm, to) = (attachment.name.clone(), new.host.clone());
+            let id = format!("connection-{:016x}", rand::random::<u64>());
+            let migration = api::NewMigration { id, attachment: vm, to };
+            // A volume that is not one of the disks can join only when they have moved.
+            attachment.connections.extend(is_disk.then_some(new));
+            self.record_migration(&mut transaction, attachment, &migration).await?;
+            return if is_disk { Ok(()) } else { Err(CONTENDED) };
+        } else if !is_disk {
+            if attachment.disks.len() == DISKS_MAX {
+                return Err(Failure::BadDisks("an attachment"));
+            }
+            attachment.connections.push(new);
+            return self.record_joining(&mut transaction, &mut attachment, &[row.name]).await;
+        }
+        attachment.connections.push(new);
+        transaction.put(&attachment);
+        Ok(transaction.commit().await?)
+    }
+
+    /// Puts the wish to a migration, and returns it if it is still open. Otherwise it is brought to
+    /// its end, and the call starts again.
+    async fn stay_open(&self, id: &str, wish: Wish) -> Result<api::Migration> {
+        let migration = self.wish(id, wish).await?;
+        match migration.state {
+            MigrationState::Open => Ok(migration),
+            MigrationState::Switched => self.wish(id, Wish::Finish).await.and(Err(CONTENDED)),
+            MigrationState::Finished | MigrationState::Aborted => Err(CONTENDED),
+        }
+    }
+
+    /// Completes the export that a recorded connection uses, and returns its generation and socket.
+    async fn ready_export(&self, vm: &str, wanted: &Connection) -> Result<(Generation, String)> {
+        let mut transaction = self.catalog.transaction();
+        let mut attachment: Attachment = transaction.get(vm).await?.ok_or(CONTENDED)?;
+        let index = position(&attachment, &wanted.volume, &wanted.name).ok_or(CONTENDED)?;
+        let closed = || Failure::Closed(wanted.name.clone());
+        match &attachment.connections[index] {
+            found if found.host != wanted.host => {
+                return Err(Failure::Exists("connection", found.name.clone()));
+            }
+            found if found.is_closed => return Err(closed()),
+            _ => {}
+        }
+        if let Some(id) = &attachment.migration {
+            let Migration { to, generation, .. } = self.row("migration", id).await?;
+            let is_destination = to == wanted.host;
+            let shown =
+                self.wish(id, if is_destination { Wish::Begin } else { Wish::Look }).await?;
+            match (is_destination, shown.state) {
+                (true, MigrationState::Aborted) => return Err(closed()),
+                (true, _) => {
+                    let export = shown.exports.get(&wanted.volume).ok_or(CONTENDED)?;
+                    let socket = api::socket_of(export).expect("an export has a socket");
+                    return Ok((generation, socket.to_owned()));
+                }
+                (false, MigrationState::Open | MigrationState::Aborted) => {}
+                (false, _) => return Err(closed()),
+            }
+        } else if !is_settled(&attachment) {
+            attachment = self.settle(transaction, attachment).await?;
+        }
+        let disk = attachment.disks.into_iter().find(|disk| disk.name == wanted.volume);
+        match disk.map(|disk| (disk.generation, disk.stage)) {
+            Some((generation, DiskStage::Exported { socket })) => Ok((generation, socket)),
+            _ => Err(CONTENDED),
+        }
+    }
+}
+
+/// What the end of a connection asks of the migration that is under way.
+///
+/// While the source has other connections, the VM may still be running there. So only the last
+/// one's end takes its disks away.
+fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) -> Wish {
+    let siblings = || rest.iter().filter(|it| it.volume == ended.volume);
+    if is_open_on([ended], &migration.to) && !is_open_on(siblings(), &migration.to) {
+        Wish::Abort
+    } else if !is_open_on(rest, &migration.from) {
+        Wish::Finish
+    } else if siblings().next().is_none() {
+        Wish::Abort
+    } else {
+        Wish::Look
+    }
+}
+
+fn is_open_on<'a>(connections: impl IntoIterator<Item = &'a Connection>, host: &str) -> bool {
+    connections.into_iter().any(|it| it.host == host && !it.is_closed)
+}
+
+fn position(attachment: &Attachment, volume: &str, name: &str) -> Option<usize> {
+    attachment.connections.iter().position(|it| it.volume == volume && it.name == name)
+}

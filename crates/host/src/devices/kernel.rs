@@ -1,0 +1,154 @@
+//! Linux's nbd driver: commands by generic netlink (`linux/nbd-netlink.h`), and its state in sysfs.
+
+use std::collections::BTreeMap;
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, io};
+
+use neli::consts::nl::NlmF;
+use neli::consts::socket::NlFamily;
+use neli::genl::{AttrTypeBuilder, Genlmsghdr, GenlmsghdrBuilder, Nlattr, NlattrBuilder};
+use neli::nl::NlPayload;
+use neli::router::synchronous::NlRouter;
+use neli::types::Buffer;
+use neli::utils::Groups;
+
+const VERSION: u8 = 1;
+
+const CMD_CONNECT: u8 = 1;
+const CMD_DISCONNECT: u8 = 2;
+const CMD_RECONFIGURE: u8 = 3;
+
+const ATTR_INDEX: u16 = 1;
+const ATTR_SIZE_BYTES: u16 = 2;
+const ATTR_BLOCK_SIZE_BYTES: u16 = 3;
+const ATTR_TIMEOUT: u16 = 4;
+const ATTR_SERVER_FLAGS: u16 = 5;
+const ATTR_SOCKETS: u16 = 7;
+const ATTR_DEAD_CONN_TIMEOUT: u16 = 8;
+const ATTR_BACKEND_IDENTIFIER: u16 = 10;
+const SOCK_ITEM: u16 = 1;
+const SOCK_FD: u16 = 1;
+
+/// HAS_FLAGS, SEND_TRIM and SEND_WRITE_ZEROES. Every write is durable, so there is no cache to flush.
+const SERVER_FLAGS: u64 = 1 << 0 | 1 << 5 | 1 << 6;
+/// How long a device holds I/O while it has no connection. It stands for "for ever".
+const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// How often the kernel looks whether a request's connection has been replaced, and resends it if
+/// so. It bounds the stall after an agent's restart, which would otherwise be 30 s.
+const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+
+type Attribute = Nlattr<u16, Buffer>;
+
+/// The N of `/dev/nbdN`.
+#[derive(Clone, Copy)]
+pub struct Index(u32);
+
+impl Index {
+    pub fn path(self) -> PathBuf {
+        format!("/dev/nbd{}", self.0).into()
+    }
+
+    pub fn resend_promptly(self) -> io::Result<()> {
+        let setting = format!("/sys/block/nbd{}/queue/io_timeout", self.0);
+        fs::write(setting, RESEND_INTERVAL.as_millis().to_string())
+    }
+}
+
+/// The devices that are in use, by the backend that each was connected with.
+pub fn devices() -> io::Result<BTreeMap<String, Index>> {
+    let device = |entry: fs::DirEntry| {
+        let index = entry.file_name().to_str()?.strip_prefix("nbd")?.parse().ok()?;
+        let backend = fs::read_to_string(entry.path().join("backend")).ok()?;
+        Some((backend.trim_end().to_owned(), Index(index)))
+    };
+    Ok(fs::read_dir("/sys/block")?.flatten().filter_map(device).collect())
+}
+
+pub struct Kernel {
+    router: NlRouter,
+    family: u16,
+}
+
+impl Kernel {
+    pub fn open() -> io::Result<Self> {
+        let (router, _) =
+            NlRouter::connect(NlFamily::Generic, None, Groups::empty()).map_err(failure)?;
+        let family = router.resolve_genl_family("nbd").map_err(failure)?;
+        Ok(Self { router, family })
+    }
+
+    /// Gives a connection that is past its handshake to a device that is free.
+    pub fn connect(&self, backend: &str, socket: &UnixStream, size_bytes: u64) -> io::Result<()> {
+        let settings = [
+            attribute(ATTR_BLOCK_SIZE_BYTES, &baton_core::agent::SECTOR_BYTES.to_ne_bytes()),
+            attribute(ATTR_SERVER_FLAGS, &SERVER_FLAGS.to_ne_bytes()),
+            // With any other timeout, a request that the agent holds would cost the connection.
+            attribute(ATTR_TIMEOUT, &0_u64.to_ne_bytes()),
+            attribute(ATTR_DEAD_CONN_TIMEOUT, &DEAD_CONNECTION_TIMEOUT.as_secs().to_ne_bytes()),
+        ];
+        self.command(CMD_CONNECT, served_by(backend, socket, size_bytes).chain(settings))
+    }
+
+    /// Sets the device's size. The kernel takes the connection only if it has lost its own, and does
+    /// not say whether it did. It refuses if the device has another backend by now.
+    pub fn reconfigure(
+        &self,
+        Index(index): Index,
+        backend: &str,
+        socket: &UnixStream,
+        size_bytes: u64,
+    ) -> io::Result<()> {
+        let index = attribute(ATTR_INDEX, &index.to_ne_bytes());
+        self.command(CMD_RECONFIGURE, served_by(backend, socket, size_bytes).chain([index]))
+    }
+
+    /// All of the device's I/O fails from now on. Its index is not reused while anyone has it open.
+    pub fn disconnect(&self, Index(index): Index) -> io::Result<()> {
+        self.command(CMD_DISCONNECT, [attribute(ATTR_INDEX, &index.to_ne_bytes())].into_iter())
+    }
+
+    fn command(&self, command: u8, attributes: impl Iterator<Item = Attribute>) -> io::Result<()> {
+        let message = GenlmsghdrBuilder::default().cmd(command).version(VERSION);
+        let message = message.attrs(attributes.collect()).build().map_err(failure)?;
+        let mut answers = self
+            .router
+            .send::<_, _, u16, Genlmsghdr<u8, u16>>(
+                self.family,
+                NlmF::ACK,
+                NlPayload::Payload(message),
+            )
+            .map_err(failure)?;
+        answers.try_for_each(|answer| answer.map(drop).map_err(failure))
+    }
+}
+
+fn served_by(
+    backend: &str,
+    socket: &UnixStream,
+    size_bytes: u64,
+) -> impl Iterator<Item = Attribute> {
+    let descriptor = attribute(SOCK_FD, &socket.as_raw_fd().to_ne_bytes());
+    [
+        attribute(ATTR_BACKEND_IDENTIFIER, format!("{backend}\0").as_bytes()),
+        attribute(ATTR_SIZE_BYTES, &size_bytes.to_ne_bytes()),
+        nested(ATTR_SOCKETS, &nested(SOCK_ITEM, &descriptor)),
+    ]
+    .into_iter()
+}
+
+fn attribute(kind: u16, value: &[u8]) -> Attribute {
+    let kind = AttrTypeBuilder::default().nla_type(kind).build().expect("it has a type");
+    let attribute = NlattrBuilder::default().nla_type(kind).nla_payload(Buffer::from(value));
+    attribute.build().expect("it has a type and a value")
+}
+
+fn nested(kind: u16, inner: &Attribute) -> Attribute {
+    attribute(kind, &[]).nest(inner).expect("it is written to memory")
+}
+
+fn failure(error: impl ToString) -> io::Error {
+    io::Error::other(error.to_string())
+}

@@ -1,0 +1,196 @@
+//! Presents each attached volume as a kernel block device, for hypervisors that can't speak NBD.
+//!
+//! The kernel is one more client of the export's socket. It holds I/O while it has no connection,
+//! and remembers each device's export, so a restarted agent has only to give it a new one.
+//!
+//! `/dev/nbdN` goes to another volume later. So users are given a link, whose name is never reused.
+//!
+//! These calls wait for the kernel, which may be waiting for the agent. So they have their own thread.
+
+mod kernel;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
+use std::{fs, io, iter, thread};
+
+use baton_nbd_client::Client;
+use baton_proto::Generation;
+use baton_proto::admin::{CommandError, Done, Export};
+use tracing::{info, warn};
+
+use self::kernel::{Index, Kernel};
+use crate::sockets::Sockets;
+
+/// How often each device is offered a new connection, in case it has lost its own.
+const ROUND_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A generation, and the name of one of its volumes.
+type Disk = (Generation, String);
+type Answer<Caller> = (Caller, Result<Done, CommandError>);
+
+enum Order<Caller> {
+    /// These are now all of the generation's volumes.
+    Present(Generation, Vec<String>),
+    Locate(Caller, Disk),
+}
+
+pub struct Devices<Caller> {
+    orders: Sender<Order<Caller>>,
+    answers: Receiver<Answer<Caller>>,
+}
+
+impl<Caller: Send + 'static> Devices<Caller> {
+    /// `wake` is called whenever there is more for [`poll_answer`](Self::poll_answer).
+    pub fn start(sockets: Sockets, wake: impl Fn() + Send + 'static) -> io::Result<Self> {
+        let keeper = Keeper::new(sockets)?;
+        let ((orders, inbox), (outbox, answers)) = (mpsc::channel(), mpsc::channel());
+        let answer = move |answer| drop(outbox.send(answer).map(|()| wake()));
+        thread::Builder::new()
+            .name("devices".to_owned())
+            .spawn(move || keeper.run(&inbox, answer))?;
+        Ok(Self { orders, answers })
+    }
+
+    /// Takes in an export whose socket is listening, or its new disks and sizes.
+    pub fn present(&self, export: &Export) {
+        if export.snapshot.is_none() {
+            let volumes = export.volumes.iter().map(|volume| volume.name.clone()).collect();
+            self.send(Order::Present(export.grant.generation, volumes));
+        }
+    }
+
+    pub fn remove(&self, generation: Generation) {
+        self.send(Order::Present(generation, Vec::new()));
+    }
+
+    /// It is answered with the device's link, once that can be used.
+    pub fn locate(&self, caller: Caller, generation: Generation, volume: String) {
+        self.send(Order::Locate(caller, (generation, volume)));
+    }
+
+    pub fn poll_answer(&self) -> Option<Answer<Caller>> {
+        self.answers.try_recv().ok()
+    }
+
+    fn send(&self, order: Order<Caller>) {
+        self.orders.send(order).expect("the devices' thread runs as long as the agent");
+    }
+}
+
+struct Keeper {
+    kernel: Kernel,
+    sockets: Sockets,
+    wanted: BTreeSet<Disk>,
+    /// Only these are disconnected. A device that this run knows nothing of is left waiting, since
+    /// the agent may have lost its data folder, and a controller then sends the export anew.
+    ended: BTreeSet<Disk>,
+    /// Why a device that is wanted can't be used.
+    problems: BTreeMap<Disk, String>,
+}
+
+impl Keeper {
+    fn new(sockets: Sockets) -> io::Result<Self> {
+        fs::create_dir_all(sockets.links())?;
+        let (wanted, ended, problems) = Default::default();
+        Ok(Self { kernel: Kernel::open()?, sockets, wanted, ended, problems })
+    }
+
+    fn run<Caller>(mut self, inbox: &Receiver<Order<Caller>>, answer: impl Fn(Answer<Caller>)) {
+        loop {
+            let first = match inbox.recv_timeout(ROUND_INTERVAL) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
+            };
+            let mut questions = Vec::new();
+            for order in iter::chain(first, inbox.try_iter()) {
+                match order {
+                    Order::Present(generation, volumes) => self.want(generation, volumes),
+                    Order::Locate(caller, disk) => questions.push((caller, disk)),
+                }
+            }
+            if let Err(error) = self.round() {
+                warn!(%error, "can't look after the devices");
+                continue;
+            }
+            questions.into_iter().for_each(|(caller, disk)| answer((caller, self.locate(&disk))));
+        }
+    }
+
+    fn want(&mut self, generation: Generation, volumes: Vec<String>) {
+        self.ended.extend(self.wanted.extract_if(.., |disk| disk.0 == generation));
+        self.wanted.extend(volumes.into_iter().map(|volume| (generation, volume)));
+        self.ended.retain(|disk| !self.wanted.contains(disk));
+    }
+
+    fn locate(&self, disk: &Disk) -> Result<Done, CommandError> {
+        match self.problems.get(disk) {
+            _ if !self.wanted.contains(disk) => Err(CommandError::Fenced),
+            Some(problem) => Err(CommandError::Failed(format!("it has no device: {problem}"))),
+            None => Ok(Done::Device { path: self.link(disk).display().to_string() }),
+        }
+    }
+
+    /// Brings the kernel and the links in line with what is wanted.
+    fn round(&mut self) -> io::Result<()> {
+        let devices = kernel::devices()?;
+        let device = |disk: &Disk| devices.get(&self.uri(disk)).copied();
+        // First, since a stale link could lead to the device that is connected next.
+        let links: BTreeMap<_, _> =
+            self.wanted.iter().filter_map(|it| Some((self.link(it), device(it)?.path()))).collect();
+        for link in fs::read_dir(self.sockets.links())? {
+            let link = link?.path();
+            if links.get(&link) != Some(&fs::read_link(&link)?) {
+                fs::remove_file(link)?;
+            }
+        }
+        let is_left = |disk: &&Disk| {
+            let result = device(disk).map_or(Ok(()), |index| self.kernel.disconnect(index));
+            result.inspect_err(|error| warn!(?disk, %error, "can't remove a device")).is_err()
+        };
+        let left = self.ended.iter().filter(is_left).cloned().collect();
+        let problem = |disk: &Disk| {
+            let error = self.serve(disk, device(disk)).err()?.to_string();
+            if self.problems.get(disk) != Some(&error) {
+                warn!(?disk, error, "can't serve a device");
+            }
+            Some((disk.clone(), error))
+        };
+        let problems = self.wanted.iter().filter_map(problem).collect();
+        (self.ended, self.problems) = (left, problems);
+        Ok(())
+    }
+
+    fn serve(&self, disk: &Disk, device: Option<Index>) -> io::Result<()> {
+        let (uri, link) = (self.uri(disk), self.link(disk));
+        let client = Client::connect(&uri).map_err(io::Error::other)?;
+        let (size_bytes, socket) = (client.size(), client.into_stream());
+        socket.set_read_timeout(None)?;
+        socket.set_write_timeout(None)?;
+        let index = match device {
+            Some(index) => {
+                self.kernel.reconfigure(index, &uri, &socket, size_bytes).map(|()| index)?
+            }
+            None => {
+                self.kernel.connect(&uri, &socket, size_bytes)?;
+                kernel::devices()?.remove(&uri).ok_or(io::ErrorKind::NotFound)?
+            }
+        };
+        if !link.is_symlink() {
+            index.resend_promptly()?;
+            symlink(index.path(), &link)?;
+            info!(link = %link.display(), device = %index.path().display(), "presenting");
+        }
+        Ok(())
+    }
+
+    fn uri(&self, (generation, volume): &Disk) -> String {
+        format!("nbd+unix:///{volume}?socket={}", self.sockets.path(*generation).display())
+    }
+
+    fn link(&self, (generation, volume): &Disk) -> PathBuf {
+        self.sockets.links().join(format!("{generation}.{volume}"))
+    }
+}

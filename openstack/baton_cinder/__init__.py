@@ -1,0 +1,1 @@
+"""The Cinder driver for Baton. docs/OPENSTACK.md is its guide."""

@@ -1,0 +1,118 @@
+"""Cinder's attachments as Baton's connections.
+
+Baton decides what each connection means for the VM: an attachment, or the beginning or the end of a
+migration. What is left to do here is to name the VM, and to clear away leftovers. Cinder records a
+connector only once the driver has answered. So it never asks to undo a call that was cut short.
+"""
+
+import uuid
+
+from cinder import context, objects
+from cinder.objects.fields import VolumeAttachStatus
+from oslo_log import log
+from oslo_utils import excutils
+
+from baton_cinder.client import BatonError
+
+LOG = log.getLogger(__name__)
+
+
+class Connections:
+    def __init__(self, client, wants_devices):
+        self._client = client
+        self._wants_devices = wants_devices
+
+    def connect(self, volume, host):
+        """Returns the volume's `export` on the host, and its `device`."""
+        records = _records_of(volume)
+        ours = [it for it in records if _is_reserved(it) or _host(it) == host]
+        if records and not ours:
+            raise BatonError("attached", f"{volume.name} is in use on another host")
+        # With no VM, as when Cinder itself copies an image, the volume is an attachment by itself.
+        vm = next((it.instance_uuid for it in ours if it.instance_uuid), volume.name)
+        self._clear_leftovers(volume, host, vm)
+
+        _, existing = self._of(volume)
+        names = [it["name"] for it in existing if it["host"] == host and not it["is_closed"]]
+        new = {"name": names[0] if names else uuid.uuid4().hex, "volume": volume.name}
+        body = {"name": new["name"], "attachment": vm, "host": host, "device": self._wants_devices}
+        try:
+            return self._client.call("POST", f"volumes/{volume.name}/connections", body)
+        except BatonError:
+            with excutils.save_and_reraise_exception():
+                if not any(_host(it) == host for it in records):
+                    self._delete(new)
+
+    def disconnect(self, volume, host):
+        # Cinder's record of this attachment is still there. A second one keeps the connection.
+        if sum(_host(it) == host for it in _records_of(volume)) > 1:
+            return
+        vm, existing = self._of(volume)
+        for connection in existing:
+            if connection["host"] == host:
+                self._delete(connection)
+        if vm:
+            self._clear_leftovers(volume, None, vm["name"])
+
+    def disconnect_everywhere(self, volume):
+        vm, existing = self._of(volume)
+        # A migration's destination first, so that the VM's other disks stay where they are.
+        for connection in sorted(existing, key=lambda it: it["host"] == vm["host"]):
+            self._delete(connection)
+
+    def _clear_leftovers(self, volume, host, vm):
+        """Deletes the connections that Cinder has no record of. `host` is being connected, or None.
+
+        Baton is read first. A record is made before its connection, so none can be missed.
+        """
+        holder, existing = self._of(volume)
+        siblings = self._client.find(f"attachments/{vm}") or {"connections": []}
+        # The reservation is this call's own, and so excuses no other connection.
+        records = [it for it in _records_of(volume) if not (host and _is_reserved(it))]
+        for connection in existing:
+            is_wanted = (holder["name"], connection["host"]) == (vm, host)
+            if not is_wanted and not _may_stand_for(records, connection):
+                self._delete_leftover(connection)
+
+        # The VM's other disks may hold a migration open. Those that it is running on are let be.
+        records = objects.VolumeAttachmentList.get_all_by_instance_uuid(_admin(), vm)
+        for connection in siblings["connections"]:
+            if connection["volume"] != volume.name and connection["host"] != siblings["host"]:
+                its = [it for it in records if it.volume.name == connection["volume"]]
+                if not _may_stand_for(its, connection):
+                    self._delete_leftover(connection)
+
+    def _of(self, volume):
+        """Returns Baton's attachment that has the volume, and the volume's connections."""
+        name = (self._client.find(f"volumes/{volume.name}") or {}).get("attachment")
+        vm = name and self._client.find(f"attachments/{name}")
+        return vm, [it for it in vm["connections"] if it["volume"] == volume.name] if vm else []
+
+    def _delete_leftover(self, connection):
+        LOG.warning("Deleting a connection that Cinder has no record of: %s", connection)
+        self._delete(connection)
+
+    def _delete(self, connection):
+        self._client.call("DELETE", "volumes/{volume}/connections/{name}".format(**connection))
+
+
+def _admin():
+    return context.get_admin_context()
+
+
+def _records_of(volume):
+    """From the database, since those that came with the volume may be out of date."""
+    return objects.VolumeAttachmentList.get_all_by_volume_id(_admin(), volume.id).objects
+
+
+def _host(record):
+    return (record.connector or {}).get("host")
+
+
+def _is_reserved(record):
+    return record.attach_status == VolumeAttachStatus.RESERVED
+
+
+def _may_stand_for(records, connection):
+    """A record that names no host yet may be for any."""
+    return any(_host(it) in (None, connection["host"]) for it in records)

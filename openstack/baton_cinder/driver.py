@@ -1,0 +1,153 @@
+"""Cinder's calls, each as one or a few of Baton's. Volumes and snapshots keep Cinder's names."""
+
+from cinder import exception, interface
+from cinder.volume import configuration, driver, volume_utils
+from oslo_config import cfg
+from oslo_utils import units
+
+from baton_cinder.client import Client
+from baton_cinder.connections import Connections
+
+REPLICAS = 3
+
+OPTIONS = [
+    cfg.ListOpt("baton_api", default=[], help="The URL of each controller's API."),
+    cfg.StrOpt("baton_token", secret=True, help="One of the controllers' admin tokens."),
+    cfg.StrOpt("baton_ca_file", help="The cluster's ca.pem, by which the API is recognised."),
+    cfg.StrOpt(
+        "baton_connection", default="device", choices=["device", "socket"],
+        help="What a host is given: a block device, which Nova needs, or an NBD socket's URI."),
+    cfg.IntOpt(
+        "baton_patience_s", default=30, min=0,
+        help="How long a call is repeated while Baton can't answer it."),
+]
+cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+
+
+@interface.volumedriver
+class BatonDriver(driver.VolumeDriver):
+    """Thin volumes with three replicas, whose writes are fenced when a VM moves."""
+
+    VERSION = "0.1.0"
+
+    def __init__(self, *args, **kwargs):
+        super().__init__(*args, **kwargs)
+        self.configuration.append_config_values(OPTIONS)
+        options = self.configuration
+        self._client = Client(
+            options.baton_api, options.baton_token, options.baton_ca_file, options.baton_patience_s)
+        self._connections = Connections(self._client, options.baton_connection == "device")
+
+    @staticmethod
+    def get_driver_options():
+        return OPTIONS
+
+    def check_for_setup_error(self):
+        for option in ("baton_api", "baton_token"):
+            if not self.configuration.safe_get(option):
+                raise exception.InvalidConfigurationValue(option=option, value="")
+        self._client.call("GET", "status")
+
+    def _update_volume_stats(self):
+        options = self.configuration
+        nodes = self._client.call("GET", "status")["nodes"]
+        usable = [node for node in nodes if node["up"] and node["mode"] == "active"]
+        free_bytes = sum(max(node["capacity_bytes"] - node["used_bytes"], 0) for node in usable)
+        self._stats = {
+            "volume_backend_name": options.safe_get("volume_backend_name") or "baton",
+            "vendor_name": "Baton",
+            "driver_version": self.VERSION,
+            "storage_protocol": "NBD",
+            "total_capacity_gb": _gib_of_volumes(sum(node["capacity_bytes"] for node in nodes)),
+            "free_capacity_gb": _gib_of_volumes(free_bytes),
+            "reserved_percentage": options.reserved_percentage,
+            "max_over_subscription_ratio": volume_utils.get_max_over_subscription_ratio(
+                options.max_over_subscription_ratio, supports_auto=True),
+            "thin_provisioning_support": True,
+            "thick_provisioning_support": False,
+            "sparse_copy_volume": True,
+            "multiattach": False,
+        }
+
+    def create_volume(self, volume):
+        self._client.call("POST", "volumes", _described(volume))
+
+    def delete_volume(self, volume):
+        self._connections.disconnect_everywhere(volume)
+        self._client.call("DELETE", f"snapshots/{_origin(volume)}")
+        self._client.call("DELETE", f"volumes/{volume.name}")
+
+    def extend_volume(self, volume, new_size):
+        self._client.call("PATCH", f"volumes/{volume.name}", {"size_bytes": new_size * units.Gi})
+
+    def create_snapshot(self, snapshot):
+        self._take_snapshot(snapshot.name, snapshot.volume)
+
+    def delete_snapshot(self, snapshot):
+        self._client.call("DELETE", f"snapshots/{snapshot.name}")
+
+    def create_volume_from_snapshot(self, volume, snapshot):
+        self._clone(volume, snapshot.name, snapshot.volume)
+
+    def create_cloned_volume(self, volume, src_vref):
+        try:
+            self._take_snapshot(_origin(volume), src_vref)
+            self._clone(volume, _origin(volume), src_vref)
+        finally:
+            self._client.call("DELETE", f"snapshots/{_origin(volume)}")
+
+    def revert_to_snapshot(self, context, volume, snapshot):
+        # Cinder reverts only a volume that it holds to be detached.
+        self._connections.disconnect_everywhere(volume)
+        self._client.call("POST", f"volumes/{volume.name}/revert", {"snapshot": snapshot.name})
+
+    def snapshot_revert_use_temp_snapshot(self):
+        """A revert is one record in the volume's log, and so can't stop half-way."""
+        return False
+
+    def validate_connector(self, connector):
+        if not connector.get("host"):
+            raise exception.InvalidConnectorException(missing="host")
+
+    def initialize_connection(self, volume, connector):
+        connected = self._connections.connect(volume, connector["host"])
+        if connected["device"]:
+            kind, data = "local", {"device_path": connected["device"]}
+        else:
+            kind, data = "nbd", {"uri": connected["export"]}
+        return {"driver_volume_type": kind, "data": {**data, "discard": True}}
+
+    def terminate_connection(self, volume, connector, **kwargs):
+        if connector:
+            self._connections.disconnect(volume, connector["host"])
+        else:
+            self._connections.disconnect_everywhere(volume)
+
+    def create_export(self, context, volume, connector):
+        """An export is made with its connection, and its host keeps it across restarts."""
+
+    def ensure_export(self, context, volume):
+        """See create_export."""
+
+    def remove_export(self, context, volume):
+        """See create_export."""
+
+    def _take_snapshot(self, name, volume):
+        self._client.call("POST", "snapshots", {"name": name, "volumes": [volume.name]})
+
+    def _clone(self, volume, snapshot_name, source):
+        origin = {"snapshot": snapshot_name, "volume": source.name}
+        self._client.call("POST", "volumes", {**_described(volume), "from": origin})
+
+
+def _described(volume):
+    return {"name": volume.name, "size_bytes": volume.size * units.Gi}
+
+
+def _origin(volume):
+    """The snapshot that exists while the volume is cloned from another. The clone outlives it."""
+    return f"{volume.name}.origin"
+
+
+def _gib_of_volumes(raw_bytes):
+    return round(raw_bytes / REPLICAS / units.Gi, 2)
