@@ -57,6 +57,8 @@ write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stoc
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
+- [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
+- [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.
 
 ## Evidence

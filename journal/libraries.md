@@ -35,6 +35,7 @@ comparison with its rivals.
 | `prometheus-client` | Metrics |
 | `socket2`, `libc` | Socket options; `libc` for the few that `socket2` lacks, such as `TCP_INFO` |
 | `rustls-webpki`, `x509-parser`, `pem` | Reading certificates, signing requests and their files |
+| `neli` | Generic netlink, to the kernel's nbd driver |
 | `clap_mangen` | The manual pages |
 | `tokio`, `futures-util`, `async-trait`, `scopeguard` | The controller and the API's clients. No I/O request passes through async code |
 | `parking_lot` | Locks with no poisoning to handle, in the controller, local clusters and the benchmark |

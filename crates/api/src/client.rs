@@ -231,6 +231,14 @@ impl Client {
         self.call(Method::DELETE, &path!("attachments/{}/volumes/{}", attachment, volume)).await
     }
 
+    pub async fn connect(&self, volume: &str, new: &NewConnection) -> Result<Connected, Error> {
+        self.post(&path!("volumes/{}/connections", volume), new).await
+    }
+
+    pub async fn disconnect(&self, volume: &str, connection: &str) -> Result<(), Error> {
+        self.delete(&path!("volumes/{}/connections/{}", volume, connection)).await
+    }
+
     pub async fn begin_migration(
         &self,
         id: &str,

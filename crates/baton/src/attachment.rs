@@ -1,6 +1,6 @@
 //! `baton attachment`
 
-use baton_api::{Attachment, Client};
+use baton_api::{Attachment, Client, Connection, NewConnection};
 
 use crate::error::Error;
 use crate::hypervisor::{self, Dialect};
@@ -54,6 +54,21 @@ enum Verb {
     AddDisk { name: String, volume: String },
     /// Detach one of a VM's volumes; unplug it from the guest first
     RemoveDisk { name: String, volume: String },
+    /// Give a VM one volume on a host, as Cinder does; on a second host, this begins a migration
+    Connect {
+        /// The VM
+        name: String,
+        volume: String,
+        /// A name that none of the volume's connections has had
+        connection: String,
+        #[arg(long)]
+        host: String,
+        /// Print the path of its block device, in place of its NBD URI
+        #[arg(long)]
+        device: bool,
+    },
+    /// End a connection, which may detach its volume or end its VM's migration
+    Disconnect { volume: String, connection: String },
 }
 
 impl Attachments {
@@ -86,6 +101,15 @@ impl Verb {
             Self::RemoveDisk { name, volume } => {
                 out.show(&api.remove_disk(&name, &volume).await?, describe)
             }
+            Self::Connect { name, volume, connection, host, device } => {
+                let new = NewConnection { name: connection, attachment: name, host, device };
+                let connected = api.connect(&volume, &new).await?;
+                out.show(&connected, |it| it.device.as_ref().unwrap_or(&it.export).clone())
+            }
+            Self::Disconnect { volume, connection } => {
+                api.disconnect(&volume, &connection).await?;
+                out.done(format!("{volume} has no connection {connection}"))
+            }
         }
     }
 }
@@ -97,7 +121,15 @@ fn describe(attachment: &Attachment) -> String {
         ("migration", or_dash(attachment.migration.as_ref())),
     ];
     let uris = attachment.volumes.iter().filter_map(|volume| attachment.exports.get(volume));
-    fields(facts.into_iter().chain(uris.map(|uri| ("export", uri.clone()))))
+    let exports = uris.map(|uri| ("export", uri.clone()));
+    let connections =
+        attachment.connections.iter().map(|Connection { name, volume, host, is_closed }| {
+            (
+                "connection",
+                format!("{volume} {name} on {host}{}", if *is_closed { ", closed" } else { "" }),
+            )
+        });
+    fields(facts.into_iter().chain(exports).chain(connections))
 }
 
 impl Row for Attachment {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -58,11 +58,11 @@ impl Index {
 }
 
 /// The devices that are in use, by the backend that each was connected with.
-pub fn devices() -> io::Result<BTreeMap<String, Index>> {
+pub fn devices() -> io::Result<BTreeMap<PathBuf, Index>> {
     let device = |entry: fs::DirEntry| {
         let index = entry.file_name().to_str()?.strip_prefix("nbd")?.parse().ok()?;
         let backend = fs::read_to_string(entry.path().join("backend")).ok()?;
-        Some((backend.trim_end().to_owned(), Index(index)))
+        Some((backend.trim_end().into(), Index(index)))
     };
     Ok(fs::read_dir("/sys/block")?.flatten().filter_map(device).collect())
 }
@@ -81,7 +81,7 @@ impl Kernel {
     }
 
     /// Gives a connection that is past its handshake to a device that is free.
-    pub fn connect(&self, backend: &str, socket: &UnixStream, size_bytes: u64) -> io::Result<()> {
+    pub fn connect(&self, backend: &Path, socket: &UnixStream, size_bytes: u64) -> io::Result<()> {
         let settings = [
             attribute(ATTR_BLOCK_SIZE_BYTES, &baton_core::agent::SECTOR_BYTES.to_ne_bytes()),
             attribute(ATTR_SERVER_FLAGS, &SERVER_FLAGS.to_ne_bytes()),
@@ -97,7 +97,7 @@ impl Kernel {
     pub fn reconfigure(
         &self,
         Index(index): Index,
-        backend: &str,
+        backend: &Path,
         socket: &UnixStream,
         size_bytes: u64,
     ) -> io::Result<()> {
@@ -126,13 +126,13 @@ impl Kernel {
 }
 
 fn served_by(
-    backend: &str,
+    backend: &Path,
     socket: &UnixStream,
     size_bytes: u64,
 ) -> impl Iterator<Item = Attribute> {
     let descriptor = attribute(SOCK_FD, &socket.as_raw_fd().to_ne_bytes());
     [
-        attribute(ATTR_BACKEND_IDENTIFIER, format!("{backend}\0").as_bytes()),
+        attribute(ATTR_BACKEND_IDENTIFIER, format!("{}\0", backend.display()).as_bytes()),
         attribute(ATTR_SIZE_BYTES, &size_bytes.to_ne_bytes()),
         nested(ATTR_SOCKETS, &nested(SOCK_ITEM, &descriptor)),
     ]

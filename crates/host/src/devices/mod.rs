@@ -1,9 +1,10 @@
 //! Presents each attached volume as a kernel block device, for hypervisors that can't speak NBD.
 //!
 //! The kernel is one more client of the export's socket. It holds I/O while it has no connection,
-//! and remembers each device's export, so a restarted agent has only to give it a new one.
+//! so a restarted agent has only to give it a new one.
 //!
 //! `/dev/nbdN` goes to another volume later. So users are given a link, whose name is never reused.
+//! The kernel remembers that name as the device's backend, and is the only record of which is which.
 //!
 //! These calls wait for the kernel, which may be waiting for the agent. So they have their own thread.
 
@@ -136,13 +137,13 @@ impl Keeper {
     /// Brings the kernel and the links in line with what is wanted.
     fn round(&mut self) -> io::Result<()> {
         let devices = kernel::devices()?;
-        let device = |disk: &Disk| devices.get(&self.uri(disk)).copied();
+        let device = |disk: &Disk| devices.get(&self.link(disk)).copied();
         // First, since a stale link could lead to the device that is connected next.
-        let links: BTreeMap<_, _> =
-            self.wanted.iter().filter_map(|it| Some((self.link(it), device(it)?.path()))).collect();
+        let ended: BTreeSet<_> = self.ended.iter().map(|disk| self.link(disk)).collect();
         for link in fs::read_dir(self.sockets.links())? {
             let link = link?.path();
-            if links.get(&link) != Some(&fs::read_link(&link)?) {
+            let is_right = devices.get(&link).map(|it| it.path()) == fs::read_link(&link).ok();
+            if !is_right || ended.contains(&link) {
                 fs::remove_file(link)?;
             }
         }
@@ -164,18 +165,19 @@ impl Keeper {
     }
 
     fn serve(&self, disk: &Disk, device: Option<Index>) -> io::Result<()> {
-        let (uri, link) = (self.uri(disk), self.link(disk));
+        let link = self.link(disk);
+        let uri = format!("nbd+unix:///{}?socket={}", disk.1, self.sockets.path(disk.0).display());
         let client = Client::connect(&uri).map_err(io::Error::other)?;
         let (size_bytes, socket) = (client.size(), client.into_stream());
         socket.set_read_timeout(None)?;
         socket.set_write_timeout(None)?;
         let index = match device {
             Some(index) => {
-                self.kernel.reconfigure(index, &uri, &socket, size_bytes).map(|()| index)?
+                self.kernel.reconfigure(index, &link, &socket, size_bytes).map(|()| index)?
             }
             None => {
-                self.kernel.connect(&uri, &socket, size_bytes)?;
-                kernel::devices()?.remove(&uri).ok_or(io::ErrorKind::NotFound)?
+                self.kernel.connect(&link, &socket, size_bytes)?;
+                kernel::devices()?.remove(&link).ok_or(io::ErrorKind::NotFound)?
             }
         };
         if !link.is_symlink() {
@@ -184,10 +186,6 @@ impl Keeper {
             info!(link = %link.display(), device = %index.path().display(), "presenting");
         }
         Ok(())
-    }
-
-    fn uri(&self, (generation, volume): &Disk) -> String {
-        format!("nbd+unix:///{volume}?socket={}", self.sockets.path(*generation).display())
     }
 
     fn link(&self, (generation, volume): &Disk) -> PathBuf {

@@ -13,20 +13,19 @@ ip link set lo up
 # No device to begin with, so the kernel has to make each.
 insmod /nbd.ko nbds_max=0 max_part=0
 
-wait_until() { until "$@"; do sleep 0.1; done; }
+wait_until() {
+    for _ in $(seq 300); do "$@" && return; sleep 0.2; done
+    echo "waited in vain until $*" >&2; exit 1
+}
 refuse() { if "$@"; then echo "this should have failed: $*"; exit 1; fi; }
-# field NAME: the first string of that name in the JSON on standard input.
-field() { grep -o "\"$1\": *\"[^\"]*" | sed -n '1s/.*"//p'; }
 
 baton up --dir /cluster &
 wait_until test -e /cluster/cluster.json
-BATON_API=$(field api </cluster/cluster.json) BATON_TOKEN=$(field token </cluster/cluster.json)
-export BATON_API BATON_TOKEN
 
 config() { echo "/cluster/config/$1.toml"; }
-agent() { pgrep -f "host run --config $(config "$1")"; }
-is_down() { ! agent "$1" >/dev/null; }
-crash() { kill -KILL "$(agent "$1")"; wait_until is_down "$1"; }
+agent() { ps -o pid,args | awk "/[h]ost run .*$1.toml/ { print \$1 }"; }
+is_gone() { [ "$(ls "/proc/$1/task" 2>/dev/null | wc -l)" -le 1 ]; }
+crash() { pid=$(agent "$1"); kill -KILL "$pid"; wait_until is_gone "$pid"; }
 start() { baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 & }
 for host in h1 h2; do
     crash $host
@@ -35,16 +34,12 @@ for host in h1 h2; do
 done
 
 # connect VOLUME HOST: prints the device's path.
-connect() {
-    wait_until wget -q -O - --header "Authorization: Bearer $BATON_TOKEN" \
-        --header 'Content-Type: application/json' \
-        --post-data "{\"name\":\"$2\",\"attachment\":\"vm\",\"host\":\"$2\",\"device\":true}" \
-        "$BATON_API/v1/volumes/$1/connections" | field device
-}
+connect() { baton attachment connect vm "$1" "on-$2" --host "$2" --device --dir /cluster; }
 # put DEVICE N, has DEVICE N: record N is 64 KiB, in a place of its own, and bypasses the page cache.
 record() { dd if=/records bs=64k skip="$1" count=1 status=none; }
 put() { dd if=/records of="$1" bs=64k skip="$2" seek="$2" count=1 oflag=direct conv=notrunc status=none; }
-has() { [ "$(dd if="$1" bs=64k skip="$2" count=1 iflag=direct status=none | md5sum)" = "$(record "$2" | md5sum)" ]; }
+block() { dd if="$1" bs=64k skip="$2" count=1 iflag=direct status=none; }
+has() { [ "$(block "$1" "$2" | md5sum)" = "$(record "$2" | md5sum)" ]; }
 has_size() { [ "$(blockdev --getsize64 "$1")" = "$2" ]; }
 is_sent() { [ "$(tr -d ' ' <"/sys/block/$(basename "$(readlink "$1")")/inflight")" != 00 ]; }
 devices() { cat /sys/block/nbd*/backend 2>/dev/null | wc -l || true; }
@@ -52,13 +47,13 @@ are_devices() { [ "$(devices)" = "$1" ]; }
 dd if=/dev/urandom of=/records bs=64k count=8 iflag=fullblock status=none
 
 echo "A volume is a device of its size, and grows with it"
-for volume in a b; do baton volume create $volume --size 64M; done
+for volume in a b; do baton volume create $volume --size 64M --dir /cluster; done
 a=$(connect a h1) b=$(connect b h1)
 has_size "$a" $((64 << 20))
 put "$a" 0; has "$a" 0
 put "$b" 1; has "$b" 1
 refuse has "$b" 0
-baton volume grow a --size 128M
+baton volume grow a --size 128M --dir /cluster
 wait_until has_size "$a" $((128 << 20))
 
 echo "A write that was sent to an agent that crashed lands, as does one made while it was down"
@@ -78,6 +73,23 @@ has "$a" 0; has "$a" 2; has "$b" 1; has "$b" 3
 [ "$(readlink "$a")" = "$before" ]
 are_devices 2
 
+echo "Many writers go through crashes with no error, and lose nothing"
+# Each has a place of its own, and writes the records to it in turn.
+writer() {
+    for n in $(seq 0 7); do
+        record "$n" | dd of="$b" bs=64k seek="$1" iflag=fullblock oflag=direct conv=notrunc status=none
+        [ "$(block "$b" "$1" | md5sum)" = "$(record "$n" | md5sum)" ]
+    done
+}
+writers=
+for place in 10 11 12 13; do
+    (while [ ! -e /enough ]; do writer $place; done) &
+    writers="$writers $!"
+done
+for _ in 1 2 3; do sleep 1; crash h1; start h1; has "$a" 0; done
+touch /enough
+for pid in $writers; do wait "$pid"; done
+
 echo "The destination's first write fences the source's devices, that of a disk yet to arrive too"
 there=$(connect a h2)
 has "$there" 2
@@ -90,14 +102,30 @@ has "$(connect b h2)" 3
 
 echo "A device that is over loses its link, and its number is not reused while it is open"
 wait_until test ! -L "$a" -a ! -L "$b"
-baton volume create c --size 64M
+baton volume create c --size 64M --dir /cluster
 [ "$(readlink "$(connect c h2)")" != "$before" ]
 refuse dd bs=512 count=1 status=none <&3
 exec 3<&-
 
-echo "Detaching leaves no device"
-baton attachment delete vm
-wait_until are_devices 0
+echo "A disk that is unplugged takes its device along, and no other"
+c=$(connect c h2)
+baton attachment disconnect c on-h2 --dir /cluster
+wait_until are_devices 2
+[ ! -L "$c" ]
+has "$there" 5
+
+echo "If the kernel knows none of the links, as after a reboot, they are led to new devices"
+crash h2
+mv /cluster/h2/sockets /cluster/rebooted
+echo 'sockets = "/cluster/rebooted"' >>"$(config h2)"
+start h2
+wait_until are_devices 4
+wait_until has "/cluster/rebooted/devices/${there##*/}" 5
+
+echo "Detaching removes those"
+baton attachment delete vm --dir /cluster
+wait_until are_devices 2
+[ -z "$(ls /cluster/rebooted/devices)" ]
 trap - EXIT
 echo passed.
 poweroff -f
