@@ -87,7 +87,8 @@ struct Line {
     /// must be heard again before its replicas replace it, however many hosts are dialling too.
     urgent: bool,
     stage: Stage,
-    /// When the socket connected or, once the line is up, when it came up.
+    /// When the line came up. Until then, when we last took our turn in its handshake: the time that
+    /// it waited for us must not count against it, or in a storm no handshake would ever end.
     since: Time,
     watch: watch::Watch,
     /// Whether it is in a queue to be read, and in the one to be written.
@@ -259,7 +260,8 @@ impl Endpoint {
                 self.read(token);
             }
         }
-        let mut budget = if self.hosts_paused { 0 } else { HOST_BYTES_PER_TURN };
+        let mut budget =
+            if self.hosts_paused { 0 } else { HOST_BYTES_PER_TURN * self.turn_length() };
         while budget > 0
             && let Some(token) = self.readable.hosts.pop_front()
         {
@@ -306,6 +308,9 @@ impl Endpoint {
             line.to_write = false;
             match line.connection.write(&mut self.scratch) {
                 Ok(count) => {
+                    if count > 0 && line.party().is_none() {
+                        line.since = now;
+                    }
                     self.stats.bytes_sent += count as u64;
                     self.watch(token);
                 }
@@ -383,6 +388,12 @@ impl Endpoint {
         if let Some(token) = attempt {
             self.close(token, Fault::Unwanted);
         }
+    }
+
+    /// What a turn's budgets for hosts and handshakes are multiplied by. They keep a shard's turns
+    /// short. No I/O waits for a controller's, in which it may also write to thousands of machines.
+    fn turn_length(&self) -> usize {
+        if matches!(self.me, Party::Control(_)) { 16 } else { 1 }
     }
 
     fn review_gateways(&mut self) {

@@ -218,7 +218,7 @@ impl Exports<'_> {
     }
 }
 
-/// Leaves work for the sweep for as long as any export has yet to be opened.
+/// Leaves work for the reconciler for as long as any export has yet to be opened.
 async fn record(transaction: &mut Transaction, snapshot: &Snapshot) -> Result<()> {
     let work = Work::Snapshot.on(&snapshot.name);
     match snapshot.exports.iter().any(|export| export.socket.is_none()) {

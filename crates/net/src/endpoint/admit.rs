@@ -40,13 +40,13 @@ impl Endpoint {
         for goal in self.dials.take_due(self.now) {
             self.dial(goal);
         }
-        for _ in 0..ACCEPTS_PER_TURN + extra {
+        for _ in 0..ACCEPTS_PER_TURN * self.turn_length() + extra {
             if self.now < self.accept_at {
                 break;
             }
             self.accept_at = self.accept();
         }
-        for _ in 0..HANDSHAKE_STEPS_PER_TURN + extra {
+        for _ in 0..HANDSHAKE_STEPS_PER_TURN * self.turn_length() + extra {
             let Some(token) = self.readable.strangers.pop_front() else { break };
             self.read(token);
         }
@@ -73,7 +73,12 @@ impl Endpoint {
 
     fn handle_connect(&mut self, token: Token, goal: Goal, connect: Connect) {
         match (connect, goal) {
-            (Connect::Made(stream, address), _) => self.open(token, stream, address, Some(goal)),
+            (Connect::Made(stream, address), _) => {
+                if matches!(goal, Goal::Controller(_)) && !self.has_controller() {
+                    self.gateways.handle_answer(self.now, address);
+                }
+                self.open(token, stream, address, Some(goal));
+            }
             (Connect::Refused, Goal::Shard(shard)) => {
                 self.events.push_back(Event::Link(Party::Shard(shard), Link::Refused));
             }
