@@ -26,7 +26,8 @@ config() { echo "/cluster/config/$1.toml"; }
 agent() { ps -o pid,args | awk "/[h]ost run .*$1.toml/ { print \$1 }"; }
 is_gone() { [ "$(ls "/proc/$1/task" 2>/dev/null | wc -l)" -le 1 ]; }
 crash() { pid=$(agent "$1"); kill -KILL "$pid"; wait_until is_gone "$pid"; }
-start() { baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 & }
+# Descriptor 3 holds a device open, and an agent must not inherit that.
+start() { baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 3<&- & }
 for host in h1 h2; do
     crash $host
     echo 'devices = true' >>"$(config $host)"
