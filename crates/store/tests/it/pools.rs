@@ -141,20 +141,24 @@ fn the_last_commit_outlives_the_drive_that_took_its_direct_write() {
 
 #[test]
 fn a_drive_that_returns_old_counts_as_empty_without_a_read_to_find_that_out() {
-    let mut rig = filled(1, 2, false);
-    rig.rest(8);
-    let old = rig.disks[1].drive().platter.clone();
-    fill(&mut rig, RUNS..RUNS + 16);
-    rig.rest(8);
-    rig.disks[1].drive().platter = old;
-    // Until the loss is on record, the evidence must stay.
-    let mut rig = rig.lose_power();
-    rig.drive().hold_writes(LOGS..u64::MAX);
-    rig.rest(1);
-    let mut rig = rig.lose_power();
-    assert_eq!((rig.store.recovery().lost_drives, rig.store.has_lost_writes()), (1, false));
-    repair(&mut rig, RUNS + 16);
-    assert_eq!(rig.lose_power().store.recovery().lost_drives, 0);
+    // One drive alone can't show that the log never left it.
+    for (drives, has_lost_writes) in [(3, false), (2, true)] {
+        let mut rig = filled(1, drives, false);
+        rig.rest(8);
+        let old = rig.disks[1].drive().platter.clone();
+        fill(&mut rig, RUNS..RUNS + 16);
+        rig.rest(8);
+        rig.disks[1].drive().platter = old;
+        // Until the loss is on record, the evidence must stay.
+        let mut rig = rig.lose_power();
+        rig.drive().hold_writes(LOGS..u64::MAX);
+        rig.rest(1);
+        let mut rig = rig.lose_power();
+        assert_eq!(rig.store.recovery().lost_drives, 1);
+        assert_eq!(rig.store.has_lost_writes(), has_lost_writes);
+        repair(&mut rig, RUNS + 16);
+        assert_eq!(rig.lose_power().store.recovery().lost_drives, 0);
+    }
 }
 
 #[test]
@@ -262,7 +266,7 @@ fn a_drive_is_added_and_another_drained_and_removed_while_shards_write_and_resta
         wait_for_state(&mut rig, 1, DriveState::Drained);
 
         // From that moment on, it can be pulled out.
-        rig.pool.remove("1").unwrap();
+        assert!(rig.remove_drive(1));
         rig.disks.remove(1);
         let mut rig = rig.lose_power();
         for shard in 0..2 {
