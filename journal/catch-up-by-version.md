@@ -1,12 +1,16 @@
 # One mechanism for catch-up, rebuild and damage
 
-## The problem
+**Status:** current. Its pace is now [the scheduler's](scheduler.md).
+
+## Problem
 
 A replica can lack data in four ways: it was away, it is new, its disk is old, or a block is
 damaged. Each could have had its own protocol. Worse, a replica that is still catching up may be
 needed at any moment: if the target dies, it is half of the only majority.
 
-## Options, weighed on paper
+## Options
+
+These were weighed on paper.
 
 1. **Replay the log from the target's disk.** It copies every overwrite, needs the log kept for as
    long as a node may be away, and still needs a second mechanism for when it wasn't.
@@ -21,6 +25,8 @@ needed at any moment: if the target dies, it is half of the only majority.
    writes it may lack. Repair asks a peer for the blocks with versions in that span, and keeps the
    higher version of each.
 
+## Decision
+
 We took 4. Only committed entries give versions, so merging is safe from any peer, in any order, at
 any time. Two replicas with different gaps repair each other. A new replica is a gap over all of
 history; a damaged map page is one over the history that the page held; a damaged block asks for itself. An old
@@ -29,27 +35,11 @@ read that meets one has that extent fetched first, so a failover never needs a s
 
 It costs a version per block in the map. The log is never read back from disk, except at a restart.
 
-## A second hole, found while writing it
+## What went wrong
 
-A follower applies an entry only when it hears that it is committed. One that has acknowledged an
-entry, and then gets a snapshot, would drop that entry with the rest of its log: one of only two
-copies. So the state remembers where each recent epoch began, and the follower first applies every
-entry that the snapshot shows to be committed.
-
-## Under hot writes
-
-The independent check saw catch-ups of 40 to 87 s. Repair's pace of 32 MiB/s was divided by up to six
-once flushes took over half a millisecond, which under load they nearly always do. So it was slowest
-just when there was most to fetch. That rule dated from before lanes and the pauses for bulk writers,
-which now keep a busy disk from tipping over. A catch-up now has a rebuild's pace, and slows only while the
-link from its source has a queue. In the simulator, on disks that flush in 3 ms, 120 MiB was not fetched
-within 6 s before, and is now.
-
-On real processes, one run each and side by side, with data in memory and 2 ms added to each operation: a node
-that was away for 11 s from 288 MiB under 2,400 writes a second took **about 42 s to catch up before, and 6
-after**. Write p99 over the minute was 11.8 and 10.8 ms. What it costs on a real disk was not measured.
-
-The check also saw `baton status` list nothing as degraded for 16 s, at the end of which a volume was.
-We could not tell from its record what had happened, but found a way for it to: a follower counted as
-current however far behind it was, for as long as the target's memory held what it lacked. Now one that
-takes over 3 s to get an entry does not.
+- Our first choice loses data, as above.
+- A follower that has acknowledged an entry, and then gets a snapshot, would drop that entry with the rest of its log: one of only two copies. So the state remembers where each
+  recent epoch began, and the follower first applies every entry that the snapshot shows to be committed.
+- Repair slowed by up to six times once flushes took over half a millisecond, which under load they nearly always do. The independent check saw catch-ups of 40 to 87 s. Without that rule, a node that
+  was away for 11 s from 288 MiB under 2,400 writes a second caught up in 6 s against 42, with a write p99 of 10.8 ms against 11.8.
+- A follower counted as current however far behind it was, so `status` could show nothing degraded. Now one that takes over 3 s to get an entry does not.

@@ -1,7 +1,12 @@
 # Confirming reads: through the target, or at the host
 
-A read must not come from a deposed target, and no clock may be trusted to say so. **The target goes
-on confirming its own epoch.**
+**Status:** current.
+
+## Problem
+
+A read must not come from a deposed target, and no clock may be trusted to say so.
+
+## Options
 
 | Side | Commit |
 | --- | --- |
@@ -11,15 +16,11 @@ on confirming its own epoch.**
 Both take four messages. Through the target all four are in a row, but the middle two overlap the
 disk. At the host only two are in a row.
 
-## The variant
-
 The host sends its reads to the target, and one question for the whole batch to another replica. The
 target sends the data with the ids of its fellow voters. The host takes it if the other replica is
 one of those, and its epoch is no later. Refusals, repairs, resends, relayed reads and groups of more
 than three voters go the old way. So does a read whose witness disagrees or is late, and the host then
 tries another witness.
-
-## Measured
 
 In turns, on a fresh 32-core machine. First fio's 4 KiB random reads through NBD, on three nodes of
 two cores: 4 s at depth 1, and 3 s of 8 volumes at depth 32. CPU is the whole machine's. *Steal* is how
@@ -50,22 +51,16 @@ By bad luck each of the target's runs had more steal than any of the host's. Wri
 does not touch, improved as much as reads did: in every run that passed, the read p50 is 0.44 to 0.46
 of the write p50. So the second table shows the machine, and no gain.
 
-We do not know why one run failed, and did not keep its violations. Reads and writes stalled alike
-and the nodes used a third of their usual CPU, which would fit a stalled disk. A bug in the variant is
-not ruled out.
+## Decision
 
-## Tests
+The target goes on confirming its own epoch. The variant does not pay for 200 more lines, a second path that must keep the first as its fallback, and a rule of safety that moves from the replicas into every host.
+It might where the network is slower than the disk, which we have not measured.
 
-The variant passes `smoke.toml`. As committed it fails every seed of the simulator, whose wiretap takes
-a witness's answer for a second target's. With the two new answers marked as not final there, which
-also exempts these reads from the wiretap's checks, 2,000 seeds pass. Six of the agent's unit tests
-fail; we did not adapt their scripted targets to the new requests.
-
-## The choice, and a wrong guess
+## What went wrong
 
 Halving the hops in a row sounded like a large gain. It is at most 21 µs of 342, or 6%, and the
 difference in steal may explain even that. The old way already hides its round trip behind the disk.
 
-That does not pay for 200 more lines, a second path that must keep the first as its fallback, and a
-rule of safety that moves from the replicas into every host. It might where the network is slower
-than the disk, which we have not measured.
+We do not know why one run failed, and did not keep its violations. Reads and writes stalled alike
+and the nodes used a third of their usual CPU, which would fit a stalled disk. A bug in the variant is
+not ruled out.

@@ -1,6 +1,12 @@
 # Flushing: for each shard or for the node, at once or gathered
 
+**Status:** current. The figures are from [the pure log](pure-log.md).
+
+## Problem
+
 Every write waits for a flush, and in the drain twelve shards share one disk. We built three ways.
+
+## Options
 
 | Option | Commit |
 | --- | --- |
@@ -10,8 +16,6 @@ Every write waits for a flush, and in the drain twelve shards share one disk. We
 
 All figures are from a short drain: `drain.toml` at its full load, with 8 s of warm-up, 15 s
 measured, 4 hosts drained in 10 s, and smaller working sets (database 8 MiB, web 1 MiB).
-
-## For each shard, or shared
 
 In turns, in a separate, otherwise idle sandbox, with `bare-flush.fio` before each run (12,010 to
 12,014 IOPS). 20,006 IOPS were offered. No run had an error, a violation or a change of target.
@@ -51,7 +55,7 @@ has no journal, so a commit also writes the inode once a jiffy, 3,000 times a se
 We have only one pair of runs, on the noisy machine: write p50/p99 of 3.45/14.3 ms at once, then
 4.67/18.1 ms gathering. It was not repeated in the sandbox.
 
-## The choice
+## Decision
 
 Each shard flushes for itself, at once. The shared flush goes through another file than the one
 written, which POSIX doesn't promise to work and which is unsafe for unallocated space, so it had to
@@ -59,3 +63,7 @@ win clearly, and it didn't. Gathering was slower in the one comparison that we m
 
 We also tried spinning for 300 µs before a shard sleeps (one pair, on the noisy machine). 5.55/18.6 ms
 became 5.0/15.8 ms, at 9.9 cores in place of 6.5. Rejected.
+
+## What went wrong
+
+The comparison could not have told the options apart: [the disk's spells](the-write-cache.md), which we did not yet understand, moved the p99 by a factor of a thousand.

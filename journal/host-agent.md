@@ -1,10 +1,16 @@
-# The host agent's protocol
+# The host agent: each write lands once, and in order
 
-The agent (`crates/core/src/agent`) must hold a VM's I/O through any outage, land each write once,
-and make the switch in two commits. These choices were made by reasoning, before any measurement;
-the figures are in `host-process.md`.
+**Status:** current, but for its timers, which [one estimator](host-timers.md) replaces.
 
-## Partial blocks: one queue, and the base from the write in flight
+## Problem
+
+The agent (`crates/core/src/agent`) must hold a VM's I/O through any outage, land each write once, and make the switch in two commits.
+
+## Options
+
+These were settled by reasoning.
+
+### Partial blocks
 
 Nodes take whole 4 KiB blocks, so a 512 B write is a read, a patch and a write. It goes wrong if any
 other write to the block lands between the read and the write.
@@ -17,10 +23,17 @@ other write to the block lands between the read and the write.
   different blocks still run side by side. No write overtakes another, which also means that one
   left behind by a client that has reconnected can't land on that client's newer data.
 
+### Sharing the agent's memory
+
+A disk may hold half of what is free in the agent's 32 MiB window: the dynamic threshold that
+switches use for shared buffers. A fixed share for each disk wastes the window when one disk is busy,
+and first come, first served lets one unavailable volume stop the whole host. A disk with nothing in
+the window may always take one request, so the bound is 32 MiB and one request for each disk.
+
+## Decision
+
 Writes land in the order of their numbers, so a partial write whose block is covered by a write in
 flight takes its base from that write and reads nothing. Eight sequential 512 B writes cost one read.
-
-## Rounds, so that doubt costs one resend
 
 When a target steps down it turns away everything that it holds, and each of those answers is a
 reason to resend. A tag therefore carries the round in which it was sent. Only the first doubt of
@@ -32,36 +45,18 @@ believes in a lost target would make the agent send its payloads there every few
 An epoch is adopted only together with a target. A candidate's higher epoch may never have one, and
 an agent that adopted it would ignore the working target for good.
 
-The timers in this section are replaced by [one estimator](host-timers.md).
+`Fenced` on write *n* ends *n* and all after it. Earlier ones wait for their own answers: they may have landed just in time, and EPERM for a write that a reader can see would be wrong.
 
-A target that answers pings but not requests is sent them again after 1 s, or four times as long as
-it last took, up to 4 s. A fixed timeout would double the load on a target just when it is overloaded.
-
-## Refusals
-
-- `Fenced` on write *n* ends *n* and all after it. Earlier ones wait for their own answers: they may
-  have landed just in time, and EPERM for a write that a reader can see would be a wrong answer.
-- `NoSpace` lets the earlier writes finish, opens a new session, and only then fails the rest. Trims
-  caught behind it are tried again, since they are how room is freed. The simulator found the hole
-  in that: a trim could land, be tried again, meet the fence, and be answered EPERM as if it had
-  changed nothing. It now fails with the error that stopped it the first time.
-- If the lead volume's claim is committed and another's is then refused, writes that landed on the
-  lead get EIO. An acknowledgement would claim that the source is fenced everywhere, and EPERM that
-  the write never landed. It once took only a quick second move, and [now takes five](fencing.md#a-claim-that-is-heard-of-late).
-
-## Windows
-
-A disk may hold half of what is free in the agent's 32 MiB window: the dynamic threshold that
-switches use for shared buffers. A fixed share for each disk wastes the window when one disk is busy,
-and first come, first served lets one unavailable volume stop the whole host. A disk with nothing in
-the window may always take one request, so the bound is 32 MiB and one request for each disk.
-
-## The tests
+A request of several pieces is not atomic. One that straddles the switch may land in part, before
+the new owner's claim, and be answered EPERM.
 
 Each race is a transcript in `agent/tests`, with the real `State` deciding every outcome. Six rules
 were then broken on purpose, one at a time (the wait for a block being read, the wait for the claim,
 the latest base in flight, the round in a tag, the growing patience, the restart of timers after a
 stall), and each made at least one test fail.
 
-A request of several pieces is not atomic. One that straddles the switch may land in part, before
-the new owner's claim, and be answered EPERM.
+## What went wrong
+
+- A trim behind a write that was refused for room was tried again. The simulator showed that it could land, meet the fence on its second try, and be answered EPERM. [A session's end](fencing.md) now says what landed.
+- If the lead volume's claim is committed and another's is refused, writes that landed on the lead get EIO, since either other answer would be a lie. That once took only a quick second move, and
+  [now takes five](fencing.md#a-claim-that-is-heard-of-late).

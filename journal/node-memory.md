@@ -1,16 +1,18 @@
 # A node takes huge pages, and gives no memory back
 
-**Problem.** The binary's allocator, mimalloc, is built without transparent huge pages, which keeps
-an idle host agent at 11 MiB instead of 18. Two things showed that a node wants otherwise.
+**Status:** current.
 
-- Failover after a crash starts when the node's sockets close, and Linux first frees its memory, at
-  about 140 µs for each MiB of small pages (see `redialling.md`). A node of 1 GiB would spend half of
-  the 250 ms goal on that.
+## Problem
+
+The binary's allocator, mimalloc, is built without transparent huge pages, which keeps an idle host agent at 11 MiB instead of 18. Two things showed that a node wants otherwise.
+
+- Failover after a crash starts when the node's sockets close, and Linux first frees its memory, at [about 140 µs for each MiB](redialling.md) of small pages.
 - In a profile of 4 KiB writes at 8 × 32, `madvise` took 9% of the nodes' time, half of it
   interrupting other shards, and the page faults that followed took 2%.
 
-**Measured** on three nodes of two cores, on a machine busy with other work, so only the counts and
-the large differences mean much:
+## Options
+
+Three nodes of two cores, on a busy machine, so only the counts and the large differences mean much:
 
 | | Page faults under 8 × 32 writes | Resident | SIGKILL to reset |
 | --- | --- | --- | --- |
@@ -18,8 +20,15 @@ the large differences mean much:
 | Huge pages | 3,634 in 7 s | 55 to 64 MiB | 8 to 16 ms |
 | Huge pages, no purging | 2 in 4 s | 74 to 107 MiB | 2.5 to 3.2 ms |
 
-We took the last. A node's memory stays at its peak, which its queues bound.
+Huge pages for all roles would have cost 600 agents 4 GiB.
 
-**How.** mimalloc reads these settings before `main`, and can't turn huge pages back on afterwards.
-So `baton node run` sets them in its environment and executes itself again, keeping its pid. An
-operator's own values win. Turning huge pages on for all roles would have cost 600 agents 4 GiB.
+## Decision
+
+The last. A node's memory stays at its peak, which its queues bound.
+
+mimalloc reads these settings before `main`, and can't turn huge pages back on afterwards. So `baton node run` sets them in its environment and executes itself again, keeping its pid.
+An operator's own values win.
+
+## What went wrong
+
+Nothing that we know of.

@@ -1,52 +1,35 @@
-# Old and empty disks
+# Old and empty disks: others witness them
 
-## The problem
+**Status:** current.
+
+## Problem
 
 A node that returns with an old disk has forgotten votes and acknowledgements. Beside one lagging
 replica it makes a majority that has never heard of acknowledged writes.
 
-## The starting design's marks, and a hole in them
+## Options
 
-The starting design has peers remember each shard's highest flushed position, and compares it with
-the position found at start. But replicas are vouched for one by one, so the disk starts writing as
-soon as some of them are. Restart it once more before the witness that knows better is heard, and it
-has written its way past that mark.
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What does a witness remember? | A run (a boot id) and a position. The disk keeps where each of its runs ended. | The highest position alone. The disk starts writing once some of its replicas are vouched for. Restart it again before the witness that knows better is heard, and it has written its way past that mark. |
+| What becomes of an old disk? | It draws a new identity, and is then the same case as an empty one. | Keeping its id, and barring it until it has caught up. That needs a proof of "caught up" for votes too, and the `raft` crate panics on a member whose log has shrunk. |
+| A node missed its volume's creation. | It says so when asked for a vote, and the candidate sends it its state. | Waiting for all three, which creates nothing while a rack is down. A controller that repeats `Create`, for which a failover would then wait. |
 
-So a mark names a run (a boot id) and a position, and the disk keeps where each of its runs ended.
-A disk is old if a mark names a run that it never had, or a position past that run's end. No amount
-of later writing changes that verdict. A witness is given a new mark only after its old one has been
-checked. Marks also ride on every acknowledgement, so a target's testimony covers all that it has
-relied on, and not only the last beat.
+## Decision
 
-## What to do with an old disk
+A disk is old if a mark names a run that it never had, or a position past that run's end. No later writing changes that verdict. A witness is given a new mark only after its old one has been checked. Marks ride
+on every acknowledgement, so a target's testimony covers all that it has relied on.
 
-We considered keeping the replica's id and barring it from voting until it has caught up. That needs
-a proof of "caught up" for votes as well as entries, and the `raft` crate panics on a member whose
-log has shrunk.
-
-Instead a member is bound to a disk's identity, and an old disk simply draws a new one. From then on
-it is the same case as an empty disk: each target sees that the member's disk is gone, removes the
-member, adds a learner, and promotes it once it is whole. No controller takes part. The old data
-stays as the learner's base, so only what changed is copied.
-
-## A node that missed the creation
-
-A volume is created once two of its three nodes have it, and only a target used to set up the third.
-If one of the two was lost first, there was no majority with two nodes up. The independent check met
-this as a detach of 15.6 s. The simulator had not, since its controller waited for all three; now it
-goes on with two, as the real one does.
-
-- *Wait for all three.* No volume could be created while a rack is down.
-- *Have the controller repeat `Create`.* Then a failover would wait for a controller.
-- **Chosen:** a shard that is canvassed for a replica that it has never had says so, and the candidate
-  sends it its applied state.
+Each target sees that the member's disk is gone, and replaces the member with a learner. No controller takes part. The old data stays as the learner's base, so only what changed is copied.
 
 The danger is a disk that had the replica and lost it. An empty disk has a new identity, which the members
 don't name. An erased replica leaves a tombstone. An old disk gets the replica, but that waits for
 witnesses before it votes, and they know the disk for old. So it is no easier to slip past than before.
 
-## What can still slip past
+[The promises](../docs/PROMISES.md) list what can still slip past.
 
-`docs/PROMISES.md` lists it: in short, a disk that goes back by less than any reachable witness has
-seen, beside a lagging replica, while the only replica that knows better is away. The owner then
-presents the last entry that it was acknowledged, and the target stops.
+## What went wrong
+
+- The starting design's marks had the hole above.
+- A volume is created once two nodes have it, and only a target used to set up the third. If one of the two was lost first, there was no majority with two nodes up. The independent check met that as a detach of 15.6 s.
+  The simulator's controller had waited for all three, unlike the real one.

@@ -1,10 +1,14 @@
 # Redialling: ask the kernel whether packets are lost
 
-**Problem.** TCP doubles its timeout from 200 ms, so it retries at about 0.2, 0.6, 1.4, 3.0 and 6.2 s:
+**Status:** current.
+
+## Problem
+
+TCP doubles its timeout from 200 ms, so it retries at about 0.2, 0.6, 1.4, 3.0 and 6.2 s:
 a 3 s glitch can last 6. A new connection mends that. But a peer that is stopped, busy or pushing
 back is silent too, and dialling it again and again only fills its backlog and costs handshakes.
 
-**Options.**
+## Options
 
 - *Redial after any silence.* It can't tell the two apart.
 - *`TCP_USER_TIMEOUT`.* It also fires on a zero window, so back-pressure would cut connections.
@@ -14,9 +18,10 @@ back is silent too, and dialling it again and again only fills its backlog and c
   has timed out and is still unanswered 100 ms later. Only connections with bytes in flight are
   looked at. We chose this.
 
-A connect is given up after about 200 ms, since a lost SYN is repeated only after a second. So
-members must be less than about 150 ms of round trip apart, which liveness demands already. A
-handshake, though, is waited for for 10 s, which spares a stopped peer's backlog.
+## Decision
+
+A connect is tried anew after about 200 ms, since a lost SYN is repeated only after a second. One overdue connect stays open beside the later ones, for [distant members](health.md#what-went-wrong).
+A handshake is waited for for 10 s, which spares a stopped peer's backlog.
 
 **The end that gives up may not be the end that can dial.** A controller that closes a host's
 connection during a glitch has its reset lost too. So diallers have TCP keep-alive at one second,
@@ -26,14 +31,6 @@ which costs the process no wake-up.
 other for 400 ms without it. Were the target's handshakes to queue behind those of 600 hosts, the
 storm itself could change targets. So handshakes that we dialled, or that come from a node's
 address, go to the front. This came from reading the election rule, not from a failure.
-
-**A wrong guess: that the libraries' defaults were the fast curves.** A throwaway program put 600
-hosts' endpoints and 12 shards' in one process, 7,200 links in all, and dropped every packet for 3 s
-with nftables. Two seconds after the glitch only 4,404 links were back, and 45 s of CPU had gone.
-perf showed P-384, which is the default of rcgen's keys and of rustls's key exchange on `ring`. With
-P-256 and X25519 all 7,200 were back after 0.37 to 0.89 s (six runs, on a machine that was compiling
-meanwhile), with packets dropped on input or on output. The glitch itself costs about two cores of
-dialling. Sessions are now [resumed](storm.md#resuming-sessions), which spares the signatures as well.
 
 With real processes (6 nodes, 12 hosts, 1,000 IOPS, data in memory, one run each), cutting everything
 off for 0.5, 3 and 30 s stalled I/O for at most 0.64, 3.16 and 30.23 s, and changed no target.
@@ -47,3 +44,13 @@ sockets. Measured with a process that only touches memory, from SIGKILL to the p
 | 128 MiB | 17 ms | 2 ms |
 | 512 MiB | 84 ms | 4 ms |
 | 2 GiB | 277 ms | 12 ms |
+
+## What went wrong
+
+**A wrong guess: that the libraries' defaults were the fast curves.** A throwaway program put 600
+hosts' endpoints and 12 shards' in one process, 7,200 links in all, and dropped every packet for 3 s
+with nftables. Two seconds after the glitch only 4,404 links were back, and 45 s of CPU had gone.
+perf showed P-384, which is the default of rcgen's keys and of rustls's key exchange on `ring`. With
+P-256 and X25519 all 7,200 were back after 0.37 to 0.89 s (six runs, on a machine that was compiling
+meanwhile), with packets dropped on input or on output. The glitch itself costs about two cores of
+dialling. Sessions are now [resumed](storm.md#resuming-sessions), which spares the signatures as well.

@@ -1,14 +1,34 @@
-# The disk's write cache, and whether a cleaner can stay inside it
+# The benchmark's disk, and why nothing is tuned to it
 
-**Problem.** With [the ring](young-segments.md) the drain's write p99 was still seconds in two runs of
-three, and all of that came from the disk's slow spells. We had a vague model of those. This entry
-sharpens it, and asks whether any layout avoids them. All figures are single runs on the benchmark
-machine, unless they say simulated. The programs were throwaways. **Its conclusion was wrong:** see
-[priming.md](priming.md).
+**Status:** current. [The cold log](cold-log.md) sharpens this model, and is the one concession to it.
 
-## What brings a spell on
+## Problem
 
-One thread, direct writes of 256 KiB to 4 MiB, and no Baton:
+`drain.toml` puts six nodes on one virtual disk. It offers 43,000 replica writes and 505 MB a second, over 12 shards. The drain's write p99 ran from 3 ms to 20 s with the same
+code, and we blamed the disk long before we tested it alone.
+
+Before any code was written, fio gave (direct I/O, ext4, a few seconds each):
+
+| Pattern | Result |
+| --- | --- |
+| `bare-flush.fio`: 12 journals, 1,000 flushes a second each | p50 0.37 ms, p99 0.92 ms |
+| The same through io_uring | p50 0.23 ms, p99 0.62 ms |
+| Like the first, into space never written before (allocated, or sparse) | p50 1.06 ms, p99 2.1 to 2.5 ms |
+| 12 journals flat out, one flush in flight each | 31,000 flushes a second, p99 0.76 ms |
+| 12 journals at 30,000 a second, up to four in flight each | p99 2.8 ms |
+| Random 4 KiB writes, no flush | 111,000 a second |
+| One 1 MiB flushed write | 0.36 ms; 2.7 GB/s at best |
+
+Those runs were too short. Twelve jobs of 60 KiB durable writes, offering 700 MiB/s for 30 to 50 s:
+
+| Written over | Served, MiB/s | p99, ms |
+| --- | --- | --- |
+| The same 3 GB | 707 | 1.6 |
+| The same 8 GB | 696 | 4.2 |
+| The same 20 GB | 491: spells of 800 to 900, and spells of 260 to 330 | 6.5 |
+| New space | 487, since each write takes 1.3 ms | 2.9 |
+
+One thread of large direct writes:
 
 | Trial | Result |
 | --- | --- |
@@ -19,17 +39,32 @@ One thread, direct writes of 256 KiB to 4 MiB, and no Baton:
 | At the wall, new space at 250 MiB/s | A write of 256 KiB takes 0.75 ms, where it took 0.2 |
 | Waiting | The spell ends abruptly, 4 to 30 s later, and there is room for 13 GB again |
 
-So the device takes **13 GB of distinct blocks between two write-backs**, which come 35 to 45 s apart.
-Past that, new space costs 3 ms a MiB. That is inferred from outside, and is not the whole story: in
-some spells, space that was written 15 s earlier was slow too.
+So the device takes **13 GB of distinct space between two write-backs,** which come 35 to 45 s apart. The drain's fill is 16 GB, and always meets that wall.
+Its speed also drifts by two to one. A block trace of the drain showed it 95% busy:
 
-The drain's fill is 16 GB, so it always meets the wall. Whether its spell is over before the timed part
-depends on when the next write-back comes, which nothing in the machine can see.
+| Request | Each second | Share of the device's time | Service time, mean / p99 |
+| --- | --- | --- | --- |
+| Journal, cold and zero writes | 7,800 | 44% | 17 to 97 µs / 0.3 to 1.4 ms |
+| Reads | 8,200 | 26% | 31 µs / 0.6 ms |
+| Flushes | 2,700 | 15% | 54 µs / 0.9 ms |
+| Inode writes, for the mtime | 3,000 | 10% | 34 µs / 0.7 ms |
 
-## Can the load fit?
+## Options
 
-The drain overwrites 6.9 GB of distinct blocks in 35 s, counting all three copies. That is the least that
-any layout can touch. We simulated its writes under about thirty cleaning policies:
+A throwaway program gave the disk the drain's replica writes, straight after a fill:
+
+| Layout | p99 while the disk is fast, ms | While it is slow |
+| --- | --- | --- |
+| A log into new space, with no cleaner | 5.0 to 5.7 | 1 to 7 s |
+| A log round 12 GB, and a cleaner (Baton until now) | 2.7 to 3.1, and 5 to 6 on its first lap | 2 to 3.5 s |
+| Each write into a hole of its own size, and no cleaner | never kept up | 43 to 86 MiB/s; 9 s |
+| A ring of 6 GB, with 250 MB/s of survivors read back and moved | 2.9 to 4.4 | 0.1 to 0.2 s; 2.8 s on its first lap |
+| A ring of 1.5 GB, with 350 MB/s moved | 2.5 to 3.2 | 0.04 to 0.2 s |
+| That ring and nothing else: the floor | 2.0 to 2.6 | 0.03 to 0.2 s; 1.1 s on its first lap |
+
+Beside the commits, 16,000 reads a second of 8 KiB took the p99 from 2.0 to 3.1 ms. 2,000 of 256 KiB, four times the bytes, took it to 2.1.
+
+The drain overwrites 6.9 GB of distinct blocks in 35 s, which is the least that any layout can touch. Of about thirty policies for a pure log:
 
 | Policy (simulated) | Touched in 35 s, GB | Moved, MiB/s |
 | --- | --- | --- |
@@ -41,47 +76,14 @@ any layout can touch. We simulated its writes under about thirty cleaning polici
 | Survivors sorted by how hot their extent is, and the hot ones cleaned again | 11.4 | 322 |
 | The same, by how long the block's predecessor lived | 11.4 | 352 |
 
-Over 45 s the best is 13.5. Garbage that is spread thinly can only be got at by copying, and the device
-has no time left for more copying. **A wrong guess:** discards looked like the answer.
-But discarding a dirty segment saves no more than writing it again, which the ring does already.
+## Decision
 
-So on one such disk, three copies of this load meet the wall in most periods, whatever the cleaner does.
-None of these policies was built.
+Design for NVMe drives, and steer by device bytes and operations for each request. Run each figure both on disk and in memory, in turns with the commit that it is compared with.
 
+## What went wrong
 
-## A larger ring, and one that shrinks
-
-If the wall can't be avoided, it might be made gentler. A larger ring leaves fewer survivors, and those
-are all that needs new space. It is also a reserve: in a spell it can shrink, and give its segments to the
-survivors. We built that (4bdd8d7), and ran the drain with several sizes. Each figure is one run's write p99.
-
-| Ring, in segments a shard | As the file is | After a rest of 25 s between the fill and the load |
-| --- | --- | --- |
-| 8 | 1.6, 10.3, 15.3, 20.3 s | |
-| 11 | 0.68, 2.7, 12.0, 20.5 s | |
-| **16, as it was** | 9.7, 15, 37, 37, 321 ms; 6.7, 6.9, 13.9 s | 1.2, 2.1 s |
-| 26 | 133 ms; 3.0, 3.6, 5.7, 7.4, 9.0, 13.5 s | 165 ms |
-| 28, shrinking | 61, 116 ms; 10.5, 12.1, 12.2, 17.6 s | |
-| 38 | | 124 ms |
-| 38, shrinking | 0.9, 10.1, 19.8 s | 70, 97 ms |
-
-Only some of these were taken in turns: six runs each of 16, 26 and 28, and four each of 8 and 11. A few
-of the others had a second setting changed, such as the depth of the cleaner's reads.
-
-A large ring does ride out a spell in mid-run, at about a tenth of the cost. But its first lap is all new
-space, and comes just after the fill. A spell during that lap costs ten seconds. Shrinking could not be told
-from not shrinking. So the ring stays at 16, and the change was taken out again. With results that span
-three powers of ten, even six runs are weak evidence.
-
-**What would help** is outside Baton: a disk for each node, as in any real cluster. Then each takes a sixth
-of this load.
-
-## Also tried
-
-- **The C library's allocator,** since a tenth of a shard's time is in mimalloc, mostly cache misses: 386 s of
-  the nodes' CPU, against 379 to 393. **Huge pages for agents:** no difference that we could see.
-- **Commits by a thread of their own,** and shards at the usual priority, in case the kernel's completion
-  work waits behind a shard for its CPU. The machine was held up so badly that the eight runs show nothing.
-
-The profile is flat. The kernel has 45% of a shard's time, half of it in sending, and no function of ours
-has over 5%. Most of the cost is that of waking with cold caches, some 5,500 times a second.
+- From the first table we concluded that commits must go to space written before, and that data must be written once. [Both](cleaner.md) [were](pure-log.md) undone.
+- We expected filling holes to win, since it dirties least. It was by far the worst: a small write dirties a much larger piece of the cache.
+- Discards looked like the answer. But discarding a dirty segment saves no more than writing it again.
+- A goal of 2.5 times the bare p99 stood for four rounds of tuning. A program that does nothing but the drain's I/O already has 2.0 to 2.6 ms.
+- Buffers on small pages make this disk ten times slower, since each page takes one of its 256 descriptors. Nodes [use huge pages](node-memory.md).
