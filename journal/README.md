@@ -1,11 +1,10 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, and what went wrong.
-An entry tells how things stood when it was written. [The architecture](../docs/ARCHITECTURE.md)
-tells how they stand now.
+One entry for each key decision, under the same headings: its status, the problem, the options with their numbers, the decision, and what went wrong.
+An entry's figures are from when it was written. [The architecture](../docs/ARCHITECTURE.md) tells how things stand now.
 
-**Start with** [the job and the target](the-job-and-the-target.md), and what the disk said before any
-code was written.
+To see how Baton came to be as it is, read [fencing](fencing.md), [failover](failover.md), [a log with homes](log-with-homes.md) and [health](health.md).
+[The cleaner](cleaner.md) and [the overload rules](overload-rules.md) are our two largest mistakes.
 
 ## The protocol
 
@@ -30,25 +29,19 @@ code was written.
 - [Write-offs](write-offs.md): a node overwrites nothing that it can't read until that is whole elsewhere; hung drives.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
 - [Bad disks](bad-disks.md): reads that fail, writes that fail, and a device that another has filled.
-- [The write cache](the-write-cache.md): what brings on a shared virtual disk's slow spells.
-- [The tail](the-tail.md): where a write's time goes, a 45 ms stall, pinning and polling.
+- [The benchmark's disk](the-write-cache.md): what brings on a shared virtual disk's slow spells.
+- [Waits that were not the data path's](the-tail.md): a 50 ms stall, pinning, polling, and the pileup.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
-- [One scheduler](scheduler.md): credit and one queue for every link and drive. It replaces the rules in [saturation](saturation.md),
-  [one link that is too small](narrow-links.md) and [the queue in the VM](queues-in-the-vm.md).
-- [One disk that is short of bandwidth](one-slow-disk.md): three reasons why its targets did not leave.
+- [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, and gives nothing back.
 
-Replaced by [a log with homes](log-with-homes.md): the pure log's [layout](store-layout.md), [an early trial of
-write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stocking room](stocking-room.md),
-[young segments](young-segments.md), [priming](priming.md), [making way](making-way.md) and
-[filling the lulls](filling-the-lulls.md).
 
 ## The control plane
 
-- [Controllers](controllers.md): no locks, no leader, and the lead volume's log as the judge.
+- [Controllers](controllers.md): no locks, and the lead volume's log as the judge.
 - [Gateways](gateways.md): one control connection for each machine, and controllers that forward for each other.
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
@@ -75,12 +68,15 @@ write-back](write-once-or-write-back.md), [the cleaner](store-cleaner.md), [stoc
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
 - [Scaling](scaling.md): from 3 nodes to 102.
 - [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
-- [The pileup](pileup.md): control work on a disk that it shares with the nodes.
-- [Overload changed targets](overload-changed-targets.md): a bug that only real processes showed.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.
 - [Replaced tests](replaced-tests.md): each test that was changed after it failed, and the verdict on it.
-- [A review](review.md): what an outsider's reading found, and what was left.
+- [Fresh readers](review.md): what those who wrote none of the code found in it.
+
+## Replaced
+
+- [A pure log](pure-log.md) and [its cleaner](cleaner.md), by a log with homes.
+- [A rule for each symptom of overload](overload-rules.md), by one scheduler and one judgement of health.
 
 ## The code
 

@@ -1,12 +1,14 @@
 # The baseline
 
-The baseline is e54a8c8 (tag `baseline`), the first commit whose system ran `drain.toml` from start
-to finish with no violation. That run shared a machine with builds, at a load average of 85, so it
-says little about speed: 16,920 of 19,992 IOPS, write p50 173 ms and p99 41.6 s, handoff p99 761 ms,
-6 target changes and 22 errors.
+**Status:** current. [Performance](../docs/PERFORMANCE.md) compares the present code with it.
 
-## Against 837f932
+## Problem
 
+A speed means nothing on [a disk that drifts](the-write-cache.md), except as a ratio to a fixed commit that is run in turns.
+
+## Options
+
+The earliest commit that works, against the first that was tuned (837f932).
 The whole of `drain.toml` (19,992 IOPS offered), in turns, in a separate, otherwise idle sandbox of
 32 cores and one disk. Four seconds of `bare-flush.fio` came before each run. Every run is here.
 
@@ -37,32 +39,14 @@ A calm second has a write p99 under 70 ms. Achieved IOPS can exceed the offer wh
 the warm-up is served later. The violation is of P4: a 64 KiB write stalled for 10.0 s with a
 majority in reach.
 
-Neither commit carries the drain on this disk, and 837f932's median p99 is worse than the baseline's
-(23.9 s against 19.3 s). It is better in calm seconds, serves a fifth more for each core, and writes
-less during the run.
+## Decision
 
-## Why seconds
+The baseline is e54a8c8 (tag `baseline`), the first commit whose system ran `drain.toml` from start
+to finish with no violation. That run shared a machine with builds, at a load average of 85, so it
+says little about speed: 16,920 of 19,992 IOPS, write p50 173 ms and p99 41.6 s, handoff p99 761 ms,
+6 target changes and 22 errors.
 
-We sampled the device's counters in later, shorter runs, not in the six above. It has two speeds.
-At the drain's 600 to 800 MiB/s a write takes 0.2 ms. But after about 12 to 15 GB in a burst it
-usually falls to about 450 MiB/s, at 25 to 75 ms a write, for up to half a minute, and later does so
-again. That is less than the drain writes, so a backlog builds. Four seconds of the bare test never
-showed this. We suspect a cache or a throttle outside the virtual machine, but can't see there, and
-have not run the bare test for long enough to show it without Baton.
+## What went wrong
 
-An experiment on 678dfde asked whether writing zeros ahead is to blame, with a drain of 30 s:
-
-| Written ahead | Write p50, ms | Write p99, s |
-| --- | --- | --- |
-| Zeros, as shipped | 617, 656 | 22.9, 23.8 |
-| Random bytes, in case the host drops zeros | 638, 427 | 25.0, 21.7 |
-| Nothing (one run only) | 3.5 | 4.8 |
-
-The device slowed in all five. With nothing written ahead, the first 23 seconds had a p99 of 5 to
-13 ms. So writing ahead seems to make matters worse on this disk, but it is not the whole cause.
-
-## Against 3f9e49f
-
-We have since tested the disk alone, and changed the store to suit: see [young-segments.md](young-segments.md).
-In turns, the median write p99 fell from 16.2 s to 1.4 s, and IOPS per busy core from 3,165 to 2,434.
-[PERFORMANCE.md](../docs/PERFORMANCE.md) has every run.
+The tuned commit's median p99 was worse than the baseline's: 23.9 s against 19.3 s. Four seconds of the bare test before each run never showed the disk's slow spells, which made both. By 3f9e49f the median had fallen
+from 16.2 s to 1.4 s, in turns, but IOPS per busy core had fallen too, from 3,165 to 2,434.

@@ -1,8 +1,6 @@
 # Breakages that passed every test
 
-## Status
-
-Current.
+**Status:** current.
 
 ## Problem
 

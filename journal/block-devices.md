@@ -1,8 +1,6 @@
 # Block devices: the kernel is one more client, and keeps the only record
 
-## Status
-
-Current.
+**Status:** current.
 
 ## Problem
 

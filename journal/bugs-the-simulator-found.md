@@ -107,7 +107,7 @@ simulator, and narrowed its envelope. The second seed came by damage that lay hi
 swapped out only while there are three. The scenario is `one_of_only_two_voters_is_not_swapped_for_a_new_replica`.
 
 That rule still let a voter go that was not current, as any is for a moment after a restart (805, 2731, 3689, 3716). The check that would have
-said so had been [loosened](replaced-tests.md#the-four-sections-above-read-by-someone-who-wrote-none-of-it). Now no voter is swapped out while there are only two.
+said so had been [loosened](replaced-tests.md). Now no voter is swapped out while there are only two.
 The scenario is `a_restart_of_one_of_only_two_voters_does_not_get_it_swapped`.
 
 **A host lost track of a volume in mid-move** (5067660). All three replicas were moved while the host was cut off, and a rack was then

@@ -1,8 +1,6 @@
 # A confirmed switch is saved
 
-## Status
-
-Current.
+**Status:** current.
 
 ## Problem
 

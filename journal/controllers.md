@@ -1,12 +1,13 @@
-# Controllers: no locks, no leader, and the lead volume's log as the judge
+# Controllers: no locks, and the lead volume's log as the judge
 
-The steward of this entry is now called the leader, and the sweep the reconciler. A controller reaches most members
-through another: see [gateways](gateways.md).
+**Status:** current. A controller reaches most members through another: see [gateways](gateways.md).
 
-**Problem.** Several controllers are active at once, any may die between two steps, and callers
+## Problem
+
+Several controllers are active at once, any may die between two steps, and callers
 repeat calls at any later time. A migration touches up to 32 volumes, two hosts and the catalog.
 
-**Options.**
+## Options
 
 - *A lock or lease for each attachment.* A paused controller outlives its lease, so each step has to
   be safe to delay anyway, and then the lock only adds waiting.
@@ -17,12 +18,13 @@ repeat calls at any later time. A migration touches up to 32 volumes, two hosts 
   just Describe), carries the verdict to the other volumes, and last commits to the catalog by
   compare-and-swap. The lead's log is the record of intent. A whole migration is three commits.
 
+## Decision
+
 A late caller can do no harm with what it sends, since that concerns generations that are over. It
 can *conclude* wrongly: a volume remembers only four former owners, so a very late Withdraw is
 answered as if it had won. Its commit then finds the migration changed, and it starts again.
 
-The price: a controller that dies in `finish` leaves the migration *switched*, on all disks once the
-sweep has been, and it is *finished* only when the caller repeats the call. The caller must do so in
+The price: a controller that dies in `finish` leaves the migration *switched*, and it is *finished* only when the caller repeats the call. The caller must do so in
 any case, since the controller may have died before reading it.
 
 **Generations without a hot key.** One counter in every transaction would serialise all migrations.
@@ -44,22 +46,13 @@ otherwise volume ids would be given out again, and reconciling would close expor
 and later calls don't wait at all until it is heard again. It is reconciled when it reconnects, and
 each minute in case only another controller had lost it.
 
-**Pileups.** Changes, republishes and reads each have a lane: 128 run, up to 8,192 wait for at most
+**Pileups.** Changes, republishes and reads each have a queue: 128 run, up to 8,192 wait for at most
 3 s, and the rest get 429. Republishes for one volume share one search. A call is given up after
 6 s, which is no worse than a crash. Figures are in [catalog.md](catalog.md).
 
-**What tests found.** `baton node drain` could return at once with targets still on the node: the
-count came from a report up to a second old, from before the node had any. The call now waits for a
-fresh report. Under a bulk creation, status called 130 volumes unavailable that were only being
-founded; a shard now reports a replica only if it is without a target at two reports in a row.
+## What went wrong
 
-## A replica that misses its volume's deletion
-
-A shard that stayed in touch with the steward, but not with the controller that deleted the volume, kept its replica
-until its next audit, up to 30 minutes later. Once it had noticed that the others were gone, it reported the
-volume as degraded or leaderless, which holds up balancing and `baton node undrain`.
-
-Auditing every troubled shard at once would list thousands of volumes just when a node has failed. A row for each
-unfinished deletion would miss a replica that the placement no longer names. So each second the steward looks up at
-most 32 of the volumes that the reports name, chosen at random, and removes those that have been deleted. An idle replica
-may notice nothing until a peer restarts, and several may be whole among themselves. Those report nothing, and only their space waits for an audit.
+- `baton node drain` could return at once with targets still on the node, since its count came from a report up to a second old. It now waits for a fresh one.
+- Under a bulk creation, status called 130 volumes unavailable that had yet to hold their first election. A shard now reports a replica only if it has no target at two reports in a row.
+- A shard that missed a volume's deletion kept its replica for up to 30 minutes, and reported it as degraded, which held up balancing. Auditing every troubled shard would list thousands of volumes
+  just when a node has failed. So each second the leader looks up 32 of the volumes that reports name, at random, and removes those that were deleted.

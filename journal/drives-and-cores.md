@@ -1,8 +1,6 @@
 # A node's drives and cores
 
-## Status
-
-In use. `crates/baton/tests/it/drives.rs` tests it with real processes.
+**Status:** in use. `crates/baton/tests/it/drives.rs` tests it with real processes.
 
 ## Problem
 

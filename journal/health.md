@@ -1,7 +1,6 @@
 # One judgement of health
 
-**Status:** current. It replaces the rules for [a slow disk](one-slow-disk.md), for targets that [make way on a narrow
-link](narrow-links.md#targets-make-way-too), and for a peer's slow round trips.
+**Status:** current. With [the scheduler](scheduler.md), it replaces [a rule for each symptom](overload-rules.md).
 
 ## Problem
 

@@ -1,8 +1,6 @@
 # A host's timers: one estimator, and paths that race
 
-## Status
-
-Current. It replaces the host's liveness detector and fixed timeouts in [the host agent](host-agent.md).
+**Status:** current. It replaces the host's liveness detector and fixed timeouts in [the host agent](host-agent.md).
 
 ## Problem
 

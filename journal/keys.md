@@ -1,8 +1,6 @@
 # Controllers hold the authority, and members keep one key
 
-## Status
-
-Current. It replaces the offline authority and the certificates without expiry of [connections](connections.md).
+**Status:** current. It replaces the offline authority and the certificates without expiry of [connections](connections.md).
 
 ## Problem
 

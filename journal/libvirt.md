@@ -1,7 +1,12 @@
 # libvirt: a script around virsh, not a hook
 
-**The problem.** The destination's domain needs other socket paths, and a failed migration must be
-aborted in Baton too.
+**Status:** current.
+
+## Problem
+
+The destination's domain needs other socket paths, and a failed migration must be aborted in Baton too.
+
+## Options
 
 | Option | For | Against |
 | --- | --- | --- |
@@ -9,10 +14,13 @@ aborted in Baton too.
 | One socket path for a VM's life | No XML to change | After A→B→A an old QEMU would reconnect to the new generation, and pass the fence |
 | A script that passes `--xml` | The token stays with the operator, who sees both daemons | It must be used in place of `virsh migrate` |
 
+## Decision
+
 We chose the script. It doesn't abort on virsh's exit code alone: virsh can lose its connection while
 the guest moves all the same, and an abort would then fence the only copy left.
 
-**Found by trying it.**
+## What went wrong
+
 - libvirt 9.0 accepts `<reconnect delay>` for NBD and drops it, so an agent's restart pauses a guest.
   We guessed that one `virsh resume` would do, and the test of that failed: the guest paused again
   with no progress, and ran after a second resume. With no delay, QEMU fails the request that starts

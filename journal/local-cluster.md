@@ -1,13 +1,17 @@
 # A local cluster: addresses, children and readiness
 
+**Status:** current.
+
+## Problem
+
 `baton up`, the benchmark and the tests all need the same thing: hundreds of real processes on one
 machine, each on an address of its own, which can be killed and started again. `crates/local` does
 it once for all three.
 
-## Addresses
-
 Several clusters run at once (the tests start eight), and a restarted process must find its port
 still free.
+
+## Options
 
 - *Ask the kernel for free ports.* Rejected: they come from the ephemeral range, where any outgoing
   connection can take one while its owner is down.
@@ -17,10 +21,10 @@ still free.
   An abstract Unix socket reserves the subnet. It needs no lock folder, vanishes with its owner, and
   belongs to one network namespace, just as the addresses do.
 
+## Decision
+
 A cluster that is stopped holds no reservation. Each new cluster has one chance in 4,064 of drawing
 its subnet, and `up` then says so rather than move, since members have the addresses on disk.
-
-## Children
 
 Each child has a thread that starts it and waits for it. A killed pid is thus reaped at once, with no
 polling to disturb a benchmark. The wait leaves the zombie in place (`WNOWAIT`) until its CPU time has
@@ -31,12 +35,8 @@ force a real `fork`, which in a benchmark that holds gigabytes means page faults
 So the child asks for it itself, when a variable names its launcher. Run by hand from `argv`, it has
 no such variable, and lives on.
 
-## Readiness
-
 A member's `/ready` means that it has reached a controller, not that the controller has put it in the
 catalog. So `cluster.json` is written only once every controller's status shows every member up.
-
-## Measured
 
 Release build, as an unprivileged user, data on tmpfs, on 32 cores busy with other work (load 70 to
 80), one run each:
@@ -51,9 +51,8 @@ Release build, as an unprivileged user, data on tmpfs, on 32 cores busy with oth
 
 The last line is the price of a thread for each child. It is paid once, by a tool for one machine.
 
-## Libraries
+The allocator is `mimalloc`, since it builds with gcc alone and jemalloc also needs make. The two were not timed against each other.
 
-`rustix` for signals and `waitid` without `unsafe`; `procfs` for CPU time and memory; `ureq` because
-the callers are synchronous; `signal-hook` in `up`. The allocator is `mimalloc`, since it builds with
-gcc alone and jemalloc also needs make. Its huge pages are off, to keep hundreds of idle agents small.
-The two allocators were not timed against each other.
+## What went wrong
+
+Nothing that we know of.

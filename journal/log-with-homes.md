@@ -1,7 +1,7 @@
 # A log as a write buffer, and a home for every block
 
 **Status:** current, with [one open problem](#on-a-virtual-disk-with-a-write-cache). It replaces [the pure
-log](store-layout.md), its cleaner, priming and pacing.
+log](pure-log.md), its cleaner, priming and pacing.
 
 ## Problem
 

@@ -1,8 +1,6 @@
 # OpenStack: a VM's first connection on another host offers all of its disks
 
-## Status
-
-Current.
+**Status:** current.
 
 ## Problem
 

@@ -1,10 +1,16 @@
 # Placement: neighbours by rank, and counts before bytes
 
-**Problem.** Liveness costs a connection and beats for each pair of shards that share a volume, so
+**Status:** current, but for what it says of load, which [spreading load](spreading-load.md) replaces.
+
+## Problem
+
+Liveness costs a connection and heartbeats for each pair of shards that share a volume, so
 random placement makes each shard's cost grow with the cluster. Yet a failed node's load must
 spread, controllers keep no state, and nodes come and go.
 
-**Options.** Only the last was built; the others were ruled out on paper.
+## Options
+
+Only the last was built. The others were ruled out on paper.
 
 - *Cells of about twelve nodes, kept in the catalog.* They need managing as nodes join and leave.
 - *The next nodes on a hash ring.* With three racks the ring has runs of one rack, and a run of
@@ -12,6 +18,8 @@ spread, controllers keep no state, and nodes come and go.
 - *Neighbours by rank.* A node's neighbours are six nodes at and after its own rank (the order of
   joining) in the next two or three racks. A shard pairs only with shards in its own lane, so more
   cores add no peers. It needs no state, and a new node changes only where a rack wraps around.
+
+## Decision
 
 A volume goes on the least loaded shard (of 64 drawn, in a large cluster) and two of its neighbours.
 Whichever of the three has fewest targets is the first target. In `placement/tests.rs` a shard has
@@ -37,3 +45,7 @@ moves again. The thresholds (1.5 times the mean, a tenth of capacity) are judgem
 **Pace.** At most 8 replicas are on their way to one shard. Measured with empty volumes, where only
 this pace counts: a removal moved 58 replicas a second to three heirs, and a drain moved 3,386
 targets in 6.8 s, its check of 9,954 volumes included.
+
+## What went wrong
+
+Replicas moved only for space, so three busy shards could not be relieved by moving targets among them.

@@ -1,8 +1,6 @@
 # Relieving full nodes
 
-## Status
-
-Current.
+**Status:** current.
 
 ## Problem
 

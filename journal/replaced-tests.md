@@ -86,7 +86,7 @@ checks of that write's entry. It now ignores inquiries. The seed is kept.
 Someone who did not write it checked the trace and the change, and agreed.
 
 **A third replica's small link.** `a_third_replicas_small_link_sets_the_pace_and_degrades_nothing` demanded
-what [is no longer wanted](narrow-links.md). `a_third_replicas_small_link_does_not_set_the_pace` has its fault,
+what [is no longer wanted](overload-rules.md). `a_third_replicas_small_link_does_not_set_the_pace` has its fault,
 load and limits on waits, resends and targets. It demands 150 and 375% of the link where that demanded 90,
 and a catch-up within 10 s where that demanded no snapshot. `links_that_are_all_too_small_set_the_pace_and_degrade_nothing`
 keeps every old assertion, with all three links small. The unit test of late echoes now waits out the
@@ -105,7 +105,7 @@ volumes and keep three copies, and its test said so. That was given up on purpos
 says so. So in that one case its replacements are **not as strict**: they allow two copies for as long as the
 link is full. P1 is untouched, and every other limit is the same or tighter. The first fails if no follower is
 ever surplus, and the second if any narrow one is. But nothing was left to demand three copies on a link that is merely
-long, and [that was broken](narrow-links.md). Two new tests demand it.
+long, and [that was broken](overload-rules.md). Two new tests demand it.
 
 **One new test proved less than it seemed to.** `a_disk_that_has_lost_its_replica_does_not_pass_for_one_that_missed_the_creation`
 passes even if replicas wait for no witness, since its old disk is exposed by the first beat.
@@ -130,7 +130,7 @@ The rest are as strict as before:
 ## A write behind a trim
 
 `a_partial_write_builds_on_the_latest_write_or_trim_in_flight` expected such a write to go at once. It now
-[waits for the trim](bad-disks.md#trims-on-a-full-volume), so the test has one step more, and the same
+[waits for the trim](bad-disks.md), so the test has one step more, and the same
 final assertion. An outsider found it as strict. The `transit.rs` unit test now rounds to the nearest millisecond.
 
 ## The independent check's tenant, on a full device
@@ -175,7 +175,7 @@ agent ignores that.
 A reader who wrote neither version found it **as strict**. The steps, the limits and the assertion are the same, and the
 agent sees the same hang-up from a socket that is shut down both ways as from one that is closed. With an agent that
 ignores hang-ups it failed in 10 runs of 10. Neither version covers a hang-up that comes
-[after the agent's wait](host-process.md#a-closed-connections-unread-requests-are-dropped), which now has a test of its own.
+[after the agent's wait](host-process.md), which now has a test of its own.
 
 ## An empty store's last stand-in
 
@@ -193,7 +193,7 @@ of 2 s of the store's time, under the same bound. The test now fails 20 of 20 wi
 ## An `Open` that says how far the last session got
 
 By a reader who wrote neither version. *Fails* means that the guarded code was broken on purpose and the test was run.
-The change itself had [one hole](fencing.md#an-open-says-how-far-the-last-session-got), which two stories and the model check now show.
+The change itself had [one hole](fencing.md), which two stories and the model check now show.
 
 | Test | What changed | Verdict |
 | --- | --- | --- |

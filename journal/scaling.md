@@ -122,7 +122,7 @@ doesn't last that long, and a long one loses the peer too. The simulator's
 write to the capped node, and its queue grows for as long as the load lasts. The link is only 3%
 short, yet waits pass 10 s within 4 s, so much of it must be going to waste. We suspect resent
 appends, snapshots and repair, and have not measured that. A limit in bytes for each link, which
-counts all three, is the next thing to try ([done since](saturation.md)). No answer was wrong in any of these runs.
+counts all three, is the next thing to try ([done since](overload-rules.md)). No answer was wrong in any of these runs.
 
 We did not trace a volume in the 98-node run, or repeat that run after the fix. Expect it to break P4
 still.

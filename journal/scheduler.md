@@ -1,7 +1,6 @@
 # One scheduler
 
-**Status:** current. It replaces [saturation](saturation.md), [one link that is too small](narrow-links.md) and
-[the queue in the VM](queues-in-the-vm.md).
+**Status:** current. With [health](health.md), it replaces [a rule for each symptom](overload-rules.md).
 
 ## Problem
 

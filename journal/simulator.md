@@ -1,14 +1,12 @@
-# The simulator
+# The simulator: the real code, in one thread, from one seed
 
-`crates/sim` runs the real `Shard`, `LogStore` and `Agent` in one thread, from one seed. Its nodes have
-[several shards and stand in racks](simulated-racks.md). Only the controller is a stand-in: a script of
-the same calls, which may die at any `await` and repeat any call that it has ever made. Its decisions on
-placement, moves, balance and salvage are the real ones, from `baton-plan`.
+**Status:** current. [Racks and the real planner](simulated-racks.md) and [judging claims](blind-spots.md) were added later.
 
-    cargo run --release -p baton-sim -- run --seeds 200000
-    cargo run --release -p baton-sim -- replay SEED
+## Problem
 
-## Choices
+The faults that lose data are coincidences of three or four events, each within a flush of the last. Real processes meet those too seldom, and can't replay them.
+
+## Options
 
 - **No simulation framework.** `madsim` and `turmoil` stand in for tokio, and none of the code under
   test uses tokio. With at most 22 event loops, the loop just asks each when it is next due.
@@ -26,7 +24,14 @@ placement, moves, balance and salvage are the real ones, from `baton-plan`.
   restarted agents have 2,614,500 states, and three disks 2,527,992. Dropping the lead volume breaks
   P5 and P6; acknowledging before every claim breaks P6 alone.
 
-## The envelope
+## Decision
+
+`crates/sim` runs the real shard, store and agent. Only the controller is a script of the same calls, which may die at any `await` and repeat any call that it has ever made.
+
+    cargo run --release -p baton-sim -- run --seeds 200000
+    cargo run --release -p baton-sim -- replay SEED
+
+### The envelope
 
 Cuts, pauses, crashes, power cuts, slow, full and failing disks and bad clocks overlap freely, on
 every process at once. Faults that destroy data are held to this (`world/losses.rs`):
@@ -41,10 +46,25 @@ every process at once. Faults that destroy data are held to this (`world/losses.
 So the owner's `seen` stamp, the last defence against an old disk, is never needed by the swarm: a
 halted target counts as a violation. The scenarios in `last_resorts.rs` leave the envelope to try it.
 
-Volumes also grow, get rate limits, and are deleted under a guest that is still there.
+### Scale
 
-## Can it fail?
+`examples/scale.rs` places 400 volumes a node with the real `Placer`, in racks of ten, one shard a
+node, six hosts a node, one host in fifty busy. Everything is cut off for 3 s, and one rack never
+returns. All figures are simulated, and time on the processor isn't modelled.
 
+| Per node: mean, and most | 100 nodes, 40,000 volumes | 1,000 nodes, 400,000 volumes |
+| --- | --- | --- |
+| Messages a second, calm | 397, 441 | 396, 494 |
+| Messages in the 7 s from the cut | 3,931, 5,802 | 3,305, 6,103 |
+| MiB of heap afterwards, nearly no data | 4.7, 4.9 | 4.7, 4.9 |
+| Volumes that changed target, each once | 4,000 | 4,002 |
+| Longest stall | 3.73 s | 3.68 s |
+
+It takes nine minutes and 16 GB. [What it has found](bugs-the-simulator-found.md) has a page of its own.
+
+## What went wrong
+
+**It could not fail in five ways that we tried.**
 Of 300 seeds, the planted bugs were caught by: no fence 74, an early acknowledgement 25, a resend
 applied twice 47, a dropped request 120, a torn abort 17, and a deposed target's read **none**. That
 one needs a target cut off together with a host that reads, so the swarm got an act that does just
@@ -83,42 +103,15 @@ The last five were blind spots, and each now fails a test. Each was planted agai
 The first scenarios for three of them passed with the mutant in place, and so did the one for the
 false ENOSPC. A scenario for a race proves nothing until its mutant has failed it.
 
-## Long runs
+The small test of scale first compared 40 nodes with 400, and failed, at 184 messages a second against 310. Four racks are too few to give a node its full number of peers.
+
+Long sweeps go on finding bugs after each large change:
 
 | Seeds | Commit | Failed |
 | --- | --- | --- |
-| 5000000 to 5099999 | 35b1e4d | 5067660, [since fixed](bugs-the-simulator-found.md#with-racks-and-shards) |
-| 7000000 to 7059999 | 58b0e35 with that fix, so without af9404f's stricter check | 7043344, [since fixed](bugs-the-simulator-found.md#a-repair-that-never-ended) |
+| 100,000 from 5000000 | 35b1e4d | 1 |
+| 60,000 from 7000000 | 58b0e35 | 1 |
+| 100,000 from 8000000 | 72ac69d | 3, from two bugs in [the pool](pool-of-drives.md) |
+| 100,000 from 9000000 | bdca099 | 0 |
 
-A full 100,000 have yet to be run since these fixes.
-
-## Scale
-
-`examples/scale.rs` places 400 volumes a node with the real `Placer`, in racks of ten, one shard a
-node, six hosts a node, one host in fifty busy. Everything is cut off for 3 s, and one rack never
-returns. All figures are simulated, and time on the processor isn't modelled.
-
-| Per node: mean, and most | 100 nodes, 40,000 volumes | 1,000 nodes, 400,000 volumes |
-| --- | --- | --- |
-| Messages a second, calm | 397, 441 | 396, 494 |
-| Messages in the 7 s from the cut | 3,931, 5,802 | 3,305, 6,103 |
-| MiB of heap afterwards, nearly no data | 4.7, 4.9 | 4.7, 4.9 |
-| Volumes that changed target, each once | 4,000 | 4,002 |
-| Longest stall | 3.73 s | 3.68 s |
-
-It takes nine minutes and 16 GB. The small version in the tests first compared 40 nodes with 400, and
-failed, at 184 messages a second against 310: four racks are too few to give a node its full number
-of peers. It now compares 100 with 300.
-
-## Fuzzing
-
-`fuzz/run` gave each target a minute: NBD 1.1 million inputs, the wire 9.3 million, three live shards
-84,000, the journal 38,000. None crashed. Nonsense from another node does reach the Raft library's
-assertions, which the shard catches, as it was built to.
-
-## 100,000 new seeds, with racks, shards and drives
-
-| Commit | Seeds | Failed |
-| --- | --- | --- |
-| 72ac69d | 8000000 to 8099999 | 3, from two bugs in [the pool](pool-of-drives.md) |
-| bdca099, with both fixed | 9000000 to 9099999 | 0 |
+A minute of fuzzing for each target crashed nothing: NBD 1.1 million inputs, the wire 9.3 million, three live shards 84,000, and the log 38,000.
