@@ -31,6 +31,8 @@ default_volume_type = baton
 quota_volumes = -1
 quota_snapshots = -1
 scheduler_driver_init_wait_time = 1
+# Cinder keeps a service's id in a class attribute, so of those in one process only the last is heard from.
+service_down_time = 86400
 
 [database]
 connection = sqlite:///{folder}/cinder.sqlite?timeout=60
