@@ -231,6 +231,14 @@ impl Client {
         self.call(Method::DELETE, &path!("attachments/{}/volumes/{}", attachment, volume)).await
     }
 
+    pub async fn connect(&self, volume: &str, new: &NewConnection) -> Result<Connected, Error> {
+        self.post(&path!("volumes/{}/connections", volume), new).await
+    }
+
+    pub async fn disconnect(&self, volume: &str, connection: &str) -> Result<(), Error> {
+        self.delete(&path!("volumes/{}/connections/{}", volume, connection)).await
+    }
+
     pub async fn begin_migration(
         &self,
         id: &str,
@@ -360,6 +368,14 @@ impl Client {
     /// Ends a replacement now, and so shuts out the members that it was waiting for.
     pub async fn retire_authority(&self, number: u32) -> Result<Authority, Error> {
         self.post("authority/retire", &AuthorityNumber { number }).await
+    }
+
+    pub async fn versions(&self) -> Result<Versions, Error> {
+        self.call(Method::GET, "upgrade").await
+    }
+
+    pub async fn finalise(&self, version: u8) -> Result<Versions, Error> {
+        self.post("upgrade/finalise", &Finalisation { version }).await
     }
 
     pub async fn invite(&self, invitation: &NewInvitation) -> Result<Invitation, Error> {

@@ -5,7 +5,7 @@ use baton_net::PkiError;
 use baton_plan::placement::NoPlace;
 use baton_proto::admin::CommandError;
 use baton_proto::limits::{BLOCK_BYTES, PINS_MAX, SNAPSHOTS_MAX, VOLUME_BLOCKS_MAX};
-use baton_proto::{Identity, NAME_RULE, Refusal};
+use baton_proto::{Identity, NAME_RULE, Refusal, Version};
 
 use crate::catalog::CatalogError;
 use crate::catalog::rows::DISKS_MAX;
@@ -73,6 +73,20 @@ pub enum Failure {
     #[error("{0} is the attachment's first volume, which stays until it is detached")]
     LeadDisk(String),
     #[error(
+        "attachment {0} is on {1}: connect its other volumes to this host first, or disconnect them"
+    )]
+    Elsewhere(String, String),
+    #[error(
+        "connection {0} was closed when its VM's migration ended: delete it, and use a new name"
+    )]
+    Closed(String),
+    #[error("attachment {0} is made of connections: add or delete one of those")]
+    Connected(String),
+    #[error("volume {0} has too many connections: delete those that are closed")]
+    TooManyConnections(String),
+    #[error("{0} presents no block devices: set `devices = true` in its agent's configuration")]
+    NoDevices(String),
+    #[error(
         "volume {0} has a majority, and needs no salvage, unless from a copy that is set aside: name its node"
     )]
     HasMajority(String),
@@ -131,6 +145,10 @@ pub enum Failure {
     Replacing(u32),
     #[error("authority {0} has no successor: replace it first")]
     Unreplaced(u32),
+    #[error("version {0} is unknown to {1}: upgrade every member first")]
+    OlderMembers(Version, String),
+    #[error("what {0} would run is unknown: start each one that is away, or remove or revoke it")]
+    AbsentMembers(String),
     #[error("node {0} refuses: {1}")]
     DriveRefused(String, String),
     #[error("volumes {0} and {1} are not in one attachment: snapshot each by itself")]
@@ -217,10 +235,14 @@ impl Failure {
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
+            OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
+            Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {
+                Code::Conflict
+            }
             Busy | TooManyPins(_) => Code::Busy,
             NoPlace(self::NoPlace::NoRoom) | NoRoomForSnapshot(_) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)

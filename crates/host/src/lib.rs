@@ -1,12 +1,14 @@
 //! The host agent's process: NBD in, sessions out.
 //!
 //! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
-//! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). Two more threads sleep
-//! most of the time: one does all that touches a file (`archive`), and one serves metrics.
+//! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). The other threads sleep
+//! most of the time: one does all that touches a file (`archive`), one serves metrics, and one may
+//! look after the kernel's block devices (`devices`).
 
 mod archive;
 mod client;
 mod config;
+mod devices;
 mod exports;
 mod frontend;
 mod latency;
@@ -28,9 +30,6 @@ use baton_proto::{Identity, Role};
 pub use crate::config::{Config, ConfigError};
 use crate::server::Server;
 
-/// Rises with each incompatible change to what the data folder holds.
-const FORMAT_VERSION: u32 = 1;
-
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -46,6 +45,8 @@ pub enum Error {
         path.display()
     )]
     Exports { path: PathBuf, source: io::Error },
+    #[error("`devices` is set, but the kernel's nbd driver is out of reach; `modprobe nbd`: {0}")]
+    Devices(io::Error),
     #[error("can't serve metrics on {address}: {source}")]
     Metrics { address: SocketAddr, source: io::Error },
     #[error("can't wait for events: {0}")]
@@ -63,8 +64,8 @@ pub fn check(config: &Config) -> Result<Credentials, Error> {
 pub fn run(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let cluster = credentials.cluster().to_string();
-    let _claimed = DataFolder::claim(&config.data, &cluster, &config.name, FORMAT_VERSION)?;
-    let mut server = Server::new(&config, &credentials)?;
+    let folder = DataFolder::claim(&config.data, &cluster, &config.name)?;
+    let mut server = Server::new(&config, &credentials, &folder.cluster_version(|_| Ok(())))?;
     baton_daemon::announce_start();
     loop {
         server.turn()?;

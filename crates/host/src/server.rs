@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_core::agent::{self, Agent};
+use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, NEVER, Place};
 use baton_proto::admin::AdminMessage;
 use baton_proto::{HostId, Link, Message, Party, Time};
@@ -12,6 +13,7 @@ use mio::{Events, Poll, Token, Waker};
 use tracing::info;
 
 use crate::archive::Archive;
+use crate::devices::Devices;
 use crate::exports::Exports;
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
@@ -35,7 +37,11 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(config: &Config, credentials: &Credentials) -> Result<Self, Error> {
+    pub fn new(
+        config: &Config,
+        credentials: &Credentials,
+        version: &ClusterVersion,
+    ) -> Result<Self, Error> {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let wake = move || waker.wake().expect("an eventfd can always be written");
@@ -43,22 +49,28 @@ impl Server {
         let directory = Directory::open(config.data.join("directory"));
         let place = Place { address: config.address, listen: None, shard: 0 };
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &config.controllers);
 
         let mut registry = prometheus_client::registry::Registry::default();
         let metrics = Metrics::new(&mut registry);
-        registry.sub_registry_with_prefix("baton").register_collector(credentials.metrics());
+        let common = registry.sub_registry_with_prefix("baton");
+        common.register_collector(credentials.metrics());
+        common.register_collector(version.metrics());
         let folder = config.sockets.clone().unwrap_or_else(|| config.data.join("sockets"));
         let sockets = Sockets::prepare(&folder, config.socket_group_id()?)
             .map_err(|source| Error::Sockets { folder, source })?;
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
 
+        let devices = config.devices.then(|| Devices::start(sockets.clone(), wake.clone()));
+        let devices = devices.transpose().map_err(Error::Devices)?;
+
         let mut agent = Agent::new(baton_net::entropy(), baton_net::now());
         let path = config.data.join("exports");
         let exports = Archive::open(&path, sockets, directory.clone(), wake.clone())
             .and_then(|(archive, saved)| {
-                let mut exports = Exports::new(HostId::named(&config.name), archive);
+                let mut exports = Exports::new(HostId::named(&config.name), archive, devices);
                 exports.restore(saved, &mut agent, &mut frontend).map(|()| exports)
             })
             .map_err(|source| Error::Exports { path, source })?;

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
 use crate::{
-    BootId, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId, Salvage,
-    Salvaged, ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
+    BootId, Build, DiskId, Epoch, Extents, Generation, Grant, Identity, Mark, NodeId, ReplicaId,
+    Salvage, Salvaged, ShardId, SnapshotId, State, Time, VolumeCopy, VolumeId,
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
@@ -65,6 +65,8 @@ pub enum AdminMessage {
     Holds(Certificates),
     /// From a controller: certificates to use from now on.
     Certify(Certificates),
+    /// From a member, on each connection to a controller, and when its version rises.
+    Runs(Build),
 }
 
 /// The public part of a member's credentials, in PEM.
@@ -292,6 +294,8 @@ pub enum Command {
     Mark { snapshot: SnapshotId, disks: Vec<(VolumeId, Generation)> },
     /// To a node, through any shard's driver. It is answered with the drives as they then are.
     Drive(DriveCommand),
+    /// To a host that presents block devices: the path of an exported volume's, once it is usable.
+    Device { generation: Generation, volume: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -305,6 +309,9 @@ pub enum Done {
         socket: String,
     },
     Drives(Vec<DriveReport>),
+    Device {
+        path: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

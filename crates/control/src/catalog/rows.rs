@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+pub use baton_api::Connection;
 use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
 pub use baton_proto::admin::DELETED;
@@ -11,7 +12,7 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
 };
-use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, VolumeId};
+use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -199,6 +200,23 @@ pub struct Attachment {
     pub highest: Generation,
     /// The id of the migration that has been begun, and is not yet finished or aborted.
     pub migration: Option<String>,
+    /// If there are any, each disk that is not leaving has one.
+    #[serde(default)]
+    pub connections: Vec<Connection>,
+}
+
+impl Attachment {
+    /// It has no disks yet.
+    pub fn new(name: &str, host: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            host: host.to_owned(),
+            disks: Vec::new(),
+            highest: Generation::default(),
+            migration: None,
+            connections: Vec::new(),
+        }
+    }
 }
 
 /// A volume in an attachment. Disks that join together, or migrate, share a generation. One that
@@ -519,10 +537,6 @@ pub struct Leader {
     pub heartbeat: u64,
 }
 
-/// Rises with each change to these rows that an earlier version would misread.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Format(pub u32);
-
-impl Format {
-    pub const CURRENT: Self = Self(3);
-}
+/// The cluster's version. No row is of a later one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Format(pub Version);

@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Json, Router};
 use baton_api::*;
+use baton_proto::Version;
 use baton_proto::admin::DriveCommand;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
@@ -44,6 +45,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(attach, attachments))
             .routes(routes!(attachment, detach))
             .routes(routes!(add_disk, remove_disk))
+            .routes(routes!(connect))
+            .routes(routes!(disconnect))
             .routes(routes!(begin_migration, migrations))
             .routes(routes!(migration))
             .routes(routes!(switch_migration))
@@ -66,6 +69,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(authority))
             .routes(routes!(replace_authority))
             .routes(routes!(retire_authority))
+            .routes(routes!(versions))
+            .routes(routes!(finalise))
             .routes(routes!(invite))
             .routes(routes!(withdraw_invitation))
             .routes(routes!(join))
@@ -312,6 +317,28 @@ async fn remove_disk(
     repeat(|| control.remove_disk(&name, &volume)).await.map(Json)
 }
 
+/// Gives a VM one volume on a host. On a second host, it begins a migration of all of the VM's.
+#[utoipa::path(post, path = "/v1/volumes/{name}/connections", params(("name" = String, Path)),
+    request_body = NewConnection, responses((status = OK, body = Connected)))]
+async fn connect(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(body): Body<NewConnection>,
+) -> Result<Json<Connected>> {
+    repeat(|| control.connect(&name, &body)).await.map(Json)
+}
+
+/// Ends a connection, even on a dead host. That may detach its volume, or end its VM's migration.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/connections/{connection}",
+    params(("name" = String, Path), ("connection" = String, Path)),
+    responses((status = NO_CONTENT)))]
+async fn disconnect(
+    State(control): Control,
+    Names([name, connection]): Names<2>,
+) -> Result<StatusCode> {
+    repeat(|| control.disconnect(&name, &connection)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
 /// Offers a VM's volumes to another host, whose first write is the switch.
 #[utoipa::path(post, path = "/v1/migrations", request_body = NewMigration,
     responses((status = OK, body = Migration)))]
@@ -527,6 +554,20 @@ async fn retire_authority(
     Body(old): Body<AuthorityNumber>,
 ) -> Result<Json<Authority>> {
     repeat(|| control.retire_authority(old.number)).await.map(Json)
+}
+
+/// Gives the cluster's version, and what each member runs.
+#[utoipa::path(get, path = "/v1/upgrade", responses((status = OK, body = Versions)))]
+async fn versions(State(control): Control) -> Json<Versions> {
+    Json(control.versions.show())
+}
+
+/// Raises the cluster's version, after which no member can be rolled back. It is refused while any
+/// member is older, or is not connected.
+#[utoipa::path(post, path = "/v1/upgrade/finalise", request_body = Finalisation,
+    responses((status = OK, body = Versions)))]
+async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Result<Json<Versions>> {
+    repeat(|| control.versions.finalise(Version(to.version))).await.map(Json)
 }
 
 /// Makes the token with which one machine can join.

@@ -65,7 +65,7 @@ fn reason(cause: Cause, placed: &Placed, roster: &Roster) -> String {
     match (cause, drained) {
         (Cause::HandedOver, Some(shard)) => format!("{} was drained", roster.node_name(shard)),
         (Cause::HandedOver, None) => {
-            "handed over, for a move, for balance or from a full disk".into()
+            "handed over, for a move, for balance, from a full disk or before a stop".into()
         }
         (Cause::TargetSick(shard, diagnosis), _) => {
             format!("{} was sick, with {diagnosis}", roster.node_name(shard))
