@@ -60,6 +60,8 @@ pub trait Store {
     fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position;
     /// No replica of the volume with an id up to this one may live here again. 0 if there is none.
     fn tombstone(&self, volume: VolumeId) -> ReplicaId;
+    /// The first few volumes after this one whose tombstones are [`DELETED_TOMBSTONE`].
+    fn deleted(&self, after: VolumeId, limit: usize) -> Vec<VolumeId>;
 
     // The log.
 
@@ -160,6 +162,9 @@ pub trait Store {
     fn takes_writes(&self) -> bool;
     fn usage(&self) -> Usage;
 }
+
+/// The tombstone of a volume that has been deleted. That of one which has moved away is lower.
+pub const DELETED_TOMBSTONE: ReplicaId = ReplicaId(u64::MAX);
 
 /// Which replica this is, and its promise in the latest election.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use baton_core::agent::{Agent, DiskKey, Standing};
-use baton_proto::admin::{Command, CommandError, Done, Export};
+use baton_proto::admin::{Command, CommandError, Done, Export, HeldExport};
 use baton_proto::{Generation, HostId, Party, Time};
 use tracing::error;
 
@@ -87,6 +87,15 @@ impl Exports {
                 Ok(Done::Ok)
             }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
+            Command::HeldExports => {
+                let held = |export: Export| HeldExport {
+                    generation: export.grant.generation,
+                    socket: frontend.socket(export.grant.generation).display().to_string(),
+                    volumes: export.volumes.iter().map(|volume| volume.id).collect(),
+                };
+                let exports = agent.generations().filter_map(|it| agent.exported(it));
+                Ok(Done::HeldExports(exports.map(held).collect()))
+            }
             Command::Mark { snapshot, disks } => {
                 let key = |(volume, generation)| DiskKey { volume, generation };
                 let disks: Vec<_> = disks.into_iter().map(key).collect();

@@ -6,12 +6,17 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
-use baton_proto::admin::Listing;
+use baton_proto::admin::{CatalogMark, Listing, Recollection};
 use baton_proto::{Identity, NodeId, ShardId, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
+
+/// How often a mark is saved while it only rises. It is needed on disk only if the node restarts
+/// and the controllers have lost their own marks too.
+const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A handle that a process's threads share.
 #[derive(Clone)]
@@ -29,6 +34,10 @@ struct Contents {
     nodes: BTreeMap<NodeId, Listing>,
     machines: BTreeSet<IpAddr>,
     revoked: BTreeSet<Identity>,
+    /// Only a node is given one.
+    catalog_mark: Option<CatalogMark>,
+    #[serde(skip)]
+    mark_saved_at: Option<Instant>,
     /// Rises with each change.
     #[serde(skip)]
     revision: u64,
@@ -97,6 +106,29 @@ impl Directory {
             }
         }
         self.save_soon(contents);
+    }
+
+    pub fn catalog_mark(&self) -> Option<CatalogMark> {
+        self.contents().catalog_mark
+    }
+
+    pub fn set_catalog_mark(&self, mark: CatalogMark) {
+        let mut contents = self.contents();
+        let is_new_run = contents.catalog_mark.replace(mark).is_none_or(|old| old.run != mark.run);
+        if is_new_run || contents.mark_saved_at.is_none_or(|at| at.elapsed() > MARK_SAVE_INTERVAL) {
+            (contents.unsaved, contents.mark_saved_at) = (true, Some(Instant::now()));
+            self.save_soon(contents);
+        }
+    }
+
+    /// All that it holds of the catalog.
+    pub fn recollect(&self) -> Recollection {
+        let contents = self.contents();
+        Recollection {
+            mark: contents.catalog_mark,
+            nodes: contents.nodes.values().cloned().collect(),
+            revoked: contents.revoked.iter().cloned().collect(),
+        }
     }
 
     /// Returns once all that has been learnt so far is durable.

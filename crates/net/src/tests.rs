@@ -109,7 +109,7 @@ impl Member {
 
     fn dial_at(&mut self, shard: ShardId, address: SocketAddr) {
         let address = SocketAddr::new(address.ip(), address.port() - shard.index);
-        self.directory.list(vec![Listing { node: shard.node, node_name: "n".into(), address }]);
+        self.directory.list(vec![Listing { node: shard.node, node_name: "n".into(), address, site: Default::default() }]);
         self.endpoint.handle_output(Output::Connect(shard));
     }
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use baton_net::{Credentials, Directory, Endpoint, Event, NEVER, Place, now, until};
-use baton_proto::admin::AdminMessage;
+use baton_proto::admin::{AdminMessage, Command, Done, Listing, Site};
 use baton_proto::gateway::{ControlMessage, Forwarded};
 use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
 use mio::{Events, Poll, Registry, Token, Waker};
@@ -51,9 +51,9 @@ impl Tap {
 }
 
 pub struct Uplink {
-    node: NodeId,
-    /// The first message to each controller.
-    joins: AdminMessage,
+    /// By its own config, which says nothing of its mode.
+    me: Listing,
+    retiring: u16,
     poll: Poll,
     endpoint: Endpoint,
     directory: Directory,
@@ -80,13 +80,13 @@ impl Uplink {
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
         endpoint.join(directory.clone(), &config.controllers);
         Ok(Self {
-            node: NodeId::named(&config.name),
-            joins: AdminMessage::NodeJoins {
-                rack: config.rack.clone(),
-                shards,
-                retiring: shards - config.cores,
+            me: Listing {
+                node: NodeId::named(&config.name),
+                node_name: config.name.clone(),
                 address: SocketAddr::new(config.address, config.port),
+                site: Site { rack: config.rack.clone(), shards, ..Site::default() },
             },
+            retiring: shards - config.cores,
             endpoint,
             directory: directory.clone(),
             revision: directory.revision(),
@@ -100,7 +100,7 @@ impl Uplink {
 
     /// Connects the next shard, whose poll is then woken with `token` whenever it has news.
     pub fn tap(&mut self, registry: &Registry, token: Token) -> io::Result<Tap> {
-        let shard = ShardId { node: self.node, index: self.inboxes.len() as u16 };
+        let shard = ShardId { node: self.me.node, index: self.inboxes.len() as u16 };
         let inbox = Mailbox::new(registry, token)?;
         self.inboxes.push(inbox.clone());
         Ok(Tap { shard, inbox, outbox: self.outbox.clone() })
@@ -151,24 +151,57 @@ impl Uplink {
         match event {
             Event::Link(controller, link) => {
                 if link == Link::Up {
-                    self.endpoint.send(controller, Message::Admin(self.joins.clone()));
+                    self.endpoint.send(controller, Message::Admin(self.joins()));
                 }
                 self.tell_all(|| News::Event(Event::Link(controller, link)));
             }
             Event::Sample(..) => {}
             Event::Message(controller, Message::Forwarded(forwarded)) => {
-                if let Party::Shard(shard) = forwarded.member
-                    && shard.node == self.node
+                if let Some(answer) = self.answer(&forwarded.message) {
+                    let answer = Forwarded::wrap(forwarded.member, ControlMessage::Admin(answer));
+                    self.endpoint.send(controller, answer);
+                } else if let Party::Shard(shard) = forwarded.member
+                    && shard.node == self.me.node
                     && let Some(inbox) = self.inboxes.get(usize::from(shard.index))
                     && inbox.waiting().len() < WAITING_MAX
                 {
                     inbox.post(News::Event(Event::Message(controller, forwarded.message.into())));
                 }
             }
+            Event::Message(_, Message::Admin(AdminMessage::CatalogMark(mark))) => {
+                self.directory.set_catalog_mark(mark);
+            }
             Event::Message(controller, message) => {
                 self.tell_all(|| News::Event(Event::Message(controller, message.clone())));
             }
         }
+    }
+
+    /// The first message to each controller.
+    fn joins(&self) -> AdminMessage {
+        let Listing { address, site: Site { rack, shards, .. }, .. } = self.me.clone();
+        let catalog = self.directory.catalog_mark();
+        AdminMessage::NodeJoins { rack, shards, retiring: self.retiring, address, catalog }
+    }
+
+    /// `None` unless it is a command that concerns the node as a whole.
+    fn answer(&self, message: &ControlMessage) -> Option<AdminMessage> {
+        let ControlMessage::Admin(AdminMessage::Command { tag, command }) = message else {
+            return None;
+        };
+        let done = match command {
+            Command::CatalogMark => Done::CatalogMark(self.directory.catalog_mark()),
+            Command::Recollect => {
+                let (mut recollection, mut me) = (self.directory.recollect(), self.me.clone());
+                for listed in recollection.nodes.extract_if(.., |it| it.node == self.me.node) {
+                    me.site.mode = listed.site.mode;
+                }
+                recollection.nodes.push(me);
+                Done::Recollection(recollection)
+            }
+            _ => return None,
+        };
+        Some(AdminMessage::Done { tag: *tag, result: Ok(done) })
     }
 
     fn tell_all(&self, news: impl Fn() -> News) {

@@ -100,7 +100,7 @@ fn a_node_joins_before_its_shards_report_over_its_one_connection_and_is_then_rea
         fixture.control_until(|f| f.heard.iter().any(is_report));
     }
     let address = SocketAddr::new(fixture.config.address, 7410);
-    let joins = AdminMessage::NodeJoins { rack: "r1".into(), shards: 2, retiring: 0, address };
+    let joins = AdminMessage::NodeJoins { rack: "r1".into(), shards: 2, retiring: 0, address, catalog: None };
     assert_eq!(fixture.heard[0].1, joins);
     assert_eq!(fixture.controller.stats().opened, 1);
     assert!(fixture.ask("GET /metrics").contains("baton_node_requests_total{shard=\"1\"} 0\n"));

@@ -26,6 +26,7 @@ pub enum AdminMessage {
         retiring: u16,
         /// As in [`Listing`].
         address: SocketAddr,
+        catalog: Option<CatalogMark>,
     },
     /// From a host agent, first on each connection to a controller: all that it exports.
     HostJoins {
@@ -65,6 +66,45 @@ pub enum AdminMessage {
     Holds(Certificates),
     /// From a controller: certificates to use from now on.
     Certify(Certificates),
+    /// From a controller to a node, whose last one it has checked: the mark to remember instead.
+    CatalogMark(CatalogMark),
+}
+
+/// How far the catalog was once seen to have come. One that turns out to hold less than a mark is
+/// empty, or has been restored from a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogMark {
+    /// 0 until the catalog is rebuilt. Each rebuild raises it, and ids are given out above it.
+    pub era: u64,
+    /// One run of one controller, drawn at random.
+    pub run: u64,
+    /// How often that run had written to the catalog.
+    pub commits: u64,
+}
+
+/// What a node remembers of the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recollection {
+    pub mark: Option<CatalogMark>,
+    /// Its own is among them.
+    pub nodes: Vec<Listing>,
+    pub revoked: Vec<Identity>,
+}
+
+/// A shard's replica of a volume, or a copy that it has set aside.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldCopy {
+    pub volume: VolumeId,
+    pub is_set_aside: bool,
+    pub state: State,
+}
+
+/// One of a host's exports.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldExport {
+    pub generation: Generation,
+    pub socket: String,
+    pub volumes: Vec<VolumeId>,
 }
 
 /// The public part of a member's credentials, in PEM.
@@ -87,12 +127,30 @@ pub struct WriteOff {
     pub what: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub node: NodeId,
     pub node_name: String,
     /// Where its first shard listens. The others have the ports that follow.
     pub address: SocketAddr,
+    pub site: Site,
+}
+
+/// The rest of a node's row in the catalog, which others keep in case that is lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub rack: String,
+    pub shards: u16,
+    pub mode: NodeMode,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeMode {
+    #[default]
+    Active,
+    Draining,
+    Removing,
+    Removed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -292,6 +350,18 @@ pub enum Command {
     Mark { snapshot: SnapshotId, disks: Vec<(VolumeId, Generation)> },
     /// To a node, through any shard's driver. It is answered with the drives as they then are.
     Drive(DriveCommand),
+    /// To a node, as any of its shards: its [`CatalogMark`].
+    CatalogMark,
+    /// To a node, as any of its shards: its [`Recollection`].
+    Recollect,
+    /// To a shard: its copies of the volumes after this one, in order, a page at a time.
+    HeldCopies { after: VolumeId },
+    /// To a shard: likewise, the volumes that it has been told are deleted.
+    Deleted { after: VolumeId },
+    /// To a shard: the highest mark that it has seen on each other disk.
+    Marks,
+    /// To a host: all of its exports.
+    HeldExports,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -305,6 +375,11 @@ pub enum Done {
         socket: String,
     },
     Drives(Vec<DriveReport>),
+    CatalogMark(Option<CatalogMark>),
+    Recollection(Recollection),
+    HeldCopies(Vec<HeldCopy>),
+    Marks(Vec<(DiskId, Mark)>),
+    HeldExports(Vec<HeldExport>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -358,7 +433,7 @@ pub struct ExportedVolume {
     pub limits: Limits,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Limits {
     pub iops: Option<u64>,
     pub bytes_per_s: Option<u64>,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX, VOLUME_BLOCKS_MAX};
 use crate::{Blocks, Generation, Grant, Index, Member, Payload, Pin, Placement, SessionId};
-use crate::{SnapshotId, Stamp, Take};
+use crate::{GrantLabel, Label, SnapshotId, Stamp, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -87,6 +87,9 @@ pub enum Record {
     Filled {
         version: Index,
     },
+    /// An `Offer` that says what it is for, as controllers make it.
+    LabelledOffer(Box<GrantLabel>),
+    Label(Box<Label>),
 }
 
 /// What applying a record did. It is a function of the log alone.
@@ -153,6 +156,8 @@ impl Record {
             Self::Zero { blocks, .. } => (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()),
             Self::Grow { blocks } => *blocks <= VOLUME_BLOCKS_MAX,
             Self::Place(placement) | Self::Relocate(placement) => placement.is_well_formed(),
+            Self::LabelledOffer(label) => label.is_well_formed(),
+            Self::Label(label) => label.is_well_formed(),
             _ => true,
         }
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Grant, Index, Member, MemberRole, Outcome,
+    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member, MemberRole, Outcome,
     Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId, Snapshot, SnapshotId,
     Snapshots, Stamp, VolumeId, Writer,
 };
@@ -22,6 +22,7 @@ pub struct State {
     pub size_blocks: u64,
     pub ownership: Ownership,
     pub snapshots: Snapshots,
+    pub labels: Labels,
     pub placement: Placement,
     pub members: Vec<Member>,
     /// The highest id that any member has had.
@@ -52,6 +53,7 @@ impl State {
             size_blocks,
             ownership: Ownership::default(),
             snapshots: Snapshots::default(),
+            labels: Labels::default(),
             placement: Placement { version: 0, shards, racks },
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),
@@ -94,6 +96,7 @@ impl State {
             size_blocks: self.size_blocks.max(order.size_blocks),
             ownership,
             snapshots: self.snapshots.clone(),
+            labels: self.labels.clone(),
             placement: if is_later { &order.placement } else { &self.placement }.clone(),
             members: vec![Member { id, shard, rack, disk, role }],
             last_member: id,
@@ -118,10 +121,10 @@ impl State {
     pub fn apply(&mut self, entry: &Entry) -> Outcome {
         self.advance(entry.stamp);
         let index = entry.stamp.index;
-        match &entry.record {
+        let outcome = match &entry.record {
             Record::Noop => Outcome::Applied,
             Record::Write { writer, blocks, .. } | Record::Zero { writer, blocks } => {
-                self.write(*writer, *blocks)
+                return self.write(*writer, *blocks);
             }
             Record::Open { grant, previous, session } => {
                 self.ownership.open(*grant, *previous, *session)
@@ -158,7 +161,14 @@ impl State {
             Record::Revert { snapshot, generation } => self.revert(*snapshot, *generation),
             Record::Relocate(placement) => self.snapshots.relocate(placement),
             Record::Filled { version } => self.snapshots.end_fill(*version, index),
-        }
+            Record::LabelledOffer(label) => {
+                self.labels.add_grant(label);
+                self.ownership.offer(label.grant())
+            }
+            Record::Label(label) => self.labels.add(label),
+        };
+        self.labels.prune(&self.ownership, &self.snapshots);
+        outcome
     }
 
     pub fn contains(&self, blocks: Blocks) -> bool {

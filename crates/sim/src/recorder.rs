@@ -96,6 +96,7 @@ impl<S: Store> Store for Recorder<S> {
         fn state(&self, volume: VolumeId) -> Option<&State>;
         fn vote(&self, volume: VolumeId) -> Vote;
         fn tombstone(&self, volume: VolumeId) -> ReplicaId;
+        fn deleted(&self, after: VolumeId, limit: usize) -> Vec<VolumeId>;
         fn unapplied(&self, volume: VolumeId) -> Vec<Entry>;
         fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
         fn used_bytes(&self, volume: VolumeId) -> u64;

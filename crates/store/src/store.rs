@@ -223,6 +223,10 @@ impl<Q: Queue> Store for ShardStore<Q> {
         self.engine.index().tombstone(volume)
     }
 
+    fn deleted(&self, after: VolumeId, limit: usize) -> Vec<VolumeId> {
+        self.engine.index().deleted(after).take(limit).collect()
+    }
+
     fn unapplied(&self, volume: VolumeId) -> Vec<Entry> {
         self.volume(volume).replica().unapplied.iter().map(Logged::whole).collect()
     }

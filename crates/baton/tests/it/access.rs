@@ -164,7 +164,7 @@ fn a_host_cannot_pose_as_a_node_a_controller_or_another_host() {
     intruder.reach(controller());
     for message in [
         AdminMessage::HostJoins { generations: vec![] },
-        AdminMessage::NodeJoins { rack: "r9".into(), shards: 1, retiring: 0, address },
+        AdminMessage::NodeJoins { rack: "r9".into(), shards: 1, retiring: 0, address, catalog: None },
     ] {
         intruder.endpoint.send(controller(), Message::Admin(message));
     }

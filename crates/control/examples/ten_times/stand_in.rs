@@ -115,6 +115,7 @@ impl StandIn {
                 shards,
                 retiring: 0,
                 address: (Ipv4Addr::from_bits(10 << 24 | number), 7410).into(),
+                catalog: None,
             },
         };
         self.endpoint.send(controller, Message::Admin(joins));

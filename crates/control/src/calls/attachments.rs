@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use baton_api::{self as api, Change, Page, Paging};
-use baton_proto::{Generation, Outcome, Record};
+use baton_proto::{Generation, GrantLabel, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
 use super::exports::{generations, grant, uris, volumes_of};
@@ -220,11 +220,13 @@ impl Controller {
     ) -> Result<()> {
         let Attachment { name, host, disks, .. } = attachment;
         let volumes = volumes_of(transaction, disks).await?;
-        let joining =
-            disks.iter().zip(&volumes).filter(|(disk, _)| disk.stage == DiskStage::Joining);
-        let claims: Vec<_> = joining
-            .map(|(disk, volume)| self.offer_and_claim(volume, grant(host, disk.generation)))
-            .collect();
+        let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
+        let claim = |(position, &Disk { generation, .. }): (u8, _)| {
+            let (host, attachment) = (host.clone(), name.clone());
+            let label = GrantLabel { generation, host, attachment, position, migration: None };
+            self.offer_and_claim(&volumes[usize::from(position)], label)
+        };
+        let claims: Vec<_> = joining.map(claim).collect();
         if try_join_all(claims).await?.contains(&Outcome::Fenced) {
             return Err(Failure::Fenced(name.clone()));
         }
@@ -241,8 +243,9 @@ impl Controller {
         Ok(())
     }
 
-    async fn offer_and_claim(&self, volume: &Volume, grant: baton_proto::Grant) -> Result<Outcome> {
-        match self.targets.commit(volume, Record::Offer(grant)).await? {
+    async fn offer_and_claim(&self, volume: &Volume, label: GrantLabel) -> Result<Outcome> {
+        let grant = label.grant();
+        match self.targets.commit(volume, Record::LabelledOffer(Box::new(label))).await? {
             Outcome::Fenced => Ok(Outcome::Fenced),
             _ => self.targets.commit(volume, Record::Claim(grant)).await,
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, MigrationState as State, Page, Paging};
 use baton_proto::planted::Bug;
-use baton_proto::{Grant, Outcome, Record};
+use baton_proto::{Grant, GrantLabel, MigrationLabel, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
 use super::attachments::{is_settled, record_owner};
@@ -216,9 +216,9 @@ impl Handoff<'_> {
     /// must still end.
     async fn ready_destination(&mut self) -> Result<()> {
         let (controller, name) = (self.controller, &self.attachment.name);
-        let offer = Record::Offer(self.destination());
-        if controller.targets.commit_on_each(&self.volumes, offer).await?.contains(&Outcome::Fenced)
-        {
+        let offers = self.volumes.iter().enumerate();
+        let offers = offers.map(|(index, it)| controller.targets.commit(it, self.offer(index)));
+        if try_join_all(offers.collect::<Vec<_>>()).await?.contains(&Outcome::Fenced) {
             return Err(Failure::Fenced(name.clone()));
         }
         let export = controller.export_of(name, self.destination(), false, &self.volumes);
@@ -314,6 +314,18 @@ impl Handoff<'_> {
         }
         self.transaction.delete(&Work::Migration.on(&self.migration.id));
         self.transaction.put(&Ended { at_ms: now_ms(), migration: self.migration.id.clone() });
+    }
+
+    fn offer(&self, index: usize) -> Record {
+        let Migration { id, attachment, from, to, generation, disks, .. } = &self.migration;
+        let source = disks[index].generation;
+        Record::LabelledOffer(Box::new(GrantLabel {
+            generation: *generation,
+            host: to.clone(),
+            attachment: attachment.clone(),
+            position: index as u8,
+            migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source }),
+        }))
     }
 
     fn destination(&self) -> Grant {

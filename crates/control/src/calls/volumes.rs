@@ -5,14 +5,14 @@ use std::time::Duration;
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
 use baton_proto::admin::{Command, CommandError, DELETED, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
-use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Party, Record, ShardId};
-use baton_proto::{RackId, Salvaged, State, VolumeId};
+use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Outcome, Party, Record, ShardId};
+use baton_proto::{Label, RackId, Salvaged, State, VolumeId};
 use futures_util::future::join_all;
 
 use super::known;
 use super::salvage::extent_bytes;
 use crate::catalog::rows::{Attachment, DiskStage, Happening, Move, Volume, VolumeName};
-use crate::catalog::rows::{Unfinished, Work, event, is_nameless, nameless};
+use crate::catalog::rows::{Unfinished, Work, event, is_nameless, nameless, now_ms};
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
@@ -90,6 +90,7 @@ impl Controller {
             has_had_snapshots: false,
             from: from.clone(),
             source,
+            created_ms: now_ms(),
         };
         volume.source.iter().for_each(|source| Clones::begin(transaction, id, source));
         transaction.put(&volume);
@@ -146,6 +147,7 @@ impl Controller {
         unfilled: Extents,
     ) -> Vec<Option<Result<(), CommandError>>> {
         let mut state = State::new(volume.size_blocks, founders);
+        state.labels.volume = volume.label(0);
         if let Some(source) = &volume.source {
             state = state.cloned_from(
                 source.volume,
@@ -287,6 +289,11 @@ impl Controller {
         }
         if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
             volume.limits = Limits { iops, bytes_per_s };
+            let latest = self.targets.describe(&volume).await?.description.state.labels.volume;
+            let label = Label::Volume(volume.label(latest.version + 1));
+            if self.targets.commit(&volume, Record::Label(Box::new(label))).await? != Outcome::Applied {
+                return Err(CONTENDED);
+            }
         }
         transaction.put(&volume);
         volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
@@ -330,7 +337,11 @@ impl Controller {
             Some(volume) if !self.snapshots().holds().is_held(volume.id).await? => {
                 self.erase(transaction, &volume).await
             }
-            _ => Ok(transaction.commit().await?),
+            Some(volume) => {
+                self.targets.label(&volume, Label::Deleted).await?;
+                Ok(transaction.commit().await?)
+            }
+            None => Ok(transaction.commit().await?),
         }
     }
 

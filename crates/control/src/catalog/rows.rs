@@ -6,12 +6,12 @@ use std::net::SocketAddr;
 use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
 pub use baton_proto::admin::DELETED;
-use baton_proto::admin::Limits;
+use baton_proto::admin::{self, Limits, Listing, Site};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
 };
-use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, VolumeId};
+use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, VolumeId, VolumeLabel};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -96,6 +96,7 @@ pub struct Volume {
     pub from: Option<Origin>,
     /// Kept until the clone is full.
     pub source: Option<Source>,
+    pub created_ms: u64,
 }
 
 /// Where a clone's data comes from.
@@ -139,6 +140,16 @@ pub struct Placed {
 }
 
 impl Volume {
+    pub fn label(&self, version: u64) -> VolumeLabel {
+        VolumeLabel {
+            version,
+            name: self.name.clone(),
+            created_ms: self.created_ms,
+            limits: self.limits,
+            from: self.from.clone().map(|from| (from.snapshot, from.volume)),
+        }
+    }
+
     pub fn placed(&self) -> [Placed; REPLICAS] {
         let (id, shards) = (self.id, self.placement.shards);
         shards.map(|shard| Placed { shard, id, name: self.name.clone(), shards })
@@ -381,6 +392,17 @@ pub struct Shard {
 impl Node {
     pub fn id(&self) -> NodeId {
         NodeId::named(&self.name)
+    }
+
+    pub fn listing(&self) -> Listing {
+        let mode = match self.mode {
+            NodeMode::Active => admin::NodeMode::Active,
+            NodeMode::Draining => admin::NodeMode::Draining,
+            NodeMode::Removing => admin::NodeMode::Removing,
+            NodeMode::Removed => admin::NodeMode::Removed,
+        };
+        let site = Site { rack: self.rack.clone(), shards: self.shard_count, mode };
+        Listing { node: self.id(), node_name: self.name.clone(), address: self.address, site }
     }
 
     pub fn is_staying(&self) -> bool {

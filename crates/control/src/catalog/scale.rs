@@ -50,6 +50,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             has_had_snapshots: false,
             from: None,
             source: None,
+            created_ms: 0,
             leaving: Default::default(),
         };
         transaction.get::<Volume>(&volume.name).await?;

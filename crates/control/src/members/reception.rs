@@ -78,7 +78,7 @@ impl Reception {
         };
         let controller = &self.controller;
         match (member, said) {
-            (Party::Shard(shard), AdminMessage::NodeJoins { rack, shards, retiring, address }) => {
+            (Party::Shard(shard), AdminMessage::NodeJoins { rack, shards, retiring, address, .. }) => {
                 let joins =
                     NodeJoins { identity: identity.clone(), rack, shards, retiring, address };
                 let begin = || NodeAdmission::begin(controller.clone(), joins);

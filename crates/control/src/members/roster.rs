@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_api::NodeMode;
-use baton_proto::admin::{AdminMessage, Listing};
+use baton_proto::admin::AdminMessage;
 use baton_proto::{HostId, Identity, NodeId, RackId, Salvaged, ShardId, VolumeId};
 
 use crate::catalog::rows::{Node, RosterVersion, Shard};
@@ -49,12 +49,8 @@ impl Roster {
 
     /// What a member that knows `old` has yet to be told.
     pub fn news_since(&self, old: &Roster) -> Vec<AdminMessage> {
-        let mut listings = Vec::new();
-        for (&node, Node { name, address, .. }) in &self.nodes {
-            if old.nodes.get(&node).is_none_or(|known| known.address != *address) {
-                listings.push(Listing { node, node_name: name.clone(), address: *address });
-            }
-        }
+        let mut listings: Vec<_> = self.nodes.values().map(Node::listing).collect();
+        listings.retain(|it| old.nodes.get(&it.node).is_none_or(|known| known.listing() != *it));
         let revoked: Vec<_> = self.revoked.difference(&old.revoked).cloned().collect();
         let directory =
             listings.chunks(LISTINGS_MAX).map(|some| AdminMessage::Directory(some.into()));

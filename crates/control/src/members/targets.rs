@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use baton_proto::{Answer, Description, Epoch, Extents, Op, Outcome, Party, Record, Reply};
+use baton_proto::{Answer, Description, Epoch, Extents, Label, Op, Outcome, Party, Record, Reply};
 use baton_proto::{ShardId, SnapshotId, VolumeId};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -46,6 +46,10 @@ impl Targets {
             Answer::Committed { outcome, .. } => Ok(outcome),
             _ => Err(Failure::NoTarget(volume.name.clone())),
         }
+    }
+
+    pub async fn label(&self, volume: &Volume, label: Label) -> Result<()> {
+        self.commit(volume, Record::Label(Box::new(label))).await.map(drop)
     }
 
     pub async fn commit_on_each(&self, volumes: &[Volume], record: Record) -> Result<Vec<Outcome>> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_api as api;
 use baton_proto::admin::{self, Command, Done, ExportedSnapshot, ExportedVolume, Limits};
-use baton_proto::{Generation, Grant, HostId, Outcome, Party, Pin, Reader, Record, State};
+use baton_proto::{Generation, Grant, HostId, Label, Outcome, Party, Pin, Reader, Record, State};
 use futures_util::future::{join, try_join_all};
 
 use super::{Holds, Parts, taken};
@@ -161,6 +161,8 @@ impl Exports<'_> {
                 CONTENDED
             });
         }
+        let label = |it| self.0.targets.label(it, Label::Reader(export.generation, export.host.clone()));
+        try_join_all(volumes.iter().map(label).collect::<Vec<_>>()).await?;
         let socket = Some(self.send(snapshot, export, volumes).await?);
         if export.socket != socket {
             snapshot.exports[index].socket = socket;

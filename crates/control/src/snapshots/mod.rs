@@ -23,6 +23,7 @@ use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::planted::Bug;
+use baton_proto::{Label, SnapshotLabel};
 use baton_proto::{Generation, HostId, Party, Record, SnapshotId, State, Take, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
@@ -240,6 +241,12 @@ impl<'a> Snapshots<'a> {
             self.0.metrics.undone.inc();
             return Ok(None);
         };
+        let label = |(position, volume)| {
+            let Snapshot { id, name, created_ms, .. } = snapshot.clone();
+            let label = SnapshotLabel { id, name, created_ms, position, count: volumes.len() as u8 };
+            self.0.targets.label(volume, Label::Snapshot(label))
+        };
+        try_join_all((0..).zip(volumes).map(label).collect::<Vec<_>>()).await?;
         snapshot.is_taken = true;
         for (disk, part) in snapshot.disks.iter_mut().zip(parts) {
             disk.size_blocks = part.size_blocks;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done};
+use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done, HeldCopy};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
@@ -12,9 +12,11 @@ use super::context::Held;
 use super::identity::Witness;
 use super::salvage::{is_reserved, volume_of};
 use super::tuning::SALVAGE_WITHIN;
-use crate::store::{Store, Vote};
+use crate::store::{DELETED_TOMBSTONE, Store, Vote};
 
 const LIST_PAGE: usize = 4096;
+/// About 200 volumes, so that a page holds up no I/O for long.
+const COPIES_PAGE_BYTES: usize = 64 * 1024;
 
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
@@ -50,7 +52,8 @@ impl<S: Store + 'static> Shard<S> {
                 self.create(volume, *state, &unfilled.0)?
             }
             Command::Remove { volume, as_of: DELETED, .. } => {
-                self.erase(volume);
+                self.unload(volume);
+                self.cx.store.remove(volume, DELETED_TOMBSTONE);
                 self.discard_all(volume);
             }
             Command::Remove { volume, salvages, as_of } => {
@@ -73,9 +76,32 @@ impl<S: Store + 'static> Shard<S> {
                 let volumes = volumes.into_iter().filter(|&volume| volume > after);
                 return Ok(Done::Volumes(volumes.take(LIST_PAGE).collect()));
             }
+            Command::HeldCopies { after } => return Ok(Done::HeldCopies(self.held_copies(after))),
+            Command::Deleted { after } => {
+                return Ok(Done::Volumes(self.cx.store.deleted(after, LIST_PAGE)));
+            }
+            Command::Marks => return Ok(Done::Marks(self.cx.identity.testimonies())),
             _ => return Err(CommandError::Unsupported),
         }
         Ok(Done::Ok)
+    }
+
+    /// A page ends between two volumes.
+    fn held_copies(&self, after: VolumeId) -> Vec<HeldCopy> {
+        let mut ids = self.cx.store.volumes();
+        ids.retain(|&id| volume_of(id) > after);
+        ids.sort_by_key(|&id| volume_of(id));
+        let (mut page, mut bytes) = (Vec::<HeldCopy>::new(), 0);
+        for id in ids {
+            let volume = volume_of(id);
+            if bytes > COPIES_PAGE_BYTES && page.last().is_some_and(|last| last.volume != volume) {
+                break;
+            }
+            let state = self.cx.store.state(id).expect("it has just been listed").clone();
+            bytes += postcard::to_stdvec(&state).expect("a state is plain data").len();
+            page.push(HeldCopy { volume, is_set_aside: is_reserved(id), state });
+        }
+        page
     }
 
     fn create(

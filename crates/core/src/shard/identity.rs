@@ -154,6 +154,10 @@ impl Identity {
     pub fn testimony(&self, disk: DiskId) -> Option<Mark> {
         self.notes.witnessed.get(&disk).copied()
     }
+
+    pub fn testimonies(&self) -> Vec<(DiskId, Mark)> {
+        self.notes.witnessed.iter().map(|(&disk, &mark)| (disk, mark)).collect()
+    }
 }
 
 #[cfg(test)]

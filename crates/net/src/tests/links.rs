@@ -124,7 +124,7 @@ fn a_shard_gets_through_a_storm_of_hosts_handshakes_ahead_of_them() {
     let place = Place { address: [127, 0, 0, 2].into(), listen: Some(0), shard: 0 };
     let mut peer = cluster.start_at(&cluster.credentials(Role::Node, "n2"), place);
     let listing =
-        Listing { node: peer.shard().node, node_name: "n2".into(), address: peer.address() };
+        Listing { node: peer.shard().node, node_name: "n2".into(), address: peer.address(), site: Default::default() };
     node.directory.list(vec![listing]);
     connect(&mut peer, &mut node);
 
@@ -203,7 +203,7 @@ fn a_member_remembers_addresses_for_when_no_controller_runs() {
     run_until([&mut host, &mut control], |[host, _]| host.endpoint.has_controller());
 
     let (shard, to) = (node.shard(), node.party);
-    let listing = Listing { node: shard.node, node_name: "n1".into(), address: node.address() };
+    let listing = Listing { node: shard.node, node_name: "n1".into(), address: node.address(), site: Default::default() };
     control.endpoint.send(host.party, Message::Admin(AdminMessage::Directory(vec![listing])));
     run_until([&mut host, &mut control, &mut node], |[host, ..]| host.endpoint.is_up(to));
     let file = cluster.folder.path().join("h1/directory");

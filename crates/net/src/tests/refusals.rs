@@ -168,7 +168,7 @@ fn only_a_controller_can_revoke_or_list() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);
     let listing =
-        Listing { node: node.shard().node, node_name: "n1".into(), address: node.address() };
+        Listing { node: node.shard().node, node_name: "n1".into(), address: node.address(), site: Default::default() };
     let revoked = AdminMessage::Revoked(vec![Identity::new(Role::Host, "h1")]);
     for message in [AdminMessage::Directory(vec![listing]), revoked] {
         host.endpoint.send(node.party, Message::Admin(message));

@@ -11,6 +11,7 @@ mod volume;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use baton_core::store::DELETED_TOMBSTONE;
 use baton_proto::{Outcome, ReplicaId, VolumeId};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, Sinking};
@@ -40,6 +41,11 @@ impl Index {
 
     pub fn tombstone(&self, volume: VolumeId) -> ReplicaId {
         self.tombstones.get(&volume).copied().unwrap_or_default()
+    }
+
+    pub fn deleted(&self, after: VolumeId) -> impl Iterator<Item = VolumeId> {
+        let later = self.tombstones.range(after..).filter(move |(id, _)| **id > after);
+        later.filter(|(_, up_to)| **up_to == DELETED_TOMBSTONE).map(|(id, _)| *id)
     }
 
     pub fn drives(&self) -> &BTreeMap<DriveNumber, KnownDrive> {

@@ -15,7 +15,7 @@ use baton_proto::planted::Bug;
 use baton_proto::{
     Entry, Epoch, Generation, Index, Member, Outcome, Position, Record, ReplicaId, ShardId,
 };
-use baton_proto::{Grant, Stamp, State, Time, VolumeId, is_quorum};
+use baton_proto::{Stamp, State, Time, VolumeId, is_quorum};
 use raft::{Raft, StateRole};
 
 use super::Fate;
@@ -204,8 +204,8 @@ impl Group {
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
-            Some(&(Record::Offer(Grant { generation, .. }) | Record::Withdraw(generation))) => {
-                cx.last_generation = cx.last_generation.max(generation);
+            Some(Record::Offer(_) | Record::LabelledOffer(_) | Record::Withdraw(_)) => {
+                cx.last_generation = cx.last_generation.max(self.state(cx).ownership.highest);
             }
             Some(Record::Snapshot(_) | Record::Marker { .. } | Record::Pin(_)) => {
                 let highest = Generation(self.state(cx).snapshots.highest_number());

@@ -1,0 +1,148 @@
+//! What the catalog knows of a volume, copied into the volume's own log.
+//!
+//! Nodes act on none of it. It is there so that a lost catalog can be rebuilt: each label is
+//! committed before the call that it describes is answered, and lasts as long as its subject.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::admin::Limits;
+use crate::{Generation, Grant, HostId, Outcome, Ownership, SnapshotId, Snapshots, is_valid_name};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Label {
+    Volume(VolumeLabel),
+    /// The volume has been deleted, and is kept only for its snapshots and clones.
+    Deleted,
+    /// It is given only to a snapshot that is whole.
+    Snapshot(SnapshotLabel),
+    /// The name of the host that has the pin of this generation.
+    Reader(Generation, String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeLabel {
+    /// Rises with each change, so that a late record changes nothing.
+    pub version: u64,
+    pub name: String,
+    pub created_ms: u64,
+    pub limits: Limits,
+    /// The names of the snapshot and of the volume that it was cloned from.
+    pub from: Option<(String, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotLabel {
+    pub id: SnapshotId,
+    pub name: String,
+    pub created_ms: u64,
+    /// This volume's place among the snapshot's, and how many those are.
+    pub position: u8,
+    pub count: u8,
+}
+
+/// What a generation is offered for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GrantLabel {
+    pub generation: Generation,
+    pub host: String,
+    pub attachment: String,
+    /// This volume's place in the attachment. The lead volume's is 0.
+    pub position: u8,
+    pub migration: Option<MigrationLabel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MigrationLabel {
+    pub id: String,
+    /// The source, and the generation under which it owns this volume.
+    pub from: String,
+    pub source: Generation,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Labels {
+    pub volume: VolumeLabel,
+    pub is_deleted: bool,
+    grants: Vec<GrantLabel>,
+    snapshots: Vec<SnapshotLabel>,
+    readers: Vec<(Generation, String)>,
+}
+
+impl Labels {
+    /// `None` once the generation has been withdrawn or released.
+    pub fn grant(&self, generation: Generation) -> Option<&GrantLabel> {
+        self.grants.iter().find(|label| label.generation == generation)
+    }
+
+    pub fn snapshot(&self, id: SnapshotId) -> Option<&SnapshotLabel> {
+        self.snapshots.iter().find(|label| label.id == id)
+    }
+
+    pub fn reader(&self, pin: Generation) -> Option<&str> {
+        self.readers.iter().find(|(generation, _)| *generation == pin).map(|(_, host)| &**host)
+    }
+
+    pub(crate) fn add(&mut self, label: &Label) -> Outcome {
+        match label {
+            Label::Volume(label) if label.version > self.volume.version => {
+                self.volume.clone_from(label);
+            }
+            Label::Deleted => self.is_deleted = true,
+            Label::Snapshot(label) if self.snapshot(label.id).is_none() => {
+                self.snapshots.push(label.clone());
+            }
+            Label::Reader(pin, host) if self.reader(*pin).is_none() => {
+                self.readers.push((*pin, host.clone()));
+            }
+            _ => return Outcome::Repeated,
+        }
+        Outcome::Applied
+    }
+
+    pub(crate) fn add_grant(&mut self, label: &GrantLabel) {
+        if self.grant(label.generation).is_none() {
+            self.grants.push(label.clone());
+        }
+    }
+
+    /// Drops the labels whose subjects are over, or never began.
+    pub(crate) fn prune(&mut self, ownership: &Ownership, snapshots: &Snapshots) {
+        self.grants.retain(|label| ownership.may_read(label.grant()));
+        self.snapshots.retain(|label| snapshots.get_kept(label.id).is_some());
+        if !self.readers.is_empty() {
+            let pins: BTreeSet<_> = snapshots.pins().iter().map(|pin| pin.generation).collect();
+            self.readers.retain(|(pin, _)| pins.contains(pin));
+        }
+    }
+}
+
+impl Label {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Volume(VolumeLabel { name, from, .. }) => {
+                are_names(from.iter().flat_map(|(snapshot, of)| [snapshot, of]).chain([name]))
+            }
+            Self::Deleted => true,
+            Self::Snapshot(SnapshotLabel { name, .. }) | Self::Reader(_, name) => {
+                is_valid_name(name)
+            }
+        }
+    }
+}
+
+impl GrantLabel {
+    pub fn grant(&self) -> Grant {
+        Grant { generation: self.generation, host: HostId::named(&self.host) }
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let of_migration = self.migration.iter().flat_map(|it| [&it.id, &it.from]);
+        are_names(of_migration.chain([&self.host, &self.attachment]))
+    }
+}
+
+fn are_names<'a>(mut names: impl Iterator<Item = &'a String>) -> bool {
+    names.all(|name| is_valid_name(name))
+}
