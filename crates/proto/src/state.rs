@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member, MemberRole, Outcome,
-    Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId, Snapshot, SnapshotId,
-    Snapshots, Stamp, VolumeId, Writer,
+    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member, MemberRole,
+    Outcome, Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId, Snapshot,
+    SnapshotId, Snapshots, Stamp, VolumeId, Writer,
 };
 
 /// How many epochs' first entries are remembered.

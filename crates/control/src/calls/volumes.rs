@@ -291,7 +291,9 @@ impl Controller {
             volume.limits = Limits { iops, bytes_per_s };
             let latest = self.targets.describe(&volume).await?.description.state.labels.volume;
             let label = Label::Volume(volume.label(latest.version + 1));
-            if self.targets.commit(&volume, Record::Label(Box::new(label))).await? != Outcome::Applied {
+            if self.targets.commit(&volume, Record::Label(Box::new(label))).await?
+                != Outcome::Applied
+            {
                 return Err(CONTENDED);
             }
         }

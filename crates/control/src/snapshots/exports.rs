@@ -161,7 +161,8 @@ impl Exports<'_> {
                 CONTENDED
             });
         }
-        let label = |it| self.0.targets.label(it, Label::Reader(export.generation, export.host.clone()));
+        let label =
+            |it| self.0.targets.label(it, Label::Reader(export.generation, export.host.clone()));
         try_join_all(volumes.iter().map(label).collect::<Vec<_>>()).await?;
         let socket = Some(self.send(snapshot, export, volumes).await?);
         if export.socket != socket {

@@ -23,8 +23,8 @@ use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::planted::Bug;
-use baton_proto::{Label, SnapshotLabel};
 use baton_proto::{Generation, HostId, Party, Record, SnapshotId, State, Take, VolumeId};
+use baton_proto::{Label, SnapshotLabel};
 use futures_util::future::{join_all, try_join_all};
 
 pub use self::clones::Clones;
@@ -243,7 +243,8 @@ impl<'a> Snapshots<'a> {
         };
         let label = |(position, volume)| {
             let Snapshot { id, name, created_ms, .. } = snapshot.clone();
-            let label = SnapshotLabel { id, name, created_ms, position, count: volumes.len() as u8 };
+            let label =
+                SnapshotLabel { id, name, created_ms, position, count: volumes.len() as u8 };
             self.0.targets.label(volume, Label::Snapshot(label))
         };
         try_join_all((0..).zip(volumes).map(label).collect::<Vec<_>>()).await?;
