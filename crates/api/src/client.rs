@@ -375,6 +375,14 @@ impl Client {
         self.post("joins", join).await
     }
 
+    pub async fn rebuild_catalog(&self, options: RebuildOptions) -> Result<Rebuild, Error> {
+        self.post("catalog/rebuild", &options).await
+    }
+
+    pub async fn distrust_catalog(&self) -> Result<(), Error> {
+        self.send(Method::POST, "catalog/distrust", &|it| it).await.map(drop)
+    }
+
     pub async fn status(&self) -> Result<Status, Error> {
         self.call(Method::GET, "status").await
     }

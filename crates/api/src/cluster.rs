@@ -160,6 +160,8 @@ pub struct Status {
     pub health: Severity,
     /// The worst first.
     pub problems: Vec<Problem>,
+    #[serde(default)]
+    pub catalog: crate::CatalogState,
     pub nodes: Vec<Node>,
     pub hosts: u64,
     pub hosts_up: u64,

@@ -39,6 +39,8 @@ words! {
         Conflict = "conflict",
         Busy = "busy",
         Unavailable = "unavailable",
+        /// The catalog's rebuild is under way.
+        Rebuilding = "rebuilding",
         NoRoom = "no_room",
     }
 }
@@ -60,7 +62,7 @@ impl Code {
             | Self::Unsafe
             | Self::Conflict => 409,
             Self::Busy => 429,
-            Self::Unavailable => 503,
+            Self::Unavailable | Self::Rebuilding => 503,
             Self::NoRoom => 507,
         }
     }

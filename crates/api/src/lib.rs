@@ -1,6 +1,7 @@
 //! The JSON types of Baton's HTTP API, and a [`Client`] for it. Every call is safe to repeat.
 
 mod attachment;
+mod catalog;
 mod client;
 mod cluster;
 mod error;
@@ -10,6 +11,7 @@ mod token;
 mod volume;
 
 pub use attachment::*;
+pub use catalog::*;
 pub use client::*;
 pub use cluster::*;
 pub use error::*;

@@ -4,6 +4,7 @@ mod allocator;
 mod attachment;
 mod backup;
 mod bench;
+mod catalog;
 mod cert;
 mod drive;
 mod error;
@@ -92,6 +93,8 @@ enum Command {
     Control(role::Verb),
     /// List and revoke members' certificates, and replace the cluster's authority
     Cert(cert::Certs),
+    /// Rebuild a catalog that is empty or old
+    Catalog(catalog::Catalog),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(baton completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -137,6 +140,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::BenchWorker(worker) => worker.run(),
         Command::Control(verb) => verb.run(Role::Control),
         Command::Cert(certs) => certs.run(),
+        Command::Catalog(catalog) => catalog.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);

@@ -7,11 +7,12 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use crate::Upkeep;
-use crate::catalog::{Catalog, Counter};
+use crate::catalog::{Catalog, Counter, Guard};
 use crate::failure::{CONTENDED, Failure, Result};
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Waits, WriteOffs};
 use crate::metrics::Metrics;
+use crate::recovery::{Continuity, Rebuilder};
 use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::Stuck;
 
@@ -26,6 +27,8 @@ pub struct Controller {
     pub volume_ids: Counter,
     pub generations: Counter,
     pub links: Arc<Links>,
+    pub continuity: Arc<Continuity>,
+    pub rebuilder: Rebuilder,
     pub keys: Keys,
     pub targets: Targets,
     pub fleet: Arc<Fleet>,
@@ -42,11 +45,13 @@ impl Controller {
         name: String,
         upkeep: Upkeep,
         catalog: Catalog,
+        guard: Arc<Guard>,
         links: Arc<Links>,
         keys: Keys,
         metrics: Metrics,
     ) -> Self {
         let fleet = Arc::new(Fleet::new());
+        let continuity = Arc::new(Continuity::new(&catalog, guard, links.clone()));
         Self {
             name,
             upkeep,
@@ -54,6 +59,8 @@ impl Controller {
             generations: Counter::new(catalog.clone(), "generations"),
             targets: Targets::new(links.clone()),
             registrar: Registrar::new(catalog.clone(), links.clone(), fleet.clone()),
+            rebuilder: Rebuilder::new(&catalog, links.clone(), continuity.clone()),
+            continuity,
             fleet,
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),

@@ -107,8 +107,8 @@ pub enum Failure {
     #[error("the id of {0} is that of {1} too: have it join under another name")]
     Collision(Identity, String),
     #[error(
-        "{0} holds volumes that this catalog has no record of: restore the catalog, or empty the \
-         member's data folder"
+        "{0} holds volumes that this catalog has no record of: run `baton catalog rebuild --force`, \
+         or empty the member's data folder"
     )]
     Stranger(Identity),
     #[error(
@@ -156,6 +156,13 @@ pub enum Failure {
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
+    #[error("the catalog is being rebuilt; repeat the call")]
+    Rebuilding,
+    #[error(
+        "the catalog can't be rebuilt whole: {0}. Absent: {1}. Bring those nodes back, and repeat \
+         the call. To go on without them, set accept_incomplete (--accept-incomplete)"
+    )]
+    Incomplete(String, String),
     #[error("the call is taking long, and may yet take effect; repeat it")]
     TimedOut,
     #[error(transparent)]
@@ -210,7 +217,8 @@ impl Failure {
             LoneController | Uncertified(_) | OtherKey(_) | Replacing(_) | Unreplaced(_) => {
                 Code::Conflict
             }
-            NoAuthority(_) | Pki(_) => Code::Unavailable,
+            NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
+            Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,
             Migrating(_) => Code::Migrating,

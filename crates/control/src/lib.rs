@@ -4,6 +4,8 @@
 //!  http ──▶ calls, snapshots ──┬──▶ catalog     what should be, and what has been begun
 //!             ▲                ├──▶ members     volumes' targets, shards and hosts
 //!  upkeep ────┘                └──▶ keys        the authority, renewals and invitations
+//!
+//!  recovery: keeps all of these from a catalog that is empty or old, and rebuilds it
 //! ```
 //!
 //! No I/O, failover or switch waits for anything here.
@@ -19,6 +21,7 @@ mod members;
 mod metrics;
 mod paging;
 mod process;
+mod recovery;
 mod snapshots;
 mod tls;
 mod upkeep;

@@ -1,5 +1,6 @@
 //! What a controller tells Prometheus.
 
+use baton_api::CatalogState;
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -32,6 +33,7 @@ pub struct Metrics {
     pub moves: Gauge,
     pub machines: Gauge,
     catalog_up: Gauge,
+    catalog_old: Gauge,
     nodes: Gauge,
     nodes_down: Gauge,
     hosts: Gauge,
@@ -74,6 +76,7 @@ impl Metrics {
             moves: gauge("moves", "Volumes with a replica on its way to another node"),
             machines: gauge("machines", "Nodes and hosts that are connected to this controller"),
             catalog_up: gauge("catalog_up", "1 if the catalog answers"),
+            catalog_old: gauge("catalog_old", "1 if it is empty or old, and must be rebuilt"),
             nodes: gauge("nodes", "Nodes that have not been removed"),
             nodes_down: gauge("nodes_down", "Those of them with a shard that is not reporting"),
             hosts: gauge("hosts", "Hosts that have joined"),
@@ -103,6 +106,7 @@ impl Controller {
         let (metrics, roster) = (&self.metrics, self.fleet.roster());
         let nodes: Vec<_> = roster.nodes_in_use().map(|node| self.node_as_reported(node)).collect();
         metrics.catalog_up.set(self.fleet.catalog_failure().is_none().into());
+        metrics.catalog_old.set((self.catalog_state() == CatalogState::Old).into());
         metrics.nodes.set(nodes.len() as i64);
         metrics.nodes_down.set(nodes.iter().filter(|node| !node.up).count() as i64);
         metrics.hosts.set(roster.hosts.len() as i64);

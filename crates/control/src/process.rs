@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
 
 use crate::catalog::rows::Format;
-use crate::catalog::{Catalog, CatalogError};
+use crate::catalog::{Catalog, CatalogError, Guard};
 use crate::controller::Controller;
 use crate::keys::{Keys, Signer};
 use crate::members::{self, Links, Peers, Reception};
@@ -40,6 +41,8 @@ pub enum Error {
     Catalog(#[from] CatalogError),
     #[error("the catalog has format {0}, and this version only {known}", known = Format::CURRENT.0)]
     Format(u32),
+    #[error("can't write {}: {}", .0.display(), .1)]
+    Mark(PathBuf, io::Error),
     #[error("can't listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
     #[error("can't start threads: {0}")]
@@ -92,6 +95,9 @@ async fn serve(config: Config) -> Result<(), Error> {
         Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(credentials)?)
     };
     check_format(&catalog).await?;
+    let mark = config.credentials.join("catalog.mark");
+    let guard = Arc::new(Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?);
+    let catalog = catalog.guarded(guard.clone())?;
 
     let api_tls =
         (!config.address.is_loopback()).then(|| tls::for_api(&credentials)).transpose()?;
@@ -99,8 +105,15 @@ async fn serve(config: Config) -> Result<(), Error> {
     let place = Place { address: config.address, listen: Some(config.port), shard: 0 };
     let (links, notices) = Links::listen(&credentials, place).map_err(listening(config.port))?;
     let keys = Keys::new(&config, signer, &catalog, &links);
-    let controller =
-        Controller::new(config.name.clone(), config.upkeep.clone(), catalog, links, keys, metrics);
+    let controller = Controller::new(
+        config.name.clone(),
+        config.upkeep.clone(),
+        catalog,
+        guard,
+        links,
+        keys,
+        metrics,
+    );
     let controller = Arc::new(controller);
     // Until then, it would not know whom to shut out.
     while let Err(failure) = controller.registrar.refresh().await {
@@ -108,10 +121,13 @@ async fn serve(config: Config) -> Result<(), Error> {
         tokio::time::sleep(CATALOG_RETRY).await;
     }
 
+    // A new cluster has no node to wait for. What fails here is tried again at once.
+    drop(controller.continuity.round(&controller.registrar).await);
+
     let mut parts = JoinSet::new();
     let Controller { catalog, links, fleet, .. } = &*controller;
     let (name, address) = (config.name.clone(), at(config.port));
-    parts.spawn(Peers::new(name, address, catalog.clone(), links.clone(), fleet.clone()).run());
+    parts.spawn(Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone()).run());
     parts.spawn(Reception::new(controller.clone()).run(notices));
     parts.spawn(members::digest_reports(controller.clone()));
     parts.spawn(members::save_marks(controller.clone()));
@@ -126,6 +142,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
+        () = controller.continuity.run(&controller.registrar) => Err(Error::Stopped),
         () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),
         served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
             served.map_err(listening(config.api_port))

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
-use baton_api::{NodeMode, Status};
+use baton_api::{CatalogState, NodeMode, Status};
 use parking_lot::Mutex;
 
 use crate::error::{At, Error};
@@ -86,7 +86,10 @@ impl Cluster {
         status.and_then(|body| serde_json::from_str::<Status>(&body).ok()).is_some_and(|status| {
             let Shape { nodes, hosts, .. } = self.layout.shape;
             let up = status.nodes.iter().filter(|it| it.up || it.mode == NodeMode::Removed);
-            up.count() >= nodes && status.hosts_up >= hosts as u64
+            // An old catalog knows of no more members until the operator has rebuilt it.
+            let is_all_known = up.count() >= nodes && status.hosts_up >= hosts as u64;
+            status.catalog == CatalogState::Old
+                || (status.catalog == CatalogState::Current && is_all_known)
         })
     }
 

@@ -7,6 +7,7 @@ mod balance;
 pub mod cluster;
 pub mod moves;
 pub mod placement;
+pub mod rebuild;
 pub mod salvage;
 mod spread;
 pub mod write_off;

@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 
 use baton_proto::admin::{
-    AdminMessage, Cause, Command, CommandError, Done, DriveCommand, DriveState,
+    AdminMessage, Cause, Command, CommandError, Done, DriveCommand, DriveState, NodeMode,
 };
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::health::{Symptom, Verdict};
 use baton_proto::limits::PROTOCOL_VERSION;
 use baton_proto::peer::{Body, CatchUp, Content, PeerMessage, Round, Space};
 use baton_proto::{Answer, Condition, DiskId, Message, NodeId, Op, Outcome, Party, Record};
-use baton_proto::{Extents, MemberRole, RackId, Reader, Refusal, Role, ShardId, State};
+use baton_proto::{Extents, Label, MemberRole, RackId, Reader, Refusal, Role, ShardId, State};
 use crc_fast::{CrcAlgorithm, checksum};
 use serde_reflection::{Registry, Result, Samples, Tracer, TracerConfig};
 
@@ -39,6 +39,7 @@ fn layout() -> Result<Registry> {
     }
     // The tracer can't make up a valid bitmap.
     tracer.trace_value(&mut samples, &Extents([1].into()))?;
+    trace!(Label, NodeMode);
     trace!(Party, Role, MemberRole, Reader, Record, Outcome, Op, Refusal, Condition, Answer);
     let state =
         Box::new(State::new(1, [(ShardId { node: NodeId(1), index: 0 }, RackId(1), DiskId(1)); 3]));

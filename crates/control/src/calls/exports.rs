@@ -9,7 +9,7 @@ use baton_proto::{Generation, Grant, HostId, Party};
 use futures_util::future::{join, join_all};
 
 use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume};
-use crate::catalog::rows::{Unfinished, Work};
+use crate::catalog::rows::{Rebuilt, Unfinished, Work};
 use crate::catalog::{Row, Transaction};
 use crate::controller::{Controller, repeat};
 use crate::failure::{CONTENDED, Failure, Result};
@@ -19,6 +19,8 @@ const EXPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host may claim to export any number. The rest are left for the next round.
 const UNEXPORTS_MAX: usize = 1024;
+
+type Sockets = BTreeMap<Generation, String>;
 
 pub fn grant(host: &str, generation: Generation) -> Grant {
     Grant { generation, host: HostId::named(host) }
@@ -30,7 +32,9 @@ pub fn generations<'a>(disks: impl IntoIterator<Item = &'a Disk>) -> BTreeSet<Ge
 
 /// Each disk's URI, of those for which `socket` has one.
 pub fn uris<'a>(disks: &'a [Disk], socket: impl Fn(&'a Disk) -> Option<&'a String>) -> Exports {
-    let uri = |disk: &'a Disk| Some(baton_api::uri(&disk.name, socket(disk)?));
+    let uri = |disk: &'a Disk| {
+        Some(baton_api::uri(&disk.name, socket(disk).filter(|it| !it.is_empty())?))
+    };
     disks.iter().filter_map(|disk| Some((disk.name.clone(), uri(disk)?))).collect()
 }
 
@@ -92,7 +96,8 @@ impl Controller {
     pub async fn update_exports(&self, attachment: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let exports = self.wanted_exports(&mut transaction, attachment).await?;
-        self.export_unless_fenced(exports).await?;
+        let sockets = self.export_unless_fenced(exports).await?;
+        record_sockets(&mut transaction, attachment, &sockets).await?;
         transaction.delete(&Work::Update.on(attachment));
         Ok(transaction.commit().await?)
     }
@@ -124,6 +129,13 @@ impl Controller {
         let snapshots = self.snapshots().exports();
         let pinned = snapshots.on(host).await?;
         over.retain(|generation| pinned.iter().all(|it| it.grant.generation != *generation));
+        if !over.is_empty()
+            && let Some(Rebuilt { report, .. }) = self.catalog.get("").await?
+            && !report.missing.is_empty()
+        {
+            // It may be wanted all the same, by a volume that the rebuild could not ask.
+            over.retain(|generation| generation.0 > report.ids_above);
+        }
         over.truncate(UNEXPORTS_MAX);
         join_all(over.into_iter().map(|generation| self.unexport(Grant { generation, host })))
             .await;
@@ -131,7 +143,7 @@ impl Controller {
             let mut transaction = self.catalog.transaction();
             let mut exports = self.wanted_exports(&mut transaction, &lost.attachment).await?;
             exports.retain(|export| export.grant == lost.grant);
-            self.export_unless_fenced(exports).await
+            self.export_unless_fenced(exports).await.map(drop)
         };
         let restorations: Vec<_> = wanted.into_values().map(restore).collect();
         let resends: Vec<_> = pinned.iter().map(|pinned| snapshots.resend(pinned)).collect();
@@ -187,9 +199,36 @@ impl Controller {
     }
 
     /// A generation may be over before the catalog knows it.
-    async fn export_unless_fenced(&self, exports: Vec<Export>) -> Result<()> {
-        let results = join_all(exports.into_iter().map(|export| self.export(export))).await;
-        let mut failures = results.into_iter().filter_map(Result::err);
-        failures.find(|failure| !matches!(failure, Failure::Fenced(_))).map_or(Ok(()), Err)
+    async fn export_unless_fenced(&self, exports: Vec<Export>) -> Result<Sockets> {
+        let export = async |it: Export| Ok((it.grant.generation, self.export(it).await?));
+        let results = join_all(exports.into_iter().map(export).collect::<Vec<_>>()).await;
+        results.into_iter().filter(|result| !matches!(result, Err(Failure::Fenced(_)))).collect()
     }
+}
+
+/// Fills in the paths that a rebuild could not learn.
+async fn record_sockets(
+    transaction: &mut Transaction,
+    name: &str,
+    sockets: &Sockets,
+) -> Result<()> {
+    let Some(mut attachment) = transaction.get::<Attachment>(name).await? else { return Ok(()) };
+    let learn = |path: &mut String, generation| {
+        let found = sockets.get(&generation).filter(|_| path.is_empty());
+        found.map(|found| path.clone_from(found)).is_some()
+    };
+    let learnt = attachment.disks.iter_mut().filter_map(|disk| match &mut disk.stage {
+        DiskStage::Exported { socket } => learn(socket, disk.generation).then_some(()),
+        _ => None,
+    });
+    if learnt.count() > 0 {
+        transaction.put(&attachment);
+    }
+    if let Some(id) = &attachment.migration
+        && let Some(mut migration) = transaction.get::<Migration>(id).await?
+        && migration.socket.as_mut().is_some_and(|path| learn(path, migration.generation))
+    {
+        transaction.put(&migration);
+    }
+    Ok(())
 }

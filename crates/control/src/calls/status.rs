@@ -4,14 +4,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_api::{self as api, DriveState, NodeMode, Problem, Severity};
+use baton_api::{self as api, CatalogState, DriveState, NodeMode, Problem, Severity};
 use baton_proto::admin::{Report, Sample};
 use baton_proto::limits::{EXTENT_BYTES, REPLICAS};
 use baton_proto::peer::Space;
 use baton_proto::{Party, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
-use crate::catalog::rows::{Migration, Move, Node, Placed, Unfinished, VolumeName, Work};
+use crate::catalog::CatalogError;
+use crate::catalog::rows::{Migration, Move, Node, Placed, Rebuilt, Unfinished, VolumeName, Work};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -53,6 +54,7 @@ impl Controller {
         let mut status = api::Status {
             health: Severity::Ok,
             problems: Vec::new(),
+            catalog: self.catalog_state(),
             hosts: roster.hosts.len() as u64,
             hosts_up: (roster.hosts.len() - self.absent_hosts().len()) as u64,
             volumes: nodes.iter().map(|node| node.targets).sum(),
@@ -69,15 +71,53 @@ impl Controller {
             migrations,
             latency: self.waits.summary(),
         };
-        let mut problems = self.volume_problems(&status);
-        problems.extend(remedies);
-        problems.extend(self.node_problems(&status.nodes));
-        problems.extend(self.control_problems());
-        problems.extend(self.keys.issuer.problems(&roster.revoked));
+        let mut problems = Vec::from_iter(or_else(self.catalog_problem(), || None).await);
+        // An old roster would mislead.
+        if status.catalog != CatalogState::Old {
+            problems.extend(self.volume_problems(&status));
+            problems.extend(remedies);
+            problems.extend(self.node_problems(&status.nodes));
+            problems.extend(self.control_problems());
+            problems.extend(self.keys.issuer.problems(&roster.revoked));
+        }
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);
         status.problems = problems;
         Ok(status)
+    }
+
+    pub fn catalog_state(&self) -> CatalogState {
+        match self.continuity.check() {
+            Ok(()) => CatalogState::Current,
+            Err(CatalogError::Old(_)) => CatalogState::Old,
+            Err(_) => CatalogState::Unconfirmed,
+        }
+    }
+
+    async fn catalog_problem(&self) -> Option<Problem> {
+        match self.continuity.check() {
+            Err(CatalogError::Old(why)) => Some(critical(
+                format!("the catalog is empty or old ({why}), so calls and repairs are held"),
+                "Run `baton catalog rebuild`, with as many nodes up as can be. Meanwhile I/O, \
+                 failover and open migrations' switches go on, and nothing is erased or closed.",
+            )),
+            Err(_) => Some(warning(
+                "no node has confirmed yet that the catalog is current, so calls are held".into(),
+                "Start the nodes. If all are gone for good: `baton catalog rebuild --force \
+                 --accept-incomplete`.",
+            )),
+            Ok(()) => {
+                let Rebuilt { report, .. } = self.catalog.get("").await.ok()??;
+                Some(warning(
+                    format!(
+                        "the catalog's last rebuild was incomplete: {}",
+                        report.missing.first()?
+                    ),
+                    "Run `baton catalog rebuild` when the absent nodes are back. If they never will \
+                     be, salvage what can be, revoke them, and run `baton catalog rebuild --force`.",
+                ))
+            }
+        }
     }
 
     pub fn tally(&self, of: fn(&Report) -> &Sample) -> Tally {
@@ -304,7 +344,7 @@ impl Controller {
             ));
         }
         for reason in self.fleet.turned_away().into_iter().take(NAMED_MAX) {
-            problems.push(warning(reason, "It is not used until then."));
+            problems.push(warning(reason, "Nothing that it holds is erased or closed until then."));
         }
         for (Unfinished { work, name }, failure) in self.stuck.list().iter().take(NAMED_MAX) {
             let message = format!("{} {name} is held up: {failure}", describe(*work));

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot};
+
+use super::Guard;
 
 pub type Value = Vec<u8>;
 
@@ -14,6 +17,10 @@ pub trait Backend: Send + Sync {
     async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<Value>, CatalogError>;
     /// Makes the writes if every key holds what is expected, and says whether they all did.
     async fn swap(&self, swap: Swap) -> Result<bool, CatalogError>;
+    /// The same data, behind the guard. It counts each batch of swaps under the run's key.
+    fn guarded(&self, guard: Arc<Guard>) -> Result<Arc<dyn Backend>, CatalogError>;
+    /// The count under a run's key, which is made with the value `1`. It is 0 if there is none.
+    async fn count(&self, key: String) -> Result<u64, CatalogError>;
 }
 
 /// `None` stands for a key that is absent.
@@ -28,6 +35,16 @@ pub enum CatalogError {
     Contended,
     #[error("the catalog is unavailable ({0}); try again")]
     Unavailable(String),
+    #[error(
+        "the controller waits for the nodes to confirm that its catalog is current; try again once \
+         any is running"
+    )]
+    Unconfirmed,
+    #[error(
+        "the catalog is empty or old ({0}), so nothing is changed: run `baton catalog rebuild` \
+         (POST /v1/catalog/rebuild). Running VMs are not affected"
+    )]
+    Old(String),
     #[error("a row of the catalog's {table} is unreadable ({why}); run the version that wrote it")]
     Unreadable { table: &'static str, why: String },
 }

@@ -37,6 +37,7 @@ impl Counter {
 
     /// A new number above `floor`, which may have come from another controller's later block.
     pub async fn next_above(&self, floor: u64) -> Result<u64, CatalogError> {
+        let floor = floor.max(self.catalog.era().await?);
         let mut block = self.block.lock().await;
         if block.is_empty() || block.start <= floor {
             let mut transaction = self.catalog.transaction();

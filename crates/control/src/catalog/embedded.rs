@@ -9,6 +9,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tokio::sync::mpsc;
 
 use super::backend::{Backend, CatalogError, Queued, Swap, Value, answer_all, enqueue};
+use super::guard::{Guard, run_key};
 
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
 const CACHE_BYTES: usize = 256 << 20;
@@ -28,12 +29,16 @@ impl Embedded {
     pub fn open(file: &Path) -> Result<Self, CatalogError> {
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(file);
         let database = Arc::new(database.map_err(CatalogError::unavailable)?);
-        commit(&database, &[]).map_err(CatalogError::unavailable)?;
+        commit(&database, &[], None).map_err(CatalogError::unavailable)?;
+        Self::start(database, None)
+    }
+
+    fn start(database: Arc<Database>, guard: Option<Arc<Guard>>) -> Result<Self, CatalogError> {
         let (swaps, queue) = mpsc::channel(BATCH_MAX);
         let writer = database.clone();
         std::thread::Builder::new()
             .name("catalog".into())
-            .spawn(move || commit_in_groups(&writer, queue))
+            .spawn(move || commit_in_groups(&writer, guard.as_deref(), queue))
             .map_err(CatalogError::unavailable)?;
         Ok(Self { database, swaps })
     }
@@ -41,7 +46,9 @@ impl Embedded {
     /// Reads come from memory, and are too short to be worth another thread.
     fn read<T>(
         &self,
-        read: impl FnOnce(redb::ReadOnlyTable<&str, &[u8]>) -> Result<T, redb::StorageError>,
+        read: impl FnOnce(
+            redb::ReadOnlyTable<&'static str, &'static [u8]>,
+        ) -> Result<T, redb::StorageError>,
     ) -> Result<T, CatalogError> {
         let snapshot = self.database.begin_read().map_err(CatalogError::unavailable)?;
         let table = snapshot.open_table(ROWS).map_err(CatalogError::unavailable)?;
@@ -65,13 +72,32 @@ impl Backend for Embedded {
     async fn swap(&self, swap: Swap) -> Result<bool, CatalogError> {
         enqueue(&self.swaps, swap).await
     }
+
+    /// The file can't change under a running process, so there is only the counting to do.
+    fn guarded(&self, guard: Arc<Guard>) -> Result<Arc<dyn Backend>, CatalogError> {
+        Ok(Arc::new(Self::start(self.database.clone(), Some(guard))?))
+    }
+
+    async fn count(&self, key: String) -> Result<u64, CatalogError> {
+        self.read(|table| count(&table, &key))
+    }
 }
 
-fn commit_in_groups(database: &Database, mut queue: mpsc::Receiver<Queued<Swap, bool>>) {
+fn commit_in_groups(
+    database: &Database,
+    guard: Option<&Guard>,
+    mut queue: mpsc::Receiver<Queued<Swap, bool>>,
+) {
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, BATCH_MAX) > 0 {
         let start = Instant::now();
-        let outcomes = commit(database, &batch).map_err(CatalogError::unavailable);
+        let outcomes = guard.map(Guard::pass).transpose().and_then(|pass| {
+            let run = pass.map(|pass| pass.run);
+            let (outcomes, commits) =
+                commit(database, &batch, run).map_err(CatalogError::unavailable)?;
+            guard.zip(run).into_iter().for_each(|(guard, run)| guard.note(run, commits));
+            Ok(outcomes)
+        });
         let was_shared = batch.len() > 1;
         answer_all(std::mem::take(&mut batch), outcomes);
         if was_shared {
@@ -80,14 +106,32 @@ fn commit_in_groups(database: &Database, mut queue: mpsc::Receiver<Queued<Swap, 
     }
 }
 
-fn commit(database: &Database, batch: &[Queued<Swap, bool>]) -> Result<Vec<bool>, redb::Error> {
+/// Returns each swap's outcome, and the run's count.
+fn commit(
+    database: &Database,
+    batch: &[Queued<Swap, bool>],
+    run: Option<u64>,
+) -> Result<(Vec<bool>, u64), redb::Error> {
     let transaction = database.begin_write()?;
     let mut table = transaction.open_table(ROWS)?;
     let outcomes = batch.iter().map(|swap| apply(&mut table, &swap.question));
     let outcomes = outcomes.collect::<Result<_, _>>()?;
+    let mut commits = 0;
+    if let Some(key) = run.map(run_key) {
+        commits = count(&table, &key)? + 1;
+        table.insert(key.as_str(), commits.to_string().as_bytes())?;
+    }
     drop(table);
     transaction.commit()?;
-    Ok(outcomes)
+    Ok((outcomes, commits))
+}
+
+fn count(
+    table: &impl ReadableTable<&'static str, &'static [u8]>,
+    key: &str,
+) -> Result<u64, redb::StorageError> {
+    let parse = |digits: &[u8]| str::from_utf8(digits).ok()?.parse().ok();
+    Ok(table.get(key)?.and_then(|found| parse(found.value())).unwrap_or(0))
 }
 
 fn apply(table: &mut redb::Table<&str, &[u8]>, swap: &Swap) -> Result<bool, redb::StorageError> {

@@ -11,12 +11,14 @@ use futures_util::future::join_all;
 use tokio::sync::mpsc;
 
 use super::backend::{Backend, CatalogError, Queued, Swap, Value, answer_all, enqueue};
-use super::grpc::{Equals, Keys, Members, Operation, Put, Response, Txn};
-use super::rows::WRITES_MAX;
+use super::grpc::{Compare, Keys, Members, Operation, Put, Response, Txn};
+use super::guard::{Guard, run_key};
+use super::rows::{Era, WRITES_MAX};
 
 /// etcd's default limit on a transaction. A nested one gets what its parent leaves over.
 const OPERATIONS_MAX: usize = 128;
-const SWAPS_MAX: usize = OPERATIONS_MAX - WRITES_MAX;
+/// Two more count the run's commits.
+const SWAPS_MAX: usize = OPERATIONS_MAX - WRITES_MAX - 2;
 const QUEUE_MAX: usize = 1024;
 
 type Get = Queued<String, Option<Value>>;
@@ -30,7 +32,11 @@ pub struct Etcd {
 impl Etcd {
     pub fn new(urls: &[String], namespace: &str, tls: rustls::ClientConfig) -> Self {
         let (members, prefix) = (Members::new(urls, tls), format!("baton/{namespace}/"));
-        let namespace = Arc::new(Namespace { members, prefix });
+        Self::start(Namespace { members: Arc::new(members), prefix, guard: None })
+    }
+
+    fn start(namespace: Namespace) -> Self {
+        let namespace = Arc::new(namespace);
         let (gets, get_queue) = mpsc::channel(QUEUE_MAX);
         let (swaps, swap_queue) = mpsc::channel(QUEUE_MAX);
         tokio::spawn(namespace.clone().get_in_batches(get_queue));
@@ -51,21 +57,61 @@ impl Backend for Etcd {
             get: Some(Keys { first, end, limit: limit as u64 }),
             ..Operation::default()
         };
-        let responses = self.namespace.members.transact(vec![get]).await?;
+        let responses = self.namespace.transact(vec![get]).await?;
         Ok(responses.into_iter().flat_map(Response::values).collect())
     }
 
     async fn swap(&self, swap: Swap) -> Result<bool, CatalogError> {
         enqueue(&self.swaps, swap).await
     }
+
+    fn guarded(&self, guard: Arc<Guard>) -> Result<Arc<dyn Backend>, CatalogError> {
+        let Namespace { members, prefix, .. } = &*self.namespace;
+        let (members, prefix) = (members.clone(), prefix.clone());
+        Ok(Arc::new(Self::start(Namespace { members, prefix, guard: Some(guard) })))
+    }
+
+    /// etcd counts each key's writes itself, so a late copy of one can't set the count back.
+    async fn count(&self, key: String) -> Result<u64, CatalogError> {
+        let get = Operation { get: Some(self.namespace.only(&key)), ..Operation::default() };
+        Ok(self.namespace.transact(vec![get]).await?[0].version())
+    }
 }
 
 struct Namespace {
-    members: Members,
+    members: Arc<Members>,
     prefix: String,
+    guard: Option<Arc<Guard>>,
 }
 
 impl Namespace {
+    /// etcd may be restored, or emptied, under a running controller. So the guard's conditions go
+    /// with every request.
+    async fn transact(&self, mut success: Vec<Operation>) -> Result<Vec<Response>, CatalogError> {
+        let Some(guard) = &self.guard else {
+            let done = self.members.transact(Txn { compare: Vec::new(), success }).await?;
+            return done.ok_or_else(|| CatalogError::unavailable("etcd has failed no comparison"));
+        };
+        let pass = guard.pass()?;
+        let (count, asked) = (run_key(pass.run), success.len());
+        let commits = guard.mark().filter(|mark| mark.run == pass.run).map_or(1, |it| it.commits);
+        let compare = vec![
+            Compare::equals(self.key(&super::path::<Era>("")), pass.era),
+            Compare::version_above(self.key(&count), commits - 1),
+        ];
+        if success.iter().any(|operation| operation.nested.is_some()) {
+            let put = Some(Put { key: self.key(&count), value: b"1".into() });
+            success.push(Operation { put, ..Operation::default() });
+            success.push(Operation { get: Some(self.only(&count)), ..Operation::default() });
+        }
+        let done = self.members.transact(Txn { compare, success }).await?;
+        let mut responses = done.ok_or_else(|| guard.trip(pass.run))?;
+        if let Some(counted) = responses.split_off(asked).last() {
+            guard.note(pass.run, counted.version());
+        }
+        Ok(responses)
+    }
+
     async fn get_in_batches(self: Arc<Self>, mut queue: mpsc::Receiver<Get>) {
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, OPERATIONS_MAX).await > 0 {
@@ -73,7 +119,7 @@ impl Namespace {
                 get: Some(self.only(&call.question)),
                 ..Operation::default()
             };
-            let responses = self.members.transact(batch.iter().map(get).collect()).await;
+            let responses = self.transact(batch.iter().map(get).collect()).await;
             let values =
                 responses.map(|all| all.into_iter().map(|it| it.values().next()).collect());
             answer_all(std::mem::take(&mut batch), values);
@@ -91,17 +137,15 @@ impl Namespace {
     }
 
     async fn swap_all(&self, group: Vec<Queued<Swap, bool>>) {
-        let responses = self
-            .members
-            .transact(group.iter().map(|call| self.nest(&call.question)).collect())
-            .await;
+        let responses =
+            self.transact(group.iter().map(|call| self.nest(&call.question)).collect()).await;
         let succeeded = |response: Response| response.nested.is_some_and(|swap| swap.succeeded);
         answer_all(group, responses.map(|all| all.into_iter().map(succeeded).collect()));
     }
 
     fn nest(&self, swap: &Swap) -> Operation {
         let compare =
-            swap.expected.iter().map(|(key, value)| Equals::new(self.key(key), value.clone()));
+            swap.expected.iter().map(|(key, value)| Compare::equals(self.key(key), value.clone()));
         let success = swap.writes.iter().map(|(key, value)| match value.clone() {
             Some(value) => {
                 Operation { put: Some(Put { key: self.key(key), value }), ..Operation::default() }

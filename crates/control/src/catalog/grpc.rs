@@ -38,21 +38,18 @@ impl Members {
         Self { http, urls: urls.iter().map(method).collect(), current: AtomicUsize::new(0) }
     }
 
-    /// Tries each member once, so the operations may be carried out more than once.
-    pub async fn transact(
-        &self,
-        operations: Vec<Operation>,
-    ) -> Result<Vec<Response>, CatalogError> {
-        let count = operations.len();
-        let message = Txn { compare: Vec::new(), success: operations }.encode_to_vec();
+    /// Tries each member once, so the operations may be carried out more than once. `None` if a
+    /// comparison fails.
+    pub async fn transact(&self, txn: Txn) -> Result<Option<Vec<Response>>, CatalogError> {
+        let (count, message) = (txn.success.len(), txn.encode_to_vec());
         let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
         let first = self.current.load(Ordering::Relaxed);
         let mut failures = Vec::new();
         for member in (first..self.urls.len()).chain(0..first) {
             match self.call(&self.urls[member], frame.clone()).await {
-                Ok(done) if done.responses.len() == count => {
+                Ok(done) if !done.succeeded || done.responses.len() == count => {
                     self.current.store(member, Ordering::Relaxed);
-                    return Ok(done.responses);
+                    return Ok(done.succeeded.then_some(done.responses));
                 }
                 Ok(_) => failures.push("an answer of the wrong length".into()),
                 Err(why) => failures.push(why),
@@ -77,33 +74,48 @@ impl Members {
 #[derive(Message)]
 pub struct Txn {
     #[prost(message, repeated, tag = "1")]
-    pub compare: Vec<Equals>,
+    pub compare: Vec<Compare>,
     #[prost(message, repeated, tag = "2")]
     pub success: Vec<Operation>,
 }
 
 #[derive(Message)]
-pub struct Equals {
+pub struct Compare {
+    #[prost(int32, tag = "1")]
+    relation: i32,
     #[prost(int32, tag = "2")]
     target: i32,
     #[prost(string, tag = "3")]
     key: String,
+    #[prost(uint64, optional, tag = "4")]
+    version: Option<u64>,
     #[prost(int64, optional, tag = "5")]
     create_revision: Option<i64>,
     #[prost(bytes = "vec", optional, tag = "7")]
     value: Option<Value>,
 }
 
-impl Equals {
+impl Compare {
+    const GREATER: i32 = 1;
     const CREATE_REVISION: i32 = 1;
     const VALUE: i32 = 3;
 
     /// `None` is an absent key, which counts as created at revision 0.
-    pub fn new(key: String, value: Option<Value>) -> Self {
+    pub fn equals(key: String, value: Option<Value>) -> Self {
         match value {
-            Some(_) => Self { target: Self::VALUE, key, create_revision: None, value },
-            None => Self { target: Self::CREATE_REVISION, key, create_revision: Some(0), value },
+            Some(_) => Self { target: Self::VALUE, key, value, ..Self::default() },
+            None => Self {
+                target: Self::CREATE_REVISION,
+                key,
+                create_revision: Some(0),
+                ..Self::default()
+            },
         }
+    }
+
+    /// That the key has been written more often than this.
+    pub fn version_above(key: String, version: u64) -> Self {
+        Self { relation: Self::GREATER, key, version: Some(version), ..Self::default() }
     }
 }
 
@@ -156,6 +168,11 @@ pub struct Response {
 }
 
 impl Response {
+    /// How often the key that was asked for has been written.
+    pub fn version(&self) -> u64 {
+        self.found.iter().flat_map(|found| &found.pairs).next().map_or(0, |pair| pair.version)
+    }
+
     pub fn values(self) -> impl Iterator<Item = Value> {
         self.found.into_iter().flat_map(|found| found.pairs).map(|pair| pair.value)
     }
@@ -169,6 +186,8 @@ struct Found {
 
 #[derive(Message)]
 struct Pair {
+    #[prost(uint64, tag = "4")]
+    version: u64,
     #[prost(bytes = "vec", tag = "5")]
     value: Value,
 }

@@ -6,6 +6,7 @@ mod counter;
 mod embedded;
 mod etcd;
 mod grpc;
+mod guard;
 pub mod rows;
 #[cfg(test)]
 mod scale;
@@ -17,6 +18,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use baton_proto::admin::CatalogMark;
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +26,9 @@ use serde::de::DeserializeOwned;
 pub use backend::CatalogError;
 use backend::{Backend, Swap, Value};
 pub use counter::Counter;
+pub use guard::Guard;
+use guard::{Pass, run_key};
+use rows::Era;
 
 const PAGE_ROWS: usize = 1000;
 
@@ -36,20 +41,77 @@ pub trait Row: Serialize + DeserializeOwned {
 }
 
 #[derive(Clone)]
-pub struct Catalog(Arc<dyn Backend>);
+pub struct Catalog {
+    backend: Arc<dyn Backend>,
+    /// With the backend that is not behind it.
+    guard: Option<(Arc<Guard>, Arc<dyn Backend>)>,
+}
 
 impl Catalog {
     pub fn embedded(file: &Path) -> Result<Self, CatalogError> {
-        Ok(Self(Arc::new(embedded::Embedded::open(file)?)))
+        Ok(Self { backend: Arc::new(embedded::Embedded::open(file)?), guard: None })
     }
 
     /// Clusters that share one etcd keep apart by their `namespace`.
     pub fn etcd(urls: &[String], namespace: &str, tls: rustls::ClientConfig) -> Self {
-        Self(Arc::new(etcd::Etcd::new(urls, namespace, tls)))
+        Self { backend: Arc::new(etcd::Etcd::new(urls, namespace, tls)), guard: None }
+    }
+
+    /// A catalog that answers only while the guard is open.
+    pub fn guarded(self, guard: Arc<Guard>) -> Result<Self, CatalogError> {
+        let backend = self.backend.guarded(guard.clone())?;
+        Ok(Self { backend, guard: Some((guard, self.backend)) })
+    }
+
+    /// The same rows, even if they are old.
+    pub fn unguarded(&self) -> Self {
+        let backend = self.guard.as_ref().map_or(&self.backend, |(_, backend)| backend).clone();
+        Self { backend, guard: None }
+    }
+
+    /// Whether it is known to be current.
+    pub fn is_open(&self) -> bool {
+        self.guard.as_ref().is_none_or(|(guard, _)| guard.check().is_ok())
+    }
+
+    pub async fn opened(&self) {
+        if let Some((guard, _)) = &self.guard {
+            guard.opened().await;
+        }
+    }
+
+    /// No number up to this one may be given out. It is 0 until the catalog is rebuilt.
+    pub async fn era(&self) -> Result<u64, CatalogError> {
+        self.admit().await?;
+        Ok(self.guard.as_ref().and_then(|(guard, _)| guard.mark()).map_or(0, |mark| mark.era))
+    }
+
+    pub async fn commits_of(&self, run: u64) -> Result<u64, CatalogError> {
+        self.backend.count(run_key(run)).await
+    }
+
+    /// Opens the guard, unless the era has changed since this unguarded transaction read it.
+    pub async fn begin_run(&self, mut transaction: Transaction) -> Result<(), CatalogError> {
+        let (guard, _) = self.guard.as_ref().expect("only a guarded catalog has runs");
+        let (era, run) = (transaction.get::<Era>("").await?.unwrap_or_default(), rand::random());
+        let pass = Pass { era: transaction.seen[&path::<Era>("")].clone(), run };
+        transaction.writes.insert(run_key(run), Some(b"1".into()));
+        transaction.commit().await?;
+        guard.open(pass, CatalogMark { era: era.number, run, commits: 1 });
+        Ok(())
+    }
+
+    /// Returns the run that the guard is open for.
+    async fn admit(&self) -> Result<u64, CatalogError> {
+        match &self.guard {
+            Some((guard, _)) => guard.admit().await,
+            None => Ok(0),
+        }
     }
 
     pub async fn get<R: Row>(&self, key: &str) -> Result<Option<R>, CatalogError> {
-        self.0.get(path::<R>(key)).await?.as_ref().map(decode).transpose()
+        self.admit().await?;
+        self.backend.get(path::<R>(key)).await?.as_ref().map(decode).transpose()
     }
 
     /// The rows whose keys start with `prefix` and come after `after`, in order.
@@ -59,19 +121,21 @@ impl Catalog {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<R>, CatalogError> {
+        self.admit().await?;
         // Keys are printable ASCII, so these two bytes sort before and after all of them.
         let first = after.map_or_else(|| path::<R>(prefix), |after| path::<R>(after) + "\0");
         let keys = first..path::<R>(prefix) + "\x7f";
         let values = match R::IS_LONG {
-            true => signposts::range(&*self.0, keys, limit).await?,
-            false => self.0.range(keys, limit).await?,
+            true => signposts::range(&*self.backend, keys, limit).await?,
+            false => self.backend.range(keys, limit).await?,
         };
         values.iter().map(decode).collect()
     }
 
     /// The first rows whose keys come before `end`. etcd walks no further than that.
     pub async fn before<R: Row>(&self, end: &str, limit: usize) -> Result<Vec<R>, CatalogError> {
-        self.0.range(path::<R>("")..path::<R>(end), limit).await?.iter().map(decode).collect()
+        self.admit().await?;
+        self.backend.range(path::<R>("")..path::<R>(end), limit).await?.iter().map(decode).collect()
     }
 
     pub async fn all<R: Row>(&self, prefix: &str) -> Result<Vec<R>, CatalogError> {
@@ -88,7 +152,12 @@ impl Catalog {
     }
 
     pub fn transaction(&self) -> Transaction {
-        Transaction { catalog: self.clone(), seen: BTreeMap::new(), writes: BTreeMap::new() }
+        Transaction {
+            catalog: self.clone(),
+            run: None,
+            seen: BTreeMap::new(),
+            writes: BTreeMap::new(),
+        }
     }
 }
 
@@ -98,6 +167,8 @@ impl Catalog {
 /// intent, acts, and records the result only if nobody has changed that intent meanwhile.
 pub struct Transaction {
     catalog: Catalog,
+    /// The run in which it was first used. What it has read counts for nothing after a rebuild.
+    run: Option<u64>,
     seen: BTreeMap<String, Option<Value>>,
     writes: BTreeMap<String, Option<Value>>,
 }
@@ -111,11 +182,12 @@ impl Transaction {
         &mut self,
         keys: &[impl AsRef<str>],
     ) -> Result<Vec<Option<R>>, CatalogError> {
+        self.admit().await?;
         let paths: Vec<_> = keys.iter().map(|key| path::<R>(key.as_ref())).collect();
         let mut unseen = paths.clone();
         unseen.retain(|path| !self.seen.contains_key(path));
         let values =
-            try_join_all(unseen.iter().map(|path| self.catalog.0.get(path.clone()))).await?;
+            try_join_all(unseen.iter().map(|path| self.catalog.backend.get(path.clone()))).await?;
         self.seen.extend(unseen.into_iter().zip(values));
         paths.iter().map(|path| self.seen[path].as_ref().map(decode).transpose()).collect()
     }
@@ -149,14 +221,20 @@ impl Transaction {
     /// copy of this very commit can be what got in its way.
     pub async fn commit(&mut self) -> Result<(), CatalogError> {
         let writes = std::mem::take(&mut self.writes);
+        self.admit().await?;
         let swap = Swap { expected: self.seen.clone(), writes: writes.clone() };
-        if !self.catalog.0.swap(swap).await? {
+        if !self.catalog.backend.swap(swap).await? {
             return Err(CatalogError::Contended);
         }
         for (path, value) in writes {
             self.seen.entry(path).and_modify(|seen| *seen = value);
         }
         Ok(())
+    }
+
+    async fn admit(&mut self) -> Result<(), CatalogError> {
+        let run = self.catalog.admit().await?;
+        if *self.run.get_or_insert(run) == run { Ok(()) } else { Err(CatalogError::Contended) }
     }
 }
 

@@ -64,6 +64,8 @@ tables! {
     Witnessed: "marks", |row| row.node.to_string();
     Presence: "controllers", |row| row.controller.clone();
     Leader: "leader", |_| String::new();
+    Era: "era", |_| String::new();
+    Rebuilt: "rebuilt", |_| String::new();
     Format: "format", |_| String::new();
 }
 
@@ -115,6 +117,10 @@ pub struct Source {
 /// it sorts after all that can be given.
 pub fn nameless(volume: &Volume) -> String {
     format!("~{}.{}", volume.name, volume.id)
+}
+
+pub fn name_before_deletion(name: &str) -> &str {
+    name.strip_prefix('~').and_then(|it| it.rsplit_once('.')).map_or(name, |(name, _)| name)
 }
 
 pub fn is_nameless(name: &str) -> bool {
@@ -226,7 +232,10 @@ pub struct Disk {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DiskStage {
     Joining,
-    Exported { socket: String },
+    /// The path is empty after a rebuild, until the host has said it.
+    Exported {
+        socket: String,
+    },
     Leaving,
 }
 
@@ -539,6 +548,25 @@ pub struct Presence {
 pub struct Leader {
     pub controller: String,
     pub heartbeat: u64,
+}
+
+/// The catalog's life since its last rebuild. There is no row until it is first found to be old.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Era {
+    /// Ids and generations up to this one are from before that rebuild.
+    pub number: u64,
+    /// Why it is known to be empty or old. No controller uses it until it has been rebuilt.
+    pub old: Option<String>,
+    /// Drawn at random by the rebuild that is writing, and again every so often.
+    pub writer: Option<u64>,
+}
+
+/// The last rebuild.
+#[derive(Serialize, Deserialize)]
+pub struct Rebuilt {
+    pub report: baton_api::Rebuild,
+    /// The nodes that were away from an incomplete one. The catalog is old again when any is back.
+    pub awaited: BTreeSet<NodeId>,
 }
 
 /// Rises with each change to these rows that an earlier version would misread.

@@ -221,12 +221,12 @@ async fn a_long_table_is_listed_whole_by_short_ranges_and_leaves_no_signposts(
         let after = &rows[first].0;
         assert_eq!(b.page::<Listed>("", Some(after), 100).await.unwrap(), rows[first + 1..][..100]);
         let rest = path::<Listed>(after)..path::<Listed>("~");
-        let stretch = signposts::stretch(&*b.0, rest, 100).await.unwrap();
-        assert!(b.0.range(stretch, rows.len()).await.unwrap().len() < 1500);
+        let stretch = signposts::stretch(&*b.backend, rest, 100).await.unwrap();
+        assert!(b.backend.range(stretch, rows.len()).await.unwrap().len() < 1500);
     }
 
     join_all(rows.chunks(80).map(|rows| change(rows, Transaction::delete))).await;
-    assert_eq!(b.0.range("a".into().."~".into(), 1).await, Ok(vec![]));
+    assert_eq!(b.backend.range("a".into().."~".into(), 1).await, Ok(vec![]));
 }
 
 async fn many_of_the_largest_transactions_fit_at_once(a: &Catalog, b: &Catalog) {

@@ -20,6 +20,19 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     }
 }
 
+/// Likewise, where no body at all asks for the defaults.
+pub struct Options<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Default> FromRequest<S> for Options<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
+        let bytes = Bytes::from_request(request, state).await.map_err(malformed)?;
+        let given = if bytes.is_empty() { Ok(None) } else { serde_json::from_slice(&bytes) };
+        Ok(Self(given.map_err(malformed)?.unwrap_or_default()))
+    }
+}
+
 /// The names in the path.
 pub struct Names<const N: usize>(pub [String; N]);
 

@@ -12,7 +12,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Filtered, Names, Paged};
+use super::extract::{Body, Filtered, Names, Options, Paged};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 
@@ -69,6 +69,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(invite))
             .routes(routes!(withdraw_invitation))
             .routes(routes!(join))
+            .routes(routes!(rebuild_catalog))
+            .routes(routes!(distrust_catalog))
             .routes(routes!(status))
             .split_for_parts();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -554,6 +556,24 @@ async fn withdraw_invitation(
     responses((status = OK, body = Joined)))]
 async fn join(State(control): Control, Body(body): Body<Join>) -> Result<Json<Joined>> {
     repeat(|| control.keys.invitations.join(&body)).await.map(Json)
+}
+
+/// Refills a catalog that is empty or old from the nodes and hosts. It is answered 503 until that
+/// is done. A catalog that is current is left as it is.
+#[utoipa::path(post, path = "/v1/catalog/rebuild", request_body = Option<RebuildOptions>,
+    responses((status = OK, body = Rebuild)))]
+async fn rebuild_catalog(
+    State(control): Control,
+    Options(options): Options<RebuildOptions>,
+) -> Result<Json<Rebuild>> {
+    repeat(|| control.rebuilder.rebuild(options)).await.map(Json)
+}
+
+/// Has the catalog count as old. Calls and repairs are then held until it is rebuilt.
+#[utoipa::path(post, path = "/v1/catalog/distrust", responses((status = NO_CONTENT)))]
+async fn distrust_catalog(State(control): Control) -> Result<StatusCode> {
+    let distrust = || control.continuity.condemn("an operator has said so".into());
+    repeat(distrust).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Says what is wrong, and what to do about it.

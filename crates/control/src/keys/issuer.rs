@@ -6,18 +6,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use baton_api as api;
 use baton_net::{PublicKey, Trust, unix_s};
-use baton_proto::Identity;
 use baton_proto::admin::{AdminMessage, Certificates};
+use baton_proto::{Identity, Role};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
 use super::problems::problems;
 use super::signer::Signer;
-use crate::catalog::rows::{Holding, member_key};
+use crate::catalog::rows::{Holding, Host, Node, member_key};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result};
 use crate::members::{Links, Machine};
@@ -37,6 +38,8 @@ pub struct Issuer {
     holdings: Mutex<BTreeMap<Identity, Holding>>,
     /// Why the last round has failed.
     failure: Mutex<Option<Failure>>,
+    /// The catalog's, when the verdicts were reached.
+    era: AtomicU64,
 }
 
 /// The latest that a member has said on a link to this controller.
@@ -50,8 +53,15 @@ struct Heard {
 
 impl Issuer {
     pub fn new(signer: Arc<Signer>, catalog: Catalog, links: Arc<Links>) -> Self {
-        let (heard, holdings, failure) = Default::default();
-        Self { signer, catalog, links, heard, holdings, failure }
+        let (heard, holdings, failure, era) = Default::default();
+        Self { signer, catalog, links, heard, holdings, failure, era }
+    }
+
+    /// A rebuilt catalog may lack what was recorded with the verdicts.
+    fn judge_afresh_in(&self, era: u64) {
+        if self.era.swap(era, Ordering::Relaxed) != era {
+            self.heard.lock().values_mut().for_each(|heard| heard.verdict = None);
+        }
     }
 
     /// Checks nothing, so that a member can't keep this controller busy by repeating itself.
@@ -95,7 +105,9 @@ impl Issuer {
             Some(known) if known.key != holding.key => {
                 return Ok(Err(Failure::OtherKey(member.clone())));
             }
-            None if holding.authority != trust.newest() || holding.expires_s <= unix_s() => {
+            None if (holding.authority != trust.newest() || holding.expires_s <= unix_s())
+                && !self.is_listed(member).await? =>
+            {
                 return Ok(Err(Failure::Uncertified(member.clone())));
             }
             _ => {}
@@ -106,6 +118,15 @@ impl Issuer {
         }
         self.holdings.lock().insert(member.clone(), holding.clone());
         Ok(Ok((holding, certificate.key)))
+    }
+
+    /// A member is listed without its key only by a rebuild, to which others have vouched for it.
+    async fn is_listed(&self, Identity { role, name }: &Identity) -> Result<bool> {
+        Ok(match role {
+            Role::Node => self.catalog.get::<Node>(name).await?.is_some(),
+            Role::Host => self.catalog.get::<Host>(name).await?.is_some(),
+            Role::Control => false,
+        })
     }
 
     /// Renews certificates, and completes replacements of the authority, for ever.
@@ -127,6 +148,7 @@ impl Issuer {
     ) -> Result<()> {
         let signing = self.signer.read(&mut self.catalog.transaction()).await?;
         self.record_own().await?;
+        self.judge_afresh_in(self.catalog.era().await?);
 
         let trust = &signing.trust;
         let is_replacing = trust.oldest() != trust.newest();
@@ -186,7 +208,15 @@ impl Issuer {
     async fn survey(&self, trust: &Trust, revoked: &BTreeSet<Identity>) -> Result<Vec<Identity>> {
         let all = self.catalog.all::<Holding>("").await?;
         let behind = all.iter().filter(|it| it.is_behind(trust) && !revoked.contains(&it.member));
-        let behind = behind.map(|holding| holding.member.clone()).collect();
+        let mut behind: Vec<_> = behind.map(|holding| holding.member.clone()).collect();
+        if trust.oldest() != trust.newest() {
+            // After a rebuild, nothing is known of what an absent member holds.
+            let (nodes, hosts) = (self.catalog.all::<Node>(""), self.catalog.all::<Host>(""));
+            let nodes = nodes.await?.into_iter().map(|it| Identity::new(Role::Node, it.name));
+            let hosts = hosts.await?.into_iter().map(|it| Identity::new(Role::Host, it.name));
+            let known: HashSet<_> = all.iter().map(|it| &it.member).chain(revoked).collect();
+            behind.extend(nodes.chain(hosts).filter(|member| !known.contains(member)));
+        }
         *self.holdings.lock() = all.into_iter().map(|it| (it.member.clone(), it)).collect();
         Ok(behind)
     }

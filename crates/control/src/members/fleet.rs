@@ -158,6 +158,11 @@ impl Fleet {
         }
     }
 
+    /// A rebuild has taken in all that the members hold.
+    pub fn forget_strangers(&self) {
+        self.inner.lock().turned_away.retain(|_, why| !matches!(why, Failure::Stranger(_)));
+    }
+
     /// Why, for the first few.
     pub fn turned_away_here(&self) -> Vec<String> {
         let inner = self.inner.lock();

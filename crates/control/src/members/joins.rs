@@ -179,6 +179,7 @@ impl HostAdmission {
     async fn admit(&self, exports: &[Generation]) {
         let Self { controller, host, identity, turns } = self;
         while controller.links.is_up(Party::Host(*host)) {
+            controller.catalog.opened().await;
             match repeat(|| self.register(exports)).await {
                 Ok(()) => {
                     controller.fleet.note_join(identity, None);
@@ -188,6 +189,11 @@ impl HostAdmission {
                     return drop(join(reconcile, controller.resend_updates(*host)).await);
                 }
                 Err(Failure::Catalog(_) | Failure::TimedOut) => sleep(REPORT_INTERVAL).await,
+                // A node may yet show that it is the catalog which is at fault.
+                Err(failure @ Failure::Stranger(_)) => {
+                    controller.fleet.note_join(identity, Some(failure));
+                    sleep(REPORT_INTERVAL).await;
+                }
                 Err(failure) => return controller.fleet.note_join(identity, Some(failure)),
             }
         }
@@ -199,7 +205,10 @@ impl HostAdmission {
             Some(name) if *name == identity.name => Ok(()),
             Some(other) => Err(Failure::Collision(identity.clone(), other.clone())),
             // The catalog knows none of its exports, and would close them all under running VMs.
-            None if !exports.is_empty() => Err(Failure::Stranger(identity.clone())),
+            // A rebuilt one knows every host that has any which is still wanted.
+            None if !exports.is_empty() && catalog.era().await? == 0 => {
+                Err(Failure::Stranger(identity.clone()))
+            }
             None => {
                 self.controller.keys.issuer.enrol(identity).await?;
                 let mut transaction = catalog.transaction();

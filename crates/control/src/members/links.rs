@@ -71,6 +71,11 @@ impl Links {
         self.switchboard.lock().machines().collect()
     }
 
+    /// Those that are up, through any gateway.
+    pub fn members(&self) -> Vec<Party> {
+        self.switchboard.lock().members().collect()
+    }
+
     pub fn tell(&self, member: Party, message: AdminMessage) {
         self.act(|board| board.send(member, ControlMessage::Admin(message)));
     }

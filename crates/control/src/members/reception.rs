@@ -67,6 +67,7 @@ impl Reception {
         }
         if let Machine::Node(node) = machine {
             self.nodes.remove(&node);
+            self.controller.continuity.forget(node);
         }
     }
 
@@ -80,8 +81,9 @@ impl Reception {
         match (member, said) {
             (
                 Party::Shard(shard),
-                AdminMessage::NodeJoins { rack, shards, retiring, address, .. },
+                AdminMessage::NodeJoins { rack, shards, retiring, address, catalog },
             ) => {
+                controller.continuity.hear(&identity.name, catalog);
                 let joins =
                     NodeJoins { identity: identity.clone(), rack, shards, retiring, address };
                 let begin = || NodeAdmission::begin(controller.clone(), joins);

@@ -46,14 +46,17 @@ impl Registrar {
     /// The roster, with every change that was committed before this call.
     pub async fn refresh(&self) -> Result<Arc<Roster>> {
         let asked_at = Instant::now();
-        if self.catalog.get::<RosterVersion>("").await? == self.fleet.roster().version {
+        // Until the catalog is known to be current, the roster only shuts out and shows members.
+        let catalog =
+            if self.catalog.is_open() { &self.catalog } else { &self.catalog.unguarded() };
+        if catalog.get::<RosterVersion>("").await? == self.fleet.roster().version {
             return Ok(self.fleet.roster());
         }
         let mut read_at = self.read_at.lock().await;
         // When thousands of members join at once, one reading does for all that were waiting.
         if read_at.is_none_or(|at| at <= asked_at) {
             let began = Instant::now();
-            self.adopt(self.read().await?);
+            self.adopt(Self::read(catalog).await?);
             *read_at = Some(began);
         }
         Ok(self.fleet.roster())
@@ -72,6 +75,12 @@ impl Registrar {
         self.tell(machine, &self.fleet.roster().news_since(&Roster::default()));
     }
 
+    /// The catalog has been found to be current, perhaps after a rebuild.
+    pub fn welcome_all(&self) {
+        self.fleet.forget_strangers();
+        self.links.machines().into_iter().for_each(|machine| self.welcome(machine));
+    }
+
     /// The id of a host that has joined, and has not been revoked.
     pub async fn known_host(&self, name: &str) -> Result<HostId> {
         let (id, identity) = (HostId::named(name), Identity::new(Role::Host, name));
@@ -79,6 +88,7 @@ impl Registrar {
         if !knows(&self.fleet.roster()) && !knows(&*self.refresh().await?) {
             // It may have connected a moment ago, and be on its way into the catalog.
             let is_joining = self.links.is_up(Party::Host(id));
+            self.catalog.era().await?;
             return Err(match is_joining {
                 true => Failure::Silent(identity.to_string()),
                 false => Failure::Unknown("host", name.to_owned()),
@@ -90,14 +100,14 @@ impl Registrar {
         Ok(id)
     }
 
-    async fn read(&self) -> Result<Roster> {
+    async fn read(catalog: &Catalog) -> Result<Roster> {
         // The version comes first, so that the rest is at least as new.
-        let version = self.catalog.get::<RosterVersion>("").await?;
+        let version = catalog.get::<RosterVersion>("").await?;
         let (nodes, hosts, salvages, revoked) = tokio::try_join!(
-            self.catalog.all::<Node>(""),
-            self.catalog.all::<Host>(""),
-            self.catalog.all::<Salvaged>(""),
-            self.catalog.all::<Identity>(""),
+            catalog.all::<Node>(""),
+            catalog.all::<Host>(""),
+            catalog.all::<Salvaged>(""),
+            catalog.all::<Identity>(""),
         )?;
         Ok(Roster {
             version,
@@ -118,6 +128,10 @@ impl Registrar {
     }
 
     fn tell(&self, machine: Machine, news: &[AdminMessage]) {
+        // Members may know better, and a rebuild relies on that. They are welcomed later.
+        if !self.catalog.is_open() {
+            return;
+        }
         let is_node = matches!(machine, Machine::Node(_));
         let news = news.iter().filter(|it| is_node || !matches!(it, AdminMessage::Salvaged(_)));
         news.for_each(|message| self.links.tell_machine(machine, message.clone()));

@@ -152,6 +152,10 @@ impl Switchboard {
         self.machines.keys().copied()
     }
 
+    pub fn members(&self) -> impl Iterator<Item = Party> {
+        self.members.keys().copied()
+    }
+
     /// Begins a call, which [`hang_up`](Self::hang_up) must end. `None` if the member is not up.
     pub fn call(
         &mut self,

@@ -5,7 +5,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_proto::{Answer, Description, Epoch, Extents, Label, Op, Outcome, Party, Record, Reply};
-use baton_proto::{ShardId, SnapshotId, VolumeId};
+use baton_proto::{Refusal, ShardId, SnapshotId, State, VolumeId};
+use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -62,6 +63,15 @@ impl Targets {
                 Ok(Described { target, epoch, description: *description })
             }
             _ => Err(Failure::NoTarget(volume.name.clone())),
+        }
+    }
+
+    /// The committed state of a volume that the catalog lacks, if it has a target.
+    pub async fn find(&self, id: VolumeId, shards: Vec<ShardId>) -> Option<State> {
+        let asked = self.follow_routes(id, shards, Op::Describe);
+        match timeout(PATIENCE, asked).await.ok()?.ok()?.1.answer {
+            Answer::Description(description) => Some(description.state),
+            _ => None,
         }
     }
 
@@ -144,11 +154,18 @@ impl Targets {
 
     /// The target's final answer, and who that target is.
     async fn ask(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
-        self.patiently(volume, self.follow_routes(volume, op)).await
+        let asked = self.follow_routes(volume.id, self.shards_to_ask(volume), op);
+        let refused = |why| Failure::Refused(volume.name.clone(), why);
+        self.patiently(volume, asked.map_err(refused)).await
     }
 
-    async fn follow_routes(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
-        let mut shards = self.shards_to_ask(volume);
+    /// There must be at least one shard to begin with.
+    async fn follow_routes(
+        &self,
+        volume: VolumeId,
+        mut shards: Vec<ShardId>,
+        op: Op,
+    ) -> Result<(ShardId, Reply), Refusal> {
         let mut target = shards.first().copied();
         let mut pause = Duration::ZERO;
         loop {
@@ -158,7 +175,7 @@ impl Targets {
             let relay = target.is_some() && to != target;
             target = None;
             if let Some(to) = to
-                && let Some(reply) = self.links.request(to, volume.id, op.clone(), relay).await
+                && let Some(reply) = self.links.request(to, volume, op.clone(), relay).await
             {
                 target = reply.target;
                 match reply.answer {
@@ -166,10 +183,10 @@ impl Targets {
                         let new: Vec<_> = members.iter().filter(|m| !shards.contains(m)).collect();
                         shards.extend(new);
                     }
-                    Answer::Refused(why) => return Err(Failure::Refused(volume.name.clone(), why)),
+                    Answer::Refused(why) => return Err(why),
                     _ => {
                         let target = target.unwrap_or(to);
-                        self.note(volume.id, target);
+                        self.note(volume, target);
                         return Ok((target, reply));
                     }
                 }

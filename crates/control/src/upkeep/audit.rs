@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use baton_api::MigrationState as State;
 use baton_proto::admin::{Command, Done};
 use baton_proto::{HostId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
@@ -144,7 +145,9 @@ impl<'a> Auditor<'a> {
         let mut transaction = self.controller.catalog.transaction();
         let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
         let migrations = transaction.get_each::<Migration>(&ids).await?;
-        migrations.iter().flatten().for_each(|migration| transaction.delete(migration));
+        // After a rebuild, the id may have passed to one that is under way.
+        let is_over = |it: &&Migration| matches!(it.state, State::Finished | State::Aborted);
+        migrations.iter().flatten().filter(is_over).for_each(|it| transaction.delete(it));
         old.iter().for_each(|ended| transaction.delete(ended));
         Ok(transaction.commit().await?)
     }

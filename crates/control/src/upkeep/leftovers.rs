@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use baton_proto::admin::{Command, Done};
-use baton_proto::{Party, ShardId, VolumeId};
+use baton_proto::{Identity, Party, Role, ShardId, VolumeId};
 use tokio::time::timeout;
 
 use super::moves::record_placement;
@@ -45,7 +45,12 @@ async fn leftover_as_of(
 ) -> Result<Option<(u16, u64)>> {
     let name = match controller.catalog.get::<VolumeName>(&id.to_string()).await? {
         Some(VolumeName { deleted: false, name, .. }) => name,
-        row => return Ok(row.map(|_| (0, DELETED))),
+        Some(_) => return Ok(Some((0, DELETED))),
+        None => {
+            let node = Identity::new(Role::Node, controller.fleet.roster().node_name(shard));
+            controller.fleet.note_join(&node, Some(Failure::Stranger(node.clone())));
+            return Ok(None);
+        }
     };
     let mut transaction = controller.catalog.transaction();
     let volume = transaction.get::<Volume>(&name).await?;

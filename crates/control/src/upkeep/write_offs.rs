@@ -8,7 +8,7 @@ use baton_proto::{NodeId, ShardId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use crate::catalog::rows::{Move, Node, Superseded, Volume};
+use crate::catalog::rows::{Move, Node, Rebuilt, Superseded, Volume};
 use crate::controller::Controller;
 use crate::failure::Result;
 use crate::members::Wanted;
@@ -36,6 +36,11 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     let roster = controller.fleet.roster();
     // A catalog that has lost the node has lost its volumes too.
     let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
+    // Nor does one that was rebuilt without the node know all of them.
+    let rebuilt = controller.catalog.get::<Rebuilt>("").await?;
+    if rebuilt.is_some_and(|rebuilt| rebuilt.awaited.contains(&node.id())) {
+        return Ok(());
+    }
     let stakes = stakes(controller, node).await?;
     let sharing: BTreeSet<_> = stakes.iter().flat_map(|it| &it.shards).map(|it| it.node).collect();
     let others =

@@ -1,0 +1,90 @@
+//! `baton catalog`
+
+use baton_api::{Client, Code, Rebuild, RebuildOptions, RebuildOutcome};
+
+use crate::error::Error;
+use crate::output::fields;
+use crate::remote::Remote;
+
+const EXAMPLES: &str = "\
+Examples:
+  baton catalog rebuild --dry-run
+  baton catalog rebuild";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Catalog {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Refill the catalog from the nodes and hosts; running VMs notice nothing
+    Rebuild {
+        /// Only say what would be recovered, and what would not
+        #[arg(long)]
+        dry_run: bool,
+        /// Go on even if absent nodes may know more
+        #[arg(long)]
+        accept_incomplete: bool,
+        /// Rebuild it even though it passes for current
+        #[arg(long, conflicts_with = "dry_run")]
+        force: bool,
+    },
+}
+
+impl Catalog {
+    pub fn run(self) -> Result<(), Error> {
+        let Verb::Rebuild { dry_run, accept_incomplete, force } = self.verb;
+        self.remote.call(async |api, out| {
+            if force {
+                api.distrust_catalog().await?;
+            }
+            out.show(&rebuild(api, RebuildOptions { dry_run, accept_incomplete }).await?, describe)
+        })
+    }
+}
+
+/// Waits for as long as a rebuild is under way, which in a large cluster is longer than other calls.
+async fn rebuild(api: &Client, options: RebuildOptions) -> Result<Rebuild, baton_api::Error> {
+    loop {
+        match api.rebuild_catalog(options).await {
+            Err(error) if error.code() == Some(Code::Rebuilding) => {}
+            result => return result,
+        }
+    }
+}
+
+fn describe(rebuild: &Rebuild) -> String {
+    let title = match (rebuild.outcome, rebuild.missing.is_empty()) {
+        (RebuildOutcome::Needless, _) => return "The catalog is current: nothing was done.".into(),
+        (RebuildOutcome::DryRun, true) => "A rebuild would recover:",
+        (RebuildOutcome::DryRun, false) => "A rebuild would be incomplete, and would recover:",
+        (RebuildOutcome::Rebuilt, true) => "The catalog is current. Its last rebuild recovered:",
+        (RebuildOutcome::Rebuilt, false) => "The last rebuild was incomplete, and recovered:",
+    };
+    let counts = [
+        ("volumes", rebuild.volumes),
+        ("attachments", rebuild.attachments),
+        ("open migrations", rebuild.migrations),
+        ("snapshots", rebuild.snapshots),
+        ("their exports", rebuild.snapshot_exports),
+        ("nodes", rebuild.nodes),
+        ("revocations", rebuild.revocations),
+    ];
+    let mut parts = vec![title.into(), fields(counts.map(|(kind, it)| (kind, it.to_string())))];
+    let lists =
+        [("Absent", &rebuild.absent), ("Missing", &rebuild.missing), ("Notes", &rebuild.notes)];
+    for (heading, lines) in lists.into_iter().filter(|(_, lines)| !lines.is_empty()) {
+        parts.push(format!("{heading}:\n  {}", lines.join("\n  ")));
+    }
+    parts.push(
+        "Never recovered: invitations, and whatever an old catalog lacks of volumes' histories and of \
+         migrations that have ended, but for each VM's last."
+            .into(),
+    );
+    parts.join("\n\n")
+}

@@ -1,0 +1,227 @@
+//! Checks the catalog against its witnesses' marks, and opens or closes the guard.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use baton_api::NodeMode;
+use baton_plan::rebuild::continuity::{Poll, bears};
+use baton_proto::NodeId;
+use baton_proto::admin::{AdminMessage, CatalogMark, Command, Done};
+use baton_proto::limits::REPORT_INTERVAL;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::catalog::rows::{Era, Node, Rebuilt};
+use crate::catalog::{Catalog, CatalogError, Guard};
+use crate::failure::Result;
+use crate::members::{Links, Machine, Registrar};
+
+/// How often the nodes are asked while the catalog is unconfirmed.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Continuity {
+    guarded: Catalog,
+    catalog: Catalog,
+    guard: Arc<Guard>,
+    links: Arc<Links>,
+    /// The nodes whose gateway this controller is.
+    nodes: Mutex<HashMap<NodeId, Witness>>,
+    wake: Notify,
+    /// When the catalog was last used, or else when the process began.
+    closed_at: Mutex<Instant>,
+    is_vouched_for: AtomicBool,
+}
+
+/// A node is given a new mark only once its last has been checked, or that evidence would be lost.
+#[derive(Clone, PartialEq)]
+enum Witness {
+    Unchecked { name: String, mark: Option<CatalogMark> },
+    Checked,
+}
+
+impl Continuity {
+    pub fn new(catalog: &Catalog, guard: Arc<Guard>, links: Arc<Links>) -> Self {
+        Self {
+            guarded: catalog.clone(),
+            catalog: catalog.unguarded(),
+            guard,
+            links,
+            nodes: Mutex::default(),
+            wake: Notify::new(),
+            closed_at: Mutex::new(Instant::now()),
+            is_vouched_for: AtomicBool::new(false),
+        }
+    }
+
+    /// What a node has said as it connected.
+    pub fn hear(&self, name: &str, mark: Option<CatalogMark>) {
+        let witness = Witness::Unchecked { name: name.to_owned(), mark };
+        self.nodes.lock().insert(NodeId::named(name), witness);
+        self.wake.notify_one();
+    }
+
+    pub fn forget(&self, node: NodeId) {
+        self.nodes.lock().remove(&node);
+    }
+
+    /// Why the catalog can't be used, if it can't.
+    pub fn check(&self) -> Result<(), CatalogError> {
+        self.guard.check()
+    }
+
+    /// Stops every controller's use of the catalog, until it has been rebuilt.
+    pub async fn condemn(&self, why: String) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let mut era = transaction.get::<Era>("").await?.unwrap_or_default();
+        let is_news = era.old.is_none();
+        self.guard.close(CatalogError::Old(era.old.get_or_insert(why).clone()));
+        if is_news {
+            tracing::error!(
+                why = era.old,
+                "the catalog is empty or old: run `baton catalog rebuild`"
+            );
+            transaction.put(&era);
+            transaction.commit().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn run(&self, registrar: &Registrar) {
+        loop {
+            let is_unconfirmed = self.check() == Err(CatalogError::Unconfirmed);
+            let interval = if is_unconfirmed { POLL_INTERVAL } else { REPORT_INTERVAL / 2 };
+            drop(timeout(interval, self.wake.notified()).await);
+            // What fails is looked at afresh in the next round.
+            drop(self.round(registrar).await);
+        }
+    }
+
+    pub async fn round(&self, registrar: &Registrar) -> Result<()> {
+        if self.check().is_ok() {
+            *self.closed_at.lock() = Instant::now();
+            // It trips the guard if anything has changed, even on an idle controller.
+            self.guarded.get::<Era>("").await?;
+        }
+        let mut transaction = self.catalog.transaction();
+        let Era { number: era, old, .. } = transaction.get("").await?.unwrap_or_default();
+        if let Some(why) = old {
+            self.guard.close(CatalogError::Old(why));
+            return Ok(());
+        }
+        let is_closed = self.check().is_err();
+        if is_closed
+            && let Some(mark) = self.guard.mark()
+            && !bears(mark, era, self.catalog.commits_of(mark.run).await?, false)
+        {
+            return self.condemn("it lacks changes that a controller has made".into()).await;
+        }
+        let heard = self.unchecked();
+        let (poll, mut marks) = match is_closed {
+            true => self.poll().await?,
+            false => Default::default(),
+        };
+        marks.extend(heard.iter().filter_map(|(name, mark)| Some((name.clone(), (*mark)?))));
+        if let Some(name) = self.objector(era, &marks).await? {
+            return self.condemn(format!("node {name} knows more than it does")).await;
+        }
+        if poll.answers > 0 || !heard.is_empty() {
+            self.is_vouched_for.store(true, Relaxed);
+        }
+        if is_closed {
+            // A rebuild has asked every node that there is to ask.
+            let is_rebuilt = matches!(self.check(), Err(CatalogError::Old(_)))
+                && self.guard.mark().map_or(0, |mark| mark.era) < era;
+            if !is_rebuilt && !poll.confirms(self.age()) {
+                self.guard.close(CatalogError::Unconfirmed);
+                return Ok(());
+            }
+            registrar.refresh().await?;
+            self.guarded.begin_run(transaction).await?;
+            tracing::info!(era, "the catalog is current");
+            registrar.welcome_all();
+        }
+        self.give_marks(heard);
+        Ok(())
+    }
+
+    /// For how long the catalog has been out of use.
+    pub(super) fn age(&self) -> Duration {
+        self.closed_at.lock().elapsed()
+    }
+
+    /// Whether any node has been heard, and has not objected.
+    pub(super) fn is_vouched_for(&self) -> bool {
+        self.is_vouched_for.load(Relaxed)
+    }
+
+    /// Waits a moment for the guard to open.
+    pub(super) async fn confirmed(&self) -> Result<(), CatalogError> {
+        self.wake.notify_one();
+        drop(timeout(REPORT_INTERVAL, self.guard.opened()).await);
+        self.guarded.get::<Era>("").await.map(drop)
+    }
+
+    fn unchecked(&self) -> Vec<(String, Option<CatalogMark>)> {
+        let unchecked = |witness: &Witness| match witness.clone() {
+            Witness::Unchecked { name, mark } => Some((name, mark)),
+            Witness::Checked => None,
+        };
+        self.nodes.lock().values().filter_map(unchecked).collect()
+    }
+
+    /// Asks the catalog's nodes for their marks, through whichever gateways they have.
+    async fn poll(&self) -> Result<(Poll, Vec<(String, CatalogMark)>)> {
+        let mut nodes = self.catalog.all::<Node>("").await?;
+        nodes.retain(|node| node.mode != NodeMode::Removed);
+        let ask = async |node: &Node| {
+            let party = Machine::Node(node.id()).party();
+            match self.links.command_if_alive(party, Command::CatalogMark).await {
+                Some(Ok(Done::CatalogMark(mark))) => Some(mark.map(|it| (node.name.clone(), it))),
+                _ => None,
+            }
+        };
+        let answers = join_all(nodes.iter().map(ask).collect::<Vec<_>>()).await;
+        let answers: Vec<_> = answers.into_iter().flatten().collect();
+        let marks: Vec<_> = answers.iter().flatten().cloned().collect();
+        Ok((Poll { nodes: nodes.len(), answers: answers.len(), marks: marks.len() }, marks))
+    }
+
+    /// A node whose mark the catalog does not bear.
+    async fn objector(&self, era: u64, marks: &[(String, CatalogMark)]) -> Result<Option<String>> {
+        if marks.is_empty() {
+            return Ok(None);
+        }
+        let awaited =
+            self.catalog.get::<Rebuilt>("").await?.map(|it| it.awaited).unwrap_or_default();
+        let mut commits = HashMap::new();
+        for (name, mark) in marks {
+            if !commits.contains_key(&mark.run) {
+                commits.insert(mark.run, self.catalog.commits_of(mark.run).await?);
+            }
+            if !bears(*mark, era, commits[&mark.run], awaited.contains(&NodeId::named(name))) {
+                return Ok(Some(name.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn give_marks(&self, checked: Vec<(String, Option<CatalogMark>)>) {
+        let Some(latest) = self.guard.mark().filter(|_| self.check().is_ok()) else { return };
+        let mut nodes = self.nodes.lock();
+        for (name, mark) in checked {
+            let (node, heard) = (NodeId::named(&name), Witness::Unchecked { name, mark });
+            nodes.entry(node).and_modify(|witness| {
+                if *witness == heard {
+                    *witness = Witness::Checked;
+                }
+            });
+        }
+        for (&node, _) in nodes.iter().filter(|(_, witness)| **witness == Witness::Checked) {
+            self.links.tell_machine(Machine::Node(node), AdminMessage::CatalogMark(latest));
+        }
+    }
+}

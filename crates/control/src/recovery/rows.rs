@@ -1,0 +1,333 @@
+//! The rows for what a survey has found.
+//!
+//! Whatever the logs can tell replaces what an old catalog has. What they can't is kept: history,
+//! migrations that have ended, members' keys, revocations, deletions and marks.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use baton_api::{self as api, MigrationState, NodeMode};
+use baton_plan::rebuild::{self as plan, Contents, Socket};
+use baton_proto::admin::{self, Listing};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{DiskId, Generation, Grant, HostId, Record, Salvaged, VolumeId};
+
+use super::rewrite::Rewrite;
+use super::survey::Surveyed;
+use crate::catalog::Row;
+use crate::catalog::rows::*;
+use crate::failure::Result;
+
+/// The tables that are made afresh.
+#[derive(Default)]
+struct Tables {
+    volumes: Vec<Volume>,
+    moves: Vec<Move>,
+    salvaged: Vec<Salvaged>,
+    superseded: Vec<Superseded>,
+    attachments: Vec<Attachment>,
+    exported: Vec<Exported>,
+    migrations: Vec<Migration>,
+    snapshots: Vec<Snapshot>,
+    pinned: Vec<Pinned>,
+    holds: Vec<Hold>,
+    releases: Vec<Release>,
+    unfinished: Vec<Unfinished>,
+}
+
+pub async fn write(
+    rewrite: &mut Rewrite,
+    surveyed: &Surveyed,
+    report: &api::Rebuild,
+) -> Result<()> {
+    let (contents, mut tables) = (&surveyed.contents, Tables::default());
+    contents.attachments.iter().for_each(|it| tables.add_attachment(it, contents));
+    tables.add_snapshots(contents);
+    tables.add_volumes(contents);
+
+    write_members(rewrite, surveyed).await?;
+    write_names(rewrite, &tables.volumes, &contents.deleted).await?;
+    write_migrations(rewrite, tables.migrations, contents).await?;
+    rewrite.replace(&Vec::from_iter(tables.volumes.iter().flat_map(Volume::placed))).await?;
+    rewrite.replace(&tables.volumes).await?;
+    rewrite.replace(&tables.moves).await?;
+    rewrite.replace(&tables.salvaged).await?;
+    rewrite.put(&tables.superseded).await?;
+    rewrite.replace(&tables.attachments).await?;
+    rewrite.replace(&tables.exported).await?;
+    rewrite.replace(&tables.snapshots).await?;
+    rewrite.replace(&tables.pinned).await?;
+    rewrite.replace(&tables.holds).await?;
+    rewrite.replace(&tables.releases).await?;
+    rewrite.replace(&tables.unfinished).await?;
+    let is_complete = contents.missing.is_empty();
+    let awaited = if is_complete { BTreeSet::new() } else { surveyed.unheard.clone() };
+    rewrite.put(&[Rebuilt { report: report.clone(), awaited }]).await
+}
+
+impl Tables {
+    /// It comes last, since each row names its attachment.
+    fn add_volumes(&mut self, contents: &Contents) {
+        let disks =
+            self.attachments.iter().flat_map(|it| it.disks.iter().map(|disk| (disk.id, &it.name)));
+        let attached: HashMap<_, _> = disks.collect();
+        for (&id, found) in &contents.volumes {
+            let mut volume = volume(id, found, contents);
+            volume.attachment = attached.get(&id).map(|name| (*name).clone());
+            if found.state.labels.is_deleted {
+                volume.name = nameless(&volume);
+                self.unfinished.push(Work::Erasure.on(&volume.name));
+            }
+            if !found.is_confirmed && !found.is_unfounded {
+                // For the snapshots that it may have, until a later rebuild finds out.
+                volume.has_had_snapshots = true;
+                self.holds.push(Hold { volume: id, number: 0 });
+            }
+            if volume.founders.is_some() {
+                self.unfinished.push(Work::Creation.on(&volume.name));
+            }
+            if volume.source.is_some() {
+                self.unfinished.push(Work::Fill.on(&id.0.to_string()));
+            }
+            let name = &volume.name;
+            let moving = found.moving();
+            self.moves.extend(moving.map(|it| Move {
+                id,
+                name: name.clone(),
+                from: it.from,
+                to: it.to,
+            }));
+            let salvages = found.state.salvages();
+            self.salvaged
+                .extend((salvages > 0).then_some(Salvaged { volume: id, count: salvages }));
+            self.superseded.extend(found.superseded.iter().map(|&node| Superseded {
+                node,
+                id,
+                salvages,
+            }));
+            self.volumes.push(volume);
+        }
+    }
+
+    fn add_attachment(&mut self, found: &plan::Attachment, contents: &Contents) {
+        let plan::Attachment { name, host, disks, migration } = found;
+        let disk = |disk: &plan::Disk| Disk {
+            name: contents.volumes[&disk.volume].name.clone(),
+            id: disk.volume,
+            generation: disk.generation,
+            stage: match disk.is_claimed {
+                true => DiskStage::Exported { socket: path(&disk.socket).unwrap_or_default() },
+                false => DiskStage::Leaving,
+            },
+            owner_changes: 0,
+        };
+        let disks: Vec<_> = disks.iter().map(disk).collect();
+        let mut grants: BTreeSet<_> = disks.iter().map(|disk| (host, disk.generation)).collect();
+        let under_way = migration.as_ref().filter(|it| !it.is_finished);
+        if let Some(migration) = under_way {
+            grants.insert((&migration.to, migration.generation));
+            self.unfinished.push(Work::Migration.on(&migration.id));
+        }
+        if disks.iter().any(|disk| disk.stage == DiskStage::Leaving) {
+            self.unfinished.push(Work::Attachment.on(name));
+        }
+        self.unfinished.push(Work::Update.on(name));
+        self.exported.extend(grants.into_iter().map(|(host, generation)| Exported {
+            grant: Grant { generation, host: HostId::named(host) },
+            attachment: name.clone(),
+        }));
+        self.migrations.extend(migration.iter().map(|it| Migration {
+            id: it.id.clone(),
+            attachment: name.clone(),
+            from: it.from.clone(),
+            to: it.to.clone(),
+            generation: it.generation,
+            socket: path(&it.socket),
+            disks: disks.clone(),
+            state: if it.is_finished { MigrationState::Finished } else { MigrationState::Open },
+            begun_ms: now_ms(),
+        }));
+        self.attachments.push(Attachment {
+            name: name.clone(),
+            host: host.clone(),
+            disks,
+            highest: Generation(contents.era),
+            migration: under_way.map(|it| it.id.clone()),
+        });
+    }
+
+    fn add_snapshots(&mut self, contents: &Contents) {
+        let plan::Snapshots { taken, clones, untaken, unpinned } = &contents.snapshots;
+        for plan::Snapshot { name, id, created_ms, disks, exports } in taken {
+            let disk = |&(id, size_blocks): &(VolumeId, u64)| {
+                let volume = contents.volumes[&id].state.labels.volume.name.clone();
+                SnapshotDisk { volume, id, size_blocks }
+            };
+            let export = |it: &plan::Export| SnapshotExport {
+                host: it.host.clone(),
+                generation: it.generation,
+                since: it.since.clone(),
+                is_compared: it.is_compared.clone(),
+                socket: path(&it.socket).filter(|path| !path.is_empty()),
+            };
+            let exports: Vec<_> = exports.iter().map(export).collect();
+            if exports.iter().any(|export| export.socket.is_none()) {
+                self.unfinished.push(Work::Snapshot.on(name));
+            }
+            self.pinned.extend(
+                exports.iter().map(|it| Pinned { grant: it.grant(), snapshot: name.clone() }),
+            );
+            self.holds.extend(disks.iter().map(|&(volume, _)| Hold { volume, number: id.0 }));
+            self.snapshots.push(Snapshot {
+                name: name.clone(),
+                id: *id,
+                disks: disks.iter().map(disk).collect(),
+                is_taken: true,
+                created_ms: *created_ms,
+                exports,
+            });
+        }
+        self.holds.extend(clones.values().map(|&(volume, pin)| Hold { volume, number: pin.0 }));
+        let untaken = untaken.iter().map(|(&id, it)| (id.0, Record::DeleteSnapshot(id), it));
+        let unpinned = unpinned.iter().map(|(&pin, it)| (pin.0, Record::Unpin(pin), it));
+        for (number, record, volumes) in untaken.chain(unpinned) {
+            self.releases.push(Release { number, record, volumes: volumes.clone() });
+            self.unfinished.push(Work::Release.on(&number.to_string()));
+        }
+    }
+}
+
+/// A host that has not answered is taken to have the export. Its path is learnt once it is back.
+fn path(socket: &Socket) -> Option<String> {
+    match socket {
+        Socket::At(path) => Some(path.clone()),
+        Socket::Unknown => Some(String::new()),
+        Socket::NotExported => None,
+    }
+}
+
+fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
+    let (state, label) = (&found.state, &found.state.labels.volume);
+    let source = state.snapshots.origin().and_then(|origin| {
+        let (volume, placement) = origin.source.clone()?;
+        let &(_, pin) = contents.snapshots.clones.get(&id)?;
+        Some(Source { volume, placement, snapshot: origin.snapshot, index: origin.index, pin })
+    });
+    let founders: Vec<_> = state.members.iter().map(|it| (it.shard, it.rack, it.disk)).collect();
+    let founders = <[_; REPLICAS]>::try_from(founders).ok().filter(|_| found.is_unfounded);
+    Volume {
+        name: found.name.clone(),
+        id,
+        size_blocks: state.size_blocks,
+        placement: state.placement.clone(),
+        leaving: found.leaving.clone(),
+        founders,
+        limits: label.limits,
+        attachment: None,
+        highest: Generation(contents.era),
+        owner_changes: 0,
+        salvages: found.salvages,
+        has_had_snapshots: !state.snapshots.kept().is_empty(),
+        from: label.from.clone().map(|(snapshot, volume)| api::Origin { snapshot, volume }),
+        source,
+        created_ms: label.created_ms,
+    }
+}
+
+async fn write_names(
+    rewrite: &mut Rewrite,
+    live: &[Volume],
+    deleted: &BTreeSet<VolumeId>,
+) -> Result<()> {
+    let live =
+        live.iter().map(|it| VolumeName { id: it.id, name: it.name.clone(), deleted: false });
+    let deleted = deleted.iter().map(|&id| VolumeName { id, name: id.to_string(), deleted: true });
+    rewrite.replace(&live.chain(deleted).collect::<Vec<_>>()).await
+}
+
+/// One that an old catalog has as under way, and that no longer is, has ended as its lead says.
+async fn write_migrations(
+    rewrite: &mut Rewrite,
+    found: Vec<Migration>,
+    contents: &Contents,
+) -> Result<()> {
+    let catalog = rewrite.catalog().clone();
+    let (mut rows, mut forgotten) = (BTreeMap::new(), Vec::new());
+    for work in catalog.all::<Unfinished>(&Work::Migration.on("").key()).await? {
+        let Some(mut old) = catalog.get::<Migration>(&work.name).await? else { continue };
+        let lead = contents.volumes.get(&old.disks[0].id).filter(|lead| lead.is_confirmed);
+        let grant = Grant { generation: old.generation, host: HostId::named(&old.to) };
+        old.state = match lead.map(|lead| &lead.state.ownership) {
+            _ if old.state == MigrationState::Switched => MigrationState::Finished,
+            _ if old.state != MigrationState::Open => old.state,
+            Some(lead) if lead.has_owned(old.generation) => MigrationState::Finished,
+            Some(lead) if !lead.may_have_forgotten(grant) => MigrationState::Aborted,
+            _ => {
+                forgotten.push(old);
+                continue;
+            }
+        };
+        rows.insert(old.id.clone(), old);
+    }
+    rewrite.delete(&forgotten).await?;
+    // An id can be used again once it is forgotten, and then the later migration has it.
+    let mut found = found;
+    found.sort_by_key(|it| (it.state == MigrationState::Open, it.generation));
+    rows.extend(found.into_iter().map(|it| (it.id.clone(), it)));
+    let rows: Vec<_> = rows.into_values().collect();
+    let ended = rows.iter().filter(|it| it.state != MigrationState::Open);
+    let ended = ended.map(|it| Ended { at_ms: now_ms(), migration: it.id.clone() });
+    rewrite.put(&ended.collect::<Vec<_>>()).await?;
+    rewrite.put(&rows).await
+}
+
+async fn write_members(
+    rewrite: &mut Rewrite,
+    Surveyed { roster, contents, .. }: &Surveyed,
+) -> Result<()> {
+    let catalog = rewrite.catalog().clone();
+    rewrite.put(&Vec::from_iter(roster.revoked.iter().cloned())).await?;
+    // One that has been used since would be good again.
+    rewrite.replace::<Invitation>(&[]).await?;
+    let old = catalog.all::<Node>("").await?;
+    let placed = contents.volumes.values().flat_map(|volume| volume.state.placement.shards);
+    let placed: BTreeSet<_> = placed.collect();
+    let row = |listing: &Listing| {
+        let mut node = node(listing, old.iter().find(|old| old.name == listing.node_name));
+        let ever = placed.iter().filter(|it| it.node == listing.node).map(|shard| shard.index);
+        // The disks are recorded as the node is admitted, and nothing is placed on it before.
+        for index in ever.chain(0..node.shard_count) {
+            node.shards.entry(index).or_insert(Shard { disk: DiskId::default() });
+        }
+        node
+    };
+    rewrite.put(&roster.nodes.values().map(row).collect::<Vec<_>>()).await?;
+    rewrite.put(&Vec::from_iter(contents.hosts().into_iter().map(|name| Host { name }))).await?;
+    let mut witnessed = Vec::new();
+    for (&node, marks) in &contents.marks {
+        let row = catalog.get::<Witnessed>(&node.to_string()).await?;
+        let mut row = row.unwrap_or_else(|| Witnessed::new(node));
+        marks.iter().for_each(|&(disk, mark)| _ = row.raise(disk, mark));
+        witnessed.push(row);
+    }
+    rewrite.put(&witnessed).await?;
+    rewrite.put(&[RosterVersion(rand::random())]).await
+}
+
+fn node(Listing { node_name, address, site, .. }: &Listing, old: Option<&Node>) -> Node {
+    Node {
+        name: node_name.clone(),
+        rack: site.rack.clone(),
+        address: *address,
+        joined_ms: old.map_or_else(now_ms, |old| old.joined_ms),
+        mode: match site.mode {
+            admin::NodeMode::Active => NodeMode::Active,
+            admin::NodeMode::Draining => NodeMode::Draining,
+            admin::NodeMode::Removing => NodeMode::Removing,
+            admin::NodeMode::Removed => NodeMode::Removed,
+        },
+        shard_count: site.shards,
+        retiring: 0,
+        shards: old.map(|old| old.shards.clone()).unwrap_or_default(),
+        needed_by: old.map(|old| old.needed_by.clone()).unwrap_or_default(),
+    }
+}

@@ -1,0 +1,167 @@
+//! Attachments and migrations, from the labels of the grants that volumes' logs hold.
+
+use std::collections::BTreeMap;
+
+use baton_proto::{Generation, GrantLabel, MigrationLabel, VolumeId};
+
+use super::{Socket, Sockets, Volume, Volumes, rename_duplicates};
+
+#[derive(Debug, PartialEq)]
+pub struct Attachment {
+    pub name: String,
+    /// During a migration, its source. The lead volume is then asked whether it has switched.
+    pub host: String,
+    /// The first is the lead volume.
+    pub disks: Vec<Disk>,
+    /// The one that is under way, or else the one that brought it here.
+    pub migration: Option<Migration>,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Disk {
+    pub volume: VolumeId,
+    pub generation: Generation,
+    pub socket: Socket,
+    /// If not, its attaching was cut short before any VM could have it.
+    pub is_claimed: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Migration {
+    pub id: String,
+    pub from: String,
+    pub to: String,
+    pub generation: Generation,
+    /// The destination's.
+    pub socket: Socket,
+    pub is_finished: bool,
+}
+
+/// What one volume's log says of its attachment.
+struct Part<'a> {
+    id: VolumeId,
+    /// Of its owner, or else of the grant that it is offered to.
+    holder: &'a GrantLabel,
+    is_claimed: bool,
+    /// Of a migration that has been offered, or has switched and whose source can still read.
+    under_way: Option<&'a GrantLabel>,
+}
+
+impl<'a> Part<'a> {
+    fn of(id: VolumeId, volume: &'a Volume) -> Option<Self> {
+        let (ownership, labels) = (&volume.state.ownership, &volume.state.labels);
+        let [owner, offered] = [&ownership.owner, &ownership.offered]
+            .map(|holder| labels.grant(holder.as_ref()?.grant.generation));
+        let is_unfinished = |label: &&GrantLabel| {
+            label.migration.as_ref().is_some_and(|it| labels.grant(it.source).is_some())
+        };
+        let under_way = offered.filter(is_unfinished).or(owner.filter(is_unfinished));
+        // A later attachment's offer has yet to displace an owner that is over.
+        let attaching = offered.filter(|label| label.migration.is_none());
+        let holder = attaching.or(owner)?;
+        Some(Self { id, holder, is_claimed: attaching.is_none(), under_way })
+    }
+
+    /// The label of this migration, if the volume has been offered to it.
+    fn label_for(&self, generation: Generation) -> Option<&'a GrantLabel> {
+        self.under_way.into_iter().chain([self.holder]).find(|it| it.generation == generation)
+    }
+}
+
+pub(super) fn gather(
+    volumes: &Volumes,
+    sockets: Sockets,
+    notes: &mut Vec<String>,
+) -> Vec<Attachment> {
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    for (&id, volume) in volumes {
+        let was_deleted =
+            volume.state.labels.is_deleted || volume.name != volume.state.labels.volume.name;
+        let Some(part) = Part::of(id, volume).filter(|_| !was_deleted) else { continue };
+        // A replica that is behind may name an owner of long ago.
+        let socket = sockets.of(&part.holder.host, part.holder.generation);
+        if volume.is_confirmed || socket != Socket::NotExported {
+            by_name.entry(&part.holder.attachment).or_default().push(part);
+        }
+    }
+    let mut attachments = Vec::new();
+    for (name, parts) in by_name {
+        let under_way = parts.iter().filter_map(|it| it.under_way).max_by_key(|it| it.generation);
+        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        for part in parts {
+            let (host, _) = source_of(&part, under_way);
+            by_host.entry(host).or_default().push(part);
+        }
+        for (host, parts) in by_host {
+            let under_way = under_way.filter(|it| migration_of(it).from == *host);
+            attachments.push(assemble(name, host, parts, under_way, sockets, notes));
+        }
+    }
+    let named = attachments.iter_mut().map(|it| {
+        let latest = it.disks.iter().map(|disk| disk.generation).max().unwrap_or_default();
+        (0, latest, &mut it.name)
+    });
+    rename_duplicates("attachment", named, notes);
+    attachments
+}
+
+/// The host and the generation that had the volume before the migration that is under way.
+fn source_of<'a>(part: &Part<'a>, under_way: Option<&GrantLabel>) -> (&'a String, Generation) {
+    match under_way.and_then(|it| part.label_for(it.generation)).map(migration_of) {
+        Some(migration) => (&migration.from, migration.source),
+        None => (&part.holder.host, part.holder.generation),
+    }
+}
+
+fn migration_of(label: &GrantLabel) -> &MigrationLabel {
+    label.migration.as_ref().expect("only a migration's label is under way")
+}
+
+fn assemble(
+    name: &str,
+    host: &str,
+    mut parts: Vec<Part>,
+    under_way: Option<&GrantLabel>,
+    sockets: Sockets,
+    notes: &mut Vec<String>,
+) -> Attachment {
+    let offer = |part: &Part| Some(part.label_for(under_way?.generation)?.position);
+    let is_offered_whole = parts.iter().all(|part| offer(part).is_some());
+    // Disks that joined later have higher generations, until a migration numbers them all afresh.
+    let place = |part: &Part| match offer(part).filter(|_| is_offered_whole) {
+        Some(position) => (Generation::default(), position),
+        None => (part.holder.generation, part.holder.position),
+    };
+    parts.sort_by_key(place);
+    // No other volume may decide whether it has switched.
+    let has_lead = !is_offered_whole || place(&parts[0]).1 == 0;
+    if !has_lead {
+        notes.push(format!(
+            "the migration of attachment {name} is left out, since its first volume is missing"
+        ));
+    }
+    let is_unclaimed = |generation| {
+        parts.iter().any(|part| part.holder.generation == generation && !part.is_claimed)
+    };
+    let disk = |part: &Part| {
+        let (_, generation) = source_of(part, under_way);
+        let (socket, is_claimed) = (sockets.of(host, generation), !is_unclaimed(generation));
+        Disk { volume: part.id, generation, socket, is_claimed }
+    };
+    let disks: Vec<_> = parts.iter().map(disk).collect();
+    if disks.iter().any(|disk| !disk.is_claimed) {
+        notes.push(format!("a call that added disks to attachment {name} is undone: repeat it"));
+    }
+    let latest = under_way.or(Some(parts[0].holder)).filter(|_| has_lead);
+    let migration = latest.and_then(|label| {
+        let MigrationLabel { id, from, .. } = label.migration.clone()?;
+        let socket = match sockets.of(&label.host, label.generation) {
+            // No export comes before all of its offers.
+            Socket::Unknown if under_way.is_some() && !is_offered_whole => Socket::NotExported,
+            socket => socket,
+        };
+        let (to, generation) = (label.host.clone(), label.generation);
+        Some(Migration { id, from, to, generation, socket, is_finished: under_way.is_none() })
+    });
+    Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration }
+}

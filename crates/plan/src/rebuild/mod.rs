@@ -1,0 +1,309 @@
+//! Rebuilding a catalog from what the nodes and hosts hold.
+//!
+//! ```text
+//!  nodes' recollections ──▶ Roster ──┐
+//!  shards' copies and tombstones ────┤
+//!  targets' descriptions ────────────┼──▶ Survey ──▶ Contents ──▶ the catalog's rows
+//!  hosts' exports ───────────────────┤
+//!  what is left of the catalog ──────┘
+//! ```
+//!
+//! The volumes' logs are the truth, and their labels give the names. Absence proves nothing: a volume
+//! counts as deleted only on a tombstone, and a snapshot or a pin is ended only on the word of its
+//! volume's target. A call that the loss cut short is recorded as begun, for the reconciler to finish.
+
+mod attachments;
+pub mod continuity;
+mod roster;
+mod snapshots;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::admin::{HeldCopy, HeldExport};
+use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, State, VolumeId};
+
+pub use self::attachments::{Attachment, Disk, Migration};
+pub use self::roster::Roster;
+pub use self::snapshots::{Export, Snapshot, Snapshots};
+
+/// How far a rebuild moves the counters on: more than absent members can have seen given out.
+pub const ERA_LEAP: u64 = 1 << 32;
+/// Likewise for the count of salvages, of a volume whose target can't be asked.
+const SALVAGES_LEAP: u16 = 8;
+const NAME_BYTES_MAX: usize = 128;
+
+/// All that has been gathered. It may be added to in any order, but for [`Survey::confirm`].
+#[derive(Default)]
+pub struct Survey {
+    volumes: BTreeMap<VolumeId, Found>,
+    /// As an old catalog has them.
+    remembered: BTreeMap<VolumeId, State>,
+    deleted: BTreeSet<VolumeId>,
+    /// Of the hosts that have answered.
+    exports: BTreeMap<HostId, Vec<HeldExport>>,
+    marks: BTreeMap<DiskId, Mark>,
+    disks: BTreeMap<DiskId, NodeId>,
+}
+
+struct Found {
+    /// The latest of any copy.
+    state: State,
+    is_set_aside: bool,
+    /// That state is from its target, so nothing that was acknowledged is missing from it.
+    is_confirmed: bool,
+    /// Each copy's shard, and the history that it belongs to.
+    copies: BTreeSet<(ShardId, u16)>,
+}
+
+/// What the catalog is to hold.
+pub struct Contents {
+    /// Above every id and generation that was given out before.
+    pub era: u64,
+    pub volumes: Volumes,
+    pub deleted: BTreeSet<VolumeId>,
+    pub attachments: Vec<Attachment>,
+    pub snapshots: Snapshots,
+    pub marks: BTreeMap<NodeId, Vec<(DiskId, Mark)>>,
+    /// What absent nodes may know, and nobody else does. The rebuild is complete if there is none.
+    pub missing: Vec<String>,
+    /// What else is not as it was.
+    pub notes: Vec<String>,
+}
+
+pub type Volumes = BTreeMap<VolumeId, Volume>;
+
+pub struct Volume {
+    /// Its label's, unless a later volume has that too.
+    pub name: String,
+    pub state: State,
+    pub is_confirmed: bool,
+    /// Its creation was cut short, and nothing has happened to it since.
+    pub is_unfounded: bool,
+    /// Shards outside its placement on which its target may be.
+    pub leaving: BTreeSet<ShardId>,
+    /// No lower than the number that have been ordered.
+    pub salvages: u16,
+    /// The nodes that may hold a copy from before a salvage.
+    pub superseded: BTreeSet<NodeId>,
+}
+
+impl Survey {
+    pub fn add_copy(&mut self, shard: ShardId, HeldCopy { volume, is_set_aside, state }: HeldCopy) {
+        self.disks.extend(state.members.iter().map(|member| (member.disk, member.shard.node)));
+        let rank = |state: &State, is_set_aside: bool| (state.salvages(), !is_set_aside, state.applied);
+        let mut new = Found { state, is_set_aside, is_confirmed: false, copies: BTreeSet::new() };
+        let copy = (shard, new.state.salvages());
+        if let Some(old) = self.volumes.remove(&volume) {
+            match rank(&old.state, old.is_set_aside) >= rank(&new.state, is_set_aside) {
+                true => new = old,
+                false => new.copies = old.copies,
+            }
+        }
+        new.copies.insert(copy);
+        self.volumes.insert(volume, new);
+    }
+
+    /// A volume that the catalog still has, with its label, size and placement as a state.
+    pub fn add_remembered(&mut self, volume: VolumeId, state: State) {
+        self.remembered.insert(volume, state);
+    }
+
+    /// By a shard's tombstone, or by the catalog's. A deletion is final, so any one will do.
+    pub fn add_deleted(&mut self, volumes: impl IntoIterator<Item = VolumeId>) {
+        self.deleted.extend(volumes);
+    }
+
+    pub fn add_exports(&mut self, host: HostId, exports: Vec<HeldExport>) {
+        self.exports.insert(host, exports);
+    }
+
+    pub fn add_marks(&mut self, marks: Vec<(DiskId, Mark)>) {
+        for (disk, mark) in marks {
+            let highest = self.marks.entry(disk).or_insert(mark);
+            *highest = std::cmp::max_by_key(*highest, mark, Mark::height);
+        }
+    }
+
+    /// The volumes whose targets are to be asked, with the shards to ask.
+    pub fn to_confirm(&self) -> Vec<(VolumeId, Vec<ShardId>)> {
+        let live = self.volumes.iter().filter(|(id, _)| !self.deleted.contains(id));
+        let latest = |found: &Found| {
+            let latest = found.copies.iter().filter(|(_, it)| *it == found.state.salvages());
+            latest.map(|(shard, _)| *shard).collect()
+        };
+        live.map(|(&id, found)| (id, latest(found))).collect()
+    }
+
+    /// Takes in a target's description, after all copies. One of an earlier history is ignored.
+    pub fn confirm(&mut self, volume: VolumeId, state: State) {
+        if let Some(found) = self.volumes.get_mut(&volume)
+            && state.salvages() >= found.state.salvages()
+        {
+            (found.state, found.is_confirmed) = (state, true);
+        }
+    }
+
+    /// `era` is the latest that the catalog or any mark has.
+    pub fn conclude(mut self, roster: &Roster, era: u64) -> Contents {
+        let (mut missing, mut notes) = (Vec::from_iter(roster.blind_spot()), Vec::new());
+        let era = self.highest_number().max(era) + ERA_LEAP;
+        self.take_in_remembered(roster, &mut notes);
+        let found = std::mem::take(&mut self.volumes).into_iter();
+        let live = found.filter(|(id, _)| !self.deleted.contains(id));
+        let mut volumes: Volumes = live.map(|(id, it)| (id, it.into_volume(id, roster))).collect();
+        let named = volumes.iter_mut().filter(|(_, it)| !it.state.labels.is_deleted);
+        let named = named.map(|(id, it)| (it.state.labels.volume.created_ms, *id, &mut it.name));
+        rename_duplicates("volume", named, &mut notes);
+
+        for volume in volumes.values().filter(|it| !it.is_confirmed && !it.is_unfounded) {
+            missing.push(format!(
+                "volume {} has no majority, so its latest attachment and snapshots may be unknown",
+                volume.name
+            ));
+        }
+        let exported = self.exports.values().flatten().flat_map(|export| &export.volumes);
+        let unknown = exported.filter(|id| !volumes.contains_key(id) && !self.deleted.contains(id));
+        for id in BTreeSet::from_iter(unknown) {
+            missing.push(format!("a host exports volume {id}, which no node that answers has"));
+        }
+        let sockets = Sockets(&self.exports);
+        let attachments = attachments::gather(&volumes, sockets, &mut notes);
+        let snapshots = snapshots::gather(&volumes, sockets, missing.is_empty(), &mut notes);
+        let mut marks = BTreeMap::<_, Vec<_>>::new();
+        for (disk, mark) in self.marks {
+            // A disk that no member is bound to has nothing to forget.
+            self.disks.get(&disk).into_iter().for_each(|&node| {
+                marks.entry(node).or_default().push((disk, mark));
+            });
+        }
+        let deleted = self.deleted;
+        Contents { era, volumes, deleted, attachments, snapshots, marks, missing, notes }
+    }
+
+    /// Only of the numbers that controllers have given out. A host can make up a snapshot's id.
+    fn highest_number(&self) -> u64 {
+        let of_state = |state: &State| {
+            let pins = state.snapshots.pins().iter().map(|pin| pin.generation.0);
+            let labelled =
+                state.snapshots.kept().iter().filter_map(|it| state.labels.snapshot(it.id));
+            pins.chain(labelled.map(|it| it.id.0)).fold(state.ownership.highest.0, Ord::max)
+        };
+        let ids = self.volumes.keys().chain(self.remembered.keys()).chain(&self.deleted);
+        let numbers = self.volumes.values().map(|found| of_state(&found.state));
+        ids.map(|id| id.0).chain(numbers).max().unwrap_or(0)
+    }
+
+    /// An old catalog adds only what the logs can't know: a deletion that never reached one, and
+    /// the name of a volume whose nodes are away.
+    fn take_in_remembered(&mut self, roster: &Roster, notes: &mut Vec<String>) {
+        for (id, state) in std::mem::take(&mut self.remembered) {
+            if let Some(found) = self.volumes.get_mut(&id) {
+                found.state.labels.is_deleted |= state.labels.is_deleted;
+            } else if state.placement.shards.iter().any(|shard| roster.is_absent(shard.node)) {
+                let copies = BTreeSet::new();
+                let found = Found { state, is_set_aside: false, is_confirmed: false, copies };
+                self.volumes.insert(id, found);
+            } else if !self.deleted.contains(&id) {
+                let name = &state.labels.volume.name;
+                notes.push(format!("volume {name} ({id}) is left out, since no node has it"));
+            }
+        }
+    }
+}
+
+impl Contents {
+    /// Those that have, or are getting, an attachment or a snapshot's export.
+    pub fn hosts(&self) -> BTreeSet<String> {
+        let migrations = self.attachments.iter().filter_map(|it| it.migration.as_ref());
+        let exports = self.snapshots.taken.iter().flat_map(|snapshot| &snapshot.exports);
+        let hosts = self.attachments.iter().map(|it| &it.host).chain(migrations.map(|it| &it.to));
+        hosts.chain(exports.map(|export| &export.host)).cloned().collect()
+    }
+}
+
+impl Found {
+    fn into_volume(self, id: VolumeId, roster: &Roster) -> Volume {
+        let Self { state, is_confirmed, copies, .. } = self;
+        let (placed, history) = (state.placement.shards, state.salvages());
+        // With any node away, a founder that has no log may just have missed everything.
+        let is_unfounded = !is_confirmed
+            && state.applied.index == 0
+            && !copies.is_empty()
+            && roster.absent().next().is_none();
+        let members = state.members.iter().map(|member| member.shard);
+        let holders = copies.iter().map(|(shard, _)| *shard).filter(|_| !is_confirmed);
+        let earlier = copies.iter().filter(|(_, it)| *it < history).map(|(shard, _)| shard.node);
+        let name = Some(state.labels.volume.name.clone()).filter(|name| !name.is_empty());
+        Volume {
+            name: name.unwrap_or_else(|| id.to_string()),
+            is_confirmed,
+            is_unfounded,
+            leaving: members.chain(holders).filter(|shard| !placed.contains(shard)).collect(),
+            salvages: history + if is_confirmed || is_unfounded { 0 } else { SALVAGES_LEAP },
+            superseded: earlier.chain(roster.absent().filter(|_| history > 0)).collect(),
+            state,
+        }
+    }
+}
+
+impl Volume {
+    /// The shards that its replicas are leaving and are coming to, if a move is under way.
+    pub fn moving(&self) -> Option<crate::moves::Move> {
+        let State { members, placement, .. } = &self.state;
+        let mut from: Vec<_> = members.iter().map(|member| member.shard).collect();
+        from.retain(|shard| !placement.shards.contains(shard));
+        let mut to = placement.shards.to_vec();
+        to.retain(|&shard| !members.iter().any(|it| it.shard == shard && it.is_old_voter()));
+        (!from.is_empty()).then_some(crate::moves::Move { from, to })
+    }
+}
+
+/// What the hosts have said of their exports.
+#[derive(Clone, Copy)]
+struct Sockets<'a>(&'a BTreeMap<HostId, Vec<HeldExport>>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Socket {
+    At(String),
+    NotExported,
+    /// The host has not answered.
+    Unknown,
+}
+
+impl Sockets<'_> {
+    fn of(self, host: &str, generation: Generation) -> Socket {
+        let Some(exports) = self.0.get(&HostId::named(host)) else { return Socket::Unknown };
+        let export = exports.iter().find(|export| export.generation == generation);
+        export.map_or(Socket::NotExported, |export| Socket::At(export.socket.clone()))
+    }
+}
+
+/// Leaves each name to the latest that has it. An earlier one was deleted, but its nodes never heard
+/// so. It gets its id as a suffix, and is for the operator to delete.
+fn rename_duplicates<'a, Id: Copy + Ord + std::fmt::Display>(
+    kind: &str,
+    named: impl Iterator<Item = (u64, Id, &'a mut String)>,
+    notes: &mut Vec<String>,
+) {
+    let mut named: Vec<_> = named.collect();
+    named.sort_by_key(|(age, id, _)| Reverse((*age, *id)));
+    let mut taken: BTreeSet<_> = named.iter().map(|(.., name)| name.to_string()).collect();
+    let mut seen = BTreeSet::new();
+    for (_, id, name) in named.into_iter().filter(|(.., name)| !seen.insert(name.to_string())) {
+        let mut suffix = format!(".{id}");
+        let new = loop {
+            let new = format!("{name:.0$}{suffix}", NAME_BYTES_MAX.saturating_sub(suffix.len()));
+            if taken.insert(new.clone()) {
+                break new;
+            }
+            suffix.push('_');
+        };
+        notes.push(format!(
+            "an earlier {kind} named {name}, which was probably deleted, is back as {new}"
+        ));
+        *name = new;
+    }
+}

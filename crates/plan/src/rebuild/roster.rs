@@ -1,0 +1,113 @@
+//! Which nodes there are, and which members are revoked, by what the nodes remember.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::admin::{Listing, NodeMode, Recollection};
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Identity, NodeId, Role};
+
+pub struct Roster {
+    pub nodes: BTreeMap<NodeId, Listing>,
+    pub revoked: BTreeSet<Identity>,
+    /// Those that are not revoked, and of which every shard has answered.
+    present: BTreeSet<NodeId>,
+    /// The latest era of their marks.
+    era: u64,
+}
+
+impl Roster {
+    /// `catalog` is what is left of it, which any node that lists the same node overrules.
+    ///
+    /// A revoked node can connect to a controller that has forgotten it, and may say anything. So a
+    /// node is believed only if neither the catalog nor most nodes have it as revoked.
+    pub fn new(mut said: BTreeMap<NodeId, Recollection>, catalog: Recollection) -> Self {
+        let mut votes = BTreeMap::<_, usize>::new();
+        for member in said.values().flat_map(|it| BTreeSet::from_iter(&it.revoked)) {
+            *votes.entry(member.clone()).or_default() += 1;
+        }
+        votes.retain(|_, count| 2 * *count > said.len());
+        let mut revoked: BTreeSet<_> = votes.into_keys().chain(catalog.revoked).collect();
+        let shut_out = |revoked: &BTreeSet<Identity>| -> BTreeSet<_> {
+            let nodes = revoked.iter().filter(|member| member.role == Role::Node);
+            nodes.map(|member| NodeId::named(&member.name)).collect()
+        };
+        let distrusted = shut_out(&revoked);
+        said.retain(|node, _| !distrusted.contains(node));
+        revoked.extend(said.values().flat_map(|it| it.revoked.iter().cloned()));
+        let distrusted = shut_out(&revoked);
+        said.retain(|node, _| !distrusted.contains(node));
+
+        let mut versions = BTreeMap::<NodeId, Vec<(&Listing, usize)>>::new();
+        let told =
+            said.iter().flat_map(|(&teller, it)| it.nodes.iter().map(move |it| (teller, it)));
+        for (teller, listing) in told {
+            let versions = versions.entry(listing.node).or_default();
+            // Its own word breaks a tie.
+            let weight = if teller == listing.node { 3 } else { 2 };
+            match versions.iter_mut().find(|(version, _)| *version == listing) {
+                Some((_, votes)) => *votes += weight,
+                None => versions.push((listing, weight)),
+            }
+        }
+        let commonest =
+            versions.into_values().filter_map(|it| it.into_iter().max_by_key(|it| it.1));
+        let listings = catalog.nodes.into_iter().chain(commonest.map(|(it, _)| it.clone()));
+        let marks = said.values().filter_map(|it| it.mark).chain(catalog.mark);
+        Self {
+            nodes: listings.map(|listing| (listing.node, listing)).collect(),
+            revoked,
+            era: marks.map(|mark| mark.era).max().unwrap_or(0),
+            present: said.into_keys().collect(),
+        }
+    }
+
+    pub fn era(&self) -> u64 {
+        self.era
+    }
+
+    pub fn present(&self) -> impl Iterator<Item = &Listing> {
+        self.nodes.values().filter(|it| self.present.contains(&it.node))
+    }
+
+    /// One of its shards has not answered.
+    pub fn note_silent(&mut self, node: NodeId) {
+        self.present.remove(&node);
+    }
+
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        !self.present.contains(&node)
+    }
+
+    /// The absent nodes that may hold something, and may come back.
+    pub fn absent(&self) -> impl Iterator<Item = NodeId> {
+        let is_gone = |it: &Listing| {
+            it.site.mode == NodeMode::Removed
+                || self.revoked.contains(&Identity::new(Role::Node, &it.node_name))
+        };
+        self.nodes
+            .values()
+            .filter(move |it| self.is_absent(it.node) && !is_gone(it))
+            .map(|it| it.node)
+    }
+
+    /// Why a volume could be hidden wholly, if one could. Each has been on at least two nodes, and in
+    /// two racks wherever there are three.
+    pub(super) fn blind_spot(&self) -> Option<String> {
+        let absent: Vec<_> = self.absent().map(|node| &self.nodes[&node]).collect();
+        let racks = |nodes: &mut dyn Iterator<Item = &Listing>| {
+            BTreeSet::from_iter(nodes.map(|it| it.site.rack.clone())).len()
+        };
+        let is_one_rack =
+            racks(&mut absent.iter().copied()) == 1 && racks(&mut self.present()) >= REPLICAS - 1;
+        if self.present.is_empty() {
+            Some("no node has answered".into())
+        } else if absent.len() > 1 && !is_one_rack {
+            Some(format!(
+                "{} nodes are absent, and may have whole volumes between them",
+                absent.len()
+            ))
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Snapshots, their exports, and the pins of clones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::{Generation, Pin, Reader, SnapshotId, VolumeId};
+
+use super::{Socket, Sockets, Volume, Volumes, rename_duplicates};
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Snapshots {
+    pub taken: Vec<Snapshot>,
+    /// Each clone that may still be filling, with its source and its pin there.
+    pub clones: BTreeMap<VolumeId, (VolumeId, Generation)>,
+    /// What no call was ever answered for, or is over, with the volumes that still have it.
+    pub untaken: BTreeMap<SnapshotId, Vec<VolumeId>>,
+    pub unpinned: BTreeMap<Generation, Vec<VolumeId>>,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Snapshot {
+    pub name: String,
+    pub id: SnapshotId,
+    pub created_ms: u64,
+    /// Each volume, with its size at the time.
+    pub disks: Vec<(VolumeId, u64)>,
+    pub exports: Vec<Export>,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Export {
+    pub host: String,
+    pub generation: Generation,
+    pub since: Option<(String, SnapshotId)>,
+    /// For each disk, whether `since` has it too.
+    pub is_compared: Vec<bool>,
+    pub socket: Socket,
+}
+
+type Part<'a> = (VolumeId, &'a Volume);
+
+/// `is_complete` says that there are no volumes but these.
+pub(super) fn gather(
+    volumes: &Volumes,
+    sockets: Sockets,
+    is_complete: bool,
+    notes: &mut Vec<String>,
+) -> Snapshots {
+    let (mut all, mut parts) = (Snapshots::default(), BTreeMap::<_, Vec<Part>>::new());
+    for (&id, volume) in volumes {
+        for snapshot in volume.state.snapshots.live() {
+            parts.entry(snapshot.id).or_default().push((id, volume));
+        }
+    }
+    for (id, parts) in parts {
+        match assemble(id, &parts, sockets, notes) {
+            Some(snapshot) => all.taken.push(snapshot),
+            None if is_complete => {
+                all.untaken.extend([(id, parts.iter().map(|it| it.0).collect())])
+            }
+            None => {}
+        }
+    }
+    let named = all.taken.iter_mut().map(|it| (it.created_ms, it.id, &mut it.name));
+    rename_duplicates("snapshot", named, notes);
+
+    let exports = all.taken.iter().flat_map(|snapshot| &snapshot.exports);
+    let exported: BTreeSet<_> = exports.map(|it| it.generation).collect();
+    for (&id, volume) in volumes {
+        for &Pin { generation, reader, .. } in volume.state.snapshots.pins() {
+            match reader {
+                Reader::Host(_) if exported.contains(&generation) || !is_complete => {}
+                Reader::Clone(clone) if volumes.get(&clone).map_or(!is_complete, is_filling) => {
+                    all.clones.insert(clone, (id, generation));
+                }
+                _ => all.unpinned.entry(generation).or_default().push(id),
+            }
+        }
+    }
+    all
+}
+
+/// `Filled` is final, so even a replica that is behind can be believed when it has it.
+fn is_filling(clone: &Volume) -> bool {
+    let has_source = clone.state.snapshots.origin().is_some_and(|it| it.source.is_some());
+    let has_no_log = clone.state.applied.index == 0;
+    has_source || has_no_log
+}
+
+/// `None` if no part has a label, so that it was never known to be whole.
+fn assemble(
+    id: SnapshotId,
+    parts: &[Part],
+    sockets: Sockets,
+    notes: &mut Vec<String>,
+) -> Option<Snapshot> {
+    let label = parts.iter().find_map(|(_, volume)| volume.state.labels.snapshot(id))?;
+    let mut parts = parts.to_vec();
+    parts.sort_by_key(|(_, it)| it.state.labels.snapshot(id).map_or(u8::MAX, |it| it.position));
+    if parts.len() < label.count.into() {
+        let (name, found, count) = (&label.name, parts.len(), label.count);
+        notes.push(format!("snapshot {name} has only {found} of its {count} volumes"));
+    }
+    let mut exports = BTreeMap::new();
+    for (_, volume) in &parts {
+        let labels = &volume.state.labels;
+        for pin in volume.state.snapshots.pins().iter().filter(|pin| pin.snapshot == id) {
+            let Some(host) = labels.reader(pin.generation) else { continue };
+            exports.entry(pin.generation).or_insert_with(|| Export {
+                host: host.to_owned(),
+                generation: pin.generation,
+                since: None,
+                is_compared: vec![false; parts.len()],
+                socket: sockets.of(host, pin.generation),
+            });
+        }
+    }
+    for (index, (_, volume)) in parts.iter().enumerate() {
+        for pin in volume.state.snapshots.pins() {
+            if let (Some(export), Some(since)) = (exports.get_mut(&pin.generation), pin.since) {
+                let name = volume.state.labels.snapshot(since).map(|label| label.name.clone());
+                export.since = Some((name.unwrap_or_else(|| since.to_string()), since));
+                export.is_compared[index] = true;
+            }
+        }
+    }
+    let size = |volume: &Volume| volume.state.snapshots.get(id).map_or(0, |it| it.size_blocks);
+    Some(Snapshot {
+        name: label.name.clone(),
+        id,
+        created_ms: label.created_ms,
+        disks: parts.iter().map(|(volume, it)| (*volume, size(it))).collect(),
+        exports: exports.into_values().collect(),
+    })
+}
