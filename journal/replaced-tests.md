@@ -537,6 +537,13 @@ signatures. Each old test was wrong, or named a rule that was withdrawn. **No li
 The same reader made one change that nobody else has read. In half of the simulator's seeds, a node that loses power in a drive's outage loses its roster too.
 That adds a fault to the recorded seeds 21, 22, 26 and 2541, and changes none of their dice. And the simulator's leader now weighs only the volumes that have been created.
 A real one places none on a node that has never joined, but the simulator does, and seed 1293 then waited for ever.
+
+Nor has anyone else read these. Two tests asserted that a shard keeps its identity through a start that lacks the other of two drives, which [seed 3806](write-offs.md) showed to be unsafe.
+
+| Test | Now |
+| --- | --- |
+| `a_drive_that_returns_old_counts_as_empty…`, `an_emptied_drive_costs_only_the_shard…` | With three drives, every old assertion holds. With two, the identity must change and the shard must keep its whole log. The limits on time stay. A limit on the blocks repaired, in 2fbeaa5, never passed: it counted the writes missed while rejoining. |
+| The model test, and `a_drive_is_added_and_another_drained…` | Their rig records a drive's removal in a roster, as a node does. The assertions stay. |
 ## A second old disk, before the first was found out
 
 Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
