@@ -1,7 +1,9 @@
 //! Three controllers on a three-member etcd.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
@@ -19,35 +21,83 @@ use crate::upkeep::reconfigure;
 
 pub struct Etcd {
     urls: Vec<String>,
+    peers: Vec<String>,
     members: Vec<Option<Background>>,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Etcd {
     pub fn start() -> Self {
-        let dir = temporary_folder();
         // Nothing connects from this address, so its ports stay free once they are let go.
         let [.., high, low] = std::process::id().to_be_bytes();
         let ports = [(); 6].map(|()| TcpListener::bind(format!("127.255.{high}.{low}:0")).unwrap());
         let urls = ports.map(|port| format!("http://{}", port.local_addr().unwrap()));
-        let (clients, peers) = urls.split_at(3);
-        let all: Vec<_> = (0..3).map(|index| format!("e{index}={}", peers[index])).collect();
+        let (urls, peers) = (urls[..3].to_vec(), urls[3..].to_vec());
+        let mut etcd = Self { urls, peers, members: Vec::new(), dir: temporary_folder() };
+        etcd.launch();
+        etcd
+    }
+
+    fn launch(&mut self) {
         let member = |index: usize| {
-            let (client, peer, all) = (&clients[index], &peers[index], all.join(","));
+            let (client, peer) = (&self.urls[index], &self.peers[index]);
             let options = format!(
-                "--name e{index} --initial-cluster {all} --listen-client-urls {client} \
-                 --advertise-client-urls {client} --listen-peer-urls {peer} \
-                 --initial-advertise-peer-urls {peer}"
+                "{} --listen-client-urls {client} --advertise-client-urls {client} \
+                 --listen-peer-urls {peer}",
+                self.identity(index)
             );
-            let log = File::create(dir.path().join(format!("e{index}.log"))).unwrap();
+            let log = File::create(self.dir.path().join(format!("e{index}.log"))).unwrap();
             let mut etcd = Background::command(&format!("etcd {options}"));
-            Some(Background::spawn(etcd.current_dir(&dir).stderr(log)))
+            Some(Background::spawn(etcd.current_dir(&self.dir).stderr(log)))
         };
-        let members = (0..3).map(member).collect();
-        for url in clients {
+        self.members = (0..3).map(member).collect();
+        for url in &self.urls {
             wait_until("etcd was healthy", || fetch(&format!("{url}/health")).is_some());
         }
-        Self { urls: clients.to_vec(), members, _dir: dir }
+    }
+
+    fn identity(&self, index: usize) -> String {
+        let all: Vec<_> = (0..3).map(|index| format!("e{index}={}", self.peers[index])).collect();
+        let (all, peer) = (all.join(","), &self.peers[index]);
+        format!("--name e{index} --initial-cluster {all} --initial-advertise-peer-urls {peer}")
+    }
+
+    fn etcdctl(&self, words: &str) -> Command {
+        let mut command = Command::new("etcdctl");
+        command.args(["--endpoints", &self.urls[0]]).args(words.split_whitespace());
+        command.current_dir(&self.dir).env("NO_PROXY", "*");
+        command
+    }
+
+    pub fn control(&self, words: &str) -> String {
+        Ran::from(&mut self.etcdctl(words)).ok()
+    }
+
+    pub fn back_up(&self) {
+        self.control("snapshot save backup");
+    }
+
+    /// As etcd's guide has it: every member stops, and starts again from the backup.
+    pub fn restore(&mut self) {
+        self.members.clear();
+        for index in 0..3 {
+            fs::remove_dir_all(self.dir.path().join(format!("e{index}.etcd"))).unwrap();
+            self.control(&format!("snapshot restore backup {}", self.identity(index)));
+        }
+        self.launch();
+    }
+
+    /// Returns a call that waits until a key with this in it is written, from now on.
+    pub fn watch_for(&self, text: &str) -> impl FnOnce() {
+        let now: Value = serde_json::from_str(&self.control("get none -w json")).unwrap();
+        let next = now["header"]["revision"].as_u64().unwrap() + 1;
+        let mut watch = self.etcdctl(&format!("watch --prefix baton/ --rev {next}"));
+        let mut watch = watch.stdout(Stdio::piped()).spawn().unwrap();
+        move || {
+            let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+            assert!(lines.any(|line| line.unwrap().contains(text)));
+            watch.kill().and_then(|()| watch.wait()).unwrap();
+        }
     }
 
     fn kill_leader(&mut self) {

@@ -273,9 +273,9 @@ fn a_controller_that_has_lost_its_catalog_erases_and_closes_nothing() {
     cluster.process("c1").kill().unwrap();
     cluster.process("c1").empty_data().unwrap();
     cluster.revive("c1");
-    wait_until("status named each member that the catalog lacks", || {
+    wait_until("status said what to do", || {
         let problems = cluster.api.get("status").ok::<Status>().problems;
-        problems.iter().filter(|problem| problem.message.contains("no record")).count() == 4
+        problems.iter().any(|problem| problem.advice.contains("baton catalog rebuild`"))
     });
     let new = json!({ "name": "new", "size_bytes": GIB }).to_string();
     assert_eq!(cluster.api.send("POST", "volumes", &new).status, 503);
@@ -296,7 +296,7 @@ fn a_controller_that_has_lost_its_catalog_vouches_for_no_disk() {
     assert!(write.join().unwrap());
 }
 
-/// Stops the controller to copy its catalog, or to put the copy back.
+/// Stops the controller to copy its catalog, or to put the copy back and have it rebuilt.
 fn copy_catalog(cluster: &TestCluster, is_restoring: bool) {
     let controller = cluster.process("c1");
     let (catalog, backup) = (controller.entry().data.join("catalog.redb"), cluster.dir().join("b"));
@@ -304,6 +304,7 @@ fn copy_catalog(cluster: &TestCluster, is_restoring: bool) {
     controller.kill().unwrap();
     std::fs::copy(from, to).unwrap();
     cluster.revive("c1");
+    cluster.api.post("catalog/rebuild", Value::Null).ok::<Value>();
     wait_until("h2 was back", || cluster.api.get("hosts/h2").body["up"] == true);
 }
 
@@ -317,9 +318,10 @@ fn a_vm_that_has_moved_since_the_catalogs_backup_can_be_attached_again_with_its_
     api.step("m", "finish").ok::<Migration>();
     assert!(writes(&moved["disk"]));
     copy_catalog(&cluster, true);
-    wait_until("the move's export was closed", || all_closed(&moved));
+    assert!(writes(&moved["disk"]));
 
     assert_eq!(api.delete("attachments/vm").status, 204);
+    assert!(all_closed(&moved));
     let again = json!({ "name": "vm", "host": "h2", "volumes": ["disk"] });
     let uri = &api.post("attachments", again).ok::<Attachment>().exports["disk"];
     assert_eq!(Client::connect(uri).unwrap().read(0, 4096).unwrap(), [1; 4096]);
@@ -353,6 +355,8 @@ fn a_node_is_not_removed_with_a_replica_that_has_come_to_it_since_the_catalogs_b
     cluster.baton(&format!("node remove {old} --timeout 60")).ok();
     copy_catalog(&cluster, true);
 
+    // The rebuild has recovered the first removal too.
+    api.post(&format!("nodes/{old}/undrain"), Value::Null).ok::<Value>();
     cluster.baton(&format!("node remove {new} --timeout 60")).ok();
     assert_eq!((is_on(old), is_on(new)), (true, false));
 }

@@ -5,6 +5,7 @@ mod api;
 mod backups;
 mod bad_input;
 mod bench;
+mod catalog;
 mod command_line;
 mod deployment;
 mod drives;

@@ -93,7 +93,8 @@ pub struct Volume {
 impl Survey {
     pub fn add_copy(&mut self, shard: ShardId, HeldCopy { volume, is_set_aside, state }: HeldCopy) {
         self.disks.extend(state.members.iter().map(|member| (member.disk, member.shard.node)));
-        let rank = |state: &State, is_set_aside: bool| (state.salvages(), !is_set_aside, state.applied);
+        let rank =
+            |state: &State, is_set_aside: bool| (state.salvages(), !is_set_aside, state.applied);
         let mut new = Found { state, is_set_aside, is_confirmed: false, copies: BTreeSet::new() };
         let copy = (shard, new.state.salvages());
         if let Some(old) = self.volumes.remove(&volume) {
