@@ -362,6 +362,8 @@ pub enum Command {
     Marks,
     /// To a host: all of its exports.
     HeldExports,
+    /// To a host that presents block devices: the path of an exported volume's, once it is usable.
+    Device { generation: Generation, volume: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -380,6 +382,9 @@ pub enum Done {
     HeldCopies(Vec<HeldCopy>),
     Marks(Vec<(DiskId, Mark)>),
     HeldExports(Vec<HeldExport>),
+    Device {
+        path: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

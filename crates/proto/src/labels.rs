@@ -19,6 +19,7 @@ pub enum Label {
     Snapshot(SnapshotLabel),
     /// The name of the host that has the pin of this generation.
     Reader(Generation, String),
+    Connections(ConnectionsLabel),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,10 +62,26 @@ pub struct MigrationLabel {
     pub source: Generation,
 }
 
+/// A volume's connections. They end with the release of its last owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ConnectionsLabel {
+    /// As in [`VolumeLabel`].
+    pub version: u64,
+    pub connections: Vec<Connection>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Connection {
+    pub name: String,
+    pub host: String,
+    pub is_closed: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Labels {
     pub volume: VolumeLabel,
     pub is_deleted: bool,
+    pub connections: ConnectionsLabel,
     grants: Vec<GrantLabel>,
     snapshots: Vec<SnapshotLabel>,
     readers: Vec<(Generation, String)>,
@@ -89,6 +106,9 @@ impl Labels {
             Label::Volume(label) if label.version > self.volume.version => {
                 self.volume.clone_from(label);
             }
+            Label::Connections(label) if label.version > self.connections.version => {
+                self.connections.clone_from(label);
+            }
             Label::Deleted => self.is_deleted = true,
             Label::Snapshot(label) if self.snapshot(label.id).is_none() => {
                 self.snapshots.push(label.clone());
@@ -102,14 +122,15 @@ impl Labels {
     }
 
     pub(crate) fn add_grant(&mut self, label: &GrantLabel) {
-        if self.grant(label.generation).is_none() {
-            self.grants.push(label.clone());
-        }
+        self.grants.push(label.clone());
     }
 
     /// Drops the labels whose subjects are over, or never began.
     pub(crate) fn prune(&mut self, ownership: &Ownership, snapshots: &Snapshots) {
-        self.grants.retain(|label| ownership.may_read(label.grant()));
+        let is_over = |label: &mut GrantLabel| !ownership.may_read(label.grant());
+        if self.grants.extract_if(.., is_over).count() > 0 && self.grants.is_empty() {
+            self.connections.connections.clear();
+        }
         self.snapshots.retain(|label| snapshots.get_kept(label.id).is_some());
         if !self.readers.is_empty() {
             let pins: BTreeSet<_> = snapshots.pins().iter().map(|pin| pin.generation).collect();
@@ -123,6 +144,9 @@ impl Label {
         match self {
             Self::Volume(VolumeLabel { name, from, .. }) => {
                 are_names(from.iter().flat_map(|(snapshot, of)| [snapshot, of]).chain([name]))
+            }
+            Self::Connections(label) => {
+                are_names(label.connections.iter().flat_map(|it| [&it.name, &it.host]))
             }
             Self::Deleted => true,
             Self::Snapshot(SnapshotLabel { name, .. }) | Self::Reader(_, name) => {

@@ -162,8 +162,11 @@ impl State {
             Record::Relocate(placement) => self.snapshots.relocate(placement),
             Record::Filled { version } => self.snapshots.end_fill(*version, index),
             Record::LabelledOffer(label) => {
-                self.labels.add_grant(label);
-                self.ownership.offer(label.grant())
+                let outcome = self.ownership.offer(label.grant());
+                if outcome == Outcome::Applied {
+                    self.labels.add_grant(label);
+                }
+                outcome
             }
             Record::Label(label) => self.labels.add(label),
         };

@@ -11,7 +11,7 @@ use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
 use crate::etcd::{Etcd, cluster_on};
-use crate::harness::{Api, GIB, Load, TestCluster, fetch, run, wait_until};
+use crate::harness::{Answer, Api, GIB, Load, TestCluster, fetch, run, wait_until};
 
 fn write(uri: &str, byte: u8) {
     Client::connect(uri).unwrap().write(0, &[byte; 4096]).unwrap();
@@ -33,6 +33,11 @@ fn visiting<T>(api: &Api, volume: &str, visit: impl FnOnce(&str) -> T) -> T {
     result
 }
 
+fn connect(api: &Api, volume: &str, name: &str, host: &str) -> Answer {
+    let new = json!({ "name": name, "attachment": "nova", "host": host });
+    api.post(&format!("volumes/{volume}/connections"), new)
+}
+
 fn items(api: &Api, collection: &str) -> Vec<Value> {
     api.get(&format!("{collection}?limit=1000")).ok::<Page<Value>>().items
 }
@@ -43,11 +48,15 @@ fn listing(api: &Api) -> Value {
         let pick = |item: Value| fields.iter().map(|&it| (it, item[it].clone())).collect();
         items(api, collection).into_iter().map(pick).collect()
     };
+    let mut attachments = items(api, "attachments");
+    for connections in attachments.iter_mut().filter_map(|it| it["connections"].as_array_mut()) {
+        connections.sort_by_key(Value::to_string);
+    }
     let mut migrations = items(api, "migrations");
     migrations.retain(|it| it["state"] == "open" || it["state"] == "switched");
     json!({
         "volumes": list("volumes", &["name", "id", "size_bytes", "owner", "attachment", "limits", "from"]),
-        "attachments": items(api, "attachments"),
+        "attachments": attachments,
         "migrations": migrations,
         "snapshots": list("snapshots", &["name", "volumes", "created", "exported"]),
         "nodes": list("nodes", &["name", "rack", "address", "shards", "mode"]),
@@ -151,6 +160,19 @@ impl Fleet {
         api.vm("db", "h2", &["db-log", "db-data"], GIB);
         let db = api.begin("switched", "db", "h1").exports;
 
+        // As Cinder does it: one move that was given up, and one that is half begun.
+        ["nova-a", "nova-b"].into_iter().for_each(|name| drop(create(api, name)));
+        for (volume, name, host) in [
+            ("nova-b", "c1", "h1"),
+            ("nova-a", "c2", "h1"),
+            ("nova-a", "c3", "h2"),
+            ("nova-b", "c4", "h2"),
+        ] {
+            connect(api, volume, name, host).ok::<Value>();
+        }
+        assert_eq!(api.delete("volumes/nova-b/connections/c4").status, 204);
+        connect(api, "nova-a", "c5", "h2").ok::<Value>();
+
         create(api, "image");
         visiting(api, "image", |uri| write(uri, 3));
         api.snapshot("golden", &["image"]);
@@ -171,7 +193,7 @@ impl Fleet {
         let Rebuild { volumes, attachments, migrations, snapshots, snapshot_exports, .. } = *report;
         assert_eq!(
             [volumes, attachments, migrations, snapshots, snapshot_exports],
-            [9, 3, 2, 3, 1]
+            [11, 4, 3, 3, 1]
         );
         assert!(report.missing.is_empty() && report.notes.is_empty(), "{report:?}");
         assert_listed(api, &self.listed);
@@ -179,6 +201,11 @@ impl Fleet {
         assert_eq!(ended.state, MigrationState::Finished);
         api.step("switched", "abort").refused(409, "has switched");
         api.step("switched", "finish").ok::<Migration>();
+        connect(api, "nova-b", "c6", "h2").ok::<Value>();
+        for source in ["nova-b/connections/c1", "nova-a/connections/c2"] {
+            assert_eq!(api.delete(&format!("volumes/{source}")).status, 204);
+        }
+        assert_eq!(api.volume("nova-b").owner.unwrap(), "h2");
 
         let new = create(api, "new");
         assert!(self.ids.iter().all(|&old| old < new.id));
@@ -198,7 +225,7 @@ impl Fleet {
         }
         // The deleted volume goes with its last snapshot, and the others stay.
         assert_eq!(api.delete("snapshots/golden").status, 204);
-        wait_until("each node had just the live volumes", || replicas(api, "n1") == 11);
+        wait_until("each node had just the live volumes", || replicas(api, "n1") == 13);
         wait_until("all was well", || api.get("status").ok::<Status>().problems.is_empty());
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
 use baton_proto::admin::{Command, CommandError, DELETED, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
-use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Outcome, Party, Record, ShardId};
+use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Party, Record, ShardId};
 use baton_proto::{Label, RackId, Salvaged, State, VolumeId};
 use futures_util::future::join_all;
 
@@ -290,12 +290,7 @@ impl Controller {
         if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
             volume.limits = Limits { iops, bytes_per_s };
             let latest = self.targets.describe(&volume).await?.description.state.labels.volume;
-            let label = Label::Volume(volume.label(latest.version + 1));
-            if self.targets.commit(&volume, Record::Label(Box::new(label))).await?
-                != Outcome::Applied
-            {
-                return Err(CONTENDED);
-            }
+            self.targets.relabel(&volume, Label::Volume(volume.label(latest.version + 1))).await?;
         }
         transaction.put(&volume);
         volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Links;
 use crate::catalog::rows::Volume;
-use crate::failure::{Failure, Result};
+use crate::failure::{CONTENDED, Failure, Result};
 
 /// Long enough to ride out any failover.
 const PATIENCE: Duration = Duration::from_millis(2500);
@@ -51,6 +51,14 @@ impl Targets {
 
     pub async fn label(&self, volume: &Volume, label: Label) -> Result<()> {
         self.commit(volume, Record::Label(Box::new(label))).await.map(drop)
+    }
+
+    /// For a label that has a version. The call starts again if another has taken that.
+    pub async fn relabel(&self, volume: &Volume, label: Label) -> Result<()> {
+        match self.commit(volume, Record::Label(Box::new(label))).await? {
+            Outcome::Applied => Ok(()),
+            _ => Err(CONTENDED),
+        }
     }
 
     pub async fn commit_on_each(&self, volumes: &[Volume], record: Record) -> Result<Vec<Outcome>> {

@@ -1,6 +1,6 @@
 //! Checks the catalog against its witnesses' marks, and opens or closes the guard.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -198,10 +198,10 @@ impl Continuity {
         let awaited =
             self.catalog.get::<Rebuilt>("").await?.map(|it| it.awaited).unwrap_or_default();
         let mut commits = HashMap::new();
+        for run in BTreeSet::from_iter(marks.iter().map(|(_, mark)| mark.run)) {
+            commits.insert(run, self.catalog.commits_of(run).await?);
+        }
         for (name, mark) in marks {
-            if !commits.contains_key(&mark.run) {
-                commits.insert(mark.run, self.catalog.commits_of(mark.run).await?);
-            }
             if !bears(*mark, era, commits[&mark.run], awaited.contains(&NodeId::named(name))) {
                 return Ok(Some(name.clone()));
             }

@@ -120,6 +120,15 @@ impl Tables {
             },
             owner_changes: 0,
         };
+        let connections = disks.iter().flat_map(|disk| {
+            disk.connections.iter().map(|it| Connection {
+                name: it.name.clone(),
+                volume: contents.volumes[&disk.volume].name.clone(),
+                host: it.host.clone(),
+                is_closed: it.is_closed,
+            })
+        });
+        let connections = connections.collect();
         let disks: Vec<_> = disks.iter().map(disk).collect();
         let mut grants: BTreeSet<_> = disks.iter().map(|disk| (host, disk.generation)).collect();
         let under_way = migration.as_ref().filter(|it| !it.is_finished);
@@ -152,6 +161,7 @@ impl Tables {
             disks,
             highest: Generation(contents.era),
             migration: under_way.map(|it| it.id.clone()),
+            connections,
         });
     }
 

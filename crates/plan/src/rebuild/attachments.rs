@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_proto::{Generation, GrantLabel, MigrationLabel, VolumeId};
+use baton_proto::{Connection, Generation, GrantLabel, MigrationLabel, VolumeId};
 
 use super::{Socket, Sockets, Volume, Volumes, rename_duplicates};
 
@@ -24,6 +24,7 @@ pub struct Disk {
     pub socket: Socket,
     /// If not, its attaching was cut short before any VM could have it.
     pub is_claimed: bool,
+    pub connections: Vec<Connection>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -40,6 +41,7 @@ pub struct Migration {
 /// What one volume's log says of its attachment.
 struct Part<'a> {
     id: VolumeId,
+    connections: &'a [Connection],
     /// Of its owner, or else of the grant that it is offered to.
     holder: &'a GrantLabel,
     is_claimed: bool,
@@ -59,7 +61,8 @@ impl<'a> Part<'a> {
         // A later attachment's offer has yet to displace an owner that is over.
         let attaching = offered.filter(|label| label.migration.is_none());
         let holder = attaching.or(owner)?;
-        Some(Self { id, holder, is_claimed: attaching.is_none(), under_way })
+        let connections = &labels.connections.connections;
+        Some(Self { id, connections, holder, is_claimed: attaching.is_none(), under_way })
     }
 
     /// The label of this migration, if the volume has been offered to it.
@@ -146,7 +149,13 @@ fn assemble(
     let disk = |part: &Part| {
         let (_, generation) = source_of(part, under_way);
         let (socket, is_claimed) = (sockets.of(host, generation), !is_unclaimed(generation));
-        Disk { volume: part.id, generation, socket, is_claimed }
+        let mut connections = if is_claimed { part.connections.to_vec() } else { Vec::new() };
+        for connection in &mut connections {
+            // A migration's end closes them, with no word to the volumes.
+            let is_destination = under_way.is_some_and(|it| it.host == connection.host);
+            connection.is_closed |= connection.host != host && !is_destination;
+        }
+        Disk { volume: part.id, generation, socket, is_claimed, connections }
     };
     let disks: Vec<_> = parts.iter().map(disk).collect();
     if disks.iter().any(|disk| !disk.is_claimed) {
