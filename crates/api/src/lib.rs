@@ -8,6 +8,7 @@ mod error;
 mod keys;
 mod snapshot;
 mod token;
+mod version;
 mod volume;
 
 pub use attachment::*;
@@ -18,6 +19,7 @@ pub use error::*;
 pub use keys::*;
 pub use snapshot::*;
 pub use token::*;
+pub use version::*;
 pub use volume::*;
 
 use serde::{Deserialize, Serialize};

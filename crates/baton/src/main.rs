@@ -23,6 +23,7 @@ mod snapshot;
 mod status;
 mod tool;
 mod up;
+mod upgrade;
 mod volume;
 
 use std::path::PathBuf;
@@ -95,6 +96,8 @@ enum Command {
     Cert(cert::Certs),
     /// Rebuild a catalog that is empty or old
     Catalog(catalog::Catalog),
+    /// Show what each member runs, and finalise an upgrade
+    Upgrade(upgrade::Upgrade),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(baton completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -141,6 +144,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Control(verb) => verb.run(Role::Control),
         Command::Cert(certs) => certs.run(),
         Command::Catalog(catalog) => catalog.run(),
+        Command::Upgrade(upgrade) => upgrade.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);

@@ -70,6 +70,7 @@ impl Controller {
             rebuild_left_s,
             migrations,
             latency: self.waits.summary(),
+            versions: self.versions.show(),
         };
         let mut problems = Vec::from_iter(or_else(self.catalog_problem(), || None).await);
         // An old roster would mislead.
@@ -79,6 +80,7 @@ impl Controller {
             problems.extend(self.node_problems(&status.nodes));
             problems.extend(self.control_problems());
             problems.extend(self.keys.issuer.problems(&roster.revoked));
+            problems.extend(self.versions.problem());
         }
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         status.health = problems.first().map_or(Severity::Ok, |worst| worst.severity);

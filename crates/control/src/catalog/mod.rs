@@ -63,6 +63,11 @@ impl Catalog {
         Ok(Self { backend, guard: Some((guard, self.backend)) })
     }
 
+    /// Panics if it is not guarded.
+    pub fn guard(&self) -> &Arc<Guard> {
+        &self.guard.as_ref().expect("the catalog is guarded").0
+    }
+
     /// The same rows, even if they are old.
     pub fn unguarded(&self) -> Self {
         let backend = self.guard.as_ref().map_or(&self.backend, |(_, backend)| backend).clone();
@@ -92,12 +97,11 @@ impl Catalog {
 
     /// Opens the guard, unless the era has changed since this unguarded transaction read it.
     pub async fn begin_run(&self, mut transaction: Transaction) -> Result<(), CatalogError> {
-        let (guard, _) = self.guard.as_ref().expect("only a guarded catalog has runs");
         let (era, run) = (transaction.get::<Era>("").await?.unwrap_or_default(), rand::random());
         let pass = Pass { era: transaction.seen[&path::<Era>("")].clone(), run };
         transaction.writes.insert(run_key(run), Some(b"1".into()));
         transaction.commit().await?;
-        guard.open(pass, CatalogMark { era: era.number, run, commits: 1 });
+        self.guard().open(pass, CatalogMark { era: era.number, run, commits: 1 });
         Ok(())
     }
 

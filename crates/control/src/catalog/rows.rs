@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 pub use baton_api::Connection;
 use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
+use baton_proto::VolumeLabel;
 pub use baton_proto::admin::DELETED;
 use baton_proto::admin::{self, Limits, Listing, Site};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
 };
-use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, VolumeId, VolumeLabel};
+use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
@@ -587,10 +588,6 @@ pub struct Rebuilt {
     pub awaited: BTreeSet<NodeId>,
 }
 
-/// Rises with each change to these rows that an earlier version would misread.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Format(pub u32);
-
-impl Format {
-    pub const CURRENT: Self = Self(3);
-}
+/// The cluster's version. No row is of a later one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Format(pub Version);

@@ -44,11 +44,11 @@ enum Witness {
 }
 
 impl Continuity {
-    pub fn new(catalog: &Catalog, guard: Arc<Guard>, links: Arc<Links>) -> Self {
+    pub fn new(catalog: &Catalog, links: Arc<Links>) -> Self {
         Self {
             guarded: catalog.clone(),
             catalog: catalog.unguarded(),
-            guard,
+            guard: catalog.guard().clone(),
             links,
             nodes: Mutex::default(),
             wake: Notify::new(),

@@ -6,6 +6,7 @@
 
 mod admin;
 mod census;
+mod departure;
 mod fill;
 mod heartbeat;
 mod lend;
@@ -23,6 +24,7 @@ use baton_proto::{ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
 use self::census::Census;
+pub use self::departure::Departure;
 use self::fill::Fills;
 use self::lend::Loans;
 use self::salvage::Histories;
