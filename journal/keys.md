@@ -65,7 +65,7 @@ What this gives up:
 - Only controllers bar an overdue newcomer. A node doesn't know all members, and its clock must not matter. Such a certificate can come only from `baton cert issue`.
 - `--again` gives a name a new key, but the old one's certificate works until the name is revoked or the authority replaced.
 - A member learns of controllers only when it joins.
-- A lost catalog forgets whose key is whose. It learns again from each member that connects, unless that one is overdue by then.
+- A lost catalog forgets whose key is whose. After its [rebuild](catalog-rebuild.md) it learns again from each member that connects.
 - etcd's certificates last a century, and its authority is replaced by hand.
 
 ## What went wrong
