@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use baton_proto::{NAME_RULE, is_valid_name};
+use baton_proto::{NAME_RULE, is_valid_name, is_volume_label};
 use reqwest::{Method, RequestBuilder, Response};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
@@ -57,6 +57,12 @@ macro_rules! path {
 fn checked(name: &str) -> Result<&str, ApiError> {
     let complaint = || format!("{name:?} is not a name, which must be {NAME_RULE}");
     is_valid_name(name).then_some(name).ok_or_else(|| ApiError::new(Code::Malformed, complaint()))
+}
+
+/// The path of a call about a volume's copies, which a deleted volume may still have.
+fn copies_path(volume: &str, call: &str) -> Result<String, ApiError> {
+    let volume = if is_volume_label(volume) { volume } else { checked(volume)? };
+    Ok(format!("volumes/{volume}/{call}"))
 }
 
 /// Calls one of the controllers, and turns to the next whenever a call fails as retryable.
@@ -185,19 +191,19 @@ impl Client {
     }
 
     pub async fn salvage(&self, volume: &str, salvage: &Salvage) -> Result<Volume, Error> {
-        self.post(&path!("volumes/{}/salvage", volume), salvage).await
+        self.post(&copies_path(volume, "salvage")?, salvage).await
     }
 
     pub async fn plan_salvage(&self, volume: &str, of: &CopyFilter) -> Result<SalvagePlan, Error> {
-        self.answer(Method::GET, &path!("volumes/{}/salvage", volume), &|it| it.query(of)).await
+        self.answer(Method::GET, &copies_path(volume, "salvage")?, &|it| it.query(of)).await
     }
 
     pub async fn copies(&self, volume: &str) -> Result<Copies, Error> {
-        self.call(Method::GET, &path!("volumes/{}/copies", volume)).await
+        self.call(Method::GET, &copies_path(volume, "copies")?).await
     }
 
     pub async fn discard(&self, volume: &str, which: &CopyFilter) -> Result<Copies, Error> {
-        self.post(&path!("volumes/{}/discard", volume), which).await
+        self.post(&copies_path(volume, "discard")?, which).await
     }
 
     pub async fn history(&self, volume: &str) -> Result<History, Error> {

@@ -148,11 +148,8 @@ pub enum Failure {
          counts until no export or filling clone needs it"
     )]
     TooManySnapshots(String),
-    #[error(
-        "the nodes of volume {0} are full, and after a snapshot even an overwrite needs room: add \
-         drives or nodes, or delete snapshots"
-    )]
-    NoRoomForSnapshot(String),
+    #[error("the nodes of volume {0} are full, and {1}: add drives or nodes, or delete snapshots")]
+    FullNodes(String, &'static str),
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
@@ -222,7 +219,7 @@ impl Failure {
             | DriveRefused(..) => Code::Conflict,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
             Busy | TooManyPins(_) => Code::Busy,
-            NoPlace(self::NoPlace::NoRoom) | NoRoomForSnapshot(_) => Code::NoRoom,
+            NoPlace(self::NoPlace::NoRoom) | FullNodes(..) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
             | Silent(_) | Untold(_) | Command(..) | Fenced(_) | Filling(_) => Code::Unavailable,
         }

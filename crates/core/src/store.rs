@@ -95,8 +95,9 @@ pub trait Store {
     /// Runs that cover all of `blocks` that were written or trimmed between two snapshots.
     fn written_between(&self, volume: VolumeId, two: [&Snapshot; 2], blocks: Blocks)
     -> Vec<Blocks>;
-    /// For each snapshot, in order, the data that would go with it.
-    fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64>;
+    /// The bytes that would go with a snapshot, in as many extents as a turn has time for; and the
+    /// extent to go on from, if any is left.
+    fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>);
 
     // The origin. An extent is unfilled while it has a gap of the origin's version. That alone is
     // no flaw, but a read that needs those blocks is [`Flawed`] all the same.

@@ -74,6 +74,15 @@ impl fmt::Display for Identity {
 /// What [`is_valid_name`] demands, for error messages.
 pub const NAME_RULE: &str = "1 to 128 of A-Za-z0-9._- that start with a letter or a digit";
 
+/// Whether a volume may go by this: a name, or the `~NAME.ID` of one that is deleted but kept for
+/// its snapshots.
+pub fn is_volume_label(label: &str) -> bool {
+    match label.strip_prefix('~').and_then(|rest| rest.rsplit_once('.')) {
+        Some((name, id)) => is_valid_name(name) && is_valid_name(id),
+        None => is_valid_name(label),
+    }
+}
+
 /// Whether a member, rack, volume, attachment or migration may have this name.
 pub fn is_valid_name(name: &str) -> bool {
     name.len() <= 128

@@ -83,7 +83,7 @@ pub enum Record {
     },
     /// Says where a clone's source is now.
     Relocate(Placement),
-    /// From the target alone: every replica has all that it needs of the origin of this version.
+    /// From the target alone: the replicas have all that they need of the origin of this version.
     Filled {
         version: Index,
     },

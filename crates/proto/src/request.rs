@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Blocks, Epoch, Extents, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp,
+    Blocks, Epoch, Extent, Extents, Grant, Index, Member, Outcome, Payload, Record, ShardId, Stamp,
 };
 use crate::{MemberRole, Placement, SnapshotId, State, VolumeId};
 
@@ -42,8 +42,8 @@ pub enum Op {
     Changes { grant: Grant, blocks: Blocks },
     /// Which of a snapshot's extents may hold data. Controllers only.
     Extents { snapshot: SnapshotId },
-    /// How much data each snapshot alone holds. Controllers only.
-    SnapshotSpace,
+    /// How much data a snapshot alone holds, in some of the extents from this one on. Controllers only.
+    HeldAlone { snapshot: SnapshotId, from: Extent },
     /// The committed state, under a confirmed epoch. Controllers only.
     Describe,
     /// A path-failure report. A replica answers at once with the route that it knows, unless it
@@ -79,8 +79,11 @@ pub enum Answer {
     /// The runs that may hold data, or may have changed, in order. No other block does, or has.
     Allocated(Vec<Blocks>),
     Extents(Extents),
-    /// In bytes.
-    SnapshotSpace(Vec<(SnapshotId, u64)>),
+    /// With the first extent that has yet to be counted.
+    HeldAlone {
+        bytes: u64,
+        next: Option<Extent>,
+    },
     Description(Box<Description>),
     /// Ask the reply's target; if there is none, ask again soon. A record answered in this way
     /// may still take effect. `shards` is where this replica believes the members to be, and is

@@ -124,11 +124,11 @@ impl Snapshots {
         self.kept.len() >= SNAPSHOTS_MAX
     }
 
-    /// A snapshot or pin with a higher number than this is new here, and is not barred.
+    /// No pin has a higher number than this, and no higher one is barred. A snapshot may have one,
+    /// since a marker comes from a host, which could make up an id that leaves no numbers above it.
     pub fn highest_number(&self) -> u64 {
         let pins = self.pins.iter().map(|pin| pin.generation.0);
-        let numbers = self.kept.iter().map(|snapshot| snapshot.id.0).chain(pins);
-        numbers.chain(self.ended.latest.last().copied()).fold(self.ended.floor, Ord::max)
+        pins.chain(self.ended.latest.last().copied()).fold(self.ended.floor, Ord::max)
     }
 
     pub fn pins(&self) -> &[Pin] {
@@ -154,7 +154,7 @@ impl Snapshots {
         self.pins.iter().any(|pin| matches!(pin.reader, Reader::Clone(_)))
     }
 
-    /// `None` once every replica has been filled.
+    /// `None` once the replicas have been filled.
     pub fn origin(&self) -> Option<&Origin> {
         self.origin.as_deref()
     }

@@ -171,8 +171,12 @@ impl State {
             return Some(Access::Volume);
         }
         let pin = self.snapshots.pin_of(grant)?;
+        let snapshot = self.snapshots.get_kept(pin.snapshot)?;
+        // A salvage applies entries that were never committed. So this history's copy of an earlier
+        // snapshot may differ from the one that a backup was made of.
         let since = pin.since.and_then(|id| self.snapshots.get_kept(id));
-        Some(Access::Snapshot { snapshot: self.snapshots.get_kept(pin.snapshot)?, since })
+        let since = since.filter(|since| since.index > self.salvaged_at);
+        Some(Access::Snapshot { snapshot, since })
     }
 
     pub fn member(&self, id: ReplicaId) -> Option<&Member> {

@@ -107,3 +107,31 @@ fn a_late_revert_does_not_undo_a_later_owners_writes() {
     assert_eq!(volume.revert(6), Outcome::Repeated);
     assert_eq!(volume.0.snapshots.origin(), None);
 }
+
+#[test]
+fn a_host_that_forges_a_marker_does_not_use_up_the_clusters_numbers() {
+    let mut volume = Volume::with_two_snapshots();
+    let (grant, session) = (Grant { generation: Generation(3), host: HOST }, SessionId(1));
+    volume.apply(Record::Offer(grant));
+    volume.apply(Record::Open { grant, previous: None, session });
+    volume.apply(Record::Claim(grant));
+    let (writer, id) = (Writer { grant, session, sequence: 0 }, SnapshotId(u64::MAX));
+    volume.apply(Record::Marker { writer, take: Take { id, cut: 0 } });
+    assert_eq!(volume.kept(), [FIRST, SECOND, id]);
+    assert!(volume.0.snapshots.highest_number() <= 3);
+}
+
+#[test]
+fn snapshots_are_not_compared_across_a_salvage() {
+    let mut volume = Volume::with_two_snapshots();
+    let is_compared = |volume: &Volume| {
+        let access = volume.0.access(Grant { generation: Generation(3), host: HOST });
+        matches!(access.unwrap(), Access::Snapshot { since: Some(_), .. })
+    };
+    volume.export(3, Some(FIRST));
+    let first = volume.0.snapshots.get(FIRST).unwrap().index;
+    for (salvaged_at, expected) in [(first - 1, true), (first + 1, false)] {
+        volume.0.salvaged_at = salvaged_at;
+        assert_eq!(is_compared(&volume), expected, "salvaged at {salvaged_at}");
+    }
+}

@@ -102,7 +102,7 @@ impl<S: Store> Store for Recorder<S> {
         fn allocated_in(&self, volume: VolumeId, of: &Snapshot, blocks: Blocks) -> Vec<Blocks>;
         fn extents_in(&self, volume: VolumeId, snapshot: &Snapshot) -> RoaringBitmap;
         fn written_between(&self, id: VolumeId, two: [&Snapshot; 2], blocks: Blocks) -> Vec<Blocks>;
-        fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64>;
+        fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>);
         fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
         fn has_gaps(&self, volume: VolumeId) -> bool;
         fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;

@@ -295,8 +295,9 @@ impl<Q: Queue> Store for ShardStore<Q> {
         self.volume(volume).written(blocks, two[0].index + 1..two[1].index + 1)
     }
 
-    fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64> {
-        self.volume(volume).blocks_held_alone().into_iter().map(bytes).collect()
+    fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>) {
+        let (blocks, next) = self.volume(volume).held_alone(of.index, from);
+        (bytes(blocks), next)
     }
 
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 
-use baton_api::{Attachment, Node, Page, Snapshot, Status, Volume};
+use baton_api::{Attachment, Copies, Node, Page, Snapshot, Status, Volume};
 use baton_local::Shape;
 use baton_nbd_client::{Client, Errno, Error};
 use baton_proto::limits::SNAPSHOTS_MAX;
@@ -362,10 +362,76 @@ fn a_full_cluster_refuses_a_snapshot_and_deleting_one_makes_room() {
         status(api).problems.iter().filter(|it| it.message.contains("is full")).count() >= 2
     });
     api.post("snapshots", json!({ "name": "more", "volumes": ["disk"] })).refused(507, "full");
+    api.delete("attachments/vm").ok::<Value>();
+    api.post("volumes/disk/revert", json!({ "snapshot": "kept" })).refused(507, "full");
+    let mut live = disk(&api.vm("vm", "h1", &["disk"], GIB), "disk");
     assert!(head(&api.export("kept", "h2", None)["disk"], data.len()) == data);
     api.delete("snapshots/kept/exports/h2").ok::<Value>();
     api.delete("snapshots/kept").ok::<Value>();
     wait_until("there was room again", || live.write(0, &data).is_ok());
+}
+
+fn kill_all_but_n1(cluster: &TestCluster) {
+    ["n2", "n3"].iter().for_each(|node| cluster.process(node).kill().unwrap());
+}
+
+#[test]
+fn a_salvage_brings_back_no_snapshot_or_export_that_has_ended_and_backups_go_on() {
+    let cluster = TestCluster::start();
+    let (api, data) = (&cluster.api, noise(1, MIB as usize));
+    let mut live = disk(&api.vm("vm", "h1", &["disk"], GIB), "disk");
+    live.write(0, &data).unwrap();
+    ["kept", "deleted"].iter().for_each(|name| drop(api.snapshot(name, &["disk"])));
+    let closed = &api.export("kept", "h2", None)["disk"];
+    live.write(0, &noise(2, 2 * MIB as usize)).unwrap();
+    wait_until("n1 had all of that", || {
+        let copies: Copies = api.get("volumes/disk/copies").ok();
+        copies.copies.iter().all(|copy| copy.last_entry == copies.copies[0].last_entry)
+    });
+    ["n1", "h2"].iter().for_each(|name| cluster.process(name).kill().unwrap());
+    api.delete("snapshots/kept/exports/h2").ok::<Value>();
+    api.delete("snapshots/deleted").ok::<Value>();
+    api.snapshot("lost", &["disk"]);
+    kill_all_but_n1(&cluster);
+    cluster.revive("n1");
+    cluster.baton("volume salvage disk --node n1 --accept-data-loss").ok();
+    ["n2", "n3"].iter().for_each(|node| cluster.revive(node));
+    api.wait_healthy("disk");
+
+    api.snapshot("next", &["disk"]);
+    for since in ["kept", "lost"] {
+        let uri = &api.export("next", "h1", Some(since))["disk"];
+        let totals = run(&format!("nbdinfo --totals --map=qemu:dirty-bitmap:{since} {uri}")).ok();
+        assert!(totals.contains("100.0%") && totals.contains("dirty"), "since {since}: {totals}");
+    }
+    assert!(head(&api.export("kept", "h1", None)["disk"], data.len()) == data);
+    wait_until("the volume had those two alone", || status(api).snapshots == 2);
+
+    // No controller tells this host that its export was closed.
+    cluster.process("c1").kill().unwrap();
+    cluster.process("h2").start().unwrap();
+    wait_until("the stale export was back", || Client::connect(closed).is_ok());
+    assert!(Client::connect(closed).unwrap().read(0, 4096).unwrap_err().is_fenced());
+}
+
+#[test]
+fn a_snapshot_of_a_deleted_volume_can_be_salvaged() {
+    let cluster = TestCluster::start();
+    let (api, data) = (&cluster.api, noise(1, MIB as usize));
+    disk(&api.vm("vm", "h1", &["disk"], GIB), "disk").write(0, &data).unwrap();
+    api.snapshot("kept", &["disk"]);
+    let name = format!("~disk.v{}", api.volume("disk").id);
+    for path in ["attachments/vm", "volumes/disk"] {
+        api.delete(path).ok::<Value>();
+    }
+    wait_until("n1 had all of it", || {
+        let copies: Copies = api.get(&format!("volumes/{name}/copies")).ok();
+        copies.copies.iter().all(|copy| copy.last_entry == copies.copies[0].last_entry)
+    });
+    kill_all_but_n1(&cluster);
+    cluster.baton(&format!("volume salvage {name} --node n1 --accept-data-loss")).ok();
+    assert!(head(&api.export("kept", "h2", None)["disk"], data.len()) == data);
+    api.delete(&format!("volumes/{name}")).refused(400, "not a name");
 }
 
 /// Calls for a snapshot of a VM whose agent is stopped, and kills the controller while it waits.

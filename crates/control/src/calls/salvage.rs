@@ -69,6 +69,7 @@ impl Controller {
             (Err(failure), true) => return Err(failure),
         };
         self.record_salvage(&volume, &described).await?;
+        self.snapshots().follow_salvage(&volume, &described.description.state).await?;
         Ok(self.volume_as_described(volume, &described))
     }
 
@@ -152,7 +153,9 @@ impl Controller {
         let state = served.as_ref().map(|served| &served.description.state);
         match salvage::choose(&survey.copies, self.filter(of)?, state) {
             Ok(Some(plan)) => {
-                let losses = self.losses(&plan, &survey, served.is_some());
+                let mut losses = self.losses(&plan, &survey, served.is_some());
+                let snapshots = "Any later snapshot is lost, with what its clones have yet to copy";
+                losses.extend(volume.has_had_snapshots.then(|| snapshots.to_owned()));
                 Ok(Outlook::Ready(Box::new(plan), losses))
             }
             Ok(None) => Ok(Outlook::Done(Box::new(served.expect("only a target can say so")))),

@@ -35,6 +35,10 @@ impl Counter {
         Self { catalog, name, block: Mutex::new(0..0) }
     }
 
+    pub async fn may_have_given(&self, number: u64) -> Result<bool, CatalogError> {
+        Ok(self.catalog.get::<Taken>(self.name).await?.is_some_and(|taken| number <= taken.up_to))
+    }
+
     /// A new number above `floor`, which may have come from another controller's later block.
     pub async fn next_above(&self, floor: u64) -> Result<u64, CatalogError> {
         let mut block = self.block.lock().await;

@@ -110,8 +110,8 @@ pub struct Source {
     pub pin: Generation,
 }
 
-/// What stands for the name of a volume that is deleted but held. No call can give such a name, and
-/// it sorts after all that can be given.
+/// What stands for the name of a volume that is deleted but held. Only salvage and its like take
+/// such a name, and it sorts after all that can be given.
 pub fn nameless(volume: &Volume) -> String {
     format!("~{}.{}", volume.name, volume.id)
 }

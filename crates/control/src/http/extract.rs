@@ -4,6 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use baton_api::{CopyFilter, Paging};
+use baton_proto::is_volume_label;
 use serde::de::DeserializeOwned;
 
 use crate::failure::{Failure, check_name};
@@ -31,6 +32,22 @@ impl<S: Send + Sync, const N: usize> FromRequestParts<S> for Names<N> {
             Path::<Vec<String>>::from_request_parts(parts, state).await.map_err(malformed)?;
         names.iter().try_for_each(|name| check_name(name))?;
         Ok(Self(names.try_into().expect("the route has this many names")))
+    }
+}
+
+/// The one name in the path, which may be that of a volume that is deleted but held.
+pub struct Label(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Label {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let Path(label) =
+            Path::<String>::from_request_parts(parts, state).await.map_err(malformed)?;
+        if !is_volume_label(&label) {
+            check_name(&label)?;
+        }
+        Ok(Self(label))
     }
 }
 

@@ -12,7 +12,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Filtered, Names, Paged};
+use super::extract::{Body, Filtered, Label, Names, Paged};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 
@@ -143,7 +143,7 @@ async fn republish(
 /// Lists what the nodes hold of a volume: its replicas, and copies that are set aside.
 #[utoipa::path(get, path = "/v1/volumes/{name}/copies", params(("name" = String, Path)),
     responses((status = OK, body = Copies)))]
-async fn copies(State(control): Control, Names([name]): Names<1>) -> Result<Json<Copies>> {
+async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copies>> {
     repeat(|| control.copies(&name)).await.map(Json)
 }
 
@@ -152,7 +152,7 @@ async fn copies(State(control): Control, Names([name]): Names<1>) -> Result<Json
     request_body = CopyFilter, responses((status = OK, body = Copies)))]
 async fn discard(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Body(body): Body<CopyFilter>,
 ) -> Result<Json<Copies>> {
     repeat(|| control.discard(&name, &body)).await.map(Json)
@@ -163,7 +163,7 @@ async fn discard(
     params(("name" = String, Path), CopyFilter), responses((status = OK, body = SalvagePlan)))]
 async fn plan_salvage(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Filtered(filter): Filtered,
 ) -> Result<Json<SalvagePlan>> {
     repeat(|| control.plan_salvage(&name, &filter)).await.map(Json)
@@ -174,7 +174,7 @@ async fn plan_salvage(
     request_body = Salvage, responses((status = OK, body = Volume)))]
 async fn salvage(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Body(body): Body<Salvage>,
 ) -> Result<Json<Volume>> {
     repeat(|| control.salvage(&name, &body)).await.map(Json)

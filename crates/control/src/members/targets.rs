@@ -69,12 +69,16 @@ impl Targets {
         }
     }
 
-    /// The bytes that each snapshot holds alone.
-    pub async fn snapshot_space(&self, volume: &Volume) -> Result<Vec<(SnapshotId, u64)>> {
-        match self.ask(volume, Op::SnapshotSpace).await?.1.answer {
-            Answer::SnapshotSpace(space) => Ok(space),
-            _ => Err(Failure::NoTarget(volume.name.clone())),
+    /// The bytes that would be freed with a snapshot.
+    pub async fn held_alone(&self, volume: &Volume, snapshot: SnapshotId) -> Result<u64> {
+        let (mut total, mut rest) = (0, Some(0));
+        while let Some(from) = rest {
+            match self.ask(volume, Op::HeldAlone { snapshot, from }).await?.1.answer {
+                Answer::HeldAlone { bytes, next } => (total, rest) = (total + bytes, next),
+                _ => return Err(Failure::NoTarget(volume.name.clone())),
+            }
         }
+        Ok(total)
     }
 
     /// The target and its epoch, as the replicas know them. `seen` is the latest epoch that the

@@ -125,6 +125,7 @@ impl Clones<'_> {
             // This call is a repeat, and no host has had the volume since.
             return Ok(());
         }
+        self.0.check_room(&volume, "it could not be read until the old blocks were copied back")?;
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.0.generations.next_above(floor.0).await?);
         volume.highest = generation;

@@ -121,8 +121,10 @@ impl Exports<'_> {
             let earlier = since.as_ref().and_then(|since| snapshots.get(since.id));
             compared.push(earlier.map(|earlier| earlier.index < index));
         }
+        // One that a salvage has lost is compared with nothing, and so all counts as changed.
+        let is_ours = |id| snapshot.volume_ids().any(|ours| ours == id);
         if let Some(since) = &since
-            && (compared.contains(&Some(false)) || !compared.contains(&Some(true)))
+            && (compared.contains(&Some(false)) || !since.volume_ids().any(is_ours))
         {
             return Err(Failure::NotEarlier(since.name.clone(), snapshot.name.clone()));
         }

@@ -1,5 +1,6 @@
 //! Snapshots: taking, showing and deleting them. [`exports`] serves them, [`clones`] makes volumes
-//! of them, and [`holds`] ends what any of these has begun in a volume's log.
+//! of them, and [`holds`] ends what any of these has begun in a volume's log. [`salvage`] does that
+//! again for a log that has gone back in time.
 //!
 //! ```text
 //!           recorded             each volume has it, with the same cut
@@ -15,6 +16,7 @@
 mod clones;
 mod exports;
 mod holds;
+mod salvage;
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -50,6 +52,9 @@ pub struct Parts<'a> {
 }
 
 pub struct Snapshots<'a>(Parts<'a>);
+
+/// The bytes that each snapshot holds alone, of the volumes that answer.
+type HeldAlone = HashMap<(VolumeId, SnapshotId), u64>;
 
 /// Who puts a snapshot in its volumes' logs.
 enum Taker {
@@ -109,7 +114,7 @@ impl<'a> Snapshots<'a> {
 
     pub async fn get(&self, name: &str) -> Result<api::Snapshot> {
         let snapshot = taken(&mut self.0.catalog.transaction(), name).await?;
-        let held = self.held_alone(snapshot.volume_ids().collect()).await;
+        let held = self.held_alone(std::slice::from_ref(&snapshot)).await;
         Ok(shown(snapshot, &held))
     }
 
@@ -117,7 +122,7 @@ impl<'a> Snapshots<'a> {
         let Page { mut items, next } =
             crate::paging::page::<Snapshot>(self.0.catalog, paging).await?;
         items.retain(|snapshot| snapshot.is_taken);
-        let held = self.held_alone(items.iter().flat_map(Snapshot::volume_ids).collect()).await;
+        let held = self.held_alone(&items).await;
         Ok(Page { items: items.into_iter().map(|it| shown(it, &held)).collect(), next })
     }
 
@@ -174,7 +179,10 @@ impl<'a> Snapshots<'a> {
         states: &[State],
     ) -> Result<Snapshot> {
         for (volume, state) in volumes.iter().zip(states) {
-            self.check_room(volume, state)?;
+            if state.snapshots.is_full() {
+                return Err(Failure::TooManySnapshots(volume.name.clone()));
+            }
+            self.0.check_room(volume, "after a snapshot even an overwrite needs room")?;
         }
         let id = SnapshotId(self.0.new_number(states).await?.0);
         for volume in volumes.iter_mut() {
@@ -197,18 +205,6 @@ impl<'a> Snapshots<'a> {
         transaction.put(&Work::Snapshot.on(name));
         transaction.commit().await?;
         Ok(snapshot)
-    }
-
-    /// A snapshot takes no space itself, but after it even an overwrite does.
-    fn check_room(&self, volume: &Volume, state: &State) -> Result<()> {
-        let sightings = volume.placement.shards.iter().filter_map(|&it| self.0.fleet.sighting(it));
-        if state.snapshots.is_full() {
-            Err(Failure::TooManySnapshots(volume.name.clone()))
-        } else if sightings.filter(|sighting| sighting.load().cramped).count() > REPLICAS / 2 {
-            Err(Failure::NoRoomForSnapshot(volume.name.clone()))
-        } else {
-            Ok(())
-        }
     }
 
     async fn order(&self, taker: Taker, id: SnapshotId, volumes: &[Volume]) -> Result<()> {
@@ -262,18 +258,24 @@ impl<'a> Snapshots<'a> {
         Ok(())
     }
 
-    /// The bytes that each snapshot of these volumes holds alone, of the volumes that answer.
-    async fn held_alone(
-        &self,
-        volumes: BTreeSet<VolumeId>,
-    ) -> HashMap<(VolumeId, SnapshotId), u64> {
-        let ask = async |id| {
-            let volume = self.0.volume(id).await.ok()??;
-            let space = self.0.targets.snapshot_space(&volume).await.ok()?;
-            Some(space.into_iter().map(move |(snapshot, bytes)| ((id, snapshot), bytes)))
+    /// Each volume is asked about one snapshot at a time, since counting takes its target's time.
+    async fn held_alone(&self, snapshots: &[Snapshot]) -> HeldAlone {
+        let count = async |id| {
+            let mut held = HeldAlone::new();
+            let Ok(Some(volume)) = self.0.volume(id).await else { return held };
+            for snapshot in snapshots {
+                if snapshot.volume_ids().any(|its| its == id) {
+                    let Ok(bytes) = self.0.targets.held_alone(&volume, snapshot.id).await else {
+                        break;
+                    };
+                    held.insert((id, snapshot.id), bytes);
+                }
+            }
+            held
         };
-        let answers = join_all(volumes.into_iter().map(ask).collect::<Vec<_>>()).await;
-        answers.into_iter().flatten().flatten().collect()
+        let volumes: BTreeSet<_> = snapshots.iter().flat_map(Snapshot::volume_ids).collect();
+        let counts: Vec<_> = volumes.into_iter().map(count).collect();
+        join_all(counts).await.into_iter().flatten().collect()
     }
 }
 
@@ -297,12 +299,25 @@ impl Parts<'_> {
         Ok(try_join_all(described).await?.into_iter().map(|it| it.description.state).collect())
     }
 
-    /// A number for a snapshot or a pin, which none of these volumes could take for a late one. It
-    /// is above all that the shards have reported too, in case the catalog is from a backup.
+    /// A number for a snapshot or a pin, which none of these volumes has seen or could take for a
+    /// late one. That holds even if the catalog is from a backup.
     async fn new_number(&self, states: &[State]) -> Result<Generation> {
         let floor = states.iter().map(|state| state.snapshots.highest_number());
         let floor = floor.fold(self.fleet.last_generation().0, Ord::max);
-        Ok(Generation(self.generations.next_above(floor).await?))
+        loop {
+            let number = self.generations.next_above(floor).await?;
+            if states.iter().all(|state| state.snapshots.get_kept(SnapshotId(number)).is_none()) {
+                return Ok(Generation(number));
+            }
+        }
+    }
+
+    fn check_room(&self, volume: &Volume, why: &'static str) -> Result<()> {
+        let sightings = volume.placement.shards.iter().filter_map(|&it| self.fleet.sighting(it));
+        match sightings.filter(|sighting| sighting.load().cramped).count() > REPLICAS / 2 {
+            true => Err(Failure::FullNodes(volume.name.clone(), why)),
+            false => Ok(()),
+        }
     }
 
     fn check_up(&self, host: HostId) -> Result<()> {
@@ -344,7 +359,7 @@ async fn taken(transaction: &mut Transaction, name: &str) -> Result<Snapshot> {
     known(transaction.get::<Snapshot>(name).await?.filter(|it| it.is_taken), "snapshot", name)
 }
 
-fn shown(snapshot: Snapshot, held: &HashMap<(VolumeId, SnapshotId), u64>) -> api::Snapshot {
+fn shown(snapshot: Snapshot, held: &HeldAlone) -> api::Snapshot {
     let disk = |disk: &SnapshotDisk| api::SnapshotDisk {
         volume: disk.volume.clone(),
         size_bytes: disk.size_blocks * BLOCK_BYTES as u64,

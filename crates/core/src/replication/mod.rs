@@ -150,7 +150,7 @@ impl Replica {
             StoreEvent::Merged { ticket, .. } => self.repairing(cx, |repair, cx, group| {
                 repair.handle_merged(cx, group, ticket);
             }),
-            StoreEvent::Damaged { .. } if is_active => repair.look_for_flaws(cx, group),
+            StoreEvent::Damaged { .. } if is_active => repair.handle_damage(cx, group),
             // Repair begins once the disk is vouched for.
             StoreEvent::Damaged { .. } => group.whole = false,
         }

@@ -110,6 +110,12 @@ impl Repair {
         }
     }
 
+    /// The new damage may lie in an extent that was hopeless, and yet be curable.
+    pub fn handle_damage(&mut self, cx: &mut Context, group: &mut Group) {
+        self.hopeless.clear();
+        self.look_for_flaws(cx, group);
+    }
+
     pub fn is_hopeless(&self, extent: Extent) -> bool {
         self.hopeless.contains(extent)
     }

@@ -114,7 +114,8 @@ impl<S: Store + 'static> Shard<S> {
                 self.cx.store.gather_snapshot(ticket, loan.source, loan.snapshot, loan.extent);
             }
             // The pin has ended, or was lost in a salvage. The borrower's peers may have the blocks.
-            Some(state) if state.applied.index >= loan.index => {
+            // A revert that is over needs no such answer: its borrower will read that in its log.
+            Some(state) if state.applied.index >= loan.index && loan.source != loan.borrower => {
                 self.answer_loan(borrower, loan, lost())
             }
             _ => self.answer_loan(borrower, loan, Vec::new()),

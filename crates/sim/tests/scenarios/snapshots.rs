@@ -239,3 +239,50 @@ fn a_block_that_a_snapshot_has_lost_is_refused_in_its_clone_and_spoils_no_other(
         Ok(())
     });
 }
+
+#[test]
+fn a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the_next() {
+    let shape = baton_sim::Shape { shards: 2, ..super::shape() };
+    super::tell_in(&shape, |world| {
+        world.request(Verb::Write, LEAD, 800..816);
+        rest(world)?;
+        let snapshot = take(world, LEAD)?;
+        world.run_for(ms(7000))?;
+        let clone = clone(world, LEAD, snapshot, [4, 5, 7])?;
+        world.inflict(Fault::Withhold(clone), ms(2000));
+        world.spoil(&[0, 1, 2], LEAD, 800);
+        world.request(Verb::Read, LEAD, 800..808);
+        world.run_for(ms(1000))?;
+        assert_eq!(world.refused_for_damage(), 1);
+
+        world.spoil(&[0, 1], LEAD, 808);
+        world.inflict(Fault::PowerOff(2), ms(6000));
+        wait(world, ms(20_000), "it is filled", |world| is_filled(world, clone))?;
+        world.delete_snapshot(snapshot.id);
+        world.request(Verb::Read, clone, 808..816);
+        drain(world, ms(1000))?;
+        assert_eq!(world.refused_for_damage(), 1);
+        [LEAD, clone].into_iter().for_each(|it| _ = world.request(Verb::Write, it, 800..816));
+        drain(world, ms(1000))
+    });
+}
+
+#[test]
+fn a_volume_is_reverted_again_and_again_while_a_replica_is_away() {
+    tell(|world| {
+        let first = take(world, LEAD)?;
+        world.request(Verb::Write, LEAD, 800..900);
+        drain(world, ms(1000))?;
+        let second = take(world, LEAD)?;
+        world.inflict(Fault::PowerOff(2), FOREVER);
+        for snapshot in [first, second, first] {
+            let before = world.work().reverts;
+            world.revert(LEAD, snapshot.id, SOURCE);
+            wait(world, ms(1000), "it is reverted", |world| world.work().reverts > before)?;
+            wait(world, ms(3000), "it is filled", |world| is_filled(world, LEAD))?;
+            world.wait_until_attached()?;
+        }
+        world.delete_snapshot(first.id);
+        Ok(())
+    });
+}

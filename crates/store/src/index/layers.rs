@@ -61,11 +61,17 @@ impl Layers {
     }
 
     /// The layers of some whole spans, highest first.
-    pub fn within(&self, versions: Range<Index>) -> impl Iterator<Item = Layer> + Clone {
+    pub fn within(&self, versions: Range<Index>) -> impl DoubleEndedIterator<Item = Layer> {
         let count_below = |version| self.uppers.partition_point(|upper| upper.base + 1 < version);
         let uppers =
             self.uppers[count_below(versions.start)..count_below(versions.end)].iter().rev();
         uppers.map(|upper| upper.layer).chain((versions.start == 0).then_some(BOTTOM))
+    }
+
+    /// A range that has those, and no other layer that is in use.
+    pub fn range(&self, versions: Range<Index>) -> Range<Layer> {
+        let mut layers = self.within(versions);
+        layers.next().map_or(0..0, |top| layers.next_back().unwrap_or(top)..top + 1)
     }
 
     /// In order. The last never ends.

@@ -17,6 +17,7 @@ use baton_proto::{Extent, Index};
 use serde::{Deserialize, Serialize};
 
 use super::page::PagePointer;
+use super::stacks::Stacks;
 use crate::bits::Bits;
 use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, Layer, RowId, Unit};
 
@@ -110,6 +111,7 @@ pub struct Tally {
 pub struct Map {
     /// By their first rows.
     chunks: BTreeMap<RowId, Arc<Chunk>>,
+    stacks: Stacks,
     tally: Tally,
 }
 
@@ -148,6 +150,20 @@ impl Map {
         self.chunks.get(&first)?.extent(within)
     }
 
+    /// The extent's rows in these layers, highest first, each with the blocks that it holds. The
+    /// bottom layer holds them all, with or without a row.
+    pub fn stack(
+        &self,
+        extent: Extent,
+        layers: Range<Layer>,
+    ) -> impl Iterator<Item = (RowId, Bits)> {
+        let uppers = self.stacks.of(extent);
+        let count_below = |end| uppers.partition_point(|(layer, _)| *layer < end);
+        let uppers = uppers[count_below(layers.start)..count_below(layers.end)].iter().rev();
+        let bottom = layers.contains(&BOTTOM).then_some((BOTTOM, Bits::ALL));
+        uppers.copied().chain(bottom).map(move |(layer, held)| (RowId::new(layer, extent), held))
+    }
+
     /// Those that have rows, from this one on.
     pub fn extents(&self, from: RowId) -> impl Iterator<Item = (RowId, ExtentRef<'_>)> {
         let all = self.chunks.range(split(from).0..).flat_map(|(first, chunk)| {
@@ -175,6 +191,9 @@ impl Map {
         let mut extent = ExtentMut { row: &mut rows[at], held, deltas, start, count };
         let result = change(&mut extent);
         self.tally += extent.as_ref().tally();
+        if row.layer() != BOTTOM {
+            self.stacks.set(row, *extent.held);
+        }
         result
     }
 
@@ -184,25 +203,25 @@ impl Map {
         let chunk = Arc::make_mut(self.chunks.get_mut(&first)?);
         self.tally -= chunk.extent(within)?.tally();
         let removed = chunk.remove_row(within);
+        self.stacks.remove(row);
         if chunk.rows.is_empty() {
             self.chunks.remove(&first);
         }
         Some(removed)
     }
 
-    pub fn pop_chunk(&mut self) -> Option<(RowId, Arc<Chunk>)> {
-        let (number, chunk) = self.chunks.pop_first()?;
-        chunk.extents().for_each(|(_, extent)| self.tally -= extent.tally());
-        Some((number, chunk))
-    }
-
     pub fn add_chunk(&mut self, number: RowId, chunk: Arc<Chunk>) {
-        chunk.extents().for_each(|(_, extent)| self.tally += extent.tally());
+        for (within, extent) in chunk.extents() {
+            self.tally += extent.tally();
+            if number.layer() != BOTTOM {
+                self.stacks.set(RowId::new(number.layer(), number.extent() + within), *extent.held);
+            }
+        }
         self.chunks.insert(number, chunk);
     }
 
-    pub fn into_chunks(self) -> impl Iterator<Item = Arc<Chunk>> {
-        self.chunks.into_values()
+    pub fn into_chunks(self) -> impl Iterator<Item = (RowId, Arc<Chunk>)> {
+        self.chunks.into_iter()
     }
 }
 

@@ -6,6 +6,7 @@ mod flaws;
 mod layers;
 mod map;
 mod page;
+mod stacks;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -150,9 +151,9 @@ impl Index {
         let Self { notes, tombstones, drives, volumes, .. } = self;
         let (tombstones, drives) = (tombstones.into_iter().collect(), drives.into_iter().collect());
         let volumes = volumes.into_iter().flat_map(|(id, volume)| {
-            let (replica, mut map) = Arc::unwrap_or_clone(volume).into_parts();
-            let chunks = std::iter::from_fn(move || map.pop_chunk());
-            let chunks = chunks.map(move |(number, chunk)| Image::Chunk(id, number, chunk));
+            let (replica, map) = Arc::unwrap_or_clone(volume).into_parts();
+            let chunks =
+                map.into_chunks().map(move |(number, chunk)| Image::Chunk(id, number, chunk));
             [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks)
         });
         [Image::Shard { notes, tombstones, drives }].into_iter().chain(volumes)

@@ -28,6 +28,8 @@ use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOC
 
 pub const ALL_VERSIONS: Range<Index> = 0..Index::MAX;
 const ALL_EXTENTS: Range<Extent> = 0..Extent::MAX;
+/// How many of a layer's rows one count of a snapshot's space looks at. The shard waits meanwhile.
+const COUNTED_EXTENTS: usize = 1024;
 
 #[derive(Clone)]
 pub struct Volume {
@@ -197,21 +199,20 @@ impl Volume {
         extent: Extent,
         versions: Range<Index>,
     ) -> impl Iterator<Item = (RowId, ExtentRef<'_>)> {
-        let rows = self.replica.layers.within(versions).map(move |layer| RowId::new(layer, extent));
-        rows.filter_map(|row| Some((row, self.map.get(row)?)))
+        let rows = self.map.stack(extent, self.replica.layers.range(versions));
+        rows.filter_map(|(row, _)| Some((row, self.map.get(row)?)))
     }
 
-    /// Shares out blocks among those rows, each to the highest that holds it. The bottom layer
-    /// holds them all, with or without a row.
+    /// Shares out blocks among those rows, each to the highest that holds it.
     pub fn holders(
         &self,
         extent: Extent,
         blocks: Bits,
         versions: Range<Index>,
     ) -> impl Iterator<Item = (RowId, Bits)> {
-        let shares = self.replica.layers.within(versions).scan(blocks, move |rest, layer| {
-            let row = Some(RowId::new(layer, extent)).filter(|_| !rest.is_empty())?;
-            let share = if layer == BOTTOM { *rest } else { *rest & *self.map.extent(row).held };
+        let rows = self.map.stack(extent, self.replica.layers.range(versions));
+        let shares = rows.scan(blocks, |rest, (row, held)| {
+            let share = Some(*rest).filter(|rest| !rest.is_empty())? & held;
             *rest = *rest & !share;
             Some((row, share))
         });
@@ -257,16 +258,16 @@ impl Volume {
         (origin.version, self.held(extent, since..span.end))
     }
 
-    /// For each snapshot, how many blocks of data were written in the span before it, and replaced
-    /// in the span after it.
-    pub fn blocks_held_alone(&self) -> Vec<u64> {
-        let spans: Vec<_> = self.replica.layers.spans().collect();
-        let count = |two: &[Range<Index>]| {
-            let replaced =
-                |it| (self.data(it, two[0].clone()) & self.held(it, two[1].clone())).len();
-            self.mapped_extents(ALL_EXTENTS, two[1].clone()).into_iter().map(replaced).sum()
-        };
-        spans.windows(2).map(count).collect()
+    /// How many blocks of data were written in the span before a snapshot, and replaced in the span
+    /// after it. It looks at the first few extents from this one on, and says where to go on.
+    pub fn held_alone(&self, snapshot: Index, from: Extent) -> (u64, Option<Extent>) {
+        let mut spans = self.spans_from(snapshot);
+        let (before, after) = spans.next().zip(spans.next()).expect("it lies between two spans");
+        let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(COUNTED_EXTENTS);
+        let next = self.replica.layers.within(after.clone()).filter_map(too_far).min();
+        let replaced = |it| (self.data(it, before.clone()) & self.held(it, after.clone())).len();
+        let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), after.clone());
+        (extents.into_iter().map(replaced).sum(), next)
     }
 
     // Changing its log and its state.
@@ -516,7 +517,7 @@ impl Volume {
 
     pub fn into_garbage(mut self, garbage: &mut Vec<Garbage>) {
         self.truncate(0, garbage);
-        garbage.extend(self.map.into_chunks().map(Garbage::Chunk));
+        garbage.extend(self.map.into_chunks().map(|(_, chunk)| Garbage::Chunk(chunk)));
     }
 
     /// Every change to an extent goes through here, so a unit is let go as soon as it is all zeros.

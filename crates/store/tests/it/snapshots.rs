@@ -84,6 +84,15 @@ impl Volume {
         as_of(&self.writes, index)
     }
 
+    fn held_alone(&self) -> Vec<u64> {
+        let total = |snapshot: &Snapshot| {
+            let step = |from| self.rig.store.held_alone(VOLUME, snapshot, from);
+            let steps = std::iter::successors(Some(step(0)), |(_, next)| next.map(step));
+            steps.map(|(bytes, _)| bytes).sum()
+        };
+        self.snapshots().iter().map(total).collect()
+    }
+
     fn check_own(&mut self) {
         check(&mut self.rig, &self.writes, true);
     }
@@ -113,7 +122,7 @@ impl Volume {
             }
             assert!(told.iter().all(|block| blocks[block].0 > start));
         }
-        assert_eq!(store.bytes_held_alone(VOLUME), bytes_alone);
+        assert_eq!(self.held_alone(), bytes_alone);
     }
 
     fn crash(mut self) -> Self {
@@ -407,5 +416,18 @@ fn a_revert_takes_back_only_the_blocks_that_have_changed() {
     rig.store.fill(0, VOLUME, 0, old);
     rig.wait_until("the fill", |store| !store.has_gaps(VOLUME));
     assert_eq!(fills(&rig.read(VOLUME, blocks).unwrap()), Vec::from_iter(100..116));
-    assert_eq!(rig.store.bytes_held_alone(VOLUME), [3 * 4096]);
+    assert_eq!(volume.held_alone(), [3 * 4096]);
+}
+
+#[test]
+fn a_large_snapshots_space_is_counted_in_several_steps() {
+    const EXTENTS: u32 = 2500;
+    let mut volume = Volume::new(Rig::tiny());
+    volume.commit(Record::Grow { blocks: 256 * u64::from(EXTENTS) });
+    (0..EXTENTS).for_each(|extent| volume.write(Blocks { first: 256 * extent, count: 1 }));
+    volume.take();
+    volume.trim(Blocks { first: 0, count: 256 * EXTENTS });
+    let (_, next) = volume.rig.store.held_alone(VOLUME, &volume.snapshots()[0], 0);
+    assert!(next.is_some_and(|next| next < EXTENTS / 2));
+    assert_eq!(volume.held_alone(), [4096 * u64::from(EXTENTS)]);
 }

@@ -15,7 +15,7 @@ use baton_proto::planted::Bug;
 use baton_proto::{
     Entry, Epoch, Generation, Index, Member, Outcome, Position, Record, ReplicaId, ShardId,
 };
-use baton_proto::{Grant, Stamp, State, Time, VolumeId, is_quorum};
+use baton_proto::{Grant, Pin, Stamp, State, Time, VolumeId, is_quorum};
 use raft::{Raft, StateRole};
 
 use super::Fate;
@@ -204,12 +204,12 @@ impl Group {
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
-            Some(&(Record::Offer(Grant { generation, .. }) | Record::Withdraw(generation))) => {
+            Some(
+                &(Record::Offer(Grant { generation, .. })
+                | Record::Withdraw(generation)
+                | Record::Pin(Pin { generation, .. })),
+            ) => {
                 cx.last_generation = cx.last_generation.max(generation);
-            }
-            Some(Record::Snapshot(_) | Record::Marker { .. } | Record::Pin(_)) => {
-                let highest = Generation(self.state(cx).snapshots.highest_number());
-                cx.last_generation = cx.last_generation.max(highest);
             }
             Some(&Record::Revert { generation, .. }) => {
                 cx.last_generation = cx.last_generation.max(generation);

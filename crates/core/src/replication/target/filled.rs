@@ -1,6 +1,10 @@
 //! Letting go of a volume's origin, once no member needs it.
+//!
+//! A clone waits for all of its members, since its source may be erased afterwards. A revert waits
+//! only for those in touch, so that an absent node doesn't bar the next revert. A member that was
+//! away gets the blocks from its peers, as it does any write that it has missed.
 
-use baton_proto::{Index, Record, ReplicaId};
+use baton_proto::{Index, Member, Record, ReplicaId, is_quorum};
 
 use super::Target;
 use crate::replication::group::Group;
@@ -23,9 +27,8 @@ impl Target {
         from: ReplicaId,
         version: Index,
     ) {
-        if group.state(cx).snapshots.origin().is_none_or(|origin| origin.version != version) {
-            return;
-        }
+        let origin = group.state(cx).snapshots.origin().filter(|origin| origin.version == version);
+        let Some(is_revert) = origin.map(|origin| origin.source.is_none()) else { return };
         if self.filled.version != version {
             self.filled = Filled { version, ..Filled::default() };
         }
@@ -33,8 +36,13 @@ impl Target {
         if !members.contains(&from) {
             members.push(from);
         }
-        let are_all_filled = group.members.iter().all(|member| members.contains(&member.id));
-        if are_all_filled && !*is_proposed && self.transfer.is_none() {
+        let is_filled = |member: &Member| members.contains(&member.id);
+        let is_excused = |member: &Member| {
+            is_revert && member.id != group.me && cx.peers.reach(member).is_none()
+        };
+        let is_over = is_quorum(&group.members, is_filled)
+            && group.members.iter().all(|member| is_filled(member) || is_excused(member));
+        if is_over && !*is_proposed && self.transfer.is_none() {
             *is_proposed = true;
             group.propose(cx, Record::Filled { version });
             self.mark_dirty(cx, group);

@@ -172,7 +172,9 @@ impl Target {
                 self.ask(cx, group, caller, Question::Changes { grant, blocks });
             }
             Op::Extents { snapshot } => self.ask(cx, group, caller, Question::Extents(snapshot)),
-            Op::SnapshotSpace => self.ask(cx, group, caller, Question::SnapshotSpace),
+            Op::HeldAlone { snapshot, from } => {
+                self.ask(cx, group, caller, Question::HeldAlone { snapshot, from });
+            }
             Op::Locate => group.route_here(cx, caller),
             Op::Inquire if self.holds(caller) => {}
             Op::Inquire => group.route_here(cx, caller),

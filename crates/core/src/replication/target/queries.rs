@@ -36,7 +36,10 @@ pub enum Question {
         blocks: Blocks,
     },
     Extents(SnapshotId),
-    SnapshotSpace,
+    HeldAlone {
+        snapshot: SnapshotId,
+        from: Extent,
+    },
     Describe,
     /// A refusal is final too, so a deposed target must not give one.
     Refuse(Refusal),
@@ -310,10 +313,14 @@ impl Target {
                 Some(snapshot) => Answer::Extents(Extents(cx.store.extents_in(volume, snapshot))),
                 None => Answer::Refused(Refusal::Invalid),
             },
-            Question::SnapshotSpace => {
-                let ids = state.snapshots.kept().iter().map(|snapshot| snapshot.id);
-                Answer::SnapshotSpace(ids.zip(cx.store.bytes_held_alone(volume)).collect())
-            }
+            Question::HeldAlone { snapshot, from } => match state.snapshots.get_kept(snapshot) {
+                Some(snapshot) => {
+                    let (bytes, next) = cx.store.held_alone(volume, snapshot, from);
+                    Answer::HeldAlone { bytes, next }
+                }
+                // A salvage has lost it.
+                None => Answer::HeldAlone { bytes: 0, next: None },
+            },
             Question::Describe => Answer::Description(Box::new(Description {
                 state: state.clone(),
                 replicas: self.followers.conditions(cx, group).collect(),
