@@ -7,8 +7,8 @@
 use baton_proto::{Index, Member, Record, ReplicaId, is_quorum};
 
 use super::Target;
+use crate::context::Context;
 use crate::replication::group::Group;
-use crate::shard::context::Context;
 
 /// The members that have all of one origin's blocks on disk.
 #[derive(Default)]
