@@ -35,7 +35,7 @@ What it costs:
 - The first read of an extent waits for all 1 MiB of it, and needs room. On a node that is down to its reserve, it gets ENOSPC after 3 s.
 - Loans share repair's class in [the scheduler](scheduler.md), so a wave of clones slows a rebuild on the same link. A loan within one shard is not scheduled,
   but a shard has only two in the background, each flushed before the next.
-- `Filled` waits for every member. While one is away the pin stays, and a second revert is refused as busy.
+- A clone's `Filled` waits for every member, and while one is away the pin stays. A revert's waits only for those in touch, if they are a majority.
 
 ## What went wrong
 
@@ -44,3 +44,6 @@ What it costs:
 - A revert first filled whole extents, and a replica with a gap took the extent for changed. It then had versions that its peers lacked. The data was the
   same, but once such a block was damaged nobody could repair it. One seed in 12,000 found this. A replica now repairs first, and then fills just what has changed.
 - Extents that reads were waiting for counted against the background's width, so one clone with a silent source stopped the others on its shard.
+- A lender remembered that an extent's repair had been hopeless, and so lent the next block to be damaged there as lost. The clone kept that loss, though
+  the block's last good copy was only away. New damage now clears those verdicts. A review found this, and the next.
+- A revert on full nodes was accepted, and left the changed blocks unreadable until there was room. It is now refused.

@@ -32,6 +32,8 @@ Layers. A snapshot is only an index of the log, and a version belongs to the lay
 - **A deleted snapshot's layer sinks,** a row at a time, and each replica at its own pace. Rows, whole units and blocks in the log only
   change owners. Data is copied only where both rows have blocks at home in one unit.
 
+- **Space is counted on demand, 1,024 rows at a time.** One pass over all of a volume's snapshots held up its shard for as long as that took.
+
 ### What it costs
 
 One store in memory, with 128 MiB of data, on a busy machine. CPU time for each 4 KiB request, in three runs taken in turns:

@@ -62,6 +62,10 @@ volumes, and the reconciler repeats it. So a deletion never fails for want of a 
 
 ## What went wrong
 
+- A marker's id comes from a host, and the controllers took their next numbers from above every id in the logs. One forged id of 2^64 − 1 would
+  have left the cluster no generation to give. They now step over such ids instead.
+- A salvage takes a log back in time, so deleted snapshots and closed exports came back, with nothing in the catalog to end them again. The salvage
+  call now commits what the catalog knows to be missing.
 - An export that raced the deletion of its snapshot was told that a salvage had lost the snapshot.
   Random calls on three controllers, which were killed in turn, found that in seconds. A refusal that
   rests on a row must be confirmed against that row, like a change.
