@@ -10,7 +10,7 @@ run in the simulator, so nothing that they use may start a thread or read a cloc
 | --- | --- | --- |
 | Consensus | `raft` | [failover](failover.md) |
 | Connections, certificates, metrics ports | `mio`, `rustls`, `ring`, `rcgen`, `httparse` | [connections](connections.md) |
-| The store | `io-uring`, `crossbeam-channel`, `postcard`, `roaring`, `lru`, `proptest` | [store-layout](store-layout.md) |
+| The store | `io-uring`, `crossbeam-channel`, `postcard`, `roaring`, `lru`, `proptest` | [pure-log](pure-log.md) |
 | The host agent | `slab`, `nix` | [host-process](host-process.md) |
 | The catalog and the API | `redb`, `prost`, `reqwest`, `axum`, `axum-server`, `utoipa`, `subtle` | [catalog](catalog.md) |
 | The command line | `clap`, `clap_complete`, `comfy-table`, `indicatif`, `jiff`, `parse-size` | [operating](operating.md) |
@@ -35,6 +35,7 @@ comparison with its rivals.
 | `prometheus-client` | Metrics |
 | `socket2`, `libc` | Socket options; `libc` for the few that `socket2` lacks, such as `TCP_INFO` |
 | `rustls-webpki`, `x509-parser`, `pem` | Reading certificates, signing requests and their files |
+| `neli` | Generic netlink, to the kernel's nbd driver |
 | `clap_mangen` | The manual pages |
 | `tokio`, `futures-util`, `async-trait`, `scopeguard` | The controller and the API's clients. No I/O request passes through async code |
 | `parking_lot` | Locks with no poisoning to handle, in the controller, local clusters and the benchmark |

@@ -53,15 +53,23 @@ fn assert_nothing_lost(world: &mut World, before: [DiskId; 2]) -> Verdict {
 
 #[test]
 fn an_emptied_drive_costs_only_the_shard_whose_log_it_held() {
-    tell_of_drives(2, |world| {
-        let before = disks(world);
-        world.wipe_drive(NODE, 1, ms(50));
-        world.run_for(ms(100))?;
-        wait(world, ms(5000), "it is rebuilt", is_current)?;
-        assert!(disks(world)[0] == before[0] && disks(world)[1] != before[1]);
-        assert_stall(world, STALL_MAX);
-        Ok(())
-    });
+    // One drive alone can't show that a log never left it.
+    for (drives, keeps_its_identity) in [(3, true), (2, false)] {
+        tell_of_drives(drives, |world| {
+            let before = disks(world);
+            world.wipe_drive(NODE, 1, ms(50));
+            world.run_for(ms(100))?;
+            wait(world, ms(5000), "it is rebuilt", is_current)?;
+            assert_eq!(disks(world)[0] == before[0], keeps_its_identity);
+            assert!(disks(world)[1] != before[1]);
+            let store = &world.store(NODE).expect("it runs").inner;
+            assert!(!store.recovery().is_replaced && !store.recovery().cut_short);
+            // One that rejoins fetches the writes that it missed meanwhile.
+            assert!(store.stats().repaired_blocks == 0 || !keeps_its_identity);
+            assert_stall(world, STALL_MAX);
+            Ok(())
+        });
+    }
 }
 
 /// Node 1 has the only other copy of recent writes, and forgets them while the target is silent.

@@ -17,10 +17,10 @@ use super::cache::Cache;
 use super::frame::{DirectWrite, Frame, Prefix, Stamp};
 use super::root::{Checkpoint, Root, RootWriter};
 use super::segments::Segments;
-use crate::drive::{Buffer, Device, Queue};
+use crate::drive::{Aligned, Buffer, Device, Queue};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{
-    Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit, blocks, bytes,
+    Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes,
 };
 use crate::space::Lease;
 
@@ -60,8 +60,8 @@ pub struct Log {
     awaited_settled: Position,
 
     commit: Option<Commit>,
-    /// No frame is written until the root has this revision, which names the latest detour.
-    detour_revision: u64,
+    /// No frame is written until the root has this revision, which names this run and the latest detour.
+    needed_revision: u64,
     /// When the oldest record that no commit has taken was first seen, and first due.
     lingering: Option<Time>,
     due_since: Option<Time>,
@@ -88,7 +88,7 @@ enum Write {
     Frames {
         address: Address,
         tries: u32,
-        waiting: Option<(Buffer, Time)>,
+        waiting: Option<(Aligned, Time)>,
     },
     Direct(Vec<DirectWrite>),
 }
@@ -102,7 +102,7 @@ impl Log {
         commit_bytes_max: u64,
         lease: &Lease<D>,
     ) -> io::Result<Self> {
-        let last = root.inherited;
+        let (last, needed_revision) = (root.inherited, root.head.revision);
         Ok(Self {
             geometry: lease.geometry(),
             commit_blocks_max: blocks(commit_bytes_max),
@@ -121,7 +121,7 @@ impl Log {
             awaited: last,
             awaited_settled: last,
             commit: None,
-            detour_revision: 0,
+            needed_revision,
             lingering: None,
             due_since: None,
             wake_at: None,
@@ -163,7 +163,7 @@ impl Log {
         assert!(fits(frame), "a record with data fits in a frame");
         let address = frame.end();
         payloads.into_iter().for_each(|payload| frame.attach(payload));
-        self.direct.extend(direct.iter().map(|write| (write.unit, write.data.clone())));
+        self.direct.extend(direct.iter().map(|write| (write.unit, write.data())));
         self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
         frame.direct.extend(direct);
         frame.records.extend_from_slice(prefix);
@@ -306,8 +306,8 @@ impl Log {
         self.root.get()
     }
 
-    pub fn is_root_durable(&self, revision: u64) -> bool {
-        self.root.is_durable(revision)
+    pub fn is_root_durable<D: Device>(&self, revision: u64, lease: &Lease<D>) -> bool {
+        self.root.is_durable(revision, lease)
     }
 
     pub fn is_root_stale<D: Device>(&self, lease: &Lease<D>) -> bool {
@@ -360,7 +360,7 @@ impl Log {
     /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.
     pub fn finish_write(&mut self, number: usize, done: Finished, now: Time) -> Vec<DirectWrite> {
         let mut commit = self.commit.take().expect("a write belongs to a commit");
-        let (result, buffer) = (done.result, done.into_buffer());
+        let (result, buffer) = (done.result, done.into_written());
         match (commit.writes[number].take().expect("it ends once"), result) {
             (Write::Frames { address, .. }, Ok(())) => {
                 self.cache.add(address, buffer.expect("a write has a buffer").into())
@@ -447,8 +447,7 @@ impl Log {
                 && self.geometry.split(b.unit.number).1 > 0
         };
         for run in direct.chunk_by(are_neighbours) {
-            let mut buffer = Buffer::with_capacity(run.len() * UNIT_BYTES);
-            run.iter().for_each(|write| buffer.extend(&write.data));
+            let buffer = DirectWrite::join(run);
             io.write(Purpose::Commit(writes.len()), run[0].unit.start(), buffer, true);
             writes.push(Some(Write::Direct(run.to_vec())));
         }
@@ -473,7 +472,7 @@ impl Log {
         let slab = self.root.get().has_room_for_detour().then(|| lease.take_slab());
         let Some(slab) = slab.flatten() else { return false };
         self.segments.insert(from, slab);
-        self.detour_revision = self.root.update(|root| {
+        self.needed_revision = self.root.update(|root| {
             root.detours.retain(|(earlier, _)| *earlier != from);
             root.detours.push((from, slab));
         });
@@ -481,7 +480,7 @@ impl Log {
     }
 
     /// One buffer for each segment that the first `count` frames touch, which is nearly always one.
-    fn encode(&self, count: usize) -> Vec<(Address, Buffer)> {
+    fn encode(&self, count: usize) -> Vec<(Address, Aligned)> {
         let (salt, run) = (self.root.get().salt, self.root.get().head.run);
         let (stamp, geometry) = (Stamp { salt, run, attested: self.attested }, self.geometry);
         let mut runs = Vec::<(Address, Buffer)>::new();
@@ -502,7 +501,7 @@ impl Log {
                 runs.push((segment.end, overflow));
             }
         }
-        runs
+        runs.into_iter().map(|(address, buffer)| (address, buffer.into())).collect()
     }
 
     fn start_frame_writes<Q: Queue>(
@@ -522,7 +521,7 @@ impl Log {
             }
             if now < at || lease.device_of(slab(self)).is_none() {
                 self.wake_by(at.max(now + SLAB_POLL));
-            } else if self.root.is_durable(self.detour_revision) {
+            } else if self.root.is_durable(self.needed_revision, lease) {
                 let (buffer, _) = waiting.take().expect("it is waiting");
                 let location = self.segments.locate(*address).expect("it is placed");
                 io.write(Purpose::Commit(number), location, buffer, true);
