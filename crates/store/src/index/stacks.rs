@@ -14,8 +14,10 @@ use crate::layout::{Layer, RowId};
 /// So many extents are shared together between copies of a map, as its chunks are.
 const GROUP: usize = 16;
 
+type Stack = Vec<(Layer, Bits)>;
+
 #[derive(Clone, Default)]
-pub struct Stacks(BTreeMap<usize, Arc<[Vec<(Layer, Bits)>; GROUP]>>);
+pub struct Stacks(BTreeMap<usize, Arc<[Stack; GROUP]>>);
 
 impl Stacks {
     /// Lowest first.
