@@ -60,7 +60,10 @@ impl Fixture {
             self.controller.receive(now());
             while let Some(event) = self.controller.poll_event() {
                 match event {
-                    Event::Message(_, Message::Admin(AdminMessage::Holds(_))) => {}
+                    Event::Message(
+                        _,
+                        Message::Admin(AdminMessage::Holds(_) | AdminMessage::Runs(_)),
+                    ) => {}
                     Event::Message(from, Message::Admin(said)) => self.heard.push((from, said)),
                     Event::Message(_, Message::Forwarded(forwarded)) => {
                         if let ControlMessage::Admin(said) = forwarded.message {

@@ -20,6 +20,7 @@ mod salvage;
 mod snapshots;
 mod state;
 mod time;
+mod version;
 
 pub use blocks::*;
 pub use buffer::*;
@@ -34,3 +35,4 @@ pub use salvage::*;
 pub use snapshots::*;
 pub use state::*;
 pub use time::*;
+pub use version::*;
