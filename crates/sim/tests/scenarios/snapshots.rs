@@ -262,7 +262,7 @@ fn a_lender_that_has_lost_one_block_for_good_waits_for_the_last_good_copy_of_the
         world.request(Verb::Read, clone, 808..816);
         drain(world, ms(1000))?;
         assert_eq!(world.refused_for_damage(), 1);
-        [LEAD, clone].into_iter().for_each(|it| _ = world.request(Verb::Write, it, 800..816));
+        [LEAD, clone].into_iter().for_each(|it| world.request(Verb::Write, it, 800..816));
         drain(world, ms(1000))
     });
 }
