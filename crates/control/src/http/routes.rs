@@ -13,7 +13,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Filtered, Names, Options, Paged};
+use super::extract::{Body, Filtered, Label, Names, Options, Paged};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 
@@ -150,7 +150,7 @@ async fn republish(
 /// Lists what the nodes hold of a volume: its replicas, and copies that are set aside.
 #[utoipa::path(get, path = "/v1/volumes/{name}/copies", params(("name" = String, Path)),
     responses((status = OK, body = Copies)))]
-async fn copies(State(control): Control, Names([name]): Names<1>) -> Result<Json<Copies>> {
+async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copies>> {
     repeat(|| control.copies(&name)).await.map(Json)
 }
 
@@ -159,7 +159,7 @@ async fn copies(State(control): Control, Names([name]): Names<1>) -> Result<Json
     request_body = CopyFilter, responses((status = OK, body = Copies)))]
 async fn discard(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Body(body): Body<CopyFilter>,
 ) -> Result<Json<Copies>> {
     repeat(|| control.discard(&name, &body)).await.map(Json)
@@ -170,7 +170,7 @@ async fn discard(
     params(("name" = String, Path), CopyFilter), responses((status = OK, body = SalvagePlan)))]
 async fn plan_salvage(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Filtered(filter): Filtered,
 ) -> Result<Json<SalvagePlan>> {
     repeat(|| control.plan_salvage(&name, &filter)).await.map(Json)
@@ -181,7 +181,7 @@ async fn plan_salvage(
     request_body = Salvage, responses((status = OK, body = Volume)))]
 async fn salvage(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Body(body): Body<Salvage>,
 ) -> Result<Json<Volume>> {
     repeat(|| control.salvage(&name, &body)).await.map(Json)

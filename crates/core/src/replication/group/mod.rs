@@ -14,7 +14,7 @@ use baton_proto::planted::Bug;
 use baton_proto::{
     Entry, Epoch, Generation, Index, Member, Outcome, Position, Record, ReplicaId, ShardId,
 };
-use baton_proto::{Stamp, State, Time, VolumeId, is_quorum};
+use baton_proto::{Grant, Pin, Stamp, State, Time, VolumeId, is_quorum};
 use raft::{Raft, StateRole};
 
 use super::Fate;
@@ -205,12 +205,13 @@ impl Group {
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
-            Some(Record::Offer(_) | Record::LabelledOffer(_) | Record::Withdraw(_)) => {
-                cx.note_generation(self.state(cx).ownership.highest);
-            }
-            Some(Record::Snapshot(_) | Record::Marker { .. } | Record::Pin(_)) => {
-                let highest = Generation(self.state(cx).snapshots.highest_number());
-                cx.note_generation(highest);
+            Some(Record::LabelledOffer(label)) => cx.note_generation(label.generation),
+            Some(
+                &(Record::Offer(Grant { generation, .. })
+                | Record::Withdraw(generation)
+                | Record::Pin(Pin { generation, .. })),
+            ) => {
+                cx.note_generation(generation);
             }
             Some(&Record::Revert { generation, .. }) => {
                 cx.note_generation(generation);
