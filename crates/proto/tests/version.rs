@@ -27,7 +27,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
     (16, 0xb04c_6dfa_b578_03bf),
-    (17, 0x2367_0236_96b4_161b),
+    (17, 0xebcf_fccc_fcb7_1c3d),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

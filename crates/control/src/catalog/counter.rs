@@ -36,7 +36,8 @@ impl Counter {
     }
 
     pub async fn may_have_given(&self, number: u64) -> Result<bool, CatalogError> {
-        Ok(self.catalog.get::<Taken>(self.name).await?.is_some_and(|taken| number <= taken.up_to))
+        let taken = self.catalog.get::<Taken>(self.name).await?.map_or(0, |taken| taken.up_to);
+        Ok(number <= taken.max(self.catalog.era().await?))
     }
 
     /// A new number above `floor`, which may have come from another controller's later block.

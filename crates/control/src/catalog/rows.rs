@@ -352,6 +352,11 @@ pub struct Hold {
     pub number: u64,
 }
 
+impl Hold {
+    /// For whatever snapshots a volume has that a rebuild could not ask, until a later one does.
+    pub const UNKNOWN: u64 = 0;
+}
+
 /// A snapshot or a pin that is over, and the record that has yet to tell its volumes so.
 #[derive(Serialize, Deserialize)]
 pub struct Release {

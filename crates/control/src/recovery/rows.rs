@@ -78,9 +78,8 @@ impl Tables {
                 self.unfinished.push(Work::Erasure.on(&volume.name));
             }
             if !found.is_confirmed && !found.is_unfounded {
-                // For the snapshots that it may have, until a later rebuild finds out.
                 volume.has_had_snapshots = true;
-                self.holds.push(Hold { volume: id, number: 0 });
+                self.holds.push(Hold { volume: id, number: Hold::UNKNOWN });
             }
             if volume.founders.is_some() {
                 self.unfinished.push(Work::Creation.on(&volume.name));

@@ -19,6 +19,10 @@ impl Snapshots<'_> {
         }
         // These come first, since a clone's snapshot may have been deleted since it was pinned.
         self.pin_for_clones(volume.id).await?;
+        let unknown = Hold { volume: volume.id, number: Hold::UNKNOWN };
+        if self.0.catalog.get::<Hold>(&unknown.key()).await?.is_some() {
+            return Ok(());
+        }
         let mut records = Vec::new();
         for snapshot in state.snapshots.live() {
             if self.has_ended(volume.id, snapshot.id.0).await? {
@@ -54,8 +58,7 @@ impl Snapshots<'_> {
         Ok(())
     }
 
-    /// A number that this catalog never gave out is a host's invention, or is later than the backup
-    /// that the catalog was restored from.
+    /// A number that this catalog never gave out is a host's invention.
     async fn has_ended(&self, volume: VolumeId, number: u64) -> Result<bool> {
         let hold = self.0.catalog.get::<Hold>(&Hold { volume, number }.key()).await?;
         Ok(hold.is_none() && self.0.generations.may_have_given(number).await?)

@@ -172,7 +172,9 @@ impl Survey {
         }
         let sockets = Sockets(&self.exports);
         let attachments = attachments::gather(&volumes, sockets, &mut notes);
-        let snapshots = snapshots::gather(&volumes, sockets, missing.is_empty(), &mut notes);
+        let mut snapshots = snapshots::gather(&volumes, sockets, missing.is_empty(), &mut notes);
+        // A host has made up any other, and its deletion would bar the numbers below it.
+        snapshots.untaken.retain(|id, _| id.0 <= era);
         let mut marks = BTreeMap::<_, Vec<_>>::new();
         for (disk, mark) in self.marks {
             // A disk that no member is bound to has nothing to forget.

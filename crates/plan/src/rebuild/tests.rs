@@ -155,7 +155,8 @@ fn of_two_with_one_name_the_earlier_is_renamed_kept_and_detached() {
 #[test]
 fn snapshots_and_pins_are_ended_only_when_every_volume_has_been_asked() {
     let pins = [pin(3, 1, Reader::Clone(VolumeId(8))), pin(4, 1, Reader::Host(HostId(1)))];
-    let state = log("a", [take(1, Some("s")), take(u64::MAX, None), pins.into()].concat());
+    let state =
+        log("a", [take(1, Some("s")), take(2, None), take(u64::MAX, None), pins.into()].concat());
     let whole = conclude(survey(std::slice::from_ref(&state)));
     assert_eq!((whole.snapshots.untaken.len(), whole.snapshots.unpinned.len()), (1, 2));
     assert_eq!(whole.era, 4 + ERA_LEAP, "a host may have made up the id of an unlabelled one");
