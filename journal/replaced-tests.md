@@ -559,3 +559,12 @@ These changed with [the cold log](cold-log.md). Not yet read by anyone else.
 | `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | Its store has no cold log. With one, it failed its own precondition: that the last run lands on the second drive. Its assertions stay. |
 | All that use `Config::tiny()` | Unchanged, but their stores now have a cold log of 4 MiB, so fewer of their blocks go straight home. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: the seeds must reach the cold log too. |
+## An old catalog is no longer used
+
+Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does
+[nothing until a rebuild](catalog-rebuild.md), so they changed with the behaviour, and not after a failure.
+
+| Test | Now |
+| --- | --- |
+| `a_controller_that_has_lost_its_catalog_erases_and_closes_nothing` | It waits for the advice to rebuild, and not for four members to be turned away. The rest stays. |
+| The three that restore a backup | Each rebuilds after the restore. One had demanded that a moved VM's disk be *closed*, and now that it still takes writes. One first ends the removal that the rebuild has recovered. |

@@ -13,6 +13,7 @@ use crate::failure::{CONTENDED, Failure, Result};
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, WriteOffs};
 use crate::metrics::Metrics;
+use crate::recovery::{Continuity, Rebuilder};
 use crate::snapshots::{Parts, Snapshots};
 use crate::upkeep::Stuck;
 
@@ -27,6 +28,8 @@ pub struct Controller {
     pub volume_ids: Counter,
     pub generations: Counter,
     pub links: Arc<Links>,
+    pub continuity: Arc<Continuity>,
+    pub rebuilder: Rebuilder,
     pub keys: Keys,
     pub targets: Targets,
     pub fleet: Arc<Fleet>,
@@ -50,6 +53,7 @@ impl Controller {
         metrics: Metrics,
     ) -> Self {
         let fleet = Arc::new(Fleet::new());
+        let continuity = Arc::new(Continuity::new(&catalog, links.clone()));
         Self {
             versions: Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()),
             name,
@@ -58,6 +62,8 @@ impl Controller {
             generations: Counter::new(catalog.clone(), "generations"),
             targets: Targets::new(links.clone()),
             registrar: Registrar::new(catalog.clone(), links.clone(), fleet.clone()),
+            rebuilder: Rebuilder::new(&catalog, links.clone(), continuity.clone()),
+            continuity,
             fleet,
             marks: Marks::new(catalog.clone()),
             waits: Waits::default(),

@@ -121,8 +121,8 @@ pub enum Failure {
     #[error("the id of {0} is that of {1} too: have it join under another name")]
     Collision(Identity, String),
     #[error(
-        "{0} holds volumes that this catalog has no record of: restore the catalog, or empty the \
-         member's data folder"
+        "{0} holds volumes that this catalog has no record of: run `baton catalog rebuild --force`, \
+         or empty the member's data folder"
     )]
     Stranger(Identity),
     #[error(
@@ -166,14 +166,18 @@ pub enum Failure {
          counts until no export or filling clone needs it"
     )]
     TooManySnapshots(String),
-    #[error(
-        "the nodes of volume {0} are full, and after a snapshot even an overwrite needs room: add \
-         drives or nodes, or delete snapshots"
-    )]
-    NoRoomForSnapshot(String),
+    #[error("the nodes of volume {0} are full, and {1}: add drives or nodes, or delete snapshots")]
+    FullNodes(String, &'static str),
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
+    #[error("the catalog is being rebuilt; repeat the call")]
+    Rebuilding,
+    #[error(
+        "the catalog can't be rebuilt whole: {0}. Absent: {1}. Bring those nodes back, and repeat \
+         the call. To go on without them, set accept_incomplete (--accept-incomplete)"
+    )]
+    Incomplete(String, String),
     #[error("the call is taking long, and may yet take effect; repeat it")]
     TimedOut,
     #[error(transparent)]
@@ -228,7 +232,8 @@ impl Failure {
             LoneController | Uncertified(_) | OtherKey(_) | Replacing(_) | Unreplaced(_) => {
                 Code::Conflict
             }
-            NoAuthority(_) | Pki(_) => Code::Unavailable,
+            NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
+            Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,
             Migrating(_) => Code::Migrating,
@@ -244,7 +249,7 @@ impl Failure {
                 Code::Conflict
             }
             Busy | TooManyPins(_) => Code::Busy,
-            NoPlace(self::NoPlace::NoRoom) | NoRoomForSnapshot(_) => Code::NoRoom,
+            NoPlace(self::NoPlace::NoRoom) | FullNodes(..) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
             | Silent(_) | Untold(_) | Command(..) | Fenced(_) | Filling(_) => Code::Unavailable,
         }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use baton_proto::{Identity, Role, Version};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
 
-use crate::catalog::{Catalog, CatalogError};
+use crate::catalog::{Catalog, CatalogError, Guard};
 use crate::controller::Controller;
 use crate::keys::{Keys, Signer};
 use crate::members::{self, Links, Peers, Reception, VersionError, Versions};
@@ -37,6 +38,8 @@ pub enum Error {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Catalog(#[from] CatalogError),
+    #[error("can't write {}: {}", .0.display(), .1)]
+    Mark(PathBuf, io::Error),
     #[error(transparent)]
     Version(#[from] VersionError),
     #[error("can't listen on {0}: {1}")]
@@ -94,6 +97,9 @@ async fn serve(config: Config) -> Result<(), Error> {
     };
     settle_version(&catalog, &version, config.founded_at_version.unwrap_or(Version::OLDEST))
         .await?;
+    let mark = config.credentials.join("catalog.mark");
+    let guard = Arc::new(Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?);
+    let catalog = catalog.guarded(guard)?;
 
     let api_tls =
         (!config.address.is_loopback()).then(|| tls::for_api(&credentials)).transpose()?;
@@ -111,10 +117,13 @@ async fn serve(config: Config) -> Result<(), Error> {
         tokio::time::sleep(CATALOG_RETRY).await;
     }
 
+    // A new cluster has no node to wait for. What fails here is tried again at once.
+    drop(controller.continuity.round(&controller.registrar).await);
+
     let mut parts = JoinSet::new();
     let Controller { catalog, links, fleet, .. } = &*controller;
     let (name, address) = (config.name.clone(), at(config.port));
-    parts.spawn(Peers::new(name, address, catalog.clone(), links.clone(), fleet.clone()).run());
+    parts.spawn(Peers::new(name, address, catalog.unguarded(), links.clone(), fleet.clone()).run());
     parts.spawn(Reception::new(controller.clone()).run(notices));
     parts.spawn(members::digest_reports(controller.clone()));
     parts.spawn(members::save_marks(controller.clone()));
@@ -129,6 +138,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     tokio::select! {
         biased;
         () = controller.registrar.follow(identity) => Err(Error::Revoked(identity.clone())),
+        () = controller.continuity.run(&controller.registrar) => Err(Error::Stopped),
         error = controller.versions.run() => Err(error.into()),
         () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),
         served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {

@@ -63,6 +63,8 @@ pub trait Store {
     fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position;
     /// No replica of the volume with an id up to this one may live here again. 0 if there is none.
     fn tombstone(&self, volume: VolumeId) -> ReplicaId;
+    /// The first few volumes after this one whose tombstones are [`DELETED_TOMBSTONE`].
+    fn deleted(&self, after: VolumeId, limit: usize) -> Vec<VolumeId>;
 
     // The log.
 
@@ -98,8 +100,9 @@ pub trait Store {
     /// Runs that cover all of `blocks` that were written or trimmed between two snapshots.
     fn written_between(&self, volume: VolumeId, two: [&Snapshot; 2], blocks: Blocks)
     -> Vec<Blocks>;
-    /// For each snapshot, in order, the data that would go with it.
-    fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64>;
+    /// The bytes that would go with a snapshot, in as many extents as a turn has time for; and the
+    /// extent to go on from, if any is left.
+    fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>);
 
     // The origin. An extent is unfilled while it has a gap of the origin's version. That alone is
     // no flaw, but a read that needs those blocks is [`Flawed`] all the same.
@@ -163,6 +166,9 @@ pub trait Store {
     fn takes_writes(&self) -> bool;
     fn usage(&self) -> Usage;
 }
+
+/// The tombstone of a volume that has been deleted. That of one which has moved away is lower.
+pub const DELETED_TOMBSTONE: ReplicaId = ReplicaId(u64::MAX);
 
 /// Which replica this is, and its promise in the latest election.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -100,13 +100,14 @@ impl<S: Store> Store for Recorder<S> {
         fn state(&self, volume: VolumeId) -> Option<&State>;
         fn vote(&self, volume: VolumeId) -> Vote;
         fn tombstone(&self, volume: VolumeId) -> ReplicaId;
+        fn deleted(&self, after: VolumeId, limit: usize) -> Vec<VolumeId>;
         fn unapplied(&self, volume: VolumeId) -> Vec<Entry>;
         fn allocated(&self, volume: VolumeId, blocks: Blocks) -> Vec<Blocks>;
         fn used_bytes(&self, volume: VolumeId) -> u64;
         fn allocated_in(&self, volume: VolumeId, of: &Snapshot, blocks: Blocks) -> Vec<Blocks>;
         fn extents_in(&self, volume: VolumeId, snapshot: &Snapshot) -> RoaringBitmap;
         fn written_between(&self, id: VolumeId, two: [&Snapshot; 2], blocks: Blocks) -> Vec<Blocks>;
-        fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64>;
+        fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>);
         fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
         fn has_gaps(&self, volume: VolumeId) -> bool;
         fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use baton_proto::{Answer, Description, Epoch, Extents, Op, Outcome, Party, Record, Reply};
-use baton_proto::{ShardId, SnapshotId, VolumeId};
+use baton_proto::{Answer, Description, Epoch, Extents, Label, Op, Outcome, Party, Record, Reply};
+use baton_proto::{Refusal, ShardId, SnapshotId, State, VolumeId};
+use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Links;
 use crate::catalog::rows::Volume;
-use crate::failure::{Failure, Result};
+use crate::failure::{CONTENDED, Failure, Result};
 
 /// Long enough to ride out any failover.
 const PATIENCE: Duration = Duration::from_millis(2500);
@@ -48,6 +49,18 @@ impl Targets {
         }
     }
 
+    pub async fn label(&self, volume: &Volume, label: Label) -> Result<()> {
+        self.commit(volume, Record::Label(Box::new(label))).await.map(drop)
+    }
+
+    /// For a label that has a version. The call starts again if another has taken that.
+    pub async fn relabel(&self, volume: &Volume, label: Label) -> Result<()> {
+        match self.commit(volume, Record::Label(Box::new(label))).await? {
+            Outcome::Applied => Ok(()),
+            _ => Err(CONTENDED),
+        }
+    }
+
     pub async fn commit_on_each(&self, volumes: &[Volume], record: Record) -> Result<Vec<Outcome>> {
         try_join_all(volumes.iter().map(|volume| self.commit(volume, record.clone()))).await
     }
@@ -61,6 +74,15 @@ impl Targets {
         }
     }
 
+    /// The committed state of a volume that the catalog lacks, if it has a target.
+    pub async fn find(&self, id: VolumeId, shards: Vec<ShardId>) -> Option<State> {
+        let asked = self.follow_routes(id, shards, Op::Describe);
+        match timeout(PATIENCE, asked).await.ok()?.ok()?.1.answer {
+            Answer::Description(description) => Some(description.state),
+            _ => None,
+        }
+    }
+
     /// Those of a snapshot that may hold data.
     pub async fn extents(&self, volume: &Volume, snapshot: SnapshotId) -> Result<Extents> {
         match self.ask(volume, Op::Extents { snapshot }).await?.1.answer {
@@ -69,12 +91,16 @@ impl Targets {
         }
     }
 
-    /// The bytes that each snapshot holds alone.
-    pub async fn snapshot_space(&self, volume: &Volume) -> Result<Vec<(SnapshotId, u64)>> {
-        match self.ask(volume, Op::SnapshotSpace).await?.1.answer {
-            Answer::SnapshotSpace(space) => Ok(space),
-            _ => Err(Failure::NoTarget(volume.name.clone())),
+    /// The bytes that would be freed with a snapshot.
+    pub async fn held_alone(&self, volume: &Volume, snapshot: SnapshotId) -> Result<u64> {
+        let (mut total, mut rest) = (0, Some(0));
+        while let Some(from) = rest {
+            match self.ask(volume, Op::HeldAlone { snapshot, from }).await?.1.answer {
+                Answer::HeldAlone { bytes, next } => (total, rest) = (total + bytes, next),
+                _ => return Err(Failure::NoTarget(volume.name.clone())),
+            }
         }
+        Ok(total)
     }
 
     /// The target and its epoch, as the replicas know them. `seen` is the latest epoch that the
@@ -140,11 +166,18 @@ impl Targets {
 
     /// The target's final answer, and who that target is.
     async fn ask(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
-        self.patiently(volume, self.follow_routes(volume, op)).await
+        let asked = self.follow_routes(volume.id, self.shards_to_ask(volume), op);
+        let refused = |why| Failure::Refused(volume.name.clone(), why);
+        self.patiently(volume, asked.map_err(refused)).await
     }
 
-    async fn follow_routes(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
-        let mut shards = self.shards_to_ask(volume);
+    /// There must be at least one shard to begin with.
+    async fn follow_routes(
+        &self,
+        volume: VolumeId,
+        mut shards: Vec<ShardId>,
+        op: Op,
+    ) -> Result<(ShardId, Reply), Refusal> {
         let mut target = shards.first().copied();
         let mut pause = Duration::ZERO;
         loop {
@@ -154,7 +187,7 @@ impl Targets {
             let relay = target.is_some() && to != target;
             target = None;
             if let Some(to) = to
-                && let Some(reply) = self.links.request(to, volume.id, op.clone(), relay).await
+                && let Some(reply) = self.links.request(to, volume, op.clone(), relay).await
             {
                 target = reply.target;
                 match reply.answer {
@@ -162,10 +195,10 @@ impl Targets {
                         let new: Vec<_> = members.iter().filter(|m| !shards.contains(m)).collect();
                         shards.extend(new);
                     }
-                    Answer::Refused(why) => return Err(Failure::Refused(volume.name.clone(), why)),
+                    Answer::Refused(why) => return Err(why),
                     _ => {
                         let target = target.unwrap_or(to);
-                        self.note(volume.id, target);
+                        self.note(volume, target);
                         return Ok((target, reply));
                     }
                 }

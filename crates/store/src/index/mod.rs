@@ -6,11 +6,13 @@ mod flaws;
 mod layers;
 mod map;
 mod page;
+mod stacks;
 mod volume;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use baton_core::store::DELETED_TOMBSTONE;
 use baton_proto::{Outcome, ReplicaId, VolumeId};
 use bytes::Bytes;
 pub use change::{Change, Image, KnownDrive, Mark, Sinking};
@@ -40,6 +42,11 @@ impl Index {
 
     pub fn tombstone(&self, volume: VolumeId) -> ReplicaId {
         self.tombstones.get(&volume).copied().unwrap_or_default()
+    }
+
+    pub fn deleted(&self, after: VolumeId) -> impl Iterator<Item = VolumeId> {
+        let later = self.tombstones.range(after..).filter(move |(id, _)| **id > after);
+        later.filter(|(_, up_to)| **up_to == DELETED_TOMBSTONE).map(|(id, _)| *id)
     }
 
     pub fn drives(&self) -> &BTreeMap<DriveNumber, KnownDrive> {
@@ -152,9 +159,9 @@ impl Index {
         let Self { notes, tombstones, drives, volumes, .. } = self;
         let (tombstones, drives) = (tombstones.into_iter().collect(), drives.into_iter().collect());
         let volumes = volumes.into_iter().flat_map(|(id, volume)| {
-            let (replica, mut map) = Arc::unwrap_or_clone(volume).into_parts();
-            let chunks = std::iter::from_fn(move || map.pop_chunk());
-            let chunks = chunks.map(move |(number, chunk)| Image::Chunk(id, number, chunk));
+            let (replica, map) = Arc::unwrap_or_clone(volume).into_parts();
+            let chunks =
+                map.into_chunks().map(move |(number, chunk)| Image::Chunk(id, number, chunk));
             [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks)
         });
         [Image::Shard { notes, tombstones, drives }].into_iter().chain(volumes)
