@@ -33,6 +33,7 @@ pub enum Purpose {
     Commit(usize),
     Root(DriveId, u64),
     Provision,
+    Prezero,
     Job(usize),
     WriteBack(usize),
     Fold(usize),

@@ -20,6 +20,7 @@ use crate::index::{Change, Logged, Loss, Volume};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
 use crate::layout::{BOTTOM, ExtentKey, RowId, UNIT_BYTES, bytes};
+use crate::prezero::Prezero;
 use crate::probe::Probes;
 use crate::scrub::Scrub;
 use crate::sink::Sinker;
@@ -39,6 +40,7 @@ pub struct ShardStore<Q: Queue> {
     checkpointer: Checkpointer,
     scrub: Scrub,
     sinker: Sinker,
+    prezero: Prezero,
     probes: Probes,
     recovery: Recovery,
     /// Opening found writes to be lost, and the shard has yet to save its notes.
@@ -73,6 +75,7 @@ impl<Q: Queue> ShardStore<Q> {
             checkpointer: Checkpointer::new(engine.log().root().checkpoint.start),
             scrub,
             sinker: Sinker::default(),
+            prezero: Prezero::default(),
             probes: Probes::new(engine.log_mut().sync()),
             recovery,
             is_loss_unheeded: engine.log().root().has_lost_writes,
@@ -112,6 +115,7 @@ impl<Q: Queue> ShardStore<Q> {
                 engine.log_mut().finish_root(drive, revision, &done, now)
             }
             Purpose::Provision => engine.lease_mut().finish_provision(&done),
+            Purpose::Prezero => self.prezero.finish(engine, &done),
             Purpose::Job(number) => self.jobs.finish(engine, number, done),
             Purpose::WriteBack(number) => self.write_back.finish(number, done),
             Purpose::Fold(number) => self.fold.finish(number, &done),
@@ -388,6 +392,7 @@ impl<Q: Queue> Store for ShardStore<Q> {
             fold.step(now, engine, jobs),
             probes.step(now, engine),
         ];
+        self.prezero.step(engine);
         checkpointer.step(engine, self.is_loss_unheeded);
         let engine_at = engine.submit(now);
         self.blocked_since = (!self.takes_writes()).then(|| self.blocked_since.unwrap_or(now));

@@ -20,6 +20,8 @@ const COLD_SLACK: u64 = 2;
 pub struct LogLimits {
     /// How many of the log's segments may hold blocks before write-back begins.
     pub target: u64,
+    /// How many slabs the log goes round while write-back keeps up.
+    pub lap: u64,
     /// How many slabs the log may take before writes wait for write-back.
     pub slabs_max: u64,
     /// How many segments the cold log may have before its oldest is emptied.
@@ -50,6 +52,12 @@ impl LogLimits {
         let cold_target =
             to_hold(data).min(cold_room / slab_blocks).min(share.saturating_sub(slabs_max) / 2);
         let has_cold_room = to_hold(tally.logged) <= cold_target;
-        Self { target, slabs_max, cold_target, has_cold_room }
+        Self {
+            target,
+            lap: (target + target / 4).min(slabs_max),
+            slabs_max,
+            cold_target,
+            has_cold_room,
+        }
     }
 }

@@ -401,7 +401,7 @@ impl<Q: Queue> Engine<Q> {
 
     /// Whether the pool has that many slabs for this log, beyond what its frames so far need.
     pub fn has_spare_slabs(&self, count: u64) -> bool {
-        self.lease.outlook().available_slabs >= self.log.unplaced_segments() + count
+        self.lease.available_slabs() >= self.log.unplaced_segments() + count
     }
 
     /// A fresh home, beside the extent's others.
@@ -436,6 +436,11 @@ impl<Q: Queue> Engine<Q> {
     /// For a page that was never recorded.
     pub fn free_page(&mut self, page: PagePointer) {
         self.garbage.push_back((Position(0), Freed::Index(Garbage::Page(page))));
+    }
+
+    /// For a slab that was never recorded.
+    pub fn free_slab(&mut self, slab: Slab) {
+        self.garbage.push_back((Position(0), Freed::Slab(slab)));
     }
 
     // Write-back's part in the life of a segment.

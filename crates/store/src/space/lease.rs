@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::allocator::Half;
 use super::ledger::{Demand, DriveState, Ledger, Outlook, Provision};
 use crate::bits::Bits;
-use crate::drive::{Device, Queue};
+use crate::drive::{Device, Provisioning, Queue};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{DriveId, DriveNumber, Geometry, Slab, Unit};
 
@@ -69,13 +69,15 @@ pub struct Lease<D> {
     suspects: Vec<DriveNumber>,
     told: Option<(Demand, Time)>,
     provision: Option<Provision>,
+    /// Slabs that have been written to, and that the log takes before any other.
+    spares: Vec<Slab>,
 }
 
 impl<D: Device> Lease<D> {
     pub fn new(ledger: Arc<Mutex<Ledger<D>>>, geometry: Geometry, shard: u16) -> Self {
-        let (outlook, drives, suspects, told, provision) = Default::default();
+        let (outlook, drives, suspects, told, provision, spares) = Default::default();
         let mut lease =
-            Self { ledger, geometry, shard, outlook, drives, suspects, told, provision };
+            Self { ledger, geometry, shard, outlook, drives, suspects, told, provision, spares };
         lease.refresh_drives();
         lease
     }
@@ -192,7 +194,40 @@ impl<D: Device> Lease<D> {
     }
 
     pub fn take_slab(&mut self) -> Option<Slab> {
-        self.change(|ledger, shard| ledger.take_slab(shard, Half::Logs))
+        self.trim_spares(u64::MAX);
+        self.spares.pop().or_else(|| self.change(|it, shard| it.take_slab(shard, Half::Logs)))
+    }
+
+    /// A fresh slab for the log, if that would lie on a thin device.
+    pub fn take_thin_slab(&mut self) -> Option<Slab> {
+        let is_thin =
+            |it: &DriveView<D>| matches!(it.device.provisioning(), Provisioning::Thin { .. });
+        self.drives()
+            .iter()
+            .all(is_thin)
+            .then(|| self.change(|it, shard| it.take_slab(shard, Half::Logs)))?
+    }
+
+    pub fn keep_spare(&mut self, slab: Slab) {
+        self.spares.push(slab);
+    }
+
+    /// Gives back the spares beyond this count, or on a drive that is leaving or failing. Returns
+    /// how many are left.
+    pub fn trim_spares(&mut self, count: u64) -> u64 {
+        for at in (0..self.spares.len()).rev() {
+            let slab = self.spares[at];
+            if at as u64 >= count || !self.is_active_slab(slab) || self.is_suspect(slab.drive) {
+                self.spares.remove(at);
+                self.free_slab(slab);
+            }
+        }
+        self.spares.len() as u64
+    }
+
+    /// How many more slabs the log could take.
+    pub fn available_slabs(&self) -> u64 {
+        self.outlook.available_slabs + self.spares.len() as u64
     }
 
     /// It lies among the homes, so that commits keep the slabs that have been written before.

@@ -1,0 +1,52 @@
+//! Writes zeros to the slabs of the log's first lap, ahead of need.
+//!
+//! A commit to space that a thin device has never written waits for the device to map it. Later laps
+//! reuse the same slabs. Large writes pay for the zeros, since their writers wait longest anyway.
+
+use crate::drive::{Buffer, Queue};
+use crate::engine::Engine;
+use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose};
+use crate::layout::{Slab, bytes};
+
+/// One block of zeros is written for this many that go straight home.
+const DIRECT_PER_ZERO: u64 = 8;
+
+#[derive(Default)]
+pub struct Prezero {
+    /// The store's count of direct blocks, as far as it has been spent.
+    spent: u64,
+    slab: Option<Slab>,
+    in_flight: u64,
+    has_failed: bool,
+}
+
+impl Prezero {
+    pub fn step<Q: Queue>(&mut self, engine: &mut Engine<Q>) {
+        let (geometry, earned) = (engine.lease().geometry(), engine.stats_mut().direct_blocks);
+        let wanted = engine.log_limits().lap.saturating_sub(engine.log().segments().count());
+        let spares = engine.lease_mut().trim_spares(wanted);
+        let price = DIRECT_PER_ZERO * geometry.slab_blocks;
+        if spares == wanted {
+            self.spent = earned;
+        } else if self.slab.is_none() && earned - self.spent >= price {
+            let Some(slab) = engine.lease_mut().take_thin_slab() else { return };
+            (self.slab, self.spent, self.has_failed) = (Some(slab), self.spent + price, false);
+            for block in (0..geometry.slab_blocks).step_by(OPERATION_BLOCKS_MAX as usize) {
+                let zeros = Buffer::zeroed(bytes(OPERATION_BLOCKS_MAX) as usize);
+                let at = geometry.start(slab).plus(block);
+                engine.io_mut().write(Purpose::Prezero, at, zeros, false);
+                self.in_flight += 1;
+            }
+        }
+    }
+
+    pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, done: &Finished) {
+        self.in_flight -= 1;
+        self.has_failed |= done.result.is_err();
+        match self.slab.take_if(|_| self.in_flight == 0) {
+            Some(slab) if self.has_failed => engine.free_slab(slab),
+            Some(slab) => engine.lease_mut().keep_spare(slab),
+            None => {}
+        }
+    }
+}
