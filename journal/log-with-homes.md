@@ -1,7 +1,7 @@
 # A log as a write buffer, and a home for every block
 
 **Status:** current, with [a cold log](cold-log.md) added since. The figures here are from before that. It replaces [the pure
-log](store-layout.md), its cleaner, priming and pacing.
+log](pure-log.md), its cleaner, priming and pacing.
 
 ## Problem
 
