@@ -53,8 +53,8 @@ impl FileQueue {
             self.lanes.retain(|lane| lane.under_way > 0 || lane.device.is_open());
             let warn =
                 |error: &_| tracing::warn!(%error, "no io_uring, so threads do the disk I/O");
-            let ring =
-                self.has_rings.then(|| Ring::new(self.signal.as_fd()).inspect_err(warn).ok());
+            let ring = || Ring::new(self.signal.as_fd(), self.lanes.len()).inspect_err(warn).ok();
+            let ring = self.has_rings.then(ring);
             let (device, workers) = (device.downgrade(), Workers::new(self.signal.clone()));
             self.lanes.push(Lane { device, ring: ring.flatten(), workers, under_way: 0 });
             self.lanes.len() - 1

@@ -25,7 +25,7 @@ const BLOCKED_AFTER: Duration = Duration::from_millis(20);
 /// the kernel's own threads start them for this long.
 const DELEGATED_FOR: Duration = Duration::from_secs(10);
 /// Each operation may sleep once behind every thread that wants the device. So one call starts few
-/// of them, and a ring has few threads.
+/// of them, and a shard with one drive has few threads.
 const BATCH: usize = 16;
 const THREADS_MAX: u32 = 8;
 
@@ -37,8 +37,8 @@ pub struct Ring {
 }
 
 impl Ring {
-    /// Fails where io_uring is missing or forbidden.
-    pub fn new(signal: BorrowedFd) -> io::Result<Self> {
+    /// Fails where io_uring is missing or forbidden. `others` is how many rings this thread has already.
+    pub fn new(signal: BorrowedFd, others: usize) -> io::Result<Self> {
         // Completions then wait for the thread's next system call, instead of interrupting it.
         let ring = IoUring::builder().setup_coop_taskrun().build(ENTRIES);
         let ring = ring.or_else(|_| IoUring::new(ENTRIES))?;
@@ -48,8 +48,11 @@ impl Ring {
             return Err(io::ErrorKind::Unsupported.into());
         }
         ring.submitter().register_eventfd(signal.as_raw_fd())?;
+        // The kernel's threads are shared by all of the caller's rings, and a drive that hangs keeps
+        // one for each operation. So the limit leaves some over if all drives but one hang.
+        let threads = THREADS_MAX + ENTRIES * others as u32;
         // Since Linux 5.15.
-        let _ = ring.submitter().register_iowq_max_workers(&mut [THREADS_MAX; 2]);
+        let _ = ring.submitter().register_iowq_max_workers(&mut [threads; 2]);
         let (queued, lent) = Default::default();
         Ok(Self { ring, queued, lent, delegated_until: Instant::now() })
     }
