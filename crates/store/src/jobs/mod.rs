@@ -368,7 +368,7 @@ impl Jobs {
             unreachable!("it is a merge")
         };
         if engine.space() != Space::Exhausted {
-            patch::merge(engine, id, &job.pages, &self.unreadable, patch);
+            patch::merge(engine, id, &job.pages, &mut self.unreadable, patch);
             let volume = engine.index().volume(id);
             self.review(volume, &job, &job.rows(volume));
         }

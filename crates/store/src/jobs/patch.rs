@@ -79,7 +79,7 @@ pub fn merge<Q: Queue>(
     engine: &mut Engine<Q>,
     id: VolumeId,
     pages: &Pages,
-    unreadable: &Unreadable,
+    unreadable: &mut Unreadable,
     patch: &Patch,
 ) {
     let (volume, extent) = (engine.index().volume(id), patch.want.extent);
@@ -89,7 +89,7 @@ pub fn merge<Q: Queue>(
         return;
     }
     for row in rows {
-        merge_row(engine, id, row, pages, unreadable.blocks((id, row)), patch);
+        merge_row(engine, id, row, pages, unreadable, patch);
     }
 
     // This comes after the blocks in the log, so no crash closes a gap without them.
@@ -116,19 +116,22 @@ fn merge_row<Q: Queue>(
     id: VolumeId,
     row: RowId,
     pages: &Pages,
-    unreadable: Bits,
+    unreadable: &mut Unreadable,
     patch: &Patch,
 ) {
     let (key, volume) = ((id, row), engine.index().volume(id));
     let (view, applied) = (pages.view(volume, row), volume.applied());
+    let failed = unreadable.blocks(key);
     let rank =
         |slot: Slot, is_readable: bool| (slot.version, slot.place != Place::Damaged, is_readable);
     let is_better = |(block, slot, _): &(u8, Slot, Bytes)| {
-        rank(*slot, true) > rank(view.slot(*block), !unreadable.contains(*block))
+        rank(*slot, true) > rank(view.slot(*block), !failed.contains(*block))
     };
     let mut better: Vec<_> = blocks_for(volume, row, patch).filter(is_better).collect();
     better.sort_by_key(|(block, slot, _)| (*block, !slot.version));
     better.dedup_by_key(|(block, ..)| *block);
+    // A copy that goes to a fresh home has the very slot of the one that it replaces.
+    better.iter().for_each(|(block, ..)| unreadable.remove_block(key, *block));
 
     // They are recorded in order, so that a crash keeps a prefix of them.
     let are_alike = |a: &(u8, Slot, Bytes), b: &(u8, Slot, Bytes)| {

@@ -68,6 +68,23 @@ fn what_stays_unreadable_is_replaced_from_another_replica() {
 }
 
 #[test]
+fn a_whole_unit_that_was_unreadable_is_sound_as_soon_as_it_is_replaced() {
+    let unit = Blocks { first: 16, count: 16 };
+    let [mut rig, mut peer] = [(); 2].map(|()| {
+        let mut rig = Rig::tiny();
+        rig.create(VOLUME);
+        rig.commit(VOLUME, unit, 10);
+        rig
+    });
+    rig.drive().is_dead = true;
+    assert_eq!(rig.read(VOLUME, unit), Err(Flawed));
+    rig.drive().is_dead = false;
+    let want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    rig.merge(VOLUME, peer.gather(VOLUME, want));
+    assert_eq!(rig.store.next_flaw(VOLUME, 0), None);
+}
+
+#[test]
 fn an_unreadable_page_is_not_given_up_for_a_patch_that_lacks_some_of_it() {
     let (mut rig, mut peer) = (with_unreadable_page(), with_two_writes());
     let whole = peer.gather(VOLUME, rig.store.next_flaw(VOLUME, 0).unwrap());
