@@ -4,7 +4,15 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 BATON := $(TARGET)/release/baton
 CINDER := $(abspath $(TARGET))/cinder
 
-.PHONY: help build package demo test test-openstack check lint setup rehearse compare
+# The pinned toolchain. It is used if it is installed, and nothing fetches it.
+RUST := 1.95.0
+ifneq ($(shell rustup toolchain list 2>/dev/null | grep '^$(RUST)-'),)
+export RUSTUP_TOOLCHAIN := $(RUST)
+else ifneq ($(word 2,$(shell rustc --version)),$(RUST))
+$(warning Baton is tested with Rust $(RUST), and lints may differ: rustup toolchain install $(RUST))
+endif
+
+.PHONY: help build package demo test test-openstack check lint deny setup samples seal-samples rehearse compare
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -22,6 +30,7 @@ demo: build ## Drain a small fleet under load, through a zombie host and a node 
 	$(BATON) bench workloads/demo.toml
 
 test: lint ## Lint, then run every test, those with real clusters and guests included
+	scripts/next-build
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
 	python3 -m unittest discover -s check -t .
@@ -41,6 +50,16 @@ check: build ## Run the independent check of the promises (ARGS=--help for optio
 lint: setup ## Check formatting, and run clippy with warnings denied
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
+
+deny: ## Check the dependencies' licences, sources and advisories
+	@scripts/setup.sh deny
+	cargo deny --locked check $(ARGS)
+
+samples: setup ## Rewrite the samples of the newest version's formats, unless that is released
+	scripts/samples
+
+seal-samples: setup ## Write those samples afresh, and mark their version as released
+	scripts/samples seal
 
 setup: ## Install what the tests need
 	@scripts/setup.sh test

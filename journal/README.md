@@ -51,6 +51,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
+- [Upgrades](upgrades.md): one version for the cluster, carried by every frame and record; and two honest builds to test it.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
 - [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.

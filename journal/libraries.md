@@ -41,5 +41,4 @@ comparison with its rivals.
 | `parking_lot` | Locks with no poisoning to handle, in the controller, local clusters and the benchmark |
 | `strum` | The names and lists of an enum's variants: a workload's events, the planted bugs, the simulator's acts |
 | `rayon`, `cap` | The simulator: seeds on all cores, and counting memory |
-| `serde-reflection` | The layout of every message, so that a test can demand a new protocol version when it changes |
 | `tempfile` | Scratch folders |

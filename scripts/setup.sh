@@ -1,7 +1,7 @@
 #!/bin/bash
 # Installs what a make target needs on Debian 12, and returns at once if it is all there.
 #
-#   setup.sh build|package|demo|check|test|openstack|rehearse|compare
+#   setup.sh build|package|demo|check|deny|test|openstack|rehearse|compare
 #
 # Packages are installed as root, or through sudo. None of their services is started or enabled.
 set -euo pipefail
@@ -16,6 +16,7 @@ test_packages=(
     libvirt-clients libvirt-daemon                    # the libvirt recipe
     chromium curl jq prometheus systemd               # what an operator uses
     etcd-client etcd-server                           # several controllers
+    git                                               # the upgrade test's second build
     fuse3                                             # a disk that loses power
     python3                                           # the independent check
 )
@@ -131,10 +132,11 @@ demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
 openstack) install_packages "${build_packages[@]}" "${openstack_packages[@]}" ;;
 rehearse) install_packages "${build_packages[@]}" "${rehearse_packages[@]}" ;;
 compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
+deny) cargo deny --version &>/dev/null || cargo install --locked cargo-deny ;;
 test)
     install_packages "${build_packages[@]}" "${package_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
     fetch_guest_kernel
     install_rust_tools
     ;;
-*) fail "usage: $0 build|package|demo|check|test|openstack|rehearse|compare" ;;
+*) fail "usage: $0 build|package|demo|check|deny|test|openstack|rehearse|compare" ;;
 esac

@@ -167,3 +167,11 @@ groups:
         annotations:
           summary: "The cluster's authority expires within a month, or has expired."
           advice: "Run `baton cert replace-authority`."
+
+      - alert: BatonUpgradeUnfinished
+        expr: count(baton_newest_version > baton_cluster_version) > 0
+        for: 7d
+        labels: { severity: warning }
+        annotations:
+          summary: "An upgrade was begun a week ago, and has not been finalised."
+          advice: "`baton upgrade status` shows who lacks it. Then run `baton upgrade finalise`, or roll it back."

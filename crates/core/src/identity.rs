@@ -169,4 +169,11 @@ mod tests {
         assert!(bears(1, 10) && bears(4999, 10));
         assert!((1..5000).all(|run| !bears(run, 11)));
     }
+
+    #[test]
+    fn the_notes_match_the_samples() {
+        baton_samples::sheet("notes", |sheet| {
+            sheet.add_fixed::<super::Notes>("notes", baton_samples::Postcard);
+        });
+    }
 }

@@ -245,4 +245,12 @@ mod tests {
         result.unwrap();
         UnixStream::connect(socket).unwrap();
     }
+
+    #[test]
+    fn the_saved_exports_match_the_samples() {
+        baton_samples::sheet("exports", |sheet| {
+            let encode = |exports: &Vec<Export>| serde_json::to_string(exports).unwrap();
+            sheet.add("exports", (encode, |text: &str| serde_json::from_str(text).ok()));
+        });
+    }
 }

@@ -150,3 +150,13 @@ impl Contents {
         postcard::from_bytes(body).map_err(io::Error::other)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_files_match_the_samples() {
+        baton_samples::sheet("directory", |sheet| {
+            sheet.add_fixed::<super::Contents>("directory", baton_samples::Postcard);
+        });
+    }
+}

@@ -314,3 +314,15 @@ fn set_aside(folder: &Path) -> io::Result<()> {
     error!(?kept, "a drive has lost a file; delete what is kept once all volumes are healthy");
     fs::create_dir(folder)
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_saved_changes_match_the_samples() {
+        baton_samples::sheet("drives", |sheet| {
+            let encode = |it: &super::Changes| toml::to_string(it).unwrap().replace('\n', ";");
+            let decode = |text: &str| toml::from_str(&text.replace(';', "\n")).ok();
+            sheet.add_fixed(super::CHANGES_FILE, (encode, decode));
+        });
+    }
+}

@@ -42,6 +42,8 @@ mod layout;
 mod log;
 mod probe;
 mod recovery;
+#[cfg(test)]
+mod samples;
 mod scrub;
 mod sink;
 mod space;

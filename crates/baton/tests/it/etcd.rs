@@ -50,6 +50,10 @@ impl Etcd {
         Self { urls: clients.to_vec(), members, _dir: dir }
     }
 
+    pub fn urls(&self) -> Vec<String> {
+        self.urls.clone()
+    }
+
     fn kill_leader(&mut self) {
         let leads = |url: &String| {
             fetch(&format!("{url}/metrics"))

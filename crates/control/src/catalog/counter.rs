@@ -17,7 +17,7 @@ pub struct Counter {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Taken {
+pub(super) struct Taken {
     counter: String,
     up_to: u64,
 }

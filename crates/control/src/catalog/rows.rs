@@ -25,8 +25,13 @@ pub const WRITES_MAX: usize = 3 * DISKS_MAX + 8;
 const HISTORY_SLOTS: u64 = 16;
 
 macro_rules! tables {
-    ($($row:ty: $table:literal, $(long = $is_long:literal,)? |$this:pat_param| $key:expr;)*) => {$(
-        impl Row for $row {
+    ($($row:ty: $table:literal, $(long = $is_long:literal,)? |$this:pat_param| $key:expr;)*) => {
+        #[cfg(test)]
+        pub(super) fn add_samples(sheet: &mut baton_samples::Sheet) {
+            $(sheet.add::<$row>($table, super::tests::KeyAndValue);)*
+        }
+
+        $(impl Row for $row {
             const TABLE: &str = $table;
             $(const IS_LONG: bool = $is_long;)?
 
@@ -34,8 +39,8 @@ macro_rules! tables {
                 let $this = self;
                 $key
             }
-        }
-    )*};
+        })*
+    };
 }
 
 tables! {

@@ -278,3 +278,25 @@ async fn etcd_keeps_serving_without_a_member_and_keeps_clusters_apart() {
     assert_eq!(catalog.all("").await, Ok(vec![count("x", 1), count("y", 2)]));
     assert_eq!(etcd.catalog("another").all::<Count>("").await, Ok(vec![]));
 }
+
+/// A row as it is stored, but for its stamp.
+pub(super) struct KeyAndValue;
+
+impl<R: Row> baton_samples::Encoding<R> for KeyAndValue {
+    fn encode(&self, row: &R) -> String {
+        format!("{} {}", super::path::<R>(&row.key()), serde_json::to_string(row).unwrap())
+    }
+
+    fn decode(&self, text: &str) -> Option<R> {
+        let (key, value) = text.split_once(' ')?;
+        super::decode(&value.into()).ok().filter(|row: &R| super::path::<R>(&row.key()) == key)
+    }
+}
+
+#[test]
+fn rows_match_the_samples() {
+    baton_samples::sheet("catalog", |sheet| {
+        super::rows::add_samples(sheet);
+        sheet.add::<super::counter::Taken>("counters", KeyAndValue);
+    });
+}

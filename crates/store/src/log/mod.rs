@@ -24,6 +24,8 @@ use std::time::Duration;
 #[cfg(doc)]
 use baton_proto::Position;
 pub use frame::DirectWrite;
+#[cfg(test)]
+pub use frame::{Header, Prefix};
 pub use reader::{Reader, Sink, Tail};
 pub use root::{Checkpoint, Root, RootWriter, root_quorum};
 pub use segments::Segments;

@@ -10,6 +10,8 @@ mod ledger;
 mod pool;
 mod roster;
 
+#[cfg(test)]
+pub use label::Label;
 pub use lease::{Footprint, Lease};
 pub use ledger::{Demand, DriveState, LOG_FLOOR_SLABS};
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};

@@ -12,6 +12,7 @@ mod pools;
 mod random;
 mod renaming;
 mod rig;
+mod samples;
 mod snapshots;
 mod space;
 mod unreadable;

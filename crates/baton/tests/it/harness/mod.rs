@@ -41,8 +41,12 @@ impl TestCluster {
     }
 
     pub fn with(shape: Shape) -> Self {
+        Self::running(&shape, &Program::at(BATON))
+    }
+
+    pub fn running(shape: &Shape, program: &Program) -> Self {
         let dir = temporary_folder();
-        let cluster = Cluster::start(dir.path(), &shape, &Program::at(BATON));
+        let cluster = Cluster::start(dir.path(), shape, program);
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}"));
         Self { api: Api::new(&cluster.api(), cluster.token()), cluster, disks: vec![], _dir: dir }
     }

@@ -1,0 +1,314 @@
+//! Rolling between this build and its successor, which `scripts/next-build` makes from
+//! `tests/next.patch`. The two differ on the wire and in every format on disk.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use baton_api::{Attachment, Migration, Status, Versions, Volume};
+use baton_local::{Process, Program, Role, Shape};
+use baton_nbd_client::{Client, Error};
+use baton_proto::Version;
+use serde_json::{Value, json};
+
+use crate::etcd::Etcd;
+use crate::harness::{Api, BATON, GIB, Load, Ran, TestCluster, baton, fetch, noise};
+use crate::harness::{temporary_folder, wait_until};
+
+const STALL_MAX: Duration = Duration::from_secs(2);
+const OLD: u8 = Version::NEWEST.0;
+const NEW: u8 = OLD + 1;
+
+/// A cluster whose processes start from a link, which is changed as a package would change it.
+struct Site {
+    cluster: TestCluster,
+    apis: Vec<Api>,
+    link: PathBuf,
+    builds: BTreeMap<u8, PathBuf>,
+}
+
+impl Site {
+    fn start(folder: &Path, etcd: &Etcd) -> Self {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/next-build");
+        let next = Ran::from(&mut Command::new(script)).ok();
+        let (link, builds) =
+            (folder.join("baton"), [(OLD, BATON.into()), (NEW, next.trim().into())]);
+        std::os::unix::fs::symlink(BATON, &link).unwrap();
+        let shape =
+            Shape { controllers: 3, etcd: etcd.urls(), cores_per_node: 2, ..Shape::default() };
+        let cluster = TestCluster::running(&shape, &Program::at(&link));
+        let apis = Self::urls(&cluster).iter().map(|url| Api::new(url, cluster.token())).collect();
+        Self { cluster, apis, link, builds: builds.into() }
+    }
+
+    fn urls(cluster: &TestCluster) -> Vec<String> {
+        cluster.with_role(Role::Control).map(|it| it.entry().api.unwrap()).collect()
+    }
+
+    /// The old command line, which must work throughout.
+    fn baton(&self, words: &str) -> Ran {
+        let (apis, token) = (Self::urls(&self.cluster).join(","), self.cluster.token());
+        Ran::from(baton(words).env("BATON_API", apis).env("BATON_TOKEN", token))
+    }
+
+    fn install(&self, build: u8) {
+        fs::remove_file(&self.link).unwrap();
+        std::os::unix::fs::symlink(&self.builds[&build], &self.link).unwrap();
+    }
+
+    /// As in the operator's guide.
+    fn restart(&self, process: &Process) {
+        let (name, is_node) = (process.name(), process.role() == Role::Node);
+        if is_node {
+            self.baton(&format!("node drain {name}")).ok();
+        }
+        process.stop().unwrap();
+        self.cluster.revive(name);
+        if is_node {
+            self.baton(&format!("node undrain {name}")).ok();
+        }
+    }
+
+    /// Waits until every controller shows these builds, with the newest version that each knows.
+    #[track_caller]
+    fn assert_builds(&self, cluster: u8, expected: &BTreeMap<String, Option<u8>>) {
+        for api in &self.apis {
+            wait_until(&format!("the status showed {expected:?}"), || {
+                let Versions { cluster: at, groups } = api.get("status").ok::<Status>().versions;
+                let shown = groups.into_iter().flat_map(|group| {
+                    let newest =
+                        group.build.filter(|it| it.in_force == cluster).map(|it| it.newest);
+                    let names = [group.controllers, group.nodes, group.hosts].concat();
+                    names.into_iter().map(move |name| (name, newest))
+                });
+                at == cluster && BTreeMap::from_iter(shown) == *expected
+            });
+        }
+    }
+
+    /// Runs the old build on a process's config, which must refuse to start, and change nothing.
+    #[track_caller]
+    fn assert_refuses(&self, process: &Process, mentions: &str) {
+        let entry = process.entry();
+        let before = files_in(&entry.data);
+        Ran::from(Command::new(BATON).args(&entry.argv[1..])).failed(1, mentions);
+        let after = files_in(&entry.data);
+        assert!(before.iter().all(|(path, was)| after.get(path) == Some(was)), "{after:?}");
+    }
+}
+
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, SystemTime> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = entries.flat_map(|path| match path.is_dir() {
+        true => files_in(&path),
+        false => [(path.clone(), path.metadata().unwrap().modified().unwrap())].into(),
+    });
+    files.collect()
+}
+
+/// A VM that migrates without pause, and times each of its requests.
+struct Nomad<'a> {
+    apis: &'a [Api],
+    calls: usize,
+    longest_stall: Duration,
+}
+
+impl Nomad<'_> {
+    fn run(mut self, vm: &Attachment, moves: &AtomicU64, stop: &AtomicBool) -> Duration {
+        let (mut source, mut hosts) = (vm.exports[&vm.name].clone(), ["h1", "h2"]);
+        for round in (0..).take_while(|_| !stop.load(Relaxed)) {
+            let (id, [before, after]) =
+                (format!("{}-{round}", vm.name), [0, 1].map(|n| noise(2 * round + n, 4096)));
+            let begin = json!({ "id": id, "attachment": vm.name, "to": hosts[1] });
+            let destination = self.call("migrations", begin).exports[&vm.name].clone();
+            self.io(&source, |disk| disk.write(0, &before));
+            if round % 3 == 2 {
+                self.call(&format!("migrations/{id}/abort"), json!({}));
+                self.io(&source, |disk| disk.write(4096, &after));
+            } else {
+                // The first write is the switch.
+                self.io(&destination, |disk| disk.write(4096, &after));
+                assert!(Client::connect(&source).and_then(|mut it| it.write(0, &after)).is_err());
+                self.call(&format!("migrations/{id}/finish"), json!({}));
+                source = destination;
+                hosts.reverse();
+            }
+            assert!(
+                self.io(&source, |disk| disk.read(0, 8192)) == [before, after].concat(),
+                "{id}"
+            );
+            moves.fetch_add(1, Relaxed);
+        }
+        self.longest_stall
+    }
+
+    /// Each try goes to the next controller, as a load balancer would send it.
+    fn call(&mut self, path: &str, body: Value) -> Migration {
+        let mut answer = None;
+        wait_until(&format!("{path} was answered"), || {
+            self.calls += 1;
+            let api = &self.apis[self.calls % self.apis.len()];
+            let answer = answer.insert(api.send("POST", path, &body.to_string()));
+            answer.status != 0 && answer.body["retryable"] != true
+        });
+        answer.unwrap().ok()
+    }
+
+    /// Like QEMU, it waits for an agent that is restarting, and asks again.
+    fn io<T>(&mut self, uri: &str, request: impl Fn(&mut Client) -> Result<T, Error>) -> T {
+        let (began, mut result) = (Instant::now(), None);
+        wait_until(&format!("{uri} answered"), || {
+            result = Client::connect(uri).ok().map(|mut disk| request(&mut disk));
+            !matches!(result, None | Some(Err(Error::Closed)))
+        });
+        self.longest_stall = self.longest_stall.max(began.elapsed());
+        result.unwrap().unwrap_or_else(|error| panic!("{uri}: {error}"))
+    }
+}
+
+#[test]
+fn every_member_rolls_forward_and_back_under_load_until_the_upgrade_is_finalised() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::start(folder.path(), &etcd);
+    let api = &site.cluster.api;
+    let vm = |name: &str, host| api.vm(name, host, &[name], GIB);
+    let settled = [vm("a", "h1"), vm("b", "h2"), vm("c", "h1"), vm("d", "h2")];
+    let loads = settled.each_ref().map(|vm| Load::start(&vm.exports[&vm.name]));
+    let (nomads, stop) = ([vm("x", "h1"), vm("y", "h1")], AtomicBool::new(false));
+    let moves = [(); 2].map(|()| AtomicU64::new(0));
+
+    let (archive, stalls) = thread::scope(|scope| {
+        let stopping = scopeguard::guard((), |()| stop.store(true, Relaxed));
+        let threads = [0, 1].map(|at| {
+            let nomad = Nomad { apis: &site.apis, calls: at, longest_stall: Duration::ZERO };
+            let (vm, moves, stop) = (&nomads[at], &moves[at], &stop);
+            scope.spawn(move || nomad.run(vm, moves, stop))
+        });
+        let progress = || {
+            loads.iter().for_each(|load| load.wait_for_writes(20));
+            for (moves, thread) in moves.iter().zip(&threads) {
+                let goal = moves.load(Relaxed) + 2;
+                wait_until("each VM had moved", || {
+                    assert!(!thread.is_finished(), "a migrating VM has failed");
+                    moves.load(Relaxed) >= goal
+                });
+            }
+        };
+        let archive = upgrade(&site, progress);
+        drop(stopping);
+        (archive, threads.map(|thread| thread.join().unwrap()))
+    });
+    let written = loads.map(Load::stop);
+    settled.iter().zip(&written).for_each(|(vm, it)| it.assert_on(&vm.exports[&vm.name]));
+    let longest = written.iter().map(|it| it.longest_stall).chain(stalls).max().unwrap();
+    println!("the longest stall was {longest:?}, through {moves:?} migrations");
+    assert!(longest <= STALL_MAX, "a request took {longest:?}");
+
+    refuse_rollback(&site);
+    assert_protected(&site, &archive);
+    settled.iter().zip(&written).for_each(|(vm, it)| it.assert_on(&vm.exports[&vm.name]));
+}
+
+/// Returns the export of a volume that has been protected, which only the new version can do.
+fn upgrade(site: &Site, progress: impl Fn()) -> String {
+    let (cluster, api) = (&site.cluster, &site.cluster.api);
+    let all =
+        |build| cluster.processes().iter().map(|it| (it.name().into(), Some(build))).collect();
+    let roll = |build: u8, names: &str| {
+        site.install(build);
+        for name in names.split(' ') {
+            site.restart(cluster.process(name));
+            progress();
+        }
+    };
+    let finalise = || site.baton(&format!("upgrade finalise {NEW}"));
+    let protect = || api.post("volumes/archive/protection", Value::Null);
+    site.assert_builds(OLD, &all(OLD));
+
+    roll(NEW, "c1 c2 c3 n1 n2 n3 h1");
+    let mut builds: BTreeMap<_, _> = all(NEW);
+    builds.insert("h2".into(), Some(OLD));
+    site.assert_builds(OLD, &builds);
+    assert!(site.baton("status").stdout.contains("has yet to reach host h2"));
+    finalise().failed(4, "unknown to host h2");
+    roll(NEW, "h2");
+    cluster.process("c3").kill().unwrap();
+    finalise().failed(4, "what control c3 would run is unknown");
+    cluster.revive("c3");
+    site.assert_builds(OLD, &all(NEW));
+
+    // The old build must read all that the new one writes meanwhile.
+    let archive = api.vm("archive", "h1", &["archive"], GIB).exports["archive"].clone();
+    Client::connect(&archive).unwrap().write(0, &noise(1, 1 << 20)).unwrap();
+    api.snapshot("archived", &["archive"]);
+    protect().refused(409, "finalise");
+    roll(OLD, "n2 h1 c2 n1 c1 h2 n3 c3");
+    site.assert_builds(OLD, &all(OLD));
+    for uri in [&archive, &api.export("archived", "h2", None)["archive"]] {
+        assert!(Client::connect(uri).unwrap().read(0, 1 << 20).unwrap() == noise(1, 1 << 20));
+    }
+    protect().refused(404, "no such call");
+
+    roll(NEW, "h2 h1 n3 n2 n1 c3 c2 c1");
+    site.assert_builds(OLD, &all(NEW));
+    assert!(site.baton("upgrade finalise").ok().contains(&format!("is at version {NEW}")));
+    site.assert_builds(NEW, &all(NEW));
+    for process in cluster.processes() {
+        let metrics = fetch(&process.url("/metrics")).unwrap();
+        assert!(metrics.contains(&format!("baton_cluster_version {NEW}\n")), "{metrics}");
+        assert!(metrics.contains("-next\"} 1\n"), "{metrics}");
+    }
+    progress();
+    assert!(api.delete("attachments/archive").status < 300);
+    assert!(protect().ok::<bool>());
+    let attach = json!({ "name": "archive", "host": "h1", "volumes": ["archive"] });
+    let archive = api.post("attachments", attach).ok::<Attachment>().exports["archive"].clone();
+    assert_protected(site, &archive);
+    progress();
+    archive
+}
+
+/// Stops everything, tries the old build in each role, and starts the new one again.
+fn refuse_rollback(site: &Site) {
+    let cluster = &site.cluster;
+    let (processes, no_way_back) = (cluster.processes(), format!("version {NEW}, and this build"));
+    let [controller, node, host] = ["c1", "n1", "h2"].map(|name| cluster.process(name));
+    let without_label = |process: &Process, attempt: &dyn Fn()| {
+        let label = process.entry().data.join("baton.toml");
+        let text = fs::read(&label).unwrap();
+        fs::remove_file(&label).unwrap();
+        attempt();
+        fs::write(&label, text).unwrap();
+    };
+    for process in [controller, node, host] {
+        process.kill().unwrap();
+        site.assert_refuses(process, &no_way_back);
+    }
+    // Each has a second line of defence: the catalog, the drives, and the other members.
+    without_label(controller, &|| site.assert_refuses(controller, "the catalog is at version"));
+    without_label(node, &|| site.assert_refuses(node, "/drive was left untouched: it has format"));
+    without_label(host, &|| {
+        site.install(OLD);
+        host.start().unwrap();
+        wait_until("the host was turned away", || host.log_tail().contains(&no_way_back));
+        host.kill().unwrap();
+    });
+
+    site.install(NEW);
+    processes.iter().for_each(|process| _ = process.kill());
+    cluster.launch().unwrap();
+}
+
+fn assert_protected(site: &Site, uri: &str) {
+    let (api, mut disk) = (&site.cluster.api, Client::connect(uri).unwrap());
+    assert!(
+        matches!(disk.write(0, &[1; 4096]), Err(error @ Error::Refused(_)) if error.is_fenced())
+    );
+    assert!(disk.read(0, 1 << 20).unwrap() == noise(1, 1 << 20));
+    assert!(api.get("volumes/archive/protection").ok::<bool>());
+    assert_eq!(api.get("volumes/archive").ok::<Volume>().owner.as_deref(), Some("h1"));
+}
