@@ -27,7 +27,7 @@ every write. With new variants alone, one new field in a replica's state would n
 
 **How formats are pinned.** Samples that are written by hand miss whatever nobody thought of. `serde-reflection` had to be given a
 list of every enum, and takes the store's `Mark` and the protocol's for one type. So a small deserializer of our own makes a value of
-every variant: 322 lines of samples, from 50 named types. Real files catch what is laid out by hand.
+every variant: 322 lines of samples, from 41 named types. Real files catch what is laid out by hand.
 
 **Two builds for the test.**
 
@@ -50,6 +50,8 @@ newest: one that was lost half-way through an upgrade would finalise it by accid
 Finalising goes by what members say on live connections, and not by the catalog's memory of them. One that is away may return with any build.
 
 ## What went wrong
+
+The first two were found by reading, before anything ran.
 
 - The store's version rose a moment before the one that frames were stamped with. In that moment a shard could have sent a new kind of
   record in an old frame. Frames now take the new version first.
