@@ -549,3 +549,13 @@ Nor has anyone else read these. Two tests asserted that a shard keeps its identi
 Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
 and gave a second node an old disk. The first was then made a voter, and only afterwards learnt from the catalog that it was old. That is two lost disks at once, which no promise
 covers. Nothing acknowledged was lost. The simulator now waits for an old disk to be found out before it harms another node.
+
+## An old catalog is no longer used
+
+Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does
+[nothing until a rebuild](catalog-rebuild.md), so they changed with the behaviour, and not after a failure.
+
+| Test | Now |
+| --- | --- |
+| `a_controller_that_has_lost_its_catalog_erases_and_closes_nothing` | It waits for the advice to rebuild, and not for four members to be turned away. The rest stays. |
+| The three that restore a backup | Each rebuilds after the restore. One had demanded that a moved VM's disk be *closed*, and now that it still takes writes. One first ends the removal that the rebuild has recovered. |

@@ -68,6 +68,7 @@ impl Reception {
         }
         if let Machine::Node(node) = machine {
             self.nodes.remove(&node);
+            self.controller.continuity.forget(node);
         }
     }
 
@@ -79,7 +80,11 @@ impl Reception {
         };
         let controller = &self.controller;
         match (member, said) {
-            (Party::Shard(shard), AdminMessage::NodeJoins { rack, shards, retiring, address }) => {
+            (
+                Party::Shard(shard),
+                AdminMessage::NodeJoins { rack, shards, retiring, address, catalog },
+            ) => {
+                controller.continuity.hear(&identity.name, catalog);
                 let joins =
                     NodeJoins { identity: identity.clone(), rack, shards, retiring, address };
                 let begin = || NodeAdmission::begin(controller.clone(), joins);
