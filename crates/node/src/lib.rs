@@ -9,6 +9,7 @@ mod config;
 mod driver;
 mod drives;
 mod keeper;
+mod memory;
 mod monitor;
 mod stop;
 mod stores;
@@ -84,13 +85,8 @@ pub fn run(config: Config) -> Result<(), Error> {
         Driver::bind(&config, index, &credentials, &version, &directory, &keeper, &mut uplink)
     };
     let drivers = (0..shards).map(bind).collect::<Result<Vec<_>, _>>()?;
-    monitor::serve(
-        &config,
-        &credentials,
-        &version,
-        drivers.iter().map(Driver::gauge).collect(),
-        keeper,
-    )?;
+    let gauges: Vec<_> = drivers.iter().map(Driver::gauge).collect();
+    monitor::serve(&config, &credentials, &version, gauges.clone(), keeper)?;
     baton_daemon::announce_start();
 
     let (ends, first_end) = mpsc::channel();
@@ -103,6 +99,7 @@ pub fn run(config: Config) -> Result<(), Error> {
         keep();
         Ok(())
     })?;
+    spawn("memory".into(), &ends, move || memory::keep_ready(&gauges))?;
     spawn("uplink".into(), &ends, || Ok(uplink.run().map(drop)?))?;
     let stops = std::iter::repeat_n(stop, drivers.len());
     for (index, ((driver, store), stop)) in drivers.into_iter().zip(stores).zip(stops).enumerate() {

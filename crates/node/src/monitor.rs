@@ -63,7 +63,7 @@ impl Gauge {
         }
     }
 
-    fn get(&self) -> Reading {
+    pub fn get(&self) -> Reading {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

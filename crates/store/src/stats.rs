@@ -23,6 +23,8 @@ pub struct Stats {
     pub sunk_blocks: u64,
     /// Not a count, but how many deleted snapshots have yet to give up all of their space.
     pub sinking_layers: u64,
+    /// Not a count, but how much of the log is in memory once that has its full length.
+    pub cache_bytes: u64,
     pub written_back_segments: u64,
     pub pages_written: u64,
     pub checkpoints: u64,

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 use super::{Completion, Device, FileDevice, Operation, Tag};
 
@@ -37,6 +38,7 @@ impl Workers {
             let signal = self.signal.clone();
             let (work, done) = (self.work.1.clone(), self.done.0.clone());
             self.threads.push(thread::spawn(move || {
+                leave_the_shards_cpu();
                 for (tag, device, mut operation) in work {
                     let result = device.run(&mut operation);
                     done.send(Completion { tag, operation, result }).ok();
@@ -89,6 +91,14 @@ impl Drop for Workers {
         for thread in self.threads.drain(..) {
             thread.join().ok();
         }
+    }
+}
+
+/// A thread inherits its shard's CPU, where milliseconds spent on an allocation would hold up every
+/// request. So it takes the main thread's CPUs instead.
+fn leave_the_shards_cpu() {
+    if let Ok(cpus) = sched_getaffinity(Some(rustix::process::getpid())) {
+        sched_setaffinity(None, &cpus).ok();
     }
 }
 

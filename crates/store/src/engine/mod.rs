@@ -163,6 +163,7 @@ impl<Q: Queue> Engine<Q> {
             log_blocks,
             detours: self.log.detours(),
             sinking_layers: self.index.tally().sinking_layers,
+            cache_bytes: self.cache_bytes(),
             ..self.stats
         }
     }
@@ -593,10 +594,14 @@ impl<Q: Queue> Engine<Q> {
     }
 
     /// Write-back takes the oldest blocks, so the newest part of a longer log would be of no use.
+    fn cache_bytes(&self) -> u64 {
+        let log_bytes = self.log_limits().0 * self.lease.geometry().slab_bytes();
+        if log_bytes <= self.config.cached_log_bytes { log_bytes } else { 0 }
+    }
+
     fn trim_cache(&mut self) {
         let (geometry, bytes_max) = (self.lease.geometry(), self.config.cached_log_bytes);
-        let fits = self.log_limits().0 * geometry.slab_bytes() <= bytes_max;
-        let oldest = self.referred_segments().next().filter(|_| fits);
+        let oldest = self.referred_segments().next().filter(|_| self.cache_bytes() > 0);
         let needed = oldest.map_or(Address::MAX, |segment| geometry.addresses(segment).start);
         self.log.cache_mut().trim(needed, bytes_max);
     }
