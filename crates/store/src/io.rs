@@ -30,7 +30,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Who waits for an operation, with that module's own number for it.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
-    Commit(usize),
+    /// The commit's number, and the write's within it.
+    Commit(u64, usize),
     Root(DriveId, u64),
     Provision,
     Job(usize),
