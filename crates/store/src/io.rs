@@ -30,8 +30,7 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Who waits for an operation, with that module's own number for it.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
-    /// The commit's number, and the write's within it.
-    Commit(u64, usize),
+    Commit(usize),
     Root(DriveId, u64),
     Provision,
     Job(usize),

@@ -107,7 +107,7 @@ impl<Q: Queue> ShardStore<Q> {
     fn finish(&mut self, done: Finished, now: Time) {
         let Self { engine, .. } = self;
         match done.purpose {
-            Purpose::Commit(commit, write) => engine.finish_commit_write(commit, write, done, now),
+            Purpose::Commit(number) => engine.finish_commit_write(number, done, now),
             Purpose::Root(drive, revision) => {
                 engine.log_mut().finish_root(drive, revision, &done, now)
             }

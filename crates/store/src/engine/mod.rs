@@ -485,14 +485,12 @@ impl<Q: Queue> Engine<Q> {
 
     // Driving it.
 
-    pub fn finish_commit_write(&mut self, commit: u64, write: usize, done: Finished, now: Time) {
-        self.log.finish_write(commit, write, done, now);
-        while let Some(failed) = self.log.retire(now) {
-            if !failed.is_empty() {
-                self.stats.rescues += failed.len() as u64;
-                failed.into_iter().for_each(|write| self.rescue(write));
-                self.log.note_rescue();
-            }
+    pub fn finish_commit_write(&mut self, number: usize, done: Finished, now: Time) {
+        let failed = self.log.finish_write(number, done, now);
+        if !failed.is_empty() {
+            self.stats.rescues += failed.len() as u64;
+            failed.into_iter().for_each(|write| self.rescue(write));
+            self.log.note_rescue();
         }
     }
 

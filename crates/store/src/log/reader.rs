@@ -1,6 +1,6 @@
 //! Reads the log back from a checkpoint, and finds where it ends.
 //!
-//! The last few commits may be torn anywhere. So a frame is trusted once a later one attests it, or else
+//! The last commit may be torn anywhere. So a frame is trusted once a later one attests it, or else
 //! once its payload and its direct writes have been checked. If a frame is missing although a later
 //! one attests it, that is no torn write but damage.
 

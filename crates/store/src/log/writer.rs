@@ -1,13 +1,10 @@
 //! The log's head: frames gather in memory, and go to the drives by group commit.
 //!
-//! A commit is a durable write of its frames, and beside that one for each run of its direct writes.
-//! Several may be in flight, and the drives may finish them in any order. But they *retire* in the
-//! order in which they began, and nothing counts as flushed, or is attested, until then. So replay,
-//! which ends at the first frame that is torn, loses nothing that was reported flushed.
+//! One commit is in flight at a time. It is a durable write of its frames, and beside that one for
+//! each run of its direct writes.
 
 use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
 use baton_proto::limits::EXTENT_BYTES;
@@ -31,10 +28,207 @@ use crate::space::Lease;
 const LINGER: Duration = Duration::from_secs(1);
 /// and how many blocks of them. It bounds what they add to the next commit that is awaited.
 const LINGER_BLOCKS_MAX: u64 = 32;
-/// How many commits may be in flight.
-const COMMITS_MAX: usize = 4;
-            runs.chain([failed]).for_each(|run| run.retain(|write| write.unit.drive != drive));
+/// A write that fails this often in one place takes a detour.
+const TRIES_IN_PLACE: u32 = 3;
+/// How soon to ask the pool again for a slab.
+const SLAB_POLL: Duration = Duration::from_millis(1);
+/// A flush longer ago than this says nothing about the drive now.
+const HEALTH_MEMORY: Duration = Duration::from_secs(10);
+
+pub struct Log {
+    geometry: Geometry,
+    commit_blocks_max: u64,
+    root: RootWriter,
+    segments: Segments,
+
+    /// The frames that are not yet written. Only the last can be open to more.
+    frames: VecDeque<Frame>,
+    is_open: bool,
+    /// Their direct writes, for reads meanwhile.
+    direct: FxHashMap<Unit, Bytes>,
+    backlog_blocks: u64,
+    end: Address,
+    last: Position,
+
+    flushed: Position,
+    settled: Position,
+    /// What the next commit attests: all up to here is written, or has been logged again.
+    attested: Position,
+    /// The data of every direct write that has failed is logged again by here.
+    rescued: Position,
+    awaited: Position,
+    awaited_settled: Position,
+
+    commit: Option<Commit>,
+    /// No frame is written until the root has this revision, which names this run and the latest detour.
+    needed_revision: u64,
+    /// When the oldest record that no commit has taken was first seen, and first due.
+    lingering: Option<Time>,
+    due_since: Option<Time>,
+    wake_at: Option<Time>,
+    /// A moving average, and when it last moved.
+    flush_time: (Duration, Time),
+    cache: Cache,
+    commits: u64,
+    logged_blocks: u64,
+    detours: u64,
+}
+
+struct Commit {
+    frames: usize,
+    attests: Position,
+    started: Time,
+    /// `None` once it has ended.
+    writes: Vec<Option<Write>>,
+    failed: Vec<DirectWrite>,
+}
+
+enum Write {
+    /// While it waits to be started, it has its buffer and its time.
+    Frames {
+        address: Address,
+        tries: u32,
+        waiting: Option<(Aligned, Time)>,
+    },
+    Direct(Vec<DirectWrite>),
+}
+
+impl Log {
+    /// Goes on from `end`, once the root is on the drives.
+    pub fn open<D: Device>(
+        root: Root,
+        segments: Segments,
+        end: Address,
+        commit_bytes_max: u64,
+        lease: &Lease<D>,
+    ) -> io::Result<Self> {
+        let (last, needed_revision) = (root.inherited, root.head.revision);
+        Ok(Self {
+            geometry: lease.geometry(),
+            commit_blocks_max: blocks(commit_bytes_max),
+            root: RootWriter::open(root, lease)?,
+            segments,
+            frames: VecDeque::new(),
+            is_open: false,
+            direct: FxHashMap::default(),
+            backlog_blocks: 0,
+            end,
+            last,
+            flushed: last,
+            settled: last,
+            attested: last,
+            rescued: last,
+            awaited: last,
+            awaited_settled: last,
+            commit: None,
+            needed_revision,
+            lingering: None,
+            due_since: None,
+            wake_at: None,
+            flush_time: Default::default(),
+            cache: Cache::default(),
+            commits: 0,
+            logged_blocks: 0,
+            detours: 0,
+        })
+    }
+
+    // Adding to it.
+
+    /// Returns the address of the record's payload.
+    pub fn push(
+        &mut self,
+        record: &[u8],
+        payloads: Vec<Bytes>,
+        direct: Vec<DirectWrite>,
+    ) -> Address {
+        let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
+        let mut prefix = [0; 2 * 10];
+        let prefix =
+            postcard::to_slice(&Prefix { bytes: record.len(), payload_blocks }, &mut prefix)
+                .expect("it is two numbers");
+        let needs = match payloads.is_empty() && direct.is_empty() {
+            true => prefix.len(),
+            false => prefix.len() + record.len(),
+        };
+        // So every segment has a header, to name the next.
+        let blocks_max = self.geometry.slab_blocks.min(blocks(EXTENT_BYTES as u64));
+        let fits = |frame: &Frame| {
+            frame.room(direct.len()) >= needs && frame.payload_blocks + payload_blocks < blocks_max
+        };
+        if !(self.is_open && self.frames.back().is_some_and(fits)) {
+            self.begin_frame(true);
         }
+        let frame = self.frames.back_mut().expect("one is open");
+        assert!(fits(frame), "a record with data fits in a frame");
+        let address = frame.end();
+        payloads.into_iter().for_each(|payload| frame.attach(payload));
+        self.direct.extend(direct.iter().map(|write| (write.unit, write.data())));
+        self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
+        frame.direct.extend(direct);
+        frame.records.extend_from_slice(prefix);
+        self.end = frame.end();
+
+        let mut rest = record;
+        loop {
+            let frame = self.frames.back_mut().expect("one is open");
+            let taken = rest.split_off(..rest.len().min(frame.room(0))).expect("it is no longer");
+            frame.records.extend_from_slice(taken);
+            if rest.is_empty() {
+                return address;
+            }
+            self.begin_frame(false);
+        }
+    }
+
+    /// The next record begins a frame, at the address returned.
+    pub fn close_frame(&mut self) -> Address {
+        self.is_open = false;
+        self.end
+    }
+
+    /// The next record begins a segment.
+    pub fn close_segment(&mut self) {
+        self.begin_frame(true);
+        self.frames.back_mut().expect("one is open").ends_segment = true;
+        (self.is_open, self.end) = (false, self.end.next_multiple_of(self.geometry.slab_blocks));
+        self.sync();
+    }
+
+    /// Asks for all so far to be flushed.
+    pub fn sync(&mut self) -> Position {
+        self.awaited = self.last;
+        self.last
+    }
+
+    /// Asks for this to be settled.
+    pub fn settle(&mut self, position: Position) {
+        self.awaited_settled = self.awaited_settled.max(position);
+        self.awaited = self.awaited.max(position);
+    }
+
+    /// The data of the direct writes that have failed, or were dropped, has now been logged again.
+    /// Replay would end at those writes unless it was told to trust them. So nothing more counts as
+    /// flushed until a commit attests all of this.
+    pub fn note_rescue(&mut self) {
+        self.rescued = self.last;
+        self.settle(self.last);
+    }
+
+    /// Drops the direct writes to a drive that has left the pool. A rescue must follow.
+    pub fn drop_direct_writes(&mut self, drive: DriveNumber) {
+        self.direct.retain(|unit, _| unit.drive != drive);
+        for frame in &mut self.frames {
+            let dropped = frame.direct.extract_if(.., |write| write.unit.drive == drive).count();
+            self.backlog_blocks -= dropped as u64 * UNIT_BLOCKS;
+        }
+        // By the time that one of them fails, its unit's number may be another's.
+        let Some(Commit { writes, failed, .. }) = &mut self.commit else { return };
+        let runs = writes.iter_mut().filter_map(|write| match write {
+            Some(Write::Direct(run)) => Some(run),
+            _ => None,
+        });
+        runs.chain([failed]).for_each(|run| run.retain(|write| write.unit.drive != drive));
     }
 
     /// Returns the root's new revision.
@@ -139,7 +333,7 @@ const COMMITS_MAX: usize = 4;
 
     /// What a flush has lately taken, or what the one that is due has taken so far if that is more.
     pub fn flush_time(&self, now: Time) -> Duration {
-        let since = self.in_flight.front().map(|commit| commit.started).or(self.due_since);
+        let since = self.commit.as_ref().map(|commit| commit.started).or(self.due_since);
         self.usual_flush(now).max(since.map(|since| now - since).unwrap_or_default())
     }
 
@@ -151,10 +345,8 @@ const COMMITS_MAX: usize = 4;
 
     pub fn step<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
         self.wake_at = None;
-        if self.in_flight.is_empty() && self.is_due(now) {
+        if self.commit.is_none() && self.is_due(now) {
             self.due_since.get_or_insert(now);
-            self.begin_commit(now, io, lease);
-        } else if self.may_overlap() {
             self.begin_commit(now, io, lease);
         }
         self.start_frame_writes(now, io, lease);
@@ -165,10 +357,11 @@ const COMMITS_MAX: usize = 4;
         self.root.finish(drive, revision, done, now);
     }
 
-    pub fn finish_write(&mut self, commit: u64, number: usize, done: Finished, now: Time) {
-        let at = (commit - self.in_flight[0].number) as usize;
+    /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.
+    pub fn finish_write(&mut self, number: usize, done: Finished, now: Time) -> Vec<DirectWrite> {
+        let mut commit = self.commit.take().expect("a write belongs to a commit");
         let (result, buffer) = (done.result, done.into_written());
-        match (self.in_flight[at].writes[number].take().expect("it ends once"), result) {
+        match (commit.writes[number].take().expect("it ends once"), result) {
             (Write::Frames { address, .. }, Ok(())) => {
                 self.cache.add(address, buffer.expect("a write has a buffer").into())
             }
@@ -176,26 +369,18 @@ const COMMITS_MAX: usize = 4;
             // After a failed flush nothing is known of what the drive holds, so all is written again.
             (Write::Frames { address, tries, .. }, Err(_)) => {
                 // A drive that hangs keeps the buffer.
-                let (first, count) = (self.frames_before(at), self.in_flight[at].frames);
-                let buffer = buffer
-                    .unwrap_or_else(|| self.encode(first..first + count).swap_remove(number).1);
+                let buffer =
+                    buffer.unwrap_or_else(|| self.encode(commit.frames).swap_remove(number).1);
                 let waiting = Some((buffer, now + RETRY_PAUSE));
-                self.in_flight[at].writes[number] =
-                    Some(Write::Frames { address, tries: tries + 1, waiting });
+                commit.writes[number] = Some(Write::Frames { address, tries: tries + 1, waiting });
             }
-            (Write::Direct(writes), Err(_)) => self.in_flight[at].failed.extend(writes),
+            (Write::Direct(writes), Err(_)) => commit.failed.extend(writes),
         }
-    }
+        if commit.writes.iter().any(Option::is_some) {
+            self.commit = Some(commit);
+            return Vec::new();
+        }
 
-    /// Retires the oldest commit, if it has ended, and returns its direct writes that have failed. A
-    /// rescue must follow, before the next is retired.
-    pub fn retire(&mut self, now: Time) -> Option<Vec<DirectWrite>> {
-        let mut commit = self.in_flight.pop_front_if(|commit| commit.has_ended())?;
-        if std::mem::take(&mut commit.is_displaced) {
-            commit.writes = self.frame_writes(0..commit.frames, now);
-            self.in_flight.push_front(commit);
-            return None;
-        }
         let written = Position(self.frames[commit.frames - 1].address);
         for frame in self.frames.drain(..commit.frames) {
             frame.direct.iter().for_each(|write| drop(self.direct.remove(&write.unit)));
@@ -209,7 +394,7 @@ const COMMITS_MAX: usize = 4;
             self.flushed = self.attested;
         }
         self.flush_time = ((3 * self.usual_flush(now) + (now - commit.started)) / 4, now);
-        Some(commit.failed)
+        commit.failed
     }
 
     fn begin_frame(&mut self, is_aligned: bool) {
@@ -236,66 +421,39 @@ const COMMITS_MAX: usize = 4;
         is_due
     }
 
-    /// Only for what is awaited, and only while all goes well: detours are taken in order.
-    fn may_overlap(&self) -> bool {
-        let next = self.frames.get(self.frames_before(self.in_flight.len()));
-        (1..COMMITS_MAX).contains(&self.in_flight.len())
-            && next.is_some_and(|frame| {
-                frame.address <= self.awaited.0 && self.segments.slab(frame.address).is_some()
-            })
-            && !self.in_flight.iter().any(Commit::is_troubled)
-    }
-
-    /// Those of the first so many commits in flight.
-    fn frames_before(&self, commits: usize) -> usize {
-        self.in_flight.range(..commits).map(|commit| commit.frames).sum()
-    }
-
-    fn frame_writes(&self, frames: Range<usize>, now: Time) -> Vec<Option<Write>> {
+    fn begin_commit<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
+        let (mut frames, mut blocks) = (0, 0);
+        while frames < self.frames.len()
+            && blocks < self.commit_blocks_max
+            && self.place(self.frames[frames].address, lease)
+        {
+            blocks += size(&self.frames[frames]);
+            frames += 1;
+        }
+        if frames == 0 {
+            return self.wake_by(now + SLAB_POLL);
+        }
+        self.is_open &= frames < self.frames.len();
+        self.logged_blocks +=
+            self.frames.range(..frames).map(|it| 1 + it.payload_blocks).sum::<u64>();
         let write = |(address, buffer)| {
             Some(Write::Frames { address, tries: 0, waiting: Some((buffer, now)) })
         };
-        self.encode(frames).into_iter().map(write).collect()
-    }
-
-    fn begin_commit<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
-        let (number, first) = (self.commits, self.frames_before(self.in_flight.len()));
-        let (mut frames, mut blocks) = (first..first, 0);
-        while frames.end < self.frames.len()
-            && blocks < self.commit_blocks_max
-            && self.place(self.frames[frames.end].address, lease)
-        {
-            blocks += size(&self.frames[frames.end]);
-            frames.end += 1;
-        }
-        if frames.is_empty() {
-            return self.wake_by(now + SLAB_POLL);
-        }
-        self.is_open &= frames.end < self.frames.len();
-        self.logged_blocks +=
-            self.frames.range(frames.clone()).map(|it| 1 + it.payload_blocks).sum::<u64>();
-        let mut writes = self.frame_writes(frames.clone(), now);
+        let mut writes: Vec<_> = self.encode(frames).into_iter().map(write).collect();
         let direct: Vec<_> =
-            self.frames.range(frames.clone()).flat_map(|frame| &frame.direct).cloned().collect();
+            self.frames.range(..frames).flat_map(|frame| &frame.direct).cloned().collect();
         let are_neighbours = |a: &DirectWrite, b: &DirectWrite| {
             a.unit.start().plus(UNIT_BLOCKS) == b.unit.start()
                 && self.geometry.split(b.unit.number).1 > 0
         };
         for run in direct.chunk_by(are_neighbours) {
             let buffer = DirectWrite::join(run);
-            io.write(Purpose::Commit(number, writes.len()), run[0].unit.start(), buffer, true);
+            io.write(Purpose::Commit(writes.len()), run[0].unit.start(), buffer, true);
             writes.push(Some(Write::Direct(run.to_vec())));
         }
         let started = self.due_since.take().unwrap_or(now);
-        self.in_flight.push_back(Commit {
-            number,
-            frames: frames.len(),
-            attests: self.attested,
-            started,
-            writes,
-            failed: Vec::new(),
-            is_displaced: false,
-        });
+        self.commit =
+            Some(Commit { frames, attests: self.attested, started, writes, failed: Vec::new() });
         self.lingering = None;
         self.commits += 1;
     }
@@ -321,16 +479,15 @@ const COMMITS_MAX: usize = 4;
         true
     }
 
-    /// One buffer for each segment that these frames touch, which is nearly always one.
-    fn encode(&self, frames: Range<usize>) -> Vec<(Address, Aligned)> {
+    /// One buffer for each segment that the first `count` frames touch, which is nearly always one.
+    fn encode(&self, count: usize) -> Vec<(Address, Aligned)> {
         let (salt, run) = (self.root.get().salt, self.root.get().head.run);
         let (stamp, geometry) = (Stamp { salt, run, attested: self.attested }, self.geometry);
         let mut runs = Vec::<(Address, Buffer)>::new();
-        for frame in self.frames.range(frames.clone()) {
+        for frame in self.frames.range(..count) {
             let segment = geometry.addresses(geometry.segment(frame.address));
             if runs.last().is_none_or(|(start, _)| *start < segment.start) {
-                let here =
-                    self.frames.range(frames.clone()).filter(|it| segment.contains(&it.address));
+                let here = self.frames.range(..count).filter(|it| segment.contains(&it.address));
                 let end = here.map(Frame::end).max().unwrap_or(frame.end());
                 runs.push((
                     frame.address,
@@ -353,31 +510,24 @@ const COMMITS_MAX: usize = 4;
         io: &mut Io<Q>,
         lease: &mut Lease<Q::Device>,
     ) {
-        let mut in_flight = std::mem::take(&mut self.in_flight);
-        let detours = self.detours;
-        for (order, commit) in in_flight.iter_mut().enumerate() {
-            commit.is_displaced |= self.detours > detours;
-            for (number, write) in commit.writes.iter_mut().enumerate() {
-                let Some(Write::Frames { address, tries, waiting }) = write else { continue };
-                let Some((_, at)) = *waiting else { continue };
-                let slab = |log: &Self| log.segments.slab(*address).expect("it is placed");
-                let is_hopeless = *tries >= TRIES_IN_PLACE || lease.device_of(slab(self)).is_none();
-                if is_hopeless && order > 0 {
-                    continue;
-                }
-                if now >= at && is_hopeless && self.take_detour(*address, lease) {
-                    (*tries, self.detours) = (0, self.detours + 1);
-                }
-                if now < at || lease.device_of(slab(self)).is_none() {
-                    self.wake_by(at.max(now + SLAB_POLL));
-                } else if self.root.is_durable(self.needed_revision, lease) {
-                    let (buffer, _) = waiting.take().expect("it is waiting");
-                    let location = self.segments.locate(*address).expect("it is placed");
-                    io.write(Purpose::Commit(commit.number, number), location, buffer, true);
-                }
+        let Some(mut commit) = self.commit.take() else { return };
+        for (number, write) in commit.writes.iter_mut().enumerate() {
+            let Some(Write::Frames { address, tries, waiting }) = write else { continue };
+            let Some((_, at)) = *waiting else { continue };
+            let slab = |log: &Self| log.segments.slab(*address).expect("it is placed");
+            let is_hopeless = *tries >= TRIES_IN_PLACE || lease.device_of(slab(self)).is_none();
+            if now >= at && is_hopeless && self.take_detour(*address, lease) {
+                (*tries, self.detours) = (0, self.detours + 1);
+            }
+            if now < at || lease.device_of(slab(self)).is_none() {
+                self.wake_by(at.max(now + SLAB_POLL));
+            } else if self.root.is_durable(self.needed_revision, lease) {
+                let (buffer, _) = waiting.take().expect("it is waiting");
+                let location = self.segments.locate(*address).expect("it is placed");
+                io.write(Purpose::Commit(number), location, buffer, true);
             }
         }
-        self.in_flight = in_flight;
+        self.commit = Some(commit);
     }
 
     fn usual_flush(&self, now: Time) -> Duration {

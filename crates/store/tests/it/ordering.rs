@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_core::store::{Store, StoreEvent};
 use baton_proto::peer::{Content, Patch, PatchBlock, Want};
-use baton_proto::{Blocks, Outcome, Position, Record, VolumeId};
+use baton_proto::{Blocks, Outcome, Record, VolumeId};
 use baton_store::drive::Operation;
 
 use crate::damage::{FIRST, SECOND, VOLUME, with_two_writes};
@@ -45,50 +45,6 @@ fn a_commit_is_flushed_only_with_its_direct_writes_and_without_them_it_is_void()
     assert!(rig.store.flushed() < position);
     assert_eq!(rig.read(VOLUME, unit(0)), Ok(payload(100, 16)));
     assert_eq!(tear(rig).read(VOLUME, FIRST), Ok(payload(10, 4)));
-}
-
-/// Two commits are in flight, and the drive finishes only the second. Returns the first's position.
-fn overtake(rig: &mut Rig) -> Position {
-    let head = rig.drive().platter.blocks.last_key_value().unwrap().0 + 1;
-    rig.drive().hold_writes(head..head + 1);
-    let positions = [(FIRST, 30), (SECOND, 40)].map(|(blocks, fill)| {
-        rig.write(VOLUME, blocks, fill);
-        let position = rig.store.sync();
-        (0..4).for_each(|_| rig.turn(TURN));
-        position
-    });
-    assert!(rig.drive().find(&block(30)).is_empty() && rig.drive().find(&block(40)).len() == 1);
-    positions[0]
-}
-
-#[test]
-fn a_commit_that_overtakes_another_is_not_flushed_before_it_and_is_void_without_it() {
-    let mut rig = with_two_writes();
-    rig.rest(1);
-    let first = overtake(&mut rig);
-    assert!(rig.store.flushed() < first);
-
-    // The next run ends just where the void commit begins, and must not run on into it.
-    let mut rig = tear(rig);
-    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
-    rig.commit(VOLUME, FIRST, 50);
-    let mut rig = tear(rig);
-    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(50, 4)));
-    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(20, 4)));
-}
-
-#[test]
-fn a_commit_that_has_overtaken_another_follows_it_on_a_detour() {
-    let mut rig = with_two_writes();
-    rig.rest(1);
-    let head = rig.drive().platter.blocks.last_key_value().unwrap().0 + 1;
-    overtake(&mut rig);
-    rig.drive().unwritable = Some(head);
-    rig.drive().holds = None;
-    rig.flush();
-    let mut rig = tear(rig);
-    assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(30, 4)));
-    assert_eq!(rig.read(VOLUME, SECOND), Ok(payload(40, 4)));
 }
 
 #[test]
