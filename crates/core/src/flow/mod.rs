@@ -14,7 +14,6 @@
 
 mod budget;
 mod credit;
-mod gather;
 mod limit;
 mod path;
 mod queue;
@@ -24,6 +23,6 @@ mod scheduler;
 pub use self::budget::{Budget, Memory};
 pub use self::credit::{Credit, PATIENCE_MAX, QUEUED};
 pub use self::limit::RateLimit;
-pub use self::queue::{Class, Demand, LARGE_BYTES};
+pub use self::queue::{Class, Demand};
 pub use self::repairs::{FETCHES_PER_VOLUME, Repairs};
 pub use self::scheduler::{Call, PathId, Scheduler, Sender};

@@ -29,7 +29,6 @@ struct Pipe {
     patches: InFlight,
     /// The last round trip.
     latest: Duration,
-    write_sent_at: Time,
     background_sent_at: Time,
 }
 
@@ -45,14 +44,7 @@ impl Path {
         let (credit, latest) = (Credit::new(burst_bytes), Duration::ZERO);
         Self {
             queue: Queue::default(),
-            pipe: Pipe {
-                credit,
-                writes,
-                patches,
-                latest,
-                write_sent_at: Time(0),
-                background_sent_at: Time(0),
-            },
+            pipe: Pipe { credit, writes, patches, latest, background_sent_at: Time(0) },
         }
     }
 
@@ -83,20 +75,6 @@ impl Path {
 
     pub fn standing_queue(&self, now: Time) -> Duration {
         self.pipe.credit.standing_queue(now)
-    }
-
-    /// Whether its last round trip took less than `limit`, and so far all those under way have too.
-    pub fn is_prompt(&self, now: Time, limit: Duration) -> bool {
-        self.pipe.latest.max(self.pipe.writes.waited(now)) < limit && !self.has_waiting()
-    }
-
-    /// Whether a write that was sent at or before `time` has yet to be acknowledged.
-    pub fn has_in_flight_from(&self, time: Time) -> bool {
-        self.pipe.writes.sent.front().is_some_and(|(_, sent_at, _)| *sent_at <= time)
-    }
-
-    pub fn has_written_since(&self, time: Time) -> bool {
-        self.pipe.write_sent_at >= time
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -135,9 +113,6 @@ impl Path {
         self.queue.note_sent(now, place, demand, bytes);
         if demand.class != Class::Write {
             self.pipe.background_sent_at = now;
-        }
-        if demand.class != Class::Repair {
-            self.pipe.write_sent_at = now;
         }
         let Pipe { writes, patches, .. } = &mut self.pipe;
         let in_flight = if demand.class == Class::Repair { patches } else { writes };

@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 
 use super::budget::Memory;
 use super::credit::{PATIENCE_MIN, QUEUED};
-use super::gather::{Gathered, LATE};
 use super::path::Path;
 use super::queue::{Demand, LARGE_BYTES, Place, Ticket};
 
@@ -19,10 +18,6 @@ pub struct PathId(u32);
 
 impl PathId {
     pub const OWN_DRIVE: Self = Self(0);
-
-    pub(super) fn index(self) -> usize {
-        self.0 as usize
-    }
 }
 
 /// A volume's turn on a path.
@@ -70,7 +65,6 @@ pub struct Scheduler {
     ids: FxHashMap<ShardId, PathId>,
     /// The paths to peers that may have both a queue and credit.
     ready: VecDeque<PathId>,
-    gathered: Gathered,
     /// Those that the shard's drive has served since the last heartbeat.
     small_requests: u32,
     /// The least patience: the usual time between two small requests. A queue that is no longer
@@ -87,7 +81,6 @@ impl Scheduler {
             paths: vec![Path::new(memory.burst_bytes())],
             ids: FxHashMap::default(),
             ready: VecDeque::new(),
-            gathered: Gathered::default(),
             small_requests: 0,
             slack: QUEUED,
             is_congested: false,
@@ -198,27 +191,6 @@ impl Scheduler {
             }
         }
         is_drive_open.then(|| call(PathId::OWN_DRIVE)).flatten()
-    }
-
-    // Third copies that wait for company.
-
-    /// Whether a third copy can wait, beside one on the shard's own drive and one on this path.
-    pub fn may_gather_beside(&self, second: PathId) -> bool {
-        [PathId::OWN_DRIVE, second].into_iter().all(|id| self.path(id).is_prompt(self.now, LATE))
-    }
-
-    /// The volume has sent its new writes on the `second` path, and holds them back from the `third`.
-    pub fn gather(&mut self, volume: VolumeId, second: PathId, third: PathId) {
-        self.gathered.add(self.now, volume, second, third);
-    }
-
-    /// The next volume that must now send what it has held back from a path.
-    pub fn pop_gathered(&mut self) -> Option<(VolumeId, PathId)> {
-        self.gathered.pop_due(self.now, &self.paths)
-    }
-
-    pub fn gathered_until(&self) -> Option<Time> {
-        self.gathered.next_due(&self.paths)
     }
 
     // Acknowledgements.

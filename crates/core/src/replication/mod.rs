@@ -30,7 +30,7 @@ use self::repair::{Repair, Verdict};
 use self::source::Source;
 use self::target::Target;
 use crate::context::{Caller, Context};
-use crate::flow::{Call, PathId};
+use crate::flow::Call;
 use crate::store::StoreEvent;
 
 /// What the shard must do with a replica after an event.
@@ -273,13 +273,6 @@ impl Replica {
     pub fn end_turn(&mut self, cx: &mut Context) {
         if let Some(target) = &mut self.target {
             target.end_turn(cx, &mut self.group);
-        }
-    }
-
-    /// The third copies that it has held back from this path must go now.
-    pub fn send_gathered(&mut self, cx: &mut Context, path: PathId) {
-        if let Some(target) = &mut self.target {
-            target.send_gathered(cx, &mut self.group, path);
         }
     }
 

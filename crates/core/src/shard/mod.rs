@@ -137,9 +137,6 @@ impl<S: Store + 'static> Shard<S> {
         while let Some(volume) = self.cx.pop_dirty() {
             self.with(volume, Replica::end_turn);
         }
-        while let Some((volume, path)) = self.cx.scheduler_mut().pop_gathered() {
-            self.with(volume, |replica, cx| replica.send_gathered(cx, path));
-        }
         self.cx.store.submit(self.cx.now);
     }
 
@@ -153,15 +150,8 @@ impl<S: Store + 'static> Shard<S> {
         let may_call = cx.scheduler().may_call(cx.may_admit_writes());
         let call = (may_call || cx.repairs().may_start()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
-        let gathered = cx.scheduler().gathered_until();
-        let others = [
-            cx.poll_timeout(),
-            call,
-            gathered,
-            census,
-            self.fills.next_at(),
-            cx.store.poll_timeout(),
-        ];
+        let others =
+            [cx.poll_timeout(), call, census, self.fills.next_at(), cx.store.poll_timeout()];
         others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 

@@ -20,7 +20,6 @@ mod saturation;
 mod sick_nodes;
 mod slow_disks;
 mod snapshots;
-mod third_copies;
 mod upkeep;
 
 use std::time::Duration;

@@ -255,11 +255,6 @@ impl Target {
         self.admit(cx, group);
     }
 
-    pub fn send_gathered(&mut self, cx: &mut Context, group: &mut Group, path: PathId) {
-        self.followers.send_gathered(cx, group, Some(path));
-        group.send_messages(cx);
-    }
-
     /// Returns whether it is idle and has nothing to tell.
     pub fn add_to_report(&mut self, cx: &Context, group: &mut Group, report: &mut Report) -> bool {
         let is_idle = self.requests == 0 && self.charged_bytes == 0;

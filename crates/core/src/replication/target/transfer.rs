@@ -81,7 +81,6 @@ impl Target {
             candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()].id;
         let until = cx.now + TRANSFER_TIME;
         self.transfer = Some(Transfer { to, until, told: false, caller });
-        self.followers.send_gathered(cx, group, None);
         group.wake_by(cx, until);
         true
     }

@@ -4,17 +4,14 @@ mod lag;
 mod sending;
 mod standing;
 
-use std::hash::BuildHasher;
-
 use baton_proto::peer::{Body, Envelope};
 use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, Time};
 use raft::{Progress, ProgressState};
-use rustc_hash::FxBuildHasher;
 
 use self::lag::Lag;
 use self::standing::Standing;
 use crate::context::Context;
-use crate::flow::{Call, Class, Demand, LARGE_BYTES, PathId, QUEUED, Sender};
+use crate::flow::{Call, Class, Demand, QUEUED, Sender};
 use crate::peers::Life;
 use crate::replication::group::Group;
 use crate::tuning::RESEND_AFTER;
@@ -40,8 +37,6 @@ pub struct Follower {
     waited_since: Time,
     lag: Lag,
     sender: Sender,
-    /// The entries that it has not been sent are third copies, which wait for company.
-    is_gathering: bool,
     /// It has been sent entries since the target last admitted one.
     has_moved: bool,
     /// Since when the volume's VM has had requests waiting.
@@ -123,58 +118,16 @@ impl Followers {
         if last == self.sent_up_to {
             return;
         }
-        let third = self.choose_third(cx, group);
-        for (at, follower) in self.all.iter_mut().enumerate() {
+        for follower in &mut self.all {
             let matched = follower.progress(group).matched;
             if matched >= self.sent_up_to {
                 follower.waited_since = cx.now;
             }
             follower.lag.note(cx.now, matched, last);
-            follower.is_gathering = third == Some(at);
             follower.send_entries(cx, group);
-        }
-        if let Some(at) = third {
-            let (second, third) = (&self.all[1 - at], self.all[at].sender.path());
-            if second.progress(group).next_idx > last {
-                cx.scheduler_mut().gather(group.volume, second.sender.path(), third);
-            } else {
-                self.send_gathered(cx, group, None);
-            }
         }
         (self.sent_up_to, self.sent_at) = (last, cx.now);
         group.wake_after(cx, RESEND_AFTER.first);
-    }
-
-    /// Sends the third copies that have waited for this path, or with `None` for any.
-    pub fn send_gathered(&mut self, cx: &mut Context, group: &mut Group, path: Option<PathId>) {
-        for follower in &mut self.all {
-            if follower.is_gathering && path.is_none_or(|path| path == follower.sender.path()) {
-                follower.is_gathering = false;
-                follower.send_entries(cx, group);
-            }
-        }
-    }
-
-    /// The follower that can do without the new entries for now. There is one only while all is well,
-    /// and what it lacks is a few small writes.
-    fn choose_third(&self, cx: &Context, group: &Group) -> Option<usize> {
-        let is_well = |follower: &Follower| {
-            follower.standing == Standing::InQuorum
-                && follower.progress(group).state == ProgressState::Replicate
-                && !follower.sender.is_waiting()
-        };
-        if self.all.len() != 2 || !self.all.iter().all(is_well) {
-            return None;
-        }
-        // Each path then carries some volumes' second copies, for the others' third to go with.
-        let at = (FxBuildHasher.hash_one(group.volume) % 2) as usize;
-        let (second, log) = (&self.all[1 - at], group.log());
-        let first = self.all[at].progress(group).next_idx;
-        let can_wait = group.has_majority(|member| member.id == second.member.id)
-            && cx.scheduler().may_gather_beside(second.sender.path())
-            && log.weight_after(first - 1) < LARGE_BYTES
-            && (first..=log.last().index).all(|index| log.is_write(index));
-        can_wait.then_some(at)
     }
 
     pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, call: Call) {
@@ -345,7 +298,6 @@ impl Follower {
             waited_since: now,
             lag: Lag::default(),
             sender: Sender::new(path),
-            is_gathering: false,
             has_moved: false,
             backlogged_since: now,
             probed_at: now,

@@ -57,7 +57,7 @@ impl Follower {
     }
 
     pub(super) fn send_entries(&mut self, cx: &mut Context, group: &mut Group) {
-        if !self.is_gathering && !matches!(self.standing, Standing::Away | Standing::Behind) {
+        if !matches!(self.standing, Standing::Away | Standing::Behind) {
             while self.send_append(cx, group) {}
         }
     }
