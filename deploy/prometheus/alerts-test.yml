@@ -52,6 +52,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: baton_control_catalog_old{job="baton-control", instance="c1"}
+        values: 0 0 1x10
+    alert_rule_test:
+      - { alertname: BatonCatalogOld, eval_time: 1m }
+      - alertname: BatonCatalogOld
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The catalog is empty, or from a backup. I/O and failover go on, but nothing can be attached or repaired."
+              advice: "Run `baton catalog rebuild`."
+
+  - interval: 1m
+    input_series:
       - series: baton_control_catalog_up{job="baton-control", instance="c1"}
         values: 1 1 0x10
     alert_rule_test:

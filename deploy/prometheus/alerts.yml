@@ -41,6 +41,13 @@ groups:
           summary: "No controller can reach the catalog. I/O and failover go on, but nothing can be attached or repaired."
           advice: "Start the controllers, and check etcd."
 
+      - alert: BatonCatalogOld
+        expr: max(baton_control_catalog_old) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The catalog is empty, or from a backup. I/O and failover go on, but nothing can be attached or repaired."
+          advice: "Run `baton catalog rebuild`."
+
       - alert: BatonReplicaStoppedItself
         expr: sum by (instance) (increase(baton_node_halts_total[10m]) + increase(baton_node_replica_panics_total[10m])) > 0
         labels: { severity: critical }

@@ -17,7 +17,7 @@
 //! record as closed, so that a repeat of one can't call the VM back.
 
 use baton_api::{self as api, MigrationState};
-use baton_proto::Generation;
+use baton_proto::{ConnectionsLabel, Generation, Label};
 
 use super::attachments::{is_settled, record_unsettled};
 use super::exports::grant;
@@ -46,6 +46,7 @@ impl Controller {
         if position(&attachment, volume, &new.name).is_none() {
             self.record_connection(transaction, attachment, wanted.clone()).await?;
         }
+        self.label_connections(volume).await?;
         let (generation, socket) = self.ready_export(&new.attachment, &wanted).await?;
         let device = match new.device {
             true => Some(self.device(grant(&new.host, generation), volume).await?),
@@ -62,7 +63,10 @@ impl Controller {
         let Some(index) = position(&attachment, volume, name) else {
             // A copy of this call may have stopped half-way.
             let is_unneeded = attachment.connections.iter().all(|it| it.volume != volume);
-            return if is_unneeded { self.finish_attachment(&vm).await } else { Ok(()) };
+            return match is_unneeded {
+                true => self.finish_attachment(&vm).await,
+                false => self.label_connections(volume).await,
+            };
         };
         let ended = attachment.connections.remove(index);
         if let Some(id) = &attachment.migration {
@@ -71,12 +75,30 @@ impl Controller {
         }
         if attachment.connections.iter().any(|it| it.volume == volume) {
             transaction.put(&attachment);
-            return Ok(transaction.commit().await?);
+            transaction.commit().await?;
+            return self.label_connections(volume).await;
         }
         let disk = attachment.disks.iter_mut().find(|disk| disk.name == volume);
         disk.expect("a connection's volume is one of the disks").stage = DiskStage::Leaving;
         record_unsettled(&mut transaction, &attachment).await?;
         self.settle(transaction, attachment).await.map(drop)
+    }
+
+    /// Copies a volume's connections to its log. They are read after the label that they replace, so
+    /// no later label has an earlier list.
+    async fn label_connections(&self, name: &str) -> Result<()> {
+        let volume: Volume = self.row("volume", name).await?;
+        let last = self.targets.describe(&volume).await?.description.state.labels.connections;
+        let Some(vm) = &volume.attachment else { return Ok(()) };
+        let all = self.catalog.get::<Attachment>(vm).await?.ok_or(CONTENDED)?.connections;
+        let labelled = |Connection { name, host, is_closed, .. }| baton_proto::Connection {
+            name,
+            host,
+            is_closed,
+        };
+        let connections = all.into_iter().filter(|it| it.volume == name).map(labelled).collect();
+        let label = Label::Connections(ConnectionsLabel { version: last.version + 1, connections });
+        self.targets.relabel(&volume, label).await
     }
 
     /// Records the connection in one commit with the attachment or migration that it calls for.
