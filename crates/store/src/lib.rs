@@ -44,6 +44,8 @@ mod log;
 mod prezero;
 mod probe;
 mod recovery;
+#[cfg(test)]
+mod samples;
 mod scrub;
 mod sink;
 mod space;

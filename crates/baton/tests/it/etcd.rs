@@ -100,6 +100,10 @@ impl Etcd {
         }
     }
 
+    pub fn urls(&self) -> Vec<String> {
+        self.urls.clone()
+    }
+
     fn kill_leader(&mut self) {
         let leads = |url: &String| {
             fetch(&format!("{url}/metrics"))

@@ -26,6 +26,8 @@ use std::time::Duration;
 use baton_proto::Position;
 pub use cold::ColdLog;
 pub use frame::DirectWrite;
+#[cfg(test)]
+pub use frame::{Header, Prefix};
 pub use reader::{Reader, Sink, Tail};
 pub use root::{Checkpoint, Root, RootWriter, root_quorum};
 pub use segments::Segments;

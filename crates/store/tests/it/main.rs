@@ -13,6 +13,7 @@ mod pools;
 mod random;
 mod renaming;
 mod rig;
+mod samples;
 mod snapshots;
 mod space;
 mod unreadable;
