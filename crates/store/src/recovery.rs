@@ -19,8 +19,8 @@ use crate::drive::{Device, Queue, read_now};
 use crate::engine::{Engine, References};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
-    Address, BOTTOM, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab, UNIT_BLOCKS, bytes,
-    header, unseal_sector,
+    Address, BOTTOM, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab,
+    UNIT_BLOCKS, bytes, header, unseal_sector,
 };
 use crate::log::{ColdLog, Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum};
 use crate::probe::StoredMark;

@@ -589,6 +589,7 @@ impl<Q: Queue> Engine<Q> {
         Demand {
             owed_units: self.index.tally().owed_units,
             log_floor_slabs: LOG_FLOOR_SLABS + replayed,
+            cold_slabs: self.cold.segments().count(),
             is_root_stale: self.log.is_root_stale(&self.lease),
             hung_drives: self.io.hung_drives(),
         }

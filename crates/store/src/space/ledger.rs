@@ -78,6 +78,9 @@ pub struct Demand {
     /// Homes for the blocks in its log that have none.
     pub owed_units: u64,
     pub log_floor_slabs: u64,
+    /// Those of its slabs that are the cold log's. They count as free space, but it takes commits to
+    /// empty them. So up to a floor's worth of slabs that are truly free is kept for those.
+    pub cold_slabs: u64,
     /// Some drive lacks its latest root, so it may need the copy on a drive that is otherwise empty.
     pub is_root_stale: bool,
     /// The drives that it can't use, whatever they do for other shards, by their numbers.
@@ -168,6 +171,7 @@ impl<D> Drive<D> {
 impl<D: Device> Ledger<D> {
     pub fn new(geometry: Geometry, shards: u16) -> Self {
         let demand = Demand {
+            cold_slabs: 0,
             owed_units: 0,
             log_floor_slabs: LOG_FLOOR_SLABS,
             is_root_stale: false,
@@ -373,7 +377,12 @@ impl<D: Device> Ledger<D> {
     // Handing out and taking back.
 
     pub fn take_slab(&mut self, shard: u16, half: Half) -> Option<Slab> {
-        if self.outlook(shard).available_slabs == 0 {
+        // The cold log leaves the log its floor.
+        let kept = match half {
+            Half::Logs => 0,
+            Half::Homes => self.accounts[usize::from(shard)].deficit(),
+        };
+        if self.outlook(shard).available_slabs <= kept {
             return None;
         }
         // It waits for its own drive's stock, since a log on two drives is lost with either.
@@ -531,7 +540,9 @@ impl<D: Device> Ledger<D> {
 
 impl Account {
     fn deficit(&self) -> u64 {
-        self.demand.log_floor_slabs.saturating_sub(self.log_slabs.values().sum())
+        let Demand { log_floor_slabs: floor, cold_slabs: cold, .. } = self.demand;
+        let held = self.log_slabs.values().sum::<u64>().saturating_sub(cold);
+        floor.saturating_sub(held).max(cold.min(floor))
     }
 
     fn remove_slab(&mut self, drive: DriveNumber) {

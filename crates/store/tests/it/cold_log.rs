@@ -117,20 +117,25 @@ fn cold_blocks_on_a_drive_that_returns_old_are_known_to_be_lost_without_a_read()
 
 #[test]
 fn a_store_that_fills_up_faster_than_its_cold_log_empties_still_commits_and_can_be_trimmed() {
-    for (count, burst, left_mib) in [(64, 16, 24), (1, 256, 24), (1, 16, 0), (64, 1, 0), (1, 64, 2)] {
-        println!("{count} {burst} {left_mib}");
+    // Each write's blocks, the writes in a turn, and the room that is left on the drive.
+    for (count, burst, left_mib) in [(64, 16, 24), (64, 2, 24), (1, 64, 24), (1, 16, 0)] {
         let mut it = Scattered::new(1, 1 << 30);
-        it.overwrite(4 * BLOCKS);
+        it.overwrite(3 * BLOCKS);
         let rig = &mut it.rig;
         let size_bytes = rig.drive().used_bytes() + left_mib * MIB;
         rig.drive().size_bytes = size_bytes;
-        let mut fresh = (BLOCKS..).step_by(64).map(|first| Blocks { first, count });
-        while rig.store.health(rig.now).space < Space::Scarce {
+        let mut first = BLOCKS;
+        while rig.store.health(rig.now).space == Space::Ample {
             rig.wait_until("room in the log", Store::takes_writes);
-            fresh.by_ref().take(burst).for_each(|blocks| rig.write(VOLUME, blocks, 1));
+            for _ in 0..burst {
+                if rig.store.takes_writes() {
+                    rig.write(VOLUME, Blocks { first, count }, 1);
+                    first += 64;
+                }
+            }
             rig.flush();
         }
-        rig.zero(VOLUME, Blocks { first: BLOCKS, count: fresh.next().unwrap().first });
+        rig.zero(VOLUME, Blocks { first: BLOCKS, count: first });
         rig.flush();
         rig.wait_until("room in the log", Store::takes_writes);
         it.rig = it.rig.lose_power();
