@@ -2,6 +2,7 @@
 
 use baton_core::store::{Flawed, Store};
 use baton_proto::Blocks;
+use baton_proto::peer::Space;
 use baton_store::{Config, DriveState};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -112,4 +113,32 @@ fn cold_blocks_on_a_drive_that_returns_old_are_known_to_be_lost_without_a_read()
     it.rig = it.rig.lose_power();
     assert!(!it.rig.store.has_lost_writes() && it.refused() > 0);
     assert_eq!(it.rig.store.stats().damaged_blocks, 0);
+}
+
+#[test]
+fn a_store_that_fills_up_faster_than_its_cold_log_empties_still_commits_and_can_be_trimmed() {
+    // Each write's blocks, the writes in a turn, and the room that is left on the drive.
+    for (count, burst, left_mib) in [(64, 16, 24), (64, 2, 24), (1, 64, 24), (1, 16, 0)] {
+        let mut it = Scattered::new(1, 1 << 30);
+        it.overwrite(3 * BLOCKS);
+        let rig = &mut it.rig;
+        let size_bytes = rig.drive().used_bytes() + left_mib * MIB;
+        rig.drive().size_bytes = size_bytes;
+        let mut first = BLOCKS;
+        while rig.store.health(rig.now).space == Space::Ample {
+            rig.wait_until("room in the log", Store::takes_writes);
+            for _ in 0..burst {
+                if rig.store.takes_writes() {
+                    rig.write(VOLUME, Blocks { first, count }, 1);
+                    first += 64;
+                }
+            }
+            rig.flush();
+        }
+        rig.zero(VOLUME, Blocks { first: BLOCKS, count: first });
+        rig.flush();
+        rig.wait_until("room in the log", Store::takes_writes);
+        it.rig = it.rig.lose_power();
+        assert_eq!(it.refused(), 0);
+    }
 }
