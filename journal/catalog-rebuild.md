@@ -56,6 +56,8 @@ Found by reading, before it ran:
 - A deleted volume whose nodes were away had no snapshots that anyone knew of, and so would have been erased.
 - With no record of what members hold, a replacement of the authority would have ended at once, and shut out the absent ones.
 
+A test then showed a node's removal ending just after a rebuild. The node had yet to be admitted, and so seemed to hold nothing.
+
 Left:
 
 - An old catalog passes for current if the controller's own mark went back too, and no node that is up has been up since the backup.

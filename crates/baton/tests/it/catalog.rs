@@ -126,7 +126,8 @@ fn populate(api: &Api) {
 
 /// One of everything that a catalog holds, with VMs at work.
 struct Fleet {
-    loads: Vec<(Load, String)>,
+    busy: [String; 3],
+    loads: Vec<Load>,
     destination: Exports,
     backup: Exports,
     ids: BTreeSet<u64>,
@@ -135,6 +136,14 @@ struct Fleet {
 
 impl Fleet {
     fn start(api: &Api) -> Self {
+        Self::idle(api).at_work()
+    }
+
+    fn at_work(self) -> Self {
+        Self { loads: self.busy.iter().map(|uri| Load::start(uri)).collect(), ..self }
+    }
+
+    fn idle(api: &Api) -> Self {
         let mut ids = BTreeSet::from_iter(["deleted", "reborn"].map(|name| api.volume(name).id));
         let moved = api.step("ends-later", "finish").ok::<Migration>().exports;
         let ends = ["snapshots/forgotten/exports/h1", "snapshots/forgotten", "attachments/stopped"];
@@ -159,6 +168,7 @@ impl Fleet {
 
         api.vm("db", "h2", &["db-log", "db-data"], GIB);
         let db = api.begin("switched", "db", "h1").exports;
+        write(&db["db-log"], 1);
 
         // As Cinder does it: one move that was given up, and one that is half begun.
         ["nova-a", "nova-b"].into_iter().for_each(|name| drop(create(api, name)));
@@ -182,10 +192,9 @@ impl Fleet {
         assert_eq!(api.delete("volumes/image").status, 204);
         api.post("revocations", json!({ "role": "host", "name": "stolen" })).ok::<Value>();
 
-        let uris = [&moved["moved"], &web.exports["web-z"], &db["db-data"]];
-        let loads = uris.map(|uri| (Load::start(uri), uri.clone())).into();
+        let busy = [&moved["moved"], &db["db-data"], &web.exports["web-z"]].map(String::clone);
         ids.extend(items(api, "volumes").iter().map(|it| it["id"].as_u64().unwrap()));
-        Self { loads, destination, backup, ids, listed: listing(api) }
+        Self { busy, loads: Vec::new(), destination, backup, ids, listed: listing(api) }
     }
 
     /// Everything is as it was, and can be carried on.
@@ -216,11 +225,10 @@ impl Fleet {
         assert_eq!(visiting(api, "clone", first_byte), 1);
         assert_eq!(first_byte(&self.backup["web-b"]), 2);
 
-        let (web, _) = self.loads.remove(1);
-        let written = web.stop();
+        let written = self.loads.pop().unwrap().stop();
         api.step("open", "finish").ok::<Migration>();
         written.assert_on(&self.destination["web-z"]);
-        for (load, uri) in self.loads {
+        for (load, uri) in self.loads.into_iter().zip(self.busy) {
             load.stop().assert_on(&uri);
         }
         // The deleted volume goes with its last snapshot, and the others stay.
@@ -256,7 +264,7 @@ fn a_controllers_machine_that_is_restored_from_a_backup_learns_so_from_the_nodes
     let api = &cluster.api;
     populate(api);
     copy_machine(&cluster, false);
-    let fleet = Fleet::start(api);
+    let fleet = Fleet::idle(api);
 
     // The hosts are back long before any node, with exports that the catalog does not want.
     cluster.with_role(Role::Node).for_each(|node| node.pause().unwrap());
@@ -267,6 +275,7 @@ fn a_controllers_machine_that_is_restored_from_a_backup_learns_so_from_the_nodes
     }
     assert_eq!(api.get("status").ok::<Status>().catalog, CatalogState::Unconfirmed);
     cluster.with_role(Role::Node).for_each(|node| node.resume().unwrap());
+    let fleet = fleet.at_work();
     assert_held(api);
 
     // It remembers, with no node to tell it again.
@@ -438,9 +447,11 @@ fn a_move_that_is_under_way_at_the_loss_is_finished() {
 
     lose_catalog(&cluster);
     rebuild(api);
-    assert_eq!(api.get("status").ok::<Status>().rebuilding.count, 1);
-    cluster.process("n2").resume().unwrap();
+    // The members may have changed already. Even so, the old copy stays until the volume is whole.
     let mode = || api.get(&format!("nodes/{old}")).ok::<Node>().mode;
+    wait_until("it was admitted", || api.get(&format!("nodes/{old}")).body["up"] == true);
+    assert_eq!(mode(), NodeMode::Removing);
+    cluster.process("n2").resume().unwrap();
     wait_until("the node was removed", || mode() == NodeMode::Removed);
     assert_eq!((is_on(old), is_on(new)), (false, true));
     load.stop().assert_on(disk);

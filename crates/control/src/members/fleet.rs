@@ -158,9 +158,13 @@ impl Fleet {
         }
     }
 
-    /// A rebuild has taken in all that the members hold.
-    pub fn forget_strangers(&self) {
-        self.inner.lock().turned_away.retain(|_, why| !matches!(why, Failure::Stranger(_)));
+    /// No member could be admitted until now, and a rebuild may have taken in what they hold.
+    pub fn start_afresh(&self) {
+        let mut inner = self.inner.lock();
+        (inner.started, inner.unsettled) = (Instant::now(), Instant::now());
+        let started = inner.started;
+        inner.sightings.values_mut().filter(|it| !it.up).for_each(|it| it.at = started);
+        inner.turned_away.retain(|_, why| !matches!(why, Failure::Stranger(_)));
     }
 
     /// Why, for the first few.

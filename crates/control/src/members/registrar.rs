@@ -77,7 +77,7 @@ impl Registrar {
 
     /// The catalog has been found to be current, perhaps after a rebuild.
     pub fn welcome_all(&self) {
-        self.fleet.forget_strangers();
+        self.fleet.start_afresh();
         self.links.machines().into_iter().for_each(|machine| self.welcome(machine));
     }
 

@@ -302,6 +302,11 @@ async fn write_members(
     let placed: BTreeSet<_> = placed.collect();
     let row = |listing: &Listing| {
         let mut node = node(listing, old.iter().find(|old| old.name == listing.node_name));
+        if node.mode == NodeMode::Removing {
+            // It counts as down until it is admitted, and its removal must not end meanwhile.
+            let held = contents.volumes.values().filter(|it| it.holders.contains(&listing.node));
+            node.needed_by.extend(held.take(1).map(|volume| volume.name.clone()));
+        }
         let ever = placed.iter().filter(|it| it.node == listing.node).map(|shard| shard.index);
         // The disks are recorded as the node is admitted, and nothing is placed on it before.
         for index in ever.chain(0..node.shard_count) {

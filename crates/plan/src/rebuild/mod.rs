@@ -84,6 +84,8 @@ pub struct Volume {
     pub is_unfounded: bool,
     /// Shards outside its placement on which its target may be.
     pub leaving: BTreeSet<ShardId>,
+    /// The nodes that have answered with a copy of any kind.
+    pub holders: BTreeSet<NodeId>,
     /// No lower than the number that have been ordered.
     pub salvages: u16,
     /// The nodes that may hold a copy from before a salvage.
@@ -245,6 +247,7 @@ impl Found {
             is_confirmed,
             is_unfounded,
             leaving: members.chain(holders).filter(|shard| !placed.contains(shard)).collect(),
+            holders: copies.iter().map(|(shard, _)| shard.node).collect(),
             salvages: history + if is_confirmed || is_unfounded { 0 } else { SALVAGES_LEAP },
             superseded: earlier.chain(roster.absent().filter(|_| history > 0)).collect(),
             state,

@@ -185,6 +185,15 @@ fn a_clone_keeps_its_pin_until_it_is_full() {
 }
 
 #[test]
+fn a_move_is_recovered_for_as_long_as_a_member_is_outside_the_placement() {
+    let mut placement = log("a", []).placement;
+    (placement.version, placement.shards[0]) = (1, shard(4));
+    let contents = conclude(survey(&[log("a", [Record::Place(placement)]), log("b", [])]));
+    let moves = contents.volumes.values().map(|it| it.moving().map(|it| (it.from, it.to)));
+    assert!(moves.eq([Some((vec![shard(1)], vec![shard(4)])), None]));
+}
+
+#[test]
 fn a_majority_from_before_a_salvage_confirms_nothing() {
     let old = log("a", own(grant(4, "h1", 0, None)));
     let (copy, placement) = (ReplicaId(1), old.placement.clone());
