@@ -48,6 +48,9 @@ Instead the catalog itself answers nothing, as in an outage, which all calls and
   and the catalog is old again when an absent node returns. So there is no second way to take in what a late member knows.
 - **Its writes are not atomic,** but the catalog stays old until the last. Each depends on one row that names the writer.
 
+With 40,000 volumes and 15,000 attachments on 6 nodes and 20 hosts, a dry run took 9 s, and a rebuild of the embedded catalog 24 s and 370 MB. Every
+attachment was listed as before. That is one run of an unoptimised build, with the data in memory, on a machine with five times more work than cores.
+
 ## What went wrong
 
 Found by reading, before it ran:
