@@ -61,10 +61,14 @@ Found by reading, before it ran:
 
 A test then showed a node's removal ending just after a rebuild. The node had yet to be admitted, and so seemed to hold nothing.
 
+A script then emptied or restored the catalog 23 times under 24 callers, who made 11,860 calls of every kind and checked their data. No data was wrong. Three repeats of
+a call that had been cut short got the answers that the guide now lists, since an aborted migration leaves no label.
+
 Left:
 
 - An old catalog passes for current if the controller's own mark went back too, and no node that is up has been up since the backup.
 - A node's mark is saved within a minute, and at once for a new run. If every member restarts, the nodes can't tell a backup from that minute.
 - A rebuilt catalog takes each listed member's key on trust once, as a new cluster does.
 - After an incomplete rebuild, the catalog vouches for disks on the word of the peers that answered.
+- A revocation is lost if no node has heard of it. Hosts are not asked.
 - The simulator does not run it. Its decisions have tests of their own, and the rest is tested on real processes.

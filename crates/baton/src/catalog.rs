@@ -83,7 +83,7 @@ fn describe(rebuild: &Rebuild) -> String {
     }
     parts.push(
         "Never recovered: invitations, and whatever an old catalog lacks of volumes' histories and of \
-         migrations that have ended, but for each VM's last."
+         migrations that have ended, but for the last that each VM finished."
             .into(),
     );
     parts.join("\n\n")
