@@ -49,6 +49,14 @@ newest: one that was lost half-way through an upgrade would finalise it by accid
 
 Finalising goes by what members say on live connections, and not by the catalog's memory of them. One that is away may return with any build.
 
+With version 17 marked as released, each of these failed the store's tests, which rewrote no sample though asked to:
+
+| Change | `store.txt` | `store.tar.gz` |
+| --- | --- | --- |
+| Swap a root's `run` and `revision`, both `u64` | fails | fails |
+| Swap a frame header's `payload_blocks` and `payload_sum`, both `u32` | fails | fails |
+| Write and read pages big-endian | passes | fails |
+
 ## What went wrong
 
 The first two were found by reading, before anything ran.

@@ -3,7 +3,6 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use nix::unistd::Group;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,7 +57,7 @@ impl Config {
 
     pub(crate) fn socket_group_id(&self) -> Result<Option<u32>, ConfigError> {
         let Some(group) = &self.socket_group else { return Ok(None) };
-        let by_name = || Some(Group::from_name(group).ok()??.gid.as_raw());
+        let by_name = || Some(uzers::get_group_by_name(group)?.gid());
         let id = group.parse().ok().or_else(by_name);
         id.map(Some).ok_or_else(|| ConfigError::UnknownGroup(group.clone()))
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use baton_proto::Generation;
 use mio::net::UnixListener;
-use nix::unistd::geteuid;
+use rustix::process::geteuid;
 
 /// What `sockaddr_un` has room for, less the longest name that we give a socket.
 const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.sock".len();
@@ -102,7 +102,7 @@ mod tests {
 
     #[test]
     fn sockets_are_closed_to_other_users_unless_a_group_is_named() {
-        let group = nix::unistd::getegid().as_raw();
+        let group = rustix::process::getegid().as_raw();
         for (group, modes) in [(None, (0o700, 0o600)), (Some(group), (0o750, 0o660))] {
             let dir = tempfile::tempdir().unwrap();
             let sockets = Sockets::prepare(dir.path(), group).unwrap();

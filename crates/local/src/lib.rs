@@ -15,7 +15,7 @@
 mod cluster;
 mod config;
 mod error;
-mod http;
+pub mod http;
 mod layout;
 mod manifest;
 mod process;

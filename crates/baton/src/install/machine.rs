@@ -9,7 +9,6 @@ use std::thread::available_parallelism;
 
 use baton_control::Tokens;
 use baton_proto::{Identity, Role, Version};
-use nix::unistd::User;
 use toml::{Table, Value};
 
 use crate::error::Error;
@@ -96,11 +95,11 @@ impl Paths {
         }
         let missing =
             || Error::Usage(format!("there is no user {user}: install its package first"));
-        let user = User::from_name(user).map_err(std::io::Error::from)?.ok_or_else(missing)?;
+        let user = uzers::get_user_by_name(user).ok_or_else(missing)?;
         let files = fs::read_dir(path).into_iter().flatten().flatten().map(|file| file.path());
         files.chain([path.to_owned()]).try_for_each(|path| {
             // A link is not followed: the folder's owner could point one anywhere.
-            lchown(&path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
+            lchown(&path, Some(user.uid()), Some(user.primary_group_id()))
                 .map_err(Error::file(&path))
         })
     }

@@ -255,8 +255,7 @@ fn wait_until_all_is_well(cluster: &TestCluster) {
 
 /// Until the node restarts.
 fn fail_first_drive(cluster: &TestCluster, node: &str) {
-    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-    agent.post(cluster.process(node).url("/fault/drive?index=0")).send_empty().unwrap();
+    crate::harness::post(&cluster.process(node).url("/fault/drive?index=0"));
 }
 
 fn empty(folder: &Path) {

@@ -115,8 +115,7 @@ fn nodes(cluster: &TestCluster) -> impl Iterator<Item = &str> {
 
 pub fn delay_disk(cluster: &TestCluster, node: &str, ms: u32) {
     let url = cluster.process(node).url(&format!("/faults/disk-delay?ms={ms}"));
-    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-    agent.post(url).send_empty().unwrap();
+    crate::harness::post(&url);
 }
 
 /// Four nodes, of which n1 and n4 share a rack. Returns the one of those that has the volume, and

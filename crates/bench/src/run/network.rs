@@ -5,8 +5,8 @@ use std::net::Ipv4Addr;
 use std::process::Command;
 use std::sync::atomic::{AtomicU16, Ordering};
 
-use nix::sched::{CloneFlags, unshare};
 use rustix::process::{getegid, geteuid};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::scratch::execute;
 use crate::Error;
@@ -21,10 +21,13 @@ const PARTS: f64 = 1_000_000.0;
 pub fn isolate() -> Result<(), Error> {
     let (user, group) = (geteuid(), getegid());
     let action = "make the network namespace that faults of the network need";
+    #[allow(unsafe_code)]
+    // SAFETY: only unsharing the table of descriptors is unsafe, and these are namespaces.
+    let unshare = |namespaces| unsafe { unshare_unsafe(namespaces) };
     if user.is_root() {
-        unshare(CloneFlags::CLONE_NEWNET).doing(action)?;
+        unshare(UnshareFlags::NEWNET).doing(action)?;
     } else {
-        unshare(CloneFlags::CLONE_NEWUSER | CloneFlags::CLONE_NEWNET).doing(action)?;
+        unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNET).doing(action)?;
         fs::write("/proc/self/setgroups", "deny").doing(action)?;
         fs::write("/proc/self/uid_map", format!("0 {} 1", user.as_raw())).doing(action)?;
         fs::write("/proc/self/gid_map", format!("0 {} 1", group.as_raw())).doing(action)?;

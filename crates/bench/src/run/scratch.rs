@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::{env, fs};
 
-use nix::sys::statfs::{TMPFS_MAGIC, statfs};
+use rustix::fs::{FsWord, statfs};
 
 use crate::Error;
 use crate::error::Doing;
@@ -53,7 +53,8 @@ impl Drop for Scratch {
 
 /// A flush to memory would measure nothing, and `/tmp` is often in memory.
 fn on_a_disk() -> PathBuf {
-    let is_in_memory = statfs("/tmp").is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC);
+    const TMPFS_MAGIC: FsWord = 0x0102_1994;
+    let is_in_memory = statfs("/tmp").is_ok_and(|it| it.f_type == TMPFS_MAGIC);
     let usual = if is_in_memory { "/var/tmp" } else { "/tmp" };
     env::var_os("TMPDIR").map_or(usual.into(), PathBuf::from)
 }

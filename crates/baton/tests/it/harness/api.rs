@@ -1,6 +1,7 @@
 //! The HTTP API as an outsider sees it: plain requests, with no code of the real client.
 
 use baton_api::{Attachment, Exports, Migration, Snapshot, SnapshotExport, Volume, VolumeHealth};
+use baton_local::http;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -8,7 +9,6 @@ use super::{PATIENCE, wait_until};
 
 #[derive(Clone)]
 pub struct Api {
-    agent: ureq::Agent,
     url: String,
     token: String,
 }
@@ -22,23 +22,15 @@ pub struct Answer {
 
 impl Api {
     pub fn new(url: &str, token: &str) -> Self {
-        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
-        Self { agent, url: url.into(), token: token.into() }
+        Self { url: url.into(), token: token.into() }
     }
 
     /// One request, whatever comes of it. `path` follows `/v1/`.
     pub fn send(&self, method: &str, path: &str, body: &str) -> Answer {
-        let request = ureq::http::Request::builder()
-            .method(method)
-            .uri(format!("{}/v1/{path}", self.url))
+        let request = http::request(method, &format!("{}/v1/{path}", self.url), PATIENCE)
             .header("Authorization", format!("Bearer {}", self.token))
-            .header("Content-Type", "application/json")
-            .body(body)
-            .unwrap();
-        let answer = self.agent.run(request).and_then(|mut response| {
-            Ok((response.status().as_u16(), response.body_mut().read_to_string()?))
-        });
+            .header("Content-Type", "application/json");
+        let answer = http::send(request.body(body.to_owned()));
         let (status, text) = answer.unwrap_or_else(|error| (0, error.to_string()));
         Answer { status, body: serde_json::from_str(&text).unwrap_or(Value::String(text)) }
     }

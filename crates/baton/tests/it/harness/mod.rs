@@ -9,7 +9,7 @@ use std::ops::Deref;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use baton_local::{Cluster, Program, Role, Shape};
+use baton_local::{Cluster, Program, Role, Shape, http};
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
@@ -121,8 +121,12 @@ pub fn noise(seed: u64, length: usize) -> Vec<u8> {
 
 /// The body of a plain `GET`, such as of a process's metrics.
 pub fn fetch(url: &str) -> Option<String> {
-    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-    agent.get(url).call().ok()?.body_mut().read_to_string().ok()
+    http::fetch(http::request("GET", url, PATIENCE)).ok()
+}
+
+#[track_caller]
+pub fn post(url: &str) {
+    http::fetch(http::request("POST", url, PATIENCE)).unwrap();
 }
 
 #[track_caller]
