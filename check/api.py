@@ -13,6 +13,10 @@ ATTEMPT_S = 10
 PATIENCE_S = 120
 
 
+def is_final(status, answer):
+    return status != NO_ANSWER and not answer.get("retryable")
+
+
 class Api:
     def __init__(self, url, token, ca=None):
         self._arguments = url, token, ca
@@ -34,8 +38,7 @@ class Api:
         deadline = time.monotonic() + PATIENCE_S
         while True:
             status, answer = await self.attempt(method, path, body)
-            is_final = status != NO_ANSWER and not answer.get("retryable")
-            if is_final or time.monotonic() > deadline:
+            if is_final(status, answer) or time.monotonic() > deadline:
                 return status, answer
             await asyncio.sleep(0.1)
 

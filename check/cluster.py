@@ -43,6 +43,10 @@ class Process:
         self.should_run = False
         self.signal(signal.SIGKILL)
 
+    def terminate(self):
+        self.should_run = False
+        self.signal(signal.SIGTERM)
+
     def reap(self):
         self.has_exited(READY_S)
         if self._child:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 from asyncio import sleep, to_thread
@@ -17,6 +18,10 @@ GRACE_S = 25
 POLICED = "limit rate over 5 mbytes/second burst 1 mbytes drop"
 FAULTS = {}
 CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
+# Most of these are long, and would crowd the others out of a short run.
+SECOND_DECK = ("empty-every-disk", "terminate-node", "replace-authority", "spoil-snapshots",
+               "empty-catalog", "old-catalog", "lose-catalog-and-node", "lose-catalog-and-agent")
+FILLING = ("fill-device", "fill-device-and-kill-node", "fill-two-devices", "move-while-full")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
               "outlast-grace", "lose-claims-answer", "grow-unheard", "move-while-full",
@@ -33,11 +38,13 @@ def fault(most_changes):
 
 class Nemesis(Means):
     async def run(self, names, seconds):
-        """Deals the faults from a shuffled deck, so that all come before any comes twice."""
+        """Deals the faults from two shuffled decks in turn, so all come before any comes twice."""
         deadline, deck = self._recorder.now() + seconds, []
+        decks = itertools.cycle(filter(None, ([name for name in names if name not in SECOND_DECK],
+                                              [name for name in names if name in SECOND_DECK])))
         epochs = await self._watch.wait_healthy()
         while epochs and self._recorder.now() < deadline:
-            deck = deck or self._rng.sample(names, len(names))
+            deck = deck or self._rng.sample(cards := next(decks), len(cards))
             epochs = await self._inflict(deck.pop(), epochs)
 
     async def _inflict(self, name, epochs):
@@ -156,6 +163,15 @@ class Nemesis(Means):
         async with self._killed([self._node()]) as (node,):
             await to_thread(node.empty_disk)
         return [node]
+
+    @fault(None)
+    async def empty_every_disk(self):
+        """One after another, so that no copy is left of a snapshot but those that were rebuilt."""
+        for node in self._rng.sample(self._nodes, len(self._nodes)):
+            async with self._killed([node]):
+                await to_thread(node.empty_disk)
+            await self._settle()
+        return self._nodes
 
     @fault(2)  # It is killed twice.
     async def old_disk(self):
@@ -311,6 +327,56 @@ class Nemesis(Means):
             await sleep(GRACE_S)
             await self._watch.wait_healthy()
         return nodes
+
+    @fault(1)
+    async def terminate_node(self):
+        """It gets SIGTERM with no drain, and must end by itself."""
+        (node := self._node()).terminate()
+        if not await to_thread(node.has_exited, LONG_S):
+            self._recorder.add("unhealed", name=node.name, problem="it outlived its SIGTERM")
+        return await self._hold(self._killed([node]))
+
+    @fault(0)
+    async def replace_authority(self):
+        """Every member gets a new certificate, and then makes each of its connections again."""
+        old = (await self._api.require("GET", "/authority"))["number"]
+        await self._api.require("POST", "/authority/replace", {"number": old})
+        await self._watch.wait_retired(old)
+        await sleep(LONG_S)
+        return []
+
+    @fault(0)
+    async def spoil_snapshots(self):
+        """The controller, or the VM's agent, dies just as a snapshot is asked for."""
+        for album in self._rng.choices(self._albums, k=8) if self._albums else ():
+            album.is_calling.clear()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(album.is_calling.wait(), GLITCH_S)
+            await sleep(0.02 * self._rng.random() ** 2)
+            if self._rng.random() < 0.5:
+                await self._hold(self._killed(self._cluster.controllers), 0)
+            else:
+                with self._outage(hosts := [h for h in self._hosts if h.name == album.vm.host]):
+                    await self._hold(self._killed(hosts), 0)
+        return [*self._cluster.controllers, *self._hosts]
+
+    # The catalog.
+
+    @fault(0)
+    async def empty_catalog(self):
+        return await self._lose_catalog(is_restored=False)
+
+    @fault(0)
+    async def old_catalog(self):
+        return await self._lose_catalog(is_restored=True)
+
+    @fault(1)
+    async def lose_catalog_and_node(self):
+        return await self._lose_catalog(self._rng.random() < 0.5, [self._node()])
+
+    @fault(0)
+    async def lose_catalog_and_agent(self):
+        return await self._lose_catalog(self._rng.random() < 0.5, [self._host()])
 
     # No majority.
 

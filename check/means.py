@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import random
 import signal
 from asyncio import sleep, to_thread
 
 from .cluster import cut
+from .estate import Estate
 from .fill import Fill
 from .vm import detach_and_delete
 
@@ -13,10 +15,10 @@ LONG_S = 11.5  # Longer than the 10 s of P4, so that sitting a fault out can't p
 
 
 class Means:
-    def __init__(self, cluster, api, watch, recorder, newcomer, rng):
+    def __init__(self, cluster, api, watch, recorder, newcomer, rng, albums=()):
         self._cluster, self._api, self._watch = cluster, api, watch
         self._recorder, self._newcomer, self._rng = recorder, newcomer, rng
-        self._nodes, self._hosts = cluster.nodes, cluster.hosts
+        self._nodes, self._hosts, self._albums = cluster.nodes, cluster.hosts, albums
         # Damage may lie unnoticed, so only one node ever gets any: a good copy is always left.
         self._rotten = rng.choice(self._nodes)
 
@@ -129,6 +131,41 @@ class Means:
             with self._outage([host := self._host()]):
                 await self._hold(self._killed([host]), 0)
             await sleep(self._rng.uniform(1, 3))
+
+    async def _lose_catalog(self, is_restored, absent=()):
+        """The `absent` die just before the rebuild. Sometimes the controller dies in it."""
+        async def loss():
+            await self._watch.note_histories()
+            start = self._recorder.now()
+            async with self._killed([controller]):
+                await to_thread(controller.restore_disk if is_restored else controller.empty_disk)
+            await sleep(self._rng.choice((1, 3, LONG_S)))
+            _, said = await self._api.call("GET", "/status")
+            status, _ = await self._api.attempt("GET", f"/volumes/{self._watch.volumes[0]}")
+            async with contextlib.AsyncExitStack() as harms:
+                if is_host_away:
+                    harms.enter_context(self._outage(absent))
+                await harms.enter_async_context(self._killed(absent))
+                rebuild = asyncio.create_task(self._api.require("POST", "/catalog/rebuild"))
+                if self._rng.random() < 0.3:
+                    await sleep(0.3 * self._rng.random() ** 2)
+                    await self._hold(self._killed([controller]), 0)
+                outcome = (await rebuild)["outcome"]
+                self._recorder.add("catalog_loss", start=start, end=self._recorder.now(),
+                                   status=status, problems=said.get("problems"), outcome=outcome)
+            await self._settle()
+
+        (controller,) = self._cluster.controllers
+        is_host_away = any(process in self._hosts for process in absent)
+        estate = Estate(f"estate-at-{self._recorder.now():.0f}", [host.name for host in self._hosts],
+                        random.Random(self._rng.random()),
+                        api=self._api, recorder=self._recorder, watch=self._watch)
+        await estate.found()
+        if is_restored:
+            async with self._killed([controller]):
+                await to_thread(controller.copy_disk)
+        await estate.go_through(loss, is_host_away)
+        return [controller, *absent]
 
     async def _settle(self):
         await sleep(1)

@@ -1,6 +1,7 @@
-"""A small NBD client: fixed newstyle, simple replies, many requests in flight."""
+"""A small NBD client: fixed newstyle, simple replies, many requests in flight; and block status."""
 
 import asyncio
+import contextlib
 import errno
 import itertools
 import struct
@@ -13,19 +14,19 @@ _REQUEST, _REQUEST_MAGIC = struct.Struct(">IHHQQI"), 0x25609513
 _REPLY, _REPLY_MAGIC = struct.Struct(">IIQ"), 0x67446698
 _OPTION_REPLY = struct.Struct(">QIII")
 _FUA = 1
+_OPTION_STRUCTURED, _OPTION_CONTEXT, _REPLY_CONTEXT, _BLOCK_STATUS = 8, 10, 4, 7
+_CHUNK, _CHUNK_MAGIC, _CHUNK_STATUS, _DONE = struct.Struct(">IHHQI"), 0x668E33EF, 5, 1
 
 
 async def connect(uri):
     """Returns a Connection, or None if the export isn't there."""
-    parts = urlsplit(uri)
-    name = unquote(parts.path[1:]).encode()
     try:
-        reader, writer = await asyncio.open_unix_connection(
-            parse_qs(parts.query)["socket"][0], limit=1 << 22)
+        reader, writer, name = await _open(uri)
     except OSError:
         return None
     try:
-        if await _negotiate(reader, writer, name):
+        await _greet(reader, writer)
+        if _REPLY_ACK in await _ask(reader, writer, _OPTION_GO, name + bytes(2)):
             return Connection(reader, writer)
     except (OSError, EOFError):
         pass
@@ -33,15 +34,72 @@ async def connect(uri):
     return None
 
 
-async def _negotiate(reader, writer, name):
+async def flagged(uri, context, size, patience_s):
+    """Returns (result, the [start, end] in bytes of each extent that has the context's flag)."""
+    try:
+        reader, writer, name = await _open(uri)
+        with contextlib.closing(writer):
+            async with asyncio.timeout(patience_s):
+                await _greet(reader, writer)
+                await _ask(reader, writer, _OPTION_STRUCTURED, b"")
+                query = name + struct.pack(">I", 1) + _string(context)
+                contexts = await _ask(reader, writer, _OPTION_CONTEXT, query)
+                is_there = _REPLY_ACK in await _ask(reader, writer, _OPTION_GO, name + bytes(2))
+                if not is_there or _REPLY_ACK not in contexts:
+                    return "closed", []
+                if _REPLY_CONTEXT not in contexts:
+                    return "no such context", []
+                return await _map(reader, writer, size)
+    except TimeoutError:
+        return "unanswered", []
+    except (OSError, EOFError):
+        return "closed", []
+
+
+async def _map(reader, writer, size):
+    at, extents = 0, []
+    while at < size:
+        writer.write(_REQUEST.pack(_REQUEST_MAGIC, 0, _BLOCK_STATUS, at, at, size - at))
+        flags = 0
+        while not flags & _DONE:
+            magic, flags, kind, _, length = _CHUNK.unpack(await reader.readexactly(_CHUNK.size))
+            if magic != _CHUNK_MAGIC:
+                return "garbled", []
+            body = await reader.readexactly(length)
+            if kind not in (0, _CHUNK_STATUS):
+                return f"error {body.hex()}", []
+            for count, state in struct.iter_unpack(">II", body[4:]):
+                extents += [[at, at + count]] * (state & 1)
+                at += count
+    return "ok", extents
+
+
+def _string(text):
+    return struct.pack(">I", len(text)) + text.encode()
+
+
+async def _open(uri):
+    parts = urlsplit(uri)
+    reader, writer = await asyncio.open_unix_connection(
+        parse_qs(parts.query)["socket"][0], limit=1 << 22)
+    return reader, writer, _string(unquote(parts.path[1:]))
+
+
+async def _greet(reader, writer):
     await reader.readexactly(18)
-    option = struct.pack(">I", len(name)) + name + struct.pack(">H", 0)
-    writer.write(struct.pack(">I8sII", 3, b"IHAVEOPT", _OPTION_GO, len(option)) + option)
+    writer.write(struct.pack(">I", 3))
+
+
+async def _ask(reader, writer, option, data):
+    """Returns the kinds of the replies."""
+    writer.write(struct.pack(">8sII", b"IHAVEOPT", option, len(data)) + data)
+    replies = []
     while True:
         _, _, reply, length = _OPTION_REPLY.unpack(await reader.readexactly(_OPTION_REPLY.size))
         await reader.readexactly(length)
+        replies.append(reply)
         if reply == _REPLY_ACK or reply & _REPLY_ERROR:
-            return reply == _REPLY_ACK
+            return replies
 
 
 class Connection:

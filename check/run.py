@@ -4,10 +4,11 @@ import asyncio
 import random
 
 from .apart import VmApart
-from .faults import CRASHES, Nemesis
+from .faults import CRASHES, FILLING, Nemesis
 from .fill import Fill
 from .judge import aims
 from .loads import HEAVY, LIGHT
+from .snapshots import Album
 from .tenant import Tenant
 from .vm import Vm, detach_and_delete
 from .watch import Watch
@@ -34,6 +35,11 @@ async def run(options, api, recorder, cluster=None):
         tasks.create_task(watch.run(stopping))
         for vm in vms + [Tenant(name, hosts, random.Random(name), **shared) for name in tenants]:
             tasks.create_task(vm.run(stopping))
+        # Half have none, which is another path. With one, even a trim may need room.
+        pictured = [] if set(FILLING) & set(options.faults) else vms[:(options.vms + 1) // 2]
+        albums = [Album(vm, hosts, random.Random(vm.name), api, watch) for vm in pictured]
+        for album in albums:
+            tasks.create_task(album.run(stopping))
 
         def newcomer():
             name = f"{prefix}-new{len(vms)}"
@@ -42,15 +48,19 @@ async def run(options, api, recorder, cluster=None):
             return vms[-1]
 
         if cluster:
-            nemesis = Nemesis(cluster, api, watch, recorder, newcomer, random.Random(options.seed))
+            nemesis = Nemesis(cluster, api, watch, recorder, newcomer, random.Random(options.seed),
+                              albums)
             await nemesis.run(options.faults, seconds)
         else:
             await _await_faults("The load", seconds, watch)
         stopping.set()
-    await asyncio.gather(*(vm.read_back() for vm in vms))
+    await asyncio.gather(*(each.read_back() for each in vms + albums))
     await watch.note_histories()
     if options.heavy:
-        await _read_from_each_replica(vms, api, watch, recorder, rounds=2)
+        await _read_from_each_replica(vms + albums, api, watch, recorder, rounds=2)
+    await asyncio.gather(*(album.clear() for album in albums))
+    if cluster:
+        await watch.wait_no_snapshots()
 
 
 async def _fill(name, mib, host, api, recorder, cluster):

@@ -13,8 +13,9 @@ from .payload import SECTOR
 async def create_and_attach(vm, host, api):
     """Returns the guest of turn 0, on new volumes."""
     for disk in vm.disks:
-        await api.require(
+        volume = await api.require(
             "POST", "/volumes", {"name": disk.name, "size_bytes": disk.sectors * SECTOR})
+        vm.recorder.add("created", name=disk.name, id=volume["id"])
         vm.recorder.add("volume", name=disk.name, sectors=disk.sectors)
     attachment = await api.require("POST", "/attachments", {
         "name": vm.name, "host": host, "volumes": [disk.name for disk in vm.disks]})
@@ -37,6 +38,11 @@ class Vm:
         self._host, self._last_host, self._to = rng.choice(hosts), None, None
         self._newest_turn = self._owning_turn = 0
         self._exports = self._guest = None
+        self.is_moving = asyncio.Event()
+
+    @property
+    def host(self):
+        return self._host
 
     async def boot(self):
         self._guest = await create_and_attach(self, self._host, self._api)
@@ -52,9 +58,7 @@ class Vm:
         self.start()
         while not stopping.is_set():
             await asyncio.sleep(self.rng.choice(self.load.stays_s))
-            await self._migrate(self.rng.choice((
-                self._live, self._both_write, self._switch, self._finish, self._abort,
-                self._race_write, self._race_write, self._race_call)))
+            await self.move()
             if self.rng.random() < 0.1:
                 await self.move_twice()
         await self.halt()
@@ -62,6 +66,12 @@ class Vm:
     async def halt(self):
         self._guest.stop()
         await self._guest.task
+
+    async def move(self, meanwhile=None):
+        """Awaits `meanwhile`, with the migration's id, while that is open and nobody has claimed."""
+        await self._migrate(self.rng.choice((
+            self._live, self._both_write, self._switch, self._finish, self._abort,
+            self._race_write, self._race_write, self._race_call)), meanwhile)
 
     async def move_twice(self, harm=contextlib.nullcontext):
         """A destination is moved on as it sends its first writes, with `harm` done to its host."""
@@ -78,7 +88,7 @@ class Vm:
     async def read_back(self):
         await Guest(self, self._owning_turn, self._exports).sweep("read")
 
-    async def _migrate(self, style):
+    async def _migrate(self, style, meanwhile=None):
         others = [host for host in self._hosts if host != self._host]
         goes_back = self._last_host and self.rng.random() < 0.5
         to = self._last_host if goes_back else self.rng.choice(others)
@@ -91,7 +101,10 @@ class Vm:
             return
         loser = destination = Guest(self, self._newest_turn, begun["exports"])
         destination.start()
+        if meanwhile:
+            await meanwhile(self._migration())
         await self._dawdle(0.3)
+        self.is_moving.set()
         is_aborted = await style(destination)
         destination.may_write = True
         if not is_aborted:
@@ -162,7 +175,8 @@ class Vm:
         """Records a call, and returns its answer if it succeeded."""
         start = self.recorder.now()
         status, answer = await self._api.call(method, path, body)
-        is_ok = 200 <= status < 300
+        # A rebuilt catalog has forgotten an abort that took effect. The judge knows if that was so.
+        is_ok = 200 <= status < 300 or (step, status) == ("abort", 404)
         self.recorder.add("call", step=step, vm=self.name, turn=self._newest_turn, start=start,
                           end=self.recorder.now(), ok=is_ok, status=status,
                           state=answer.get("state"), code=answer.get("code"),

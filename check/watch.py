@@ -22,7 +22,7 @@ class Watch:
         while True:
             views = await self._look_at_all()
             ailing = {name: view for name, view in views.items() if not _is_whole(view)}
-            for name in self.passing:
+            for name in list(self.passing):
                 status, view = await self._api.attempt("GET", f"/volumes/{name}")
                 if status != 404 and not _is_whole(view):
                     ailing[name] = view
@@ -31,6 +31,22 @@ class Watch:
             if self._recorder.now() > start + RECOVERY_S:
                 self._recorder.add("unhealed", start=start, volumes=ailing)
                 return None
+            await asyncio.sleep(0.2)
+
+    async def wait_retired(self, authority):
+        await self._wait_for("unhealed", "/authority", lambda said: (
+            said["number"] > authority and not said.get("replacing") and not said["behind"]))
+
+    async def wait_no_snapshots(self):
+        await self._wait_for("leftovers", "/snapshots", lambda page: not page["items"])
+        await self._wait_for("leftovers", "/status", lambda status: not status["snapshots"])
+
+    async def _wait_for(self, kind, path, is_so):
+        """Records an entry of that kind if it gives up."""
+        start = self._recorder.now()
+        while not is_so(answer := await self._api.require("GET", path)):
+            if self._recorder.now() > start + RECOVERY_S:
+                return self._recorder.add(kind, start=start, path=path, answer=answer)
             await asyncio.sleep(0.2)
 
     async def nodes(self):

@@ -46,14 +46,15 @@ class Best:
 
 def violations(record, turns):
     by_volume = defaultdict(list)
+    viewers = {viewing.vm for viewing in record["viewing"]}  # They are judged by their snapshots.
     for io in record["io"]:
-        if io.op in CHANGES or io.op == "read" and io.result == "ok":
+        if io.vm not in viewers and (io.op in CHANGES or io.op == "read" and io.result == "ok"):
             by_volume[io.volume].append(io)
     for ios in by_volume.values():
-        yield from _Volume(ios, turns).violations()
+        yield from Volume(ios, turns).violations()
 
 
-def _runs(read):
+def runs(read):
     """Yields (writer, first sector, end) for each run of what a read saw."""
     first = read.first
     for writer, count in read.saw:
@@ -61,7 +62,7 @@ def _runs(read):
         first += count
 
 
-def _edges(io):
+def edges(io):
     return io.first, io.first + io.count
 
 
@@ -70,35 +71,42 @@ def _is_refused_whole(io):
     def is_within_one(sectors):
         return first // sectors == (end - 1) // sectors
 
-    first, end = _edges(io)
+    first, end = edges(io)
     is_aligned = first % BLOCK_SECTORS == end % BLOCK_SECTORS == 0
     return (io.result == "EPERM" and io.count <= PIECE_SECTORS and is_within_one(EXTENT_SECTORS)
             and (is_aligned or is_within_one(BLOCK_SECTORS)))
 
 
-class _Volume:
+class Volume:
     def __init__(self, ios, turns):
         self._turns = turns
-        self._reads = [io for io in ios if io.op == "read"]
-        self._changes = [io for io in ios if io.op != "read"]
-        self._writes = {io.id: io for io in ios if io.op == "write"}
+        self.reads = [io for io in ios if io.op == "read"]
+        self.changes = [io for io in ios if io.op != "read"]
+        self.writes = {io.id: io for io in ios if io.op == "write"}
         self._deadlines = self._find_deadlines(ios)
 
     def violations(self):
-        yield from self._torn_blocks()
+        yield from self.torn_blocks(self.reads)
         sightings = []
-        for read in self._reads:
-            for writer, first, end in _runs(read):
-                if promise := writer != ZEROS and self._forbidden(read, writer, first, end):
-                    source = show(self._writes[writer]) if writer in self._writes else "garbage"
-                    yield promise, f"{show(read)} saw {source} at sector {first}"
-                else:
-                    sightings.append((first, end, (read, writer)))
-        changes = [(*_edges(io), io) for io in self._changes]
-        for first, pieces in _cut_into_pieces(changes, sightings):
+        yield from self.sift(self.reads, sightings)
+        changes = [(*edges(io), io) for io in self.changes]
+        for first, pieces in cut_into_pieces(changes, sightings):
             for promise, evidence in self._judge_piece(*pieces):
                 yield promise, f"at sector {first}: {evidence}"
                 break
+
+    def deadline(self, io):
+        return self._deadlines[io.id]
+
+    def sift(self, reads, sightings):
+        """Yields what the reads must never have seen, and adds the rest to `sightings`."""
+        for read in reads:
+            for writer, first, end in runs(read):
+                if promise := writer != ZEROS and self._forbidden(read, writer, first, end):
+                    source = show(self.writes[writer]) if writer in self.writes else "garbage"
+                    yield promise, f"{show(read)} saw {source} at sector {first}"
+                else:
+                    sightings.append((first, end, (read, writer)))
 
     def _find_deadlines(self, ios):
         """The time by which each change has landed, if it ever does."""
@@ -109,7 +117,7 @@ class _Volume:
         first_answers = {turn: Best(answered, lambda io: -io.start, lambda io: -io.end)
                          for turn, answered in answers.items()}
         deadlines = {}
-        for io in self._changes:
+        for io in self.changes:
             deadline = inf if io.result in ("closed", "unanswered") else io.end
             if io.result == "closed" and io.turn in first_answers:
                 # Its agent died. The restarted one's first answer shuts it out.
@@ -120,8 +128,8 @@ class _Volume:
 
     def _forbidden(self, read, writer, first, end):
         """Returns the promise that is broken by the mere sight of this write here, if any."""
-        write = self._writes.get(writer)
-        if not write or first < write.first or end > _edges(write)[1] or read.end < write.start:
+        write = self.writes.get(writer)
+        if not write or first < write.first or end > edges(write)[1] or read.end < write.start:
             return UNDAMAGED
         if self._turns.of(write).is_aborted:
             return SAFE_ABORT
@@ -129,41 +137,44 @@ class _Volume:
             return ONE_OWNER
         return REFUSED if _is_refused_whole(write) else None
 
-    def _may_land(self, io):
+    def may_land(self, io):
         turn = self._turns.of(io)
         return not (turn.is_aborted or turn.is_fenced_at(io.start) or _is_refused_whole(io))
 
-    def _torn_blocks(self):
+    def torn_blocks(self, reads):
         """Within a block, one value can give way to another only where one of them ends."""
-        zero_edges = {edge for io in self._changes if io.op != "write" for edge in _edges(io)}
+        zero_edges = {edge for io in self.changes if io.op != "write" for edge in edges(io)}
 
         def ends_at(writer, edge):
             if writer == ZEROS:
                 return edge in zero_edges
-            return writer not in self._writes or edge in _edges(self._writes[writer])
+            return writer not in self.writes or edge in edges(self.writes[writer])
 
-        for read in self._reads:
-            for (left, _, edge), (right, _, _) in pairwise(_runs(read)):
+        for read in reads:
+            for (left, _, edge), (right, _, _) in pairwise(runs(read)):
                 if edge % BLOCK_SECTORS and not ends_at(left, edge) and not ends_at(right, edge):
                     yield ATOMIC, f"{show(read)} saw #{left} give way to #{right} at sector {edge}"
 
-    def _judge_piece(self, changes, sightings):
-        changes = [io for io in changes if self._may_land(io)]
+    def values(self, changes, sightings):
+        """Those that landed in a piece for sure, by id."""
         values = {io.id: Value(io, self._deadlines[io.id], io.start)
                   for io in changes if io.result == "ok"}
-        blank_reads = []
         for read, writer in sightings:
             if writer == ZEROS:
-                blank_reads.append(read)
                 continue
             if writer not in values:  # It failed, yet it landed.
-                write = self._writes[writer]
+                write = self.writes[writer]
                 values[writer] = Value(write, self._deadlines[writer], write.start)
             value = values[writer]
             value.arrived = min(value.arrived, read.end)
             if read.start > value.lasted:
                 value.lasted, value.last_seen_by = read.start, read
-        landed = list(values.values())
+        return values
+
+    def _judge_piece(self, changes, sightings):
+        changes = [io for io in changes if self.may_land(io)]
+        blank_reads = [read for read, writer in sightings if writer == ZEROS]
+        landed = list(self.values(changes, sightings).values())
         yield from _owners_out_of_order(landed)
         yield from _crossed(landed + [Value(read, read.end, read.start) for read in blank_reads])
         yield from self._unexplained_zeros(blank_reads, changes, landed)
@@ -179,16 +190,16 @@ class _Volume:
                 yield FRESH, f"{show(read)} saw zeros after {write}"
 
 
-def _cut_into_pieces(*groups):
+def cut_into_pieces(*groups):
     """Cuts groups of (first, end, item) at every edge. Yields each piece's items, by group."""
-    edges = sorted({edge for group in groups for first, end, _ in group for edge in (first, end)})
-    index = {edge: at for at, edge in enumerate(edges)}
-    pieces = [[[] for _ in edges] for _ in groups]
+    cuts = sorted({edge for group in groups for first, end, _ in group for edge in (first, end)})
+    index = {edge: at for at, edge in enumerate(cuts)}
+    pieces = [[[] for _ in cuts] for _ in groups]
     for group, lists in zip(groups, pieces):
         for first, end, item in group:
             for items in lists[index[first]:index[end]]:
                 items.append(item)
-    return zip(edges, zip(*pieces))
+    return zip(cuts, zip(*pieces))
 
 
 def _owners_out_of_order(values):

@@ -46,8 +46,15 @@ def _calls(record, turns):
         turn = turns.of(call)
         if call.ok and call.step in ("switch", "finish") and turn.is_aborted:
             yield SAFE_ABORT, f"both the abort and this succeeded: {call}"
-        elif not _is_fitting(call, turn):
+        elif not (_is_forgotten(call, turn, record["catalog_loss"])
+                  if getattr(call, "status", None) == 404 else _is_fitting(call, turn)):
             yield MOVES_END, str(call)
+
+
+def _is_forgotten(call, turn, losses):
+    """Only an aborted migration may be, and only by a catalog that was lost since the abort."""
+    return call.step != "begin" and turn.is_aborted and any(
+        turn.abort_sent <= loss.end and loss.start <= call.end for loss in losses)
 
 
 def _is_fitting(call, turn):

@@ -7,6 +7,13 @@ TEN_SECONDS = "P4: I/O stalls for at most 10 s, and is never dropped"
 SAFE_ABORT = "P5: an aborted migration leaves ownership with the source"
 WHOLE_VMS = "P6: a VM's disks switch together or not at all"
 UNDAMAGED = "P7: damaged data is never served"
+ONE_INSTANT = "P8: a snapshot is all its volumes at one instant between the call and its answer"
+UNCHANGING = "P8: a snapshot never changes"
+WHOLE_OR_ABSENT = "A snapshot is whole or absent"
+CLONES = "A clone starts with its snapshot's data"
+BITMAPS = "`since` marks every block that was written or trimmed"
+REBUILT = "A rebuilt catalog has what the lost one had"
+NO_REUSE = "No id or generation is used twice"
 ATOMIC = "A write is atomic for each 4 KiB block"
 REFUSED = "A request of one piece that gets EPERM has not landed"
 NO_ERRORS = "The owner's I/O is held through a fault, and gets no error"
@@ -15,7 +22,8 @@ MOVES_END = "Every migration ends finished or aborted, and the API says which"
 RECOVERY = "The cluster heals by itself, and says what is wrong until then"
 COMPLETE = "The check ran to its end"
 AIMED = "Each fault brought about what it is there for"
-ALL = (FRESH, ONE_OWNER, ONE_TARGET, TEN_SECONDS, SAFE_ABORT, WHOLE_VMS, UNDAMAGED, ATOMIC,
+ALL = (FRESH, ONE_OWNER, ONE_TARGET, TEN_SECONDS, SAFE_ABORT, WHOLE_VMS, UNDAMAGED,
+       ONE_INSTANT, UNCHANGING, WHOLE_OR_ABSENT, CLONES, BITMAPS, REBUILT, NO_REUSE, ATOMIC,
        REFUSED, NO_ERRORS, NO_FLAPPING, MOVES_END, RECOVERY, COMPLETE, AIMED)
 
 
