@@ -115,7 +115,7 @@ def passes(path, outages=None, full_devices=None):
         if spells:
             record.add_spells(entries, kind, spells)
     shared = {kind: entries[kind]
-              for kind in ("fault", "outage", "cut_off", "no_room", "full_device")}
+              for kind in ("fault", "outage", "cut_off", "no_room", "full_device", "catalog_loss")}
     with ProcessPoolExecutor(mp_context=multiprocessing.get_context("fork")) as pool:
         tallies, found = zip(*pool.map(partial(judge_part, shared), record.parts(path)))
     violations = [violation for part in found for violation in part]

@@ -3,14 +3,16 @@
 import asyncio
 import logging
 import multiprocessing
+import random
 import signal
 import traceback
 
+from .snapshots import Album
 from .vm import Vm
 
 
 class VmApart:
-    """It stands in for a Vm, and takes the same arguments."""
+    """It stands in for a Vm, and takes the same arguments. A serial one has an album too."""
 
     def __init__(self, name, *args, recorder, tasks, **more):
         self.disks = Vm(name, *args, recorder=None, tasks=None, **more).disks
@@ -29,6 +31,9 @@ class VmApart:
 
     async def read_back(self):
         await self._ask("read_back")
+
+    async def clear(self):
+        await self._ask("clear")
 
     async def _ask(self, step):
         self._pipe.send(step)
@@ -64,6 +69,7 @@ async def _serve(pipe, recorder, name, args, more):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     stopping = asyncio.Event()
     vm = Vm(name, *args, recorder=recorder, tasks=None, **more)
+    album = Album(vm, vm.hosts, random.Random(name), more["api"])
 
     def done():
         recorder.flush()
@@ -75,9 +81,13 @@ async def _serve(pipe, recorder, name, args, more):
         done()
         await _receive(pipe)
         vm.tasks.create_task(vm.run(stopping))
+        if vm.load.is_serial:
+            vm.tasks.create_task(album.run(stopping))
         await _receive(pipe)
         stopping.set()
     while True:
         done()
-        await _receive(pipe)
-        await vm.read_back()
+        if await _receive(pipe) == "clear":
+            await album.clear()
+        else:
+            await asyncio.gather(vm.read_back(), album.read_back())

@@ -1,4 +1,4 @@
-"""One of everything that a catalog knows, to be looked at before it is lost and after its rebuild."""
+"""One of everything that a catalog knows, to be compared before its loss and after its rebuild."""
 
 import asyncio
 import contextlib

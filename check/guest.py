@@ -1,6 +1,7 @@
 """A scripted guest: one VM's I/O through one set of exports."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import random
@@ -26,6 +27,7 @@ class Guest:
         self._recorder = vm.recorder
         self._rng = random.Random(vm.rng.random())
         self._pace = vm.load.pace(vm.think_s, self._rng)
+        self._turnstile = asyncio.Lock() if vm.load.is_serial else contextlib.nullcontext()
         self._is_running = True
         self.task = None
 
@@ -71,12 +73,17 @@ class Guest:
     async def _work(self, connection, disk):
         rng, mix = self._rng, self._vm.load.mix
         while self._is_running and connection.is_open:
-            op = rng.choices(list(mix), mix.values())[0]
-            if op in CHANGES and not self.may_write:
-                op = "read"
-            first, count = (0, 0) if op == "flush" else disk.pick(op, rng)
-            await self._request(connection, disk, op, first, count)
-            await self._pace.after(count if op in ("read", "write") else 0)
+            async with self._turnstile:
+                if not (self._is_running and connection.is_open):
+                    return
+                op = rng.choices(list(mix), mix.values())[0]
+                if op in CHANGES and not self.may_write:
+                    op = "read"
+                first, count = (0, 0) if op == "flush" else disk.pick(op, rng)
+                result = await self._request(connection, disk, op, first, count)
+            is_hurried = self._vm.load.is_serial and self._vm.is_pictured and self.may_write
+            if not (is_hurried and result == "ok"):
+                await self._pace.after(count if op in ("read", "write") else 0)
 
     async def _request(self, connection, disk, op, first, count, **notes):
         io_id = next(_ids)

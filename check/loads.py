@@ -111,6 +111,13 @@ class Image(Log):
         return _fill(self._mib * MIB, (MIB, MIB, 2 * MIB, 4 * MIB), rng)
 
 
+class Ring(Log):
+    """Single blocks, so that a write is quick and is not soon overwritten."""
+
+    def _pieces(self, rng):
+        return [4 * KIB] * 1024
+
+
 class Thinking:
     """Pauses now and then, so that even a light load overlaps."""
 
@@ -150,6 +157,7 @@ class Load:
     iops: float = 0  # The mean rates of a guest. With none, it thinks between requests.
     mib_s: float = 0
     stays_s: tuple = (0, 1, 3, 8, 20)  # Between migrations.
+    is_serial: bool = False  # A guest has one request in flight, on each of its disks in turn.
 
     def pace(self, think_s, rng):
         return Bursts(self, rng) if self.iops else Thinking(think_s, rng)
@@ -160,6 +168,7 @@ def _mix(read, write, trim, zero, flush):
 
 
 LIGHT = Load("light", Disk, 2, _mix(45, 45, 4, 4, 2), stays_s=(0, 0.3, 1, 2, 6))
+RELAY = Load("relay", Ring, 1, _mix(0, 1, 0, 0, 0), stays_s=(0, 0.1, 0.3, 1), is_serial=True)
 TRIMMER = Load("trimmer", Disk, 4, _mix(25, 45, 15, 15, 0), stays_s=(0, 0.05, 0.2, 0.5))
 BULK = Load("bulk", Image, 2, _mix(10, 90, 0, 0, 0), iops=1000, mib_s=64)
 _DATABASE = Load("database", Table, 32, _mix(28, 70, 0.5, 0.5, 1), iops=1200, mib_s=20)

@@ -157,8 +157,8 @@ class Means:
 
         (controller,) = self._cluster.controllers
         is_host_away = any(process in self._hosts for process in absent)
-        estate = Estate(f"estate-at-{self._recorder.now():.0f}", [host.name for host in self._hosts],
-                        random.Random(self._rng.random()),
+        estate = Estate(f"estate-at-{self._recorder.now():.0f}",
+                        [host.name for host in self._hosts], random.Random(self._rng.random()),
                         api=self._api, recorder=self._recorder, watch=self._watch)
         await estate.found()
         if is_restored:

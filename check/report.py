@@ -27,7 +27,12 @@ class Tally:
             io.count for io in requests if io.op == "write" and io.result == "ok")
         self.lives = sum(call.step == "detach" for call in record["call"])
         self.caught = sum(len(caught_trims(record, turns, spell)) for spell in record["no_room"])
-        self.races = len(races(record, turns))
+        taken = {entry.name for entry in record["snapshot"]}
+        self.snapshots, self.races = len(taken), len(races(record, turns))
+        self.given_up = Counter("deleted" if call.is_deleted else "whole" if call.name in taken
+                                else "absent" for call in record["given_up"])
+        self.viewings = Counter([f"{viewing.way}s" for viewing in record["viewing"]]
+                                + ["bitmaps"] * len(record["bitmap"]))
         self.waits = [(io.start, io.end, wait) for io, wait in stalls(record, turns) if wait > 0.1]
 
 
@@ -41,14 +46,10 @@ def report(record, tallies, violations):
     print(f"{total('written') / 2**30:.1f} GiB of writes were acknowledged")
     print(f"{moves.total()} migrations: {_list(moves)}")
     print(f"{total('late')} writes were sent by zombies that had been fenced for sure")
-    if snapshots := record["snapshot"]:
-        ways = Counter(f"{viewing.way}s" for viewing in record["viewing"])
-        taken = {entry.name for entry in snapshots}
-        given_up = Counter("deleted" if call.is_deleted else "whole" if call.name in taken
-                           else "absent" for call in record["given_up"])
-        print(f"{len(snapshots)} snapshots, {total('races')} of them during a claim. "
-              f"Calls given up: {_list(given_up) or 'none'}")
-        print(f"They were read through {_list(ways)}, with {len(record['bitmap'])} bitmaps")
+    if total("snapshots"):
+        print(f"{total('snapshots')} snapshots, {total('races')} of them during a claim, were read "
+              f"through {_list(total('viewings', Counter()))}")
+        print(f"Calls for one that were given up: {_list(total('given_up', Counter())) or 'none'}")
     if record["no_room"]:
         print(f"{total('caught')} trims and zeroings met a change of owner behind a refused write")
     if copies := {pair for entry in record["read_back"] for pair in entry.targets.items()}:

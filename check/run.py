@@ -7,7 +7,7 @@ from .apart import VmApart
 from .faults import CRASHES, FILLING, Nemesis
 from .fill import Fill
 from .judge import aims
-from .loads import HEAVY, LIGHT
+from .loads import HEAVY, LIGHT, RELAY
 from .snapshots import Album
 from .tenant import Tenant
 from .vm import Vm, detach_and_delete
@@ -30,13 +30,16 @@ async def run(options, api, recorder, cluster=None):
         vms += [VmApart(f"{prefix}-{load.name}{index}", load, 2, hosts,
                         random.Random(f"{options.seed}/heavy/{index}"), **shared)
                 for index, load in enumerate(HEAVY if options.heavy else ())]
+        has_room = not set(FILLING) & set(options.faults)  # With a snapshot, even a trim needs it.
+        relays = [VmApart(f"{prefix}-relay", RELAY, 3, hosts,
+                          random.Random(f"{options.seed}/relay"), **shared)] if has_room else []
+        vms += relays
         await asyncio.gather(*(vm.boot() for vm in vms))
         watch = Watch(api, recorder, [disk.name for vm in vms for disk in vm.disks], tenants)
         tasks.create_task(watch.run(stopping))
         for vm in vms + [Tenant(name, hosts, random.Random(name), **shared) for name in tenants]:
             tasks.create_task(vm.run(stopping))
-        # Half have none, which is another path. With one, even a trim may need room.
-        pictured = [] if set(FILLING) & set(options.faults) else vms[:(options.vms + 1) // 2]
+        pictured = vms[:options.vms // 2] if has_room else []  # Having none is another path.
         albums = [Album(vm, hosts, random.Random(vm.name), api, watch) for vm in pictured]
         for album in albums:
             tasks.create_task(album.run(stopping))
@@ -58,7 +61,7 @@ async def run(options, api, recorder, cluster=None):
     await watch.note_histories()
     if options.heavy:
         await _read_from_each_replica(vms + albums, api, watch, recorder, rounds=2)
-    await asyncio.gather(*(album.clear() for album in albums))
+    await asyncio.gather(*(each.clear() for each in albums + relays))
     if cluster:
         await watch.wait_no_snapshots()
 

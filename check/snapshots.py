@@ -29,7 +29,8 @@ class Viewing:
 class Album:
     """One VM's snapshots. The first is kept to the end, and so goes through every fault."""
 
-    def __init__(self, vm, hosts, rng, api, watch):
+    def __init__(self, vm, hosts, rng, api, watch=None):
+        """With no `watch` to say when a clone has healed, it makes none."""
         self.vm, self._hosts, self._rng, self._api, self._watch = vm, hosts, rng, api, watch
         self._recorder, self._numbers = vm.recorder, itertools.count()
         self.kept, self.clones = [], []
@@ -53,7 +54,7 @@ class Album:
             await self._delete(self.kept[0])
 
     async def take(self, may_give_up=False):
-        """Returns its name, unless the caller gave up. That one deletes it, or looks again later."""
+        """Returns its name, unless the caller gives up, and deletes it or looks again later."""
         name, start = self._name("snap"), self._recorder.now()
         self.is_calling.set()
         status, answer = await (self._api.attempt if may_give_up else self._api.call)(
@@ -116,6 +117,7 @@ class Album:
 
     async def _round(self):
         rng = self._rng
+        self.vm.is_pictured = True
         if rng.random() < 0.7:
             self.vm.is_moving.clear()
             with contextlib.suppress(TimeoutError):
@@ -124,6 +126,7 @@ class Album:
         for _ in range(rng.randint(1, 3)):
             await asyncio.sleep(0.02 * rng.random() ** 3)
             taken.append(await self.take(may_give_up=rng.random() < 0.5))
+        self.vm.is_pictured = False
         for name in filter(None, taken):
             await self.export(name, rng.choice((None, *self.kept[:self.kept.index(name)])))
         await self._look_again()
@@ -131,7 +134,7 @@ class Album:
             await self.export(rng.choice(self.kept))
         while len(self.kept) > KEPT:
             name = rng.choice(self.kept[1:])
-            if rng.random() < 0.3:
+            if self._watch and rng.random() < 0.3:
                 async with self.cloned(name) as read:
                     await asyncio.gather(read(), self._delete(name))
             else:

@@ -34,11 +34,11 @@ class Vm:
         self.name, self.load, self.rng, self.think_s = name, load, rng, think_s
         self.recorder, self.tasks = recorder, tasks
         self.disks = [load.disk(f"{name}-{index}", rng) for index in range(disks)]
-        self._api, self._hosts = api, hosts
+        self._api, self.hosts = api, hosts
         self._host, self._last_host, self._to = rng.choice(hosts), None, None
         self._newest_turn = self._owning_turn = 0
         self._exports = self._guest = None
-        self.is_moving = asyncio.Event()
+        self.is_moving, self.is_pictured = asyncio.Event(), False
 
     @property
     def host(self):
@@ -68,7 +68,7 @@ class Vm:
         await self._guest.task
 
     async def move(self, meanwhile=None):
-        """Awaits `meanwhile`, with the migration's id, while that is open and nobody has claimed."""
+        """Awaits `meanwhile`, with the migration's id, while that is open and unclaimed."""
         await self._migrate(self.rng.choice((
             self._live, self._both_write, self._switch, self._finish, self._abort,
             self._race_write, self._race_write, self._race_call)), meanwhile)
@@ -89,7 +89,7 @@ class Vm:
         await Guest(self, self._owning_turn, self._exports).sweep("read")
 
     async def _migrate(self, style, meanwhile=None):
-        others = [host for host in self._hosts if host != self._host]
+        others = [host for host in self.hosts if host != self._host]
         goes_back = self._last_host and self.rng.random() < 0.5
         to = self._last_host if goes_back else self.rng.choice(others)
         self._newest_turn, self._to = self._newest_turn + 1, to

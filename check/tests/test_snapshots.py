@@ -6,7 +6,7 @@ from check.tests.test_judge import Story
 
 
 class Pictured(Story):
-    """The VM has two more disks of one block, c and d. It wrote them again from 3 to 4 and 5 to 6."""
+    """The VM has two more disks of one block. It wrote c again from 3 to 4, and d from 5 to 6."""
 
     def setUp(self):
         super().setUp()
@@ -32,7 +32,8 @@ class Pictured(Story):
             saw = writer if isinstance(writer, list) else [[writer, 8]]
             if overwritten:
                 self.add("io", id=777, op="write", start=48, end=49, count=overwritten, **about)
-            self.add("io", id=next(self.ids), op="read", start=50, end=51, count=8, saw=saw, **about)
+            self.add("io", id=next(self.ids), op="read", start=50, end=51, count=8, saw=saw,
+                     **about)
 
     def expect_of(self, start, end, writers, *broken):
         sound = list(self.entries)
