@@ -65,6 +65,8 @@ length after about 250 s, and the model then adds up to 1 GB a period for compac
 
 ## What went wrong
 
+- **A store that filled up quickly could stop committing for good.** The cold log counts as free space, and its slabs counted toward the log's floor. So homes took the last
+  slabs, and the records that would have emptied the cold log had none to go in. A review found it. While there is a cold log, a floor's worth of slabs is now kept free.
 - **Our model first took the pieces to be 256 KiB,** and so favoured sending half-full units home. The runs disagreed. With pieces of 1 MiB it fits them.
 - Shortening the log of every small store made the simulated overloads worse. So did a cold log behind a log that was as long as the data. Neither was kept.
 - We expected a shorter log to cure the start. At 64 MiB it did not.

@@ -455,7 +455,7 @@ These changed with the [way to install](keys.md).
 
 ## Snapshots in the store and the simulator
 
-These changed with [layers](layers.md) and [clones](clones.md). Not yet read by anyone else.
+These changed with [layers](layers.md) and [clones](clones.md). Someone who wrote none of it has read them, and the verdict follows the table.
 
 | Test | Change |
 | --- | --- |
@@ -464,6 +464,14 @@ These changed with [layers](layers.md) and [clones](clones.md). Not yet read by 
 | The simulator's check that a whole replica has no gap on its disk | The gap of a clone's or a revert's origin doesn't count, while the volume has that origin. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: it also counts snapshots, clones, reverts and sunk blocks. |
 | The store's tests that build a `Want` or a `Patch` | They give the new fields their defaults. |
+
+The listed seeds were **not as strict,** since a shifted fault may miss what it once found. Each now runs twice, with snapshots and without.
+The check of refusals allows what [the guide](../docs/SNAPSHOTS.md#space-and-limits) now says, and a little more: it goes on excusing a clone's reads
+once the clone is full. The rest are as strict.
+
+That reader made one test stricter: `a_full_cluster_refuses_a_snapshot…` also demands that a revert is refused. And the store's tests add up
+a snapshot's space from its steps, against the same figures.
+
 ## Targets that were asserted to stay on a sick node
 
 [One judgement of health](health.md) moves them. Each test's other limits are unchanged.
@@ -538,12 +546,16 @@ The same reader made one change that nobody else has read. In half of the simula
 That adds a fault to the recorded seeds 21, 22, 26 and 2541, and changes none of their dice. And the simulator's leader now weighs only the volumes that have been created.
 A real one places none on a node that has never joined, but the simulator does, and seed 1293 then waited for ever.
 
-Nor has anyone else read these. Two tests asserted that a shard keeps its identity through a start that lacks the other of two drives, which [seed 3806](write-offs.md) showed to be unsafe.
+Two tests asserted that a shard keeps its identity through a start that lacks the other of two drives, which [seed 3806](write-offs.md) showed to be unsafe.
 
 | Test | Now |
 | --- | --- |
 | `a_drive_that_returns_old_counts_as_empty…`, `an_emptied_drive_costs_only_the_shard…` | With three drives, every old assertion holds. With two, the identity must change and the shard must keep its whole log. The limits on time stay. A limit on the blocks repaired, in 2fbeaa5, never passed: it counted the writes missed while rejoining. |
 | The model test, and `a_drive_is_added_and_another_drained…` | Their rig records a drive's removal in a roster, as a node does. The assertions stay. |
+
+Someone who wrote neither version read these, and found them **as strict.** The one assertion that is reversed, for two drives, demanded the very thing
+that lost writes. The new tests cover both sides of it: a log that has left a drive, and a root that only one of three drives has.
+
 ## A second old disk, before the first was found out
 
 Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
@@ -552,13 +564,18 @@ covers. Nothing acknowledged was lost. The simulator now waits for an old disk t
 
 ## The cold log
 
-These changed with [the cold log](cold-log.md). Not yet read by anyone else.
+These changed with [the cold log](cold-log.md).
 
 | Test | Change |
 | --- | --- |
 | `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | Its store has no cold log. With one, it failed its own precondition: that the last run lands on the second drive. Its assertions stay. |
 | All that use `Config::tiny()` | Unchanged, but their stores now have a cold log of 4 MiB, so fewer of their blocks go straight home. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: the seeds must reach the cold log too. |
+
+Someone who wrote neither version read these. The first and the last are **as strict.** The second keeps its assertions, and goes home less often: in 1,000 seeds
+about 420,000 blocks are written back, where it was 840,000, and 170 write-backs are torn, where it was 210. That is enough while the planted bugs
+in write-back are still caught, which their tests demand. No test filled a store that had a cold log, and [that hid a bug](cold-log.md#what-went-wrong).
+
 ## An old catalog is no longer used
 
 Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does

@@ -43,12 +43,20 @@ struct Setup {
     /// One shard to a node and one node to a rack, as for tests/failed-flat-seeds.txt
     #[arg(long)]
     flat: bool,
+    /// Take no snapshots, as in the second run of tests/failed-seeds.txt
+    #[arg(long)]
+    no_snapshots: bool,
 }
 
 impl Setup {
     fn run(self, seed: u64, trace: Trace) -> Verdict<Tally> {
         Bug::plant_in_thread(self.plant);
-        swarm::run_in(if self.flat { Clusters::Flat } else { Clusters::Any }, seed, trace)
+        let clusters = match self {
+            Self { flat: true, .. } => Clusters::Flat,
+            Self { no_snapshots: true, .. } => Clusters::WithoutSnapshots,
+            _ => Clusters::Any,
+        };
+        swarm::run_in(clusters, seed, trace)
     }
 }
 

@@ -30,7 +30,9 @@ fn listed(text: &str) -> impl ParallelIterator<Item = u64> {
 
 #[test]
 fn every_seed_that_has_ever_failed_keeps_every_promise() {
-    assert_all_hold(Clusters::Any, listed(include_str!("failed-seeds.txt")));
+    for clusters in [Clusters::Any, Clusters::WithoutSnapshots] {
+        assert_all_hold(clusters, listed(include_str!("failed-seeds.txt")));
+    }
     assert_all_hold(Clusters::Flat, listed(include_str!("failed-flat-seeds.txt")));
 }
 

@@ -41,6 +41,11 @@ fn status(api: &Api) -> Status {
     api.get("status").ok()
 }
 
+fn delay_reads(cluster: &TestCluster, node: &str, ms: u32) {
+    let url = cluster.process(node).url(&format!("/faults/disk-delay?read_ms={ms}"));
+    run(&format!("curl -fsS --noproxy * -X POST {url}")).ok();
+}
+
 fn control_metric(cluster: &TestCluster, name: &str) -> Option<u64> {
     let (metrics, name) =
         (fetch(&cluster.process("c1").url("/metrics"))?, format!("baton_control_{name} "));
@@ -230,18 +235,13 @@ fn a_clone_that_is_still_filling_keeps_its_deleted_source_until_it_is_full() {
     disk(&api.vm("vm", "h1", &["image"], GIB), "image").write(0, &data).unwrap();
     api.snapshot("base", &["image"]);
     api.delete("attachments/vm").ok::<Value>();
-    let delay_reads = |ms: u32| {
-        for node in ["n1", "n2", "n3"] {
-            let url = cluster.process(node).url(&format!("/faults/disk-delay?read_ms={ms}"));
-            run(&format!("curl -fsS --noproxy * -X POST {url}")).ok();
-        }
-    };
-    delay_reads(2000);
+    let delay_all = |ms| ["n1", "n2", "n3"].iter().for_each(|it| delay_reads(&cluster, it, ms));
+    delay_all(2000);
     api.clone_of("base", "image", "clone");
     api.delete("snapshots/base").ok::<Value>();
     api.delete("volumes/image").ok::<Value>();
     assert!(api.volume("clone").filling, "it was full before its source was deleted");
-    delay_reads(0);
+    delay_all(0);
 
     assert!(head_of_volume(api, "clone", data.len()) == data);
     wait_until("only the clone was left", || {
@@ -371,6 +371,13 @@ fn a_full_cluster_refuses_a_snapshot_and_deleting_one_makes_room() {
     wait_until("there was room again", || live.write(0, &data).is_ok());
 }
 
+fn wait_until_level(api: &Api, volume: &str) {
+    wait_until("each replica had all of it", || {
+        let Copies { copies, .. } = api.get(&format!("volumes/{volume}/copies")).ok();
+        copies.iter().all(|it| it.last_entry == copies[0].last_entry && it.unreadable_bytes == 0)
+    });
+}
+
 fn kill_all_but_n1(cluster: &TestCluster) {
     ["n2", "n3"].iter().for_each(|node| cluster.process(node).kill().unwrap());
 }
@@ -384,10 +391,7 @@ fn a_salvage_brings_back_no_snapshot_or_export_that_has_ended_and_backups_go_on(
     ["kept", "deleted"].iter().for_each(|name| drop(api.snapshot(name, &["disk"])));
     let closed = &api.export("kept", "h2", None)["disk"];
     live.write(0, &noise(2, 2 * MIB as usize)).unwrap();
-    wait_until("n1 had all of that", || {
-        let copies: Copies = api.get("volumes/disk/copies").ok();
-        copies.copies.iter().all(|copy| copy.last_entry == copies.copies[0].last_entry)
-    });
+    wait_until_level(api, "disk");
     ["n1", "h2"].iter().for_each(|name| cluster.process(name).kill().unwrap());
     api.delete("snapshots/kept/exports/h2").ok::<Value>();
     api.delete("snapshots/deleted").ok::<Value>();
@@ -415,6 +419,29 @@ fn a_salvage_brings_back_no_snapshot_or_export_that_has_ended_and_backups_go_on(
 }
 
 #[test]
+fn a_clone_outlives_the_salvage_of_its_source_from_a_copy_that_never_heard_of_it() {
+    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
+    let (api, data) = (&cluster.api, noise(1, 32 * MIB as usize));
+    disk(&api.vm("vm", "h1", &["image"], GIB), "image").write(0, &data).unwrap();
+    api.snapshot("base", &["image"]);
+    wait_until_level(api, "image");
+    let nodes: Vec<_> = api.volume("image").replicas.into_iter().map(|it| it.node).collect();
+    let (behind, others) = nodes.split_first().unwrap();
+    cluster.process(behind).kill().unwrap();
+    others.iter().for_each(|node| delay_reads(&cluster, node, 2000));
+    api.clone_of("base", "image", "clone");
+    api.delete("snapshots/base").ok::<Value>();
+    assert!(api.volume("clone").filling, "it was full before its source was lost");
+    others.iter().for_each(|node| cluster.process(node).kill().unwrap());
+
+    cluster.revive(behind);
+    cluster.baton(&format!("volume salvage image --node {behind} --accept-data-loss")).ok();
+    others.iter().for_each(|node| cluster.revive(node));
+    assert!(head_of_volume(api, "clone", data.len()) == data);
+    wait_until("the snapshot had gone", || status(api).snapshots == 0);
+}
+
+#[test]
 fn a_snapshot_of_a_deleted_volume_can_be_salvaged() {
     let cluster = TestCluster::start();
     let (api, data) = (&cluster.api, noise(1, MIB as usize));
@@ -424,10 +451,7 @@ fn a_snapshot_of_a_deleted_volume_can_be_salvaged() {
     for path in ["attachments/vm", "volumes/disk"] {
         api.delete(path).ok::<Value>();
     }
-    wait_until("n1 had all of it", || {
-        let copies: Copies = api.get(&format!("volumes/{name}/copies")).ok();
-        copies.copies.iter().all(|copy| copy.last_entry == copies.copies[0].last_entry)
-    });
+    wait_until_level(api, &name);
     kill_all_but_n1(&cluster);
     cluster.baton(&format!("volume salvage {name} --node n1 --accept-data-loss")).ok();
     assert!(head(&api.export("kept", "h2", None)["disk"], data.len()) == data);

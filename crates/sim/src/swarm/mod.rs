@@ -76,6 +76,8 @@ impl std::ops::Add for Tally {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clusters {
     Any,
+    /// The same, with no snapshots to shift the faults of a seed that failed before there were any.
+    WithoutSnapshots,
     /// One shard to a node, and one node to a rack, with the acts that there were before the
     /// simulator had more. A seed that failed then still draws the same cluster, load and acts.
     Flat,
@@ -148,7 +150,7 @@ impl Swarm {
             load,
             acts,
             drive_acts,
-            snapshot_acts: SnapshotActs::new(seed, is_flat),
+            snapshot_acts: SnapshotActs::new(seed, clusters == Clusters::Any),
             backups: Vec::new(),
             longest,
         })

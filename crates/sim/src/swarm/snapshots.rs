@@ -32,9 +32,9 @@ pub struct SnapshotActs {
 }
 
 impl SnapshotActs {
-    pub fn new(seed: u64, is_flat: bool) -> Self {
+    pub fn new(seed: u64, may_act: bool) -> Self {
         let (mut dice, mut acts) = (Dice::new(seed.rotate_left(32) ^ 8), Vec::new());
-        if !is_flat && dice.percent(50) {
+        if may_act && dice.percent(50) {
             acts.extend([Act::Take, Act::Read]);
             for &act in Act::VARIANTS {
                 acts.extend(std::iter::repeat_n(act, dice.pick(&[0, 0, 1, 1, 3])));
