@@ -576,6 +576,9 @@ Someone who wrote neither version read these. The first and the last are **as st
 about 420,000 blocks are written back, where it was 840,000, and 170 write-backs are torn, where it was 210. That is enough while the planted bugs
 in write-back are still caught, which their tests demand. No test filled a store that had a cold log, and [that hid a bug](cold-log.md#what-went-wrong).
 
+That reader changed `the_blocks_of_a_store_match_the_samples`, and nobody else has read that. It failed in 2 runs of 12 on a busy disk, and in none in memory. Its clock is
+the rig's, and races ahead while a real read is under way, so the store gave the drive up for hung. Its store now waits for ever. The assertions stay.
+
 ## An old catalog is no longer used
 
 Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does

@@ -32,9 +32,8 @@ nodes with no other I/O, while the machine had twice as much work as cores.
 
 A call is three flushes in turn: the pending row, the markers, and the row that says it is taken.
 
-`workloads/backups.toml` kept every promise through 400 snapshots. What they cost the writes is not
-known yet. At a quarter of its size, in memory, the write p99 was 19.7, 1.2 and 1.3 ms with snapshots,
-and 5.7, 2.4 and 6.3 ms without. Those figures follow the other work on the machine.
+`workloads/backups.toml` kept every promise through 400 snapshots. [What they cost the writes](../docs/PERFORMANCE.md#snapshots)
+is within the noise.
 
 ## Decision
 

@@ -3,10 +3,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use baton_core::store::{Store, Vote};
 use baton_proto::{Blocks, Epoch, Outcome, Record, ReplicaId, SnapshotId, Take, Version};
 use baton_proto::{VolumeId, Writer};
+use baton_store::Config;
 use baton_store::drive::{FileDevice, FileQueue};
 
 use crate::rig::{Rig, Setup, block, entry, payload, writer};
@@ -48,7 +50,10 @@ fn open(folder: &Path) -> Rig<FileQueue> {
         fs::create_dir_all(folder.join(name)).unwrap();
         FileDevice::open(&folder.join(name)).unwrap()
     });
-    Rig::open_with(drives.into(), || FileQueue::new().unwrap(), Setup::default()).unwrap()
+    // The rig's clock races ahead while it waits, so by that clock a real drive would seem to hang.
+    let config = Config { operation_patience: Duration::MAX, ..Config::tiny() };
+    let setup = Setup { config, ..Setup::default() };
+    Rig::open_with(drives.into(), || FileQueue::new().unwrap(), setup).unwrap()
 }
 
 fn make(folder: &Path) {
