@@ -198,6 +198,7 @@ pub struct Status {
 }
 
 /// From a VM's request to its answer, as the host agents timed those of the last second or two.
+/// One that has no answer yet counts with its wait so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Latency {
     /// Null if there were none.

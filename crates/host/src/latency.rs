@@ -32,9 +32,11 @@ impl Recorder {
             _ => return,
         };
         histogram.saturating_record(latency.as_micros() as u64);
-        if self.due == NEVER {
-            self.due = now + REPORT_INTERVAL;
-        }
+        self.expect_report(now);
+    }
+
+    pub fn expect_report(&mut self, now: Time) {
+        self.due = self.due.min(now + REPORT_INTERVAL);
     }
 
     /// When a report is due. An idle host makes none.
@@ -42,8 +44,15 @@ impl Recorder {
         self.due
     }
 
-    pub fn poll_report(&mut self, now: Time) -> Option<Latencies> {
+    /// A request that is still `unanswered` counts with its wait so far, or a stall would show only
+    /// once it was over.
+    pub fn poll_report(
+        &mut self,
+        now: Time,
+        unanswered: impl Iterator<Item = (Command, Time)>,
+    ) -> Option<Latencies> {
         (now >= self.due).then(|| {
+            unanswered.for_each(|(command, since)| self.record(now, command, now - since));
             self.due = NEVER;
             Latencies { reads: take(&mut self.reads), writes: take(&mut self.writes) }
         })

@@ -169,7 +169,7 @@ impl Server {
             self.endpoint.handle_output(output);
         }
         self.frontend.send();
-        if let Some(latencies) = self.frontend.latencies.poll_report(now) {
+        if let Some(latencies) = self.frontend.poll_latencies(now) {
             let controllers = self.endpoint.parties().filter(|it| matches!(it, Party::Control(_)));
             for controller in controllers.collect::<Vec<_>>() {
                 let report = AdminMessage::Latencies(latencies.clone());

@@ -87,6 +87,19 @@ fn the_latency_shown_is_what_vms_wait_and_none_while_they_are_idle() {
 }
 
 #[test]
+fn the_longest_wait_shown_grows_while_a_write_has_no_answer() {
+    let cluster = TestCluster::start();
+    let load = Load::start(&cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"]);
+    load.wait_for_writes(20);
+    let majority = ["n1", "n2"].map(|node| cluster.process(node));
+    majority.iter().for_each(|node| node.pause().unwrap());
+    let writes = || cluster.api.get("status").ok::<Status>().latency.writes;
+    wait_until("the stall showed", || writes().is_some_and(|it| it.max_us >= 4_000_000));
+    majority.iter().for_each(|node| node.resume().unwrap());
+    load.stop();
+}
+
+#[test]
 fn without_a_good_token_the_page_asks_for_one_and_shows_nothing() {
     let cluster = TestCluster::start();
     for fragment in ["", "token=wrong"] {

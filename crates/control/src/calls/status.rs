@@ -127,7 +127,7 @@ impl Controller {
 
     /// A replica whose move has yet to begin is taken to be of its shard's average size.
     async fn rebuild_left_s(&self) -> Result<Option<u64>> {
-        let sightings = self.fleet.sightings();
+        let sightings = self.fleet.last_sightings();
         let live = || sightings.iter().filter(|(_, it)| it.up).map(|(_, it)| &it.report);
         let per_s: u64 = live().map(|report| u64::from(report.repairs_per_s)).sum();
         if per_s == 0 {

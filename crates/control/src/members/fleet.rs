@@ -202,6 +202,11 @@ impl Fleet {
         inner.sightings.iter().filter(|(_, s)| s.up).map(|(&shard, s)| (shard, s.clone())).collect()
     }
 
+    /// Those that are down too, each as it was last seen.
+    pub fn last_sightings(&self) -> Vec<(ShardId, Sighting)> {
+        self.inner.lock().sightings.iter().map(|(&shard, it)| (shard, it.clone())).collect()
+    }
+
     /// A figure's sum over the latest reports of the shards that are up.
     pub fn total(&self, of: fn(&Report) -> u32) -> u64 {
         let inner = self.inner.lock();

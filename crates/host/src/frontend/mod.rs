@@ -8,7 +8,7 @@ use std::io;
 use std::path::PathBuf;
 
 use baton_core::agent::{Agent, Completion, DiskKey, IoError};
-use baton_proto::admin::Export;
+use baton_proto::admin::{Export, Latencies};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Generation, Time, VolumeId};
 use bytes::Bytes;
@@ -173,6 +173,17 @@ impl Frontend {
     /// If the client has gone, its request was still seen through, and only the reply is dropped.
     pub fn finish(&mut self, now: Time, id: u64, result: Result<Completion, IoError>) {
         self.reply(now, id, result.map_err(Errno::from));
+    }
+
+    /// The report for the controllers, if one is due.
+    pub fn poll_latencies(&mut self, now: Time) -> Option<Latencies> {
+        let pending = self.requests.pending.values().filter(|it| it.is_from_vm);
+        let unanswered = pending.map(|it| (it.request.command, it.received_at));
+        let report = self.latencies.poll_report(now, unanswered);
+        if !self.requests.pending.is_empty() {
+            self.latencies.expect_report(now);
+        }
+        report
     }
 
     pub fn send(&mut self) {
