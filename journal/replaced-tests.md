@@ -455,7 +455,7 @@ These changed with the [way to install](keys.md).
 
 ## Snapshots in the store and the simulator
 
-These changed with [layers](layers.md) and [clones](clones.md). Not yet read by anyone else.
+These changed with [layers](layers.md) and [clones](clones.md).
 
 | Test | Change |
 | --- | --- |
@@ -549,3 +549,17 @@ Nor has anyone else read these. Two tests asserted that a shard keeps its identi
 Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
 and gave a second node an old disk. The first was then made a voter, and only afterwards learnt from the catalog that it was old. That is two lost disks at once, which no promise
 covers. Nothing acknowledged was lost. The simulator now waits for an old disk to be found out before it harms another node.
+
+## A second outsider's verdicts, from health to seed 501172
+
+The tests of health, the scheduler and a host's timers were compared with 571e0bb once more, by someone who wrote none of them. That reader agrees with
+the verdicts above, but for the first two rows. The tests of gateways and keys were not read again.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `disks_that_are_all_capped_and_equally_busy…` | **Looser, and outside the exception.** Its guard asserted no rule. Nothing was left to show that targets stay while requests wait over 100 ms. | A second test has the old guard and assertion, on disks that are capped three times lower. |
+| `a_full_link_that_every_majority_needs…` | **Looser than it had to be.** Any volume could change its target twice. | Only the full link's targets may. The kill may change each once, and the healthy node's must stay. |
+| The simulator waits for an old disk to be found out (seed 501172) | Sound. The old test already meant to harm one node at a time, and overlooked a node that held no replica yet. No assertion changed. A second fault now comes later in some seeds. | |
+| A node loses its roster in half of the outages; the leader weighs only created volumes | Stricter, and sound, by their description. | |
+| With snapshots: the seeds, the gap of an origin, and the store's counts | As strict. Only the origin's own version is excused, and only while the volume has that origin. | |
+| With snapshots: ENOSPC for a trim's edge, or a clone's read | **Looser,** as admitted, in runs that have both a snapshot and a full disk. The read stays excused after the clone has been filled. | Left. |

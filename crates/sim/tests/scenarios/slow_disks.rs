@@ -111,3 +111,14 @@ fn disks_that_are_all_capped_and_equally_busy_change_no_target() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn disks_that_are_all_capped_so_low_that_requests_wait_long_change_no_target() -> Verdict {
+    for (seed, reads_percent) in [(0, 30), (1, 60), (2, 90)] {
+        let mut fleet = Fleet::new(seed, VOLUMES / 3, reads_percent)?;
+        fleet.world.node_pids().for_each(|node| fleet.cap(node, 5 * MB));
+        assert!(fleet.work(ms(10_000))? > ms(100), "that was no overload");
+        assert_eq!(changes(&fleet.world), [0; VOLUMES]);
+    }
+    Ok(())
+}

@@ -121,6 +121,13 @@ fn a_slow_disk_costs_each_volume_at_most_one_change_of_target() {
 fn a_full_link_that_every_majority_needs_carries_no_write_twice() {
     // One change for each fault: a target may leave the full link for the node that is then killed.
     let run = survives("link-full", 1..=2);
+    let [full, killed] = [1, 2].map(|event| run.report["events"][event]["on"][0].as_str().unwrap());
+    let well = ["n1", "n2", "n3"].into_iter().find(|node| ![full, killed].contains(node)).unwrap();
+    assert_eq!(run.get(&format!("targets/{well}/changed")), 0.0);
+    assert_eq!(run.get("events/2/max_target_changes"), 1.0);
+    // Only the full link's targets can have changed twice.
+    let held = |node| run.get(&format!("targets/{node}/held"));
+    assert!(run.get("target_changes") <= 2.0 * held(full) + held(killed));
     // The link has room for 610 writes a second.
     let served: f64 = (8..14).map(|second| run.get(&format!("seconds/{second}/iops"))).sum();
     assert!((450.0..650.0).contains(&(served / 6.0)), "{} writes a second", served / 6.0);
