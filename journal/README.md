@@ -11,6 +11,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Fencing](fencing.md): what reservations taught us, and where the check goes.
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
 - [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
+- [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
@@ -80,4 +81,5 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 
 ## The code
 
+- [Constants](constants.md): a few shared time scales, and how they are counted.
 - [Libraries](libraries.md): what each is for, and where its choice is explained.

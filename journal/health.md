@@ -24,9 +24,10 @@ Each of these was settled by reasoning or by one failure, and not by building bo
 A shard's latency is the sum of its round trip, its cost of loss, how late its timer is, and the slower of a flush and a read. It is sick once that has been four times its median peer's, and
 5 ms more, for a second. Good moments take back half as much as bad ones add. Peers advertise a figure that stays near their peaks, so that where all are erratic nobody stands out.
 
-A target leaves only if both other replicas are well. Nothing brings it back. The balancer gives the shard no target for 10 s after it recovers, and twice as long after each relapse.
+A target leaves only if each of the other replicas is well, or four times quicker. Nothing brings it back. The balancer gives the shard no target for 10 s after it recovers, and twice as long after each relapse.
 
-The same measurement sets how long a shard waits for a silent peer: 400 ms, and up to 1.6 s more if its own CPU or network is erratic.
+The same measurement sets how long a shard waits for a silent peer: 400 ms, and up to 1.6 s more if its own CPU or network is erratic,
+or the peer is sick. [In a calm cluster](silence.md) it waits less.
 
 [Performance](../docs/PERFORMANCE.md#sick-nodes) has the figures.
 
@@ -38,3 +39,15 @@ The same measurement sets how long a shard waits for a silent peer: 400 ms, and 
 - **We made a shard that hears nobody advertise 400 ms.** Every shard does at its start, and that blinded its peers for eight seconds.
 - **A dial gave up after 200 ms.** So with all nodes 400 ms apart, connections that TCP had timed out were never made again, and I/O stalled until the fault ended. One overdue connect is now left open beside the later ones.
 - A verdict can't tell a node whose link is narrow from one that is offered too much, if only its own link is full. It is condemned in both cases.
+
+A later review found these in the simulator. Each now has a test.
+
+| Fault | What happened | Now |
+| --- | --- | --- |
+| Two nodes are sick, and a third gets its data only from them | The healthy one was condemned, and its figure hid theirs. No target moved | A heartbeat tells how bad its sender's best links are. A peer whose every link is bad is no evidence |
+| A target's drive hangs, and another replica is 20 ms away | "Both others are well" was false, so I/O stalled for as long as the drive | Four times quicker will do: 1.0 s |
+| One node loses 10% of its packets, and another dies | The survivor kept losing the lossy node, and stalled for 7 to 12 s | A sick peer is given longer: 4 to 5 s |
+| One volume reads more than any drive can serve | It condemned each node in turn, and took its neighbours along | Only a move can tell that from a slow drive. So it moves once, and stays if the trouble follows |
+| The same | The drive's queue was called "long round trips", from one bad moment | The symptom is what added most over the whole second |
+
+A volume that fills any node's *link* can still be chased, since that looks like distance.

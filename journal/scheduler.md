@@ -74,6 +74,10 @@ On real processes, on a machine that was busy with other work:
   and the round trips were too uneven to be taken for a new base. Repair now goes once in each back-off whatever writes meet.
 - **A due write's wait was taken for distance,** though its patience was still growing. A VM's longest wait varied from 5 to 9 s with the placement.
 - **A lost fetch was waited for four times as long as before,** and three seeds of 7,000 found a volume reported unreadable too late.
+- **Repair earned its share only from writes,** so a path that was full of third copies gave it nothing. It now earns from both.
+- **A returning node could chase the log for ever,** on drives with little to spare. Its repair made a queue, third copies backed off from it and fell
+  behind the log, and each snapshot left more to repair: 206 in 26 s, with no gain. A well follower that is being repaired now returns to the
+  quorum whatever the back-off. That took 85 snapshots, of which 60 are the first.
 
 Still so:
 

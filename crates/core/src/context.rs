@@ -18,7 +18,7 @@ use crate::flow::{Budget, Memory, Repairs, Scheduler};
 use crate::identity::{Identity, Witness};
 use crate::peers::Peers;
 use crate::store::{Store, Ticket};
-use crate::tuning::{FAREWELLS_MAX, TAKEOVERS_MAX};
+use crate::tuning::{HISTORY_MAX, LIST_MAX};
 
 /// Counts since the shard started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -234,7 +234,7 @@ impl<S: Store + ?Sized> Context<S> {
 
     /// Keeps the latest takeovers for the next report.
     pub fn note_takeover(&mut self, takeover: Takeover) {
-        if self.takeovers.len() == TAKEOVERS_MAX {
+        if self.takeovers.len() == HISTORY_MAX {
             self.takeovers.pop_front();
         }
         self.takeovers.push_back(takeover);
@@ -285,7 +285,7 @@ impl Context {
     /// Sends a message to or from a replica that has been removed. Nobody will answer it, so it is
     /// sent again on each new connection, in case it was lost with the last.
     pub fn send_farewell(&mut self, to: ShardId, envelope: Envelope) {
-        self.farewells.drain(..self.farewells.len().saturating_sub(FAREWELLS_MAX));
+        self.farewells.drain(..self.farewells.len().saturating_sub(LIST_MAX));
         self.farewells.push_back((to, envelope.clone()));
         self.send_envelope(to, envelope);
     }

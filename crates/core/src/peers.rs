@@ -1,7 +1,14 @@
 //! Liveness, kept for each pair of shards and not for each volume.
 //!
 //! Only a round trip counts as hearing from a peer, so a link that works one way is lost at both
-//! ends.
+//! ends. How long a peer is waited for depends on how regular the heartbeats have been:
+//!
+//! | It is lost after | If |
+//! | --- | --- |
+//! | No time at all | Its port refuses connections |
+//! | [`HICCUP`] without a word | Another peer is still heard, and no heartbeat has been late for some time |
+//! | [`SILENCE`] without a round trip | Nothing else applies |
+//! | Up to [`SLACK_MAX`] more | It is sick, its replicas still speak, or this shard is itself erratic |
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,12 +18,9 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
-use crate::health::{LinkMonitor, Monitor, PeerSample, SLACK_MAX};
+use crate::health::{FAR_SLOWER, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
 use crate::store::DriveSample;
-
-/// An echo dates from when its heartbeat was sent, but counts as no older than this. Under overload
-/// heartbeats queue behind data both ways, and a link that is slow but flowing is not lost.
-const ECHO_AGE_MAX: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+use crate::tuning::{ANSWER_TIME, RECENT};
 
 /// One run of a shard on one disk. A target that has a new life no longer leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +56,11 @@ pub struct Peer {
     found_at: Time,
     health: Health,
     verdict: Verdict,
+    /// As it advertises them.
     latency: Duration,
+    best_links: Duration,
+    /// Its latency when the replicas last weighed its sickness.
+    reviewed_latency: Duration,
     link: LinkMonitor,
     /// Its last heartbeat, to be echoed.
     to_echo: Option<Heard>,
@@ -89,6 +97,10 @@ impl Peer {
         self.verdict
     }
 
+    pub fn latency(&self) -> Duration {
+        self.latency
+    }
+
     pub fn to_echo(&self) -> Option<Heard> {
         self.to_echo
     }
@@ -103,13 +115,23 @@ impl Peer {
             self.unbroken_since = now;
         }
         (self.life, self.echoed) = (Some(life), sent);
-        self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ECHO_AGE_MAX));
+        // Under overload heartbeats queue behind data, and a link that is slow but flowing is not lost.
+        self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ANSWER_TIME));
         self.touch = self.judge(now, slack);
+    }
+
+    fn last_word_at(&self) -> Time {
+        self.to_echo.map_or(self.spoke_at, |heard| heard.arrived.max(self.spoke_at))
     }
 
     fn judge(&self, now: Time, slack: Duration) -> Touch {
         let silence = now - self.heard_at;
-        let leeway = if now - self.spoke_at < HICCUP { SLACK_MAX / 2 } else { Duration::ZERO };
+        let leeway = match self.verdict {
+            // The volumes that can do without it have left, and the rest gain nothing by losing it.
+            Verdict::Sick(_) => SLACK_MAX,
+            _ if now - self.spoke_at < HICCUP => SLACK_MAX / 2,
+            _ => Duration::ZERO,
+        };
         if silence >= SILENCE + slack.max(leeway) {
             Touch::Lost
         } else if silence < HICCUP && now - self.unbroken_since >= SILENCE + slack {
@@ -126,6 +148,10 @@ pub struct Peers {
     changed: Vec<ShardId>,
     steadied: bool,
     monitor: Monitor,
+    /// The longest wait lately for any peer's next heartbeat, and when that ended.
+    longest_gap: (Duration, Time),
+    /// When a peer will have been mute for too long, if that is before the next heartbeat.
+    mute_at: Option<Time>,
 }
 
 impl Peers {
@@ -215,7 +241,12 @@ impl Peers {
         let (old_life, old_touch, old_verdict) = (peer.life, peer.touch, peer.verdict);
         peer.link.count(heartbeat.segments);
         let heard = Heard { life, sent: heartbeat.sent, arrived: now };
-        let is_new = peer.to_echo.replace(heard).is_none_or(|old| old.life != life);
+        let previous = peer.to_echo.replace(heard).filter(|old| old.life == life);
+        if let Some(gap) = previous.map(|old| now - old.arrived)
+            && (gap >= self.longest_gap.0 || now - self.longest_gap.1 > RECENT)
+        {
+            self.longest_gap = (gap, now);
+        }
         if heartbeat.needed {
             peer.asked_at = Some(now);
         }
@@ -227,6 +258,7 @@ impl Peers {
             peer.link.handle_queue(Duration::from_micros(heartbeat.queue_us.into()));
             (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
             peer.latency = Duration::from_micros(heartbeat.latency_us.into());
+            peer.best_links = Duration::from_micros(heartbeat.link_us.into());
             peer.complete_round_trip(now, life, sent, self.monitor.slack());
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;
@@ -239,10 +271,11 @@ impl Peers {
         if is_found || has_new_life || (has_new_verdict && old_verdict.is_sick()) {
             self.changed.push(shard);
         }
-        if has_new_verdict {
+        if has_new_verdict || (peer.verdict.is_sick() && peer.latency > 2 * peer.reviewed_latency) {
+            peer.reviewed_latency = peer.latency;
             self.review_the_sick();
         }
-        is_new || is_found
+        previous.is_none() || is_found
     }
 
     pub fn hear_replica(&mut self, now: Time, shard: ShardId, body: &Body) {
@@ -282,6 +315,7 @@ impl Peers {
                 node: shard.node,
                 link: &peer.link,
                 latency: peer.latency,
+                best_links: peer.best_links,
                 is_fresh: now - peer.heard_at < HICCUP,
             })
             .collect();
@@ -296,6 +330,38 @@ impl Peers {
                 (_, Touch::Lost) => self.changed.push(*shard),
                 (Touch::Recent, Touch::Steady) => self.steadied = true,
                 _ => {}
+            }
+        }
+        self.lose_the_mute(now);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.mute_at
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if self.mute_at.is_some_and(|at| at <= now) {
+            self.lose_the_mute(now);
+        }
+    }
+
+    /// Loses the peers that have been mute for far longer than any has been lately. In a glitch of
+    /// everything there is no witness at first, and then a long gap.
+    fn lose_the_mute(&mut self, now: Time) {
+        self.mute_at = None;
+        let is_witness = |peer: &Peer| now - peer.last_word_at() < ANSWER_TIME;
+        let patience = HICCUP.max(FAR_SLOWER * self.longest_gap.0) + self.monitor.slack();
+        if patience >= SILENCE || !self.peers.values().any(is_witness) {
+            return;
+        }
+        let is_prompt = |peer: &Peer| peer.touch > Touch::Lost && !peer.verdict.is_sick();
+        for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| is_prompt(peer)) {
+            let due = peer.last_word_at() + patience;
+            if due <= now {
+                peer.touch = Touch::Lost;
+                self.changed.push(*shard);
+            } else if due < now + HEARTBEAT_INTERVAL {
+                self.mute_at = Some(self.mute_at.map_or(due, |at| at.min(due)));
             }
         }
     }

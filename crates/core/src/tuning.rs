@@ -1,26 +1,58 @@
-//! The shard's budgets and timers. They decide when things happen and how much is held, but no
-//! answer's correctness depends on them.
+//! The time scales and sizes that all of `core` shares. They decide when things happen and how much is
+//! held, but no answer's correctness depends on them.
+//!
+//! A new timer should take the scale that means what it means, and not a number of its own. Three more
+//! scales are in `baton_proto::limits`, since both ends of a link must agree on them.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use baton_proto::Time;
-use baton_proto::limits::HEARTBEAT_INTERVAL;
+use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 
-const fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
+/// A shorter delay is far more often a thread that waits for its CPU than a fault. Nothing is sent
+/// again sooner, and a smaller difference between two shards means nothing.
+pub const JITTER: Duration = Duration::from_millis(5);
+/// By then a working peer has answered, if only with its next heartbeat.
+pub const ANSWER_TIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// What an election or a target transfer is allowed, with its two flushes, before another is tried.
+pub const ELECTION_TIME: Duration = Duration::from_millis(300);
+/// What has gone on for this long is no passing hiccup: a sickness, a silence, an idle log, or the age
+/// of a measurement. No retry waits longer.
+pub const LASTING: Duration = Duration::from_secs(1);
+/// How long the source of a repair is waited for. A fetch that is awaited stands in no queue, and has
+/// a quarter of this.
+pub const FETCH_TIME: Duration = Duration::from_secs(2);
+/// What has waited this long is given up on. An entry or a read loses its claim on the shard's memory,
+/// a follower is no longer current, and an order to salvage is refused.
+pub const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// How long an event counts as recent: a shard's sickness, a late heartbeat, or a volume's last request.
+pub const RECENT: Duration = Duration::from_secs(10);
+/// When to go over a volume's flaws again, if every replica was asked and none could help.
+pub const RETRY_HOPELESS_AFTER: Duration = Duration::from_secs(60);
 
-/// A wait that doubles with each try, up to a limit.
-pub struct Backoff {
-    pub first: Duration,
-    longest: Duration,
-}
+/// How many replicas one turn wakes, calls or counts, so that thousands of elections or repairs never
+/// hold up I/O for long.
+pub const REPLICAS_PER_TURN: usize = 128;
+/// How many requests that carry no data a stuck volume may gather: its markers, or its refusals.
+pub const SMALL_REQUESTS_MAX: usize = 64;
+/// The longest list of ids in a message, and of those that are remembered in case one comes late.
+pub const LIST_MAX: usize = 4096;
+/// How many changes of target are kept until someone collects them.
+pub const HISTORY_MAX: usize = 4 * LIST_MAX;
 
-impl Backoff {
-    pub fn wait(&self, tries: u32) -> Duration {
-        (self.first * (1 << tries.min(16))).min(self.longest)
-    }
+const _: () = {
+    assert!(JITTER.as_millis() < HEARTBEAT_INTERVAL.as_millis());
+    assert!(ANSWER_TIME.as_millis() < HICCUP.as_millis());
+    // A failover is over before anything counts as lasting, and long before anything is given up on.
+    assert!(SILENCE.as_millis() + ELECTION_TIME.as_millis() < LASTING.as_millis());
+    assert!(LASTING.as_millis() < FETCH_TIME.as_millis());
+    assert!(FETCH_TIME.as_millis() < STUCK_AFTER.as_millis());
+    assert!(STUCK_AFTER.as_millis() < RECENT.as_millis());
+};
+
+/// A wait that doubles with each try.
+pub fn backoff(first: Duration, tries: u32) -> Duration {
+    first.saturating_mul(2u32.saturating_pow(tries)).min(LASTING)
 }
 
 /// The first heartbeat at or after `time`. Alarms that need no precision are set to one, so that they
@@ -28,59 +60,3 @@ impl Backoff {
 pub fn on_the_heartbeat(time: Time) -> Time {
     Time(time.0.next_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64))
 }
-
-// Work per turn, so that thousands of elections or repairs never hold up I/O for long.
-
-/// How many replicas are woken by alarms, called by the scheduler, or counted for a report.
-pub const REPLICAS_PER_TURN: usize = 128;
-/// Among how many of a volume's requests a copy is looked for. An honest host has fewer in flight,
-/// and to miss one costs only a resend.
-pub const COPIES_SOUGHT_AMONG: usize = 1024;
-
-// Back-pressure.
-
-/// An entry or a read that has waited this long no longer has a claim on the shard's memory, and a
-/// follower that takes longer to get an entry is not current.
-pub const STUCK_AFTER: Duration = ms(3000);
-/// When memory is short, a refusal is dropped if its volume has this many queries already.
-pub const REFUSALS_KEPT: usize = 64;
-
-// Replication.
-
-/// How long a target waits on a follower before it asks again.
-pub const RESEND_AFTER: Backoff = Backoff { first: ms(100), longest: ms(1600) };
-/// How long a read waits for one follower to confirm the epoch before all are asked.
-pub const HEDGE_AFTER: Duration = ms(5);
-/// How long after its last entry a target tells its followers the commit index, and falls silent.
-/// Until then that rides on the next append for free.
-pub const SETTLE_AFTER: Duration = ms(1000);
-/// How many final messages, to or from removed replicas, are kept in case they must be sent again.
-pub const FAREWELLS_MAX: usize = 1024;
-
-// Elections.
-
-/// The wait before a pre-vote is tried again.
-pub const PRE_VOTE_AFTER: Backoff = Backoff { first: ms(4), longest: ms(1000) };
-/// How long two replicas with no target wait for their link to be steady, before they elect one
-/// anyway. An overloaded link may never be.
-pub const UNSTEADY_PATIENCE: Duration = ms(1000);
-/// The time allowed for an election, with its two flushes, before anyone tries another.
-pub const ELECTION_TIME: Duration = ms(300);
-/// A volume with an entry this recent is elected first. The rest are spread over `IDLE_ELECTIONS`.
-pub const BUSY_FOR: Duration = ms(10_000);
-pub const IDLE_ELECTIONS: RangeInclusive<Duration> = ms(30)..=ms(300);
-/// How long a replica that has just started waits to hear from a target. Only the first of a new
-/// volume's replicas doesn't wait, and so becomes its target.
-pub const FIRST_WORD_TIME: Duration = ms(400);
-pub const TRANSFER_TIME: Duration = ms(300);
-/// How many elections are kept for the next report. Any more go missing from their volumes' histories.
-pub const TAKEOVERS_MAX: usize = 16 * 1024;
-
-// Repair.
-
-/// How long a source is waited for. A fetch that is awaited stands in no queue, and has a quarter of this.
-pub const FETCH_TIME: Duration = ms(2000);
-/// When to go over a volume's flaws again, if every replica was asked and none could help.
-pub const RETRY_HOPELESS_AFTER: Duration = ms(60_000);
-/// How long after one of the shard's reports a salvage that names it is still carried out.
-pub const SALVAGE_WITHIN: Duration = ms(3000);

@@ -39,7 +39,7 @@ impl Verdict {
 /// The measurement that condemned a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Diagnosis {
-    /// The largest part of `latency_us`.
+    /// What has added most to its latency.
     pub symptom: Symptom,
     /// What a request would wait for at this shard, and at its typical peer.
     pub latency_us: u32,

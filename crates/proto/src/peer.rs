@@ -67,6 +67,8 @@ pub struct Heartbeat {
     /// What a request would wait for at the sender, and how that compares with its peers.
     pub latency_us: u32,
     pub verdict: Verdict,
+    /// The part of that which even its best links add, idle ones included.
+    pub link_us: u32,
     /// What it has sent to the receiver since its last heartbeat.
     pub segments: Segments,
     /// The queue that its writes keep meeting on their way to the receiver's drive, or zero.

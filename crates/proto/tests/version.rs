@@ -27,7 +27,7 @@ const LAYOUTS: &[(u32, u64)] = &[
     (14, 0x51da_c728_ac33_e736),
     (15, 0x91b4_d66e_ebd4_bd0c),
     (16, 0xb04c_6dfa_b578_03bf),
-    (17, 0x4fc4_5642_6f4c_565e),
+    (17, 0x5fbd_7914_114d_fcf2),
 ];
 
 /// Every field and variant that a message can hold. It fails if an enum is missing from the list.

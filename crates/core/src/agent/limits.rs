@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_proto::limits::{BLOCK_BYTES, HEARTBEAT_INTERVAL, SILENCE};
+use baton_proto::limits::BLOCK_BYTES;
 
 const MIB: u64 = 1 << 20;
 
@@ -22,16 +22,6 @@ pub const FLIGHTS_MIN: usize = 4;
 /// A VM with a request waiting sends it within this long of there being room, even on a busy host.
 pub const REFILL_TIME: Duration = Duration::from_millis(150);
 
-/// How often idle disks give back the memory that a burst made them take.
-pub const TIDY_INTERVAL: Duration = Duration::from_secs(5);
-
-/// No path's timers are shorter, however quick its answers. Below this, silence is far more often a
-/// thread that waits for its CPU than a lost packet.
-pub const TIMEOUT_MIN: Duration = Duration::from_millis(5);
-
-/// How long a reachable target may sit on the oldest request before it is asked about it.
-pub const PATIENCE: Duration = Duration::from_secs(1);
-
 /// A read that takes longer is in no queue that sending less would shorten. It waits for the
 /// replica that has its block, and the rest of the disk need not.
 pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);
@@ -40,15 +30,3 @@ pub const READ_QUEUES_FOR: Duration = Duration::from_secs(4);
 pub const READ_TRIES_MAX: u8 = 3;
 /// The shards remembered for a volume: its members, and those heard of while they move.
 pub const SHARDS_MAX: usize = 8;
-
-/// How many markers a disk may have in flight. Controllers keep asking while its volume is away.
-pub const MARKERS_MAX: usize = 64;
-
-pub const UNEXPORTED_MAX: usize = 4096;
-pub const TARGET_ROWS_MAX: usize = 16 * 1024;
-
-const _: () = {
-    assert!(TIMEOUT_MIN.as_millis() <= HEARTBEAT_INTERVAL.as_millis());
-    // A path stalls before its requests are asked about.
-    assert!(SILENCE.as_millis() < PATIENCE.as_millis());
-};

@@ -36,11 +36,11 @@ use self::attachment::Attachment;
 use self::disk::Disk;
 pub use self::io::{Completion, DiskKey, Event, Io, IoError, Standing, Stats};
 pub use self::limits::{IO_BYTES_MAX, SECTOR_BYTES};
-use self::limits::{TIDY_INTERVAL, UNEXPORTED_MAX};
 use self::markers::Markers;
 use self::paths::Paths;
 pub use self::targets::TargetRow;
 use self::targets::Targets;
+use crate::tuning::{LIST_MAX, STUCK_AFTER};
 
 pub struct Agent {
     attachments: BTreeMap<Generation, Attachment>,
@@ -125,7 +125,7 @@ impl Agent {
             self.index_volumes();
         }
         self.unexported.insert(generation);
-        if self.unexported.len() > UNEXPORTED_MAX {
+        if self.unexported.len() > LIST_MAX {
             self.unexported.pop_first();
         }
     }
@@ -232,7 +232,7 @@ impl Agent {
             self.advance_touched();
             self.wake_at.take_if(|_| self.waiting.is_empty());
         }
-        if now - self.tidied_at >= TIDY_INTERVAL {
+        if now - self.tidied_at >= STUCK_AFTER {
             self.tidied_at = now;
             self.disks_mut().for_each(Disk::shrink_if_idle);
         }

@@ -18,9 +18,10 @@ use baton_proto::{ShardId, Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHTS_MIN, PATIENCE, READ_QUEUES_FOR, REQUEST_BYTES};
+use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES};
 use super::route::{Leg, Route};
 use crate::flow::{Credit, Memory, PATIENCE_MAX};
+use crate::tuning::LASTING;
 
 /// A request that has no final answer yet, with the sender's note of what it is for.
 pub struct Flight<T> {
@@ -143,7 +144,7 @@ impl<T> RetransmitQueue<T> {
             self.credit.note_refusal(PATIENCE_MAX);
         }
         // Only time in which the shard was heard counts, so a stall of either process starts nothing.
-        if cx.paths.heard_at(leg.shard) - self.oldest.1.max(self.round_began_at) >= PATIENCE {
+        if cx.paths.heard_at(leg.shard) - self.oldest.1.max(self.round_began_at) >= LASTING {
             self.oldest.1 = cx.now;
             self.inquire(cx, leg);
             // The target may be the last to hear that it has been replaced.
@@ -220,7 +221,7 @@ impl<T> RetransmitQueue<T> {
     /// A read may be held for as long as a replica is away, and must not hide a loss behind it.
     fn inquire(&self, cx: &mut Context, leg: Leg) {
         for flight in &self.flights {
-            if cx.now - flight.sent_at >= PATIENCE {
+            if cx.now - flight.sent_at >= LASTING {
                 self.send(cx, leg, flight.number, Op::Inquire);
             }
             if flight.is_record() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
 
-use super::limits::TIMEOUT_MIN;
+use crate::tuning::JITTER;
 
 /// A smoothed mean and deviation, with TCP's weights (RFC 6298).
 ///
@@ -43,7 +43,7 @@ impl RoundTrip {
     }
 
     fn timeout(&self) -> Duration {
-        self.0.map_or(HEARTBEAT_INTERVAL, |it| TIMEOUT_MIN.max(it.mean + 4 * it.deviation))
+        self.0.map_or(HEARTBEAT_INTERVAL, |it| JITTER.max(it.mean + 4 * it.deviation))
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use baton_proto::{Epoch, ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
-use super::limits::TARGET_ROWS_MAX;
+use crate::tuning::HISTORY_MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TargetRow {
@@ -45,7 +45,7 @@ impl Targets {
         });
         row.last_issued = row.last_issued.max(issued_at);
         row.requests += 1;
-        if self.rows.len() > TARGET_ROWS_MAX
+        if self.rows.len() > HISTORY_MAX
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.rows.remove(&oldest);

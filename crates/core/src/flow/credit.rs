@@ -14,6 +14,8 @@ use std::time::Duration;
 use baton_proto::Time;
 use baton_proto::limits::{HICCUP, SILENCE};
 
+use crate::tuning::LASTING;
+
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
 /// A standing queue longer than this is more than jitter. Background work makes way for it.
@@ -22,8 +24,6 @@ pub const QUEUED: Duration = Duration::from_millis(20);
 pub const PATIENCE: Duration = Duration::from_millis(50);
 /// The patience of one that is long overdue. Heartbeats and votes wait in the same queue.
 pub const PATIENCE_MAX: Duration = Duration::from_millis(150);
-/// How long a measurement is trusted, and how long an acknowledgement is waited for.
-pub const MEMORY: Duration = Duration::from_secs(1);
 
 const _: () = assert!(PATIENCE_MAX.as_millis() < HICCUP.as_millis());
 
@@ -75,7 +75,7 @@ impl Backoff {
             (self.strikes, self.struck_at) = (self.strikes(sent_at).saturating_add(1), now);
         }
         let wait = (queue - QUEUED) * (2 * (self.strikes - 1).min(4));
-        (self.queue, self.wait) = (queue, wait.clamp(QUEUED, MEMORY));
+        (self.queue, self.wait) = (queue, wait.clamp(QUEUED, LASTING));
         self.until = self.until.max(now + self.wait);
     }
 }
@@ -172,7 +172,7 @@ impl Credit {
     }
 
     fn measure_base(&mut self, now: Time, took: Duration) {
-        if now - self.spell.began > MEMORY {
+        if now - self.spell.began > LASTING {
             let Spell { shortest, total, count, refused, .. } = self.spell;
             let is_steady = count > 0 && total / count <= shortest * 5 / 2;
             if is_steady && refused.is_some_and(|patience| self.is_late(shortest, patience)) {
@@ -296,7 +296,7 @@ mod tests {
 
     #[test]
     fn one_hiccup_is_no_standing_queue_and_hardly_stops_background_work() {
-        let (mut credit, start) = (Credit::new(1 << 20), Time(0) + MEMORY);
+        let (mut credit, start) = (Credit::new(1 << 20), Time(0) + LASTING);
         credit.acknowledge(start, start, PIECE);
         let end = start + ms(500);
         (0..100).for_each(|sent| credit.acknowledge(end, start + ms(sent), PIECE));

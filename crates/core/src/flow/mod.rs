@@ -24,5 +24,5 @@ pub use self::budget::{Budget, Memory};
 pub use self::credit::{Credit, PATIENCE_MAX, QUEUED};
 pub use self::limit::RateLimit;
 pub use self::queue::{Class, Demand};
-pub use self::repairs::{FETCHES_PER_VOLUME, Repairs};
+pub use self::repairs::{FETCHES_PER_SHARD, FETCHES_PER_VOLUME, Repairs};
 pub use self::scheduler::{Call, PathId, Scheduler, Sender};

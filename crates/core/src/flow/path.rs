@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
-use super::credit::{Credit, MEMORY};
+use super::credit::Credit;
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
+use crate::tuning::LASTING;
 
 /// What an acknowledgement names: a volume's last entry or its extent, or a position in the log.
 pub type Key = (VolumeId, u64);
@@ -165,7 +166,7 @@ impl Path {
     pub fn give_up_on_silence(&mut self, now: Time) {
         let Pipe { credit, writes, patches, .. } = &mut self.pipe;
         for in_flight in [writes, patches] {
-            while in_flight.waited(now) > MEMORY {
+            while in_flight.waited(now) > LASTING {
                 in_flight.remove(0);
                 credit.give_up();
             }
@@ -256,7 +257,7 @@ mod tests {
         let endings: [fn(&mut Path); 3] = [
             |path| path.acknowledge_write(Time(1), (VolumeId(2), 3)),
             |path| path.forget_writes(VolumeId(1)),
-            |path| path.give_up_on_silence(Time(1) + MEMORY),
+            |path| path.give_up_on_silence(Time(1) + LASTING),
         ];
         for ending in endings {
             let mut path = Path::new(BURST);

@@ -25,7 +25,7 @@ pub const LARGE_BYTES: usize = 32 * 1024;
 const LARGE_INTERVAL: Duration = Duration::from_millis(200);
 /// until its VM has had a queue for this long. They are then due sixteen times as often.
 const OVERDUE_AFTER: Duration = Duration::from_millis(2000);
-/// Each background class is sure of one byte for every so many that writes send.
+/// Each background class is sure of one byte for every so many that the classes above it send.
 const BACKGROUND_SHARE: isize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,7 +165,7 @@ struct Waiter {
 #[derive(Default)]
 struct Background {
     waiting: VecDeque<(Ticket, VolumeId)>,
-    /// Its share of what writes have sent while it waited, less its own last turn.
+    /// Its share of what those have sent while it waited, less its own last turn.
     owed_bytes: isize,
 }
 
@@ -261,9 +261,9 @@ impl Queue {
     pub fn charge(&mut self, class: Class, bytes: usize) {
         if class != Class::Write {
             self.of(class).owed_bytes = -(bytes as isize);
-            return;
         }
-        for class in self.background.iter_mut().filter(|class| !class.waiting.is_empty()) {
+        let lower = self.background[class as usize..].iter_mut();
+        for class in lower.filter(|class| !class.waiting.is_empty()) {
             class.owed_bytes += bytes as isize / BACKGROUND_SHARE;
         }
     }
@@ -332,6 +332,12 @@ mod tests {
         let shares = turns(&volumes, Duration::from_millis(1), false);
         assert!(shares[1..].iter().all(|turns| (45..=60).contains(turns)), "{shares:?}");
         assert_eq!(turns(&volumes[2..], Duration::from_millis(1), false), [1000]);
+    }
+
+    #[test]
+    fn repair_has_its_share_of_a_path_that_carries_only_third_copies() {
+        let volumes = [Class::ThirdCopy, Class::Repair].map(|class| (class, SMALL));
+        assert!((45..=60).contains(&turns(&volumes, Duration::from_millis(1), false)[1]));
     }
 
     #[test]

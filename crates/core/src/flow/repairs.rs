@@ -11,7 +11,7 @@ use baton_proto::limits::REPLICAS;
 /// How many extents one volume fetches at once. Each may come to hold its size in memory.
 pub const FETCHES_PER_VOLUME: usize = 8;
 /// The same for a shard. A few volumes go at once, so that one slow source doesn't hold up the rest.
-const FETCHES_PER_SHARD: usize = 3 * FETCHES_PER_VOLUME;
+pub const FETCHES_PER_SHARD: usize = 3 * FETCHES_PER_VOLUME;
 
 #[derive(Default)]
 pub struct Repairs {

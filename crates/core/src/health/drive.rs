@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::judge::SICK_AFTER;
 use crate::store::DriveSample;
+use crate::tuning::LASTING;
 
 /// A drive is only as late as the time in which it moves this much. Otherwise the busiest drive
 /// would seem sick, and so would the next one that its readers were moved to.
@@ -31,7 +31,7 @@ impl DriveMonitor {
         if sample.reads > last.reads {
             self.read = (sample.read_time - last.read_time) / (sample.reads - last.reads) as u32;
             self.read_age = Duration::ZERO;
-        } else if self.read_age >= SICK_AFTER / 2 {
+        } else if self.read_age >= LASTING / 2 {
             // One slow read, with no other after it, must not be enough to condemn.
             self.read = Duration::ZERO;
         }

@@ -8,26 +8,31 @@
 
 use std::time::Duration;
 
-use baton_proto::health::{Diagnosis, Verdict};
+use baton_proto::health::{Diagnosis, Symptom, Verdict};
 
 use super::Latency;
+use crate::tuning::{JITTER, LASTING, RECENT};
 
-/// A shard is far slower than another if its latency is this many times as long,
+/// A shard is far slower than another if its latency is this many times as long, and longer by more
+/// than jitter.
 pub const FAR_SLOWER: u32 = 4;
-/// and longer by this much.
-pub const SIGNIFICANT: Duration = Duration::from_millis(5);
-/// The evidence that condemns a shard. A quarter of it makes a suspect.
-pub const SICK_AFTER: Duration = Duration::from_secs(1);
-pub const HOLD_DOWN: Duration = Duration::from_secs(10);
+/// A hold-down doubles up to this, and a sickness that is older is forgotten.
 const HOLD_DOWN_MAX: Duration = Duration::from_secs(3600);
+
+pub fn is_far_slower(latency: Duration, other: Duration) -> bool {
+    latency >= (other * FAR_SLOWER).max(other + JITTER)
+}
 
 #[derive(Default)]
 pub struct Judge {
     /// The time spent far slower, less half of the time spent otherwise. So a fault that bites
-    /// only at times, as a capped drive's does, still adds up.
+    /// only at times, as a capped drive's does, still adds up. It condemns once it is
+    /// [`LASTING`], and a quarter of that makes a suspect.
     evidence: Duration,
     /// The worst moment since there was last no evidence.
     worst: Option<Diagnosis>,
+    /// All the bad moments since then, by cause. Any one of them may be put down to the wrong one.
+    causes: Latency,
     /// Either `Healthy`, `Sick` or `Recovering`.
     standing: Verdict,
     hold_down: Duration,
@@ -38,11 +43,13 @@ pub struct Judge {
 impl Judge {
     /// Takes in that the shard's latency and its peers' have been these for the `span` just past.
     pub fn weigh(&mut self, span: Duration, own: Latency, peers: Duration) {
-        if own.total() >= (peers * FAR_SLOWER).max(peers + SIGNIFICANT) {
-            self.evidence = (self.evidence + span).min(2 * SICK_AFTER);
-            let diagnosis = diagnose(own, peers);
+        if is_far_slower(own.total(), peers) {
+            self.evidence = (self.evidence + span).min(2 * LASTING);
+            self.causes = self.worst.map_or(own, |_| self.causes + own);
+            let diagnosis = diagnose(self.causes.worst_symptom(), own, peers);
             let worse = self.worst.filter(|worst| worst.latency_us > diagnosis.latency_us);
-            self.worst = worse.or(Some(diagnosis));
+            self.worst =
+                Some(Diagnosis { symptom: diagnosis.symptom, ..worse.unwrap_or(diagnosis) });
         } else {
             self.evidence = self.evidence.saturating_sub(span / 2);
             self.worst = self.worst.filter(|_| !self.evidence.is_zero());
@@ -54,10 +61,10 @@ impl Judge {
                 (self.standing, self.well_for) = (Verdict::Recovering(diagnosis), Duration::ZERO);
             }
             (Verdict::Sick(_), Some(_)) => {}
-            (_, Some(diagnosis)) if self.evidence >= SICK_AFTER => {
+            (_, Some(diagnosis)) if self.evidence >= LASTING => {
                 let is_relapse = self.well_for < HOLD_DOWN_MAX;
                 self.hold_down = if is_relapse { 2 * self.hold_down } else { Duration::ZERO };
-                self.hold_down = self.hold_down.clamp(HOLD_DOWN, HOLD_DOWN_MAX);
+                self.hold_down = self.hold_down.clamp(RECENT, HOLD_DOWN_MAX);
                 self.standing = Verdict::Sick(diagnosis);
             }
             _ if self.well_for >= self.hold_down => self.standing = Verdict::Healthy,
@@ -74,16 +81,12 @@ impl Judge {
     }
 
     pub fn verdict(&self) -> Verdict {
-        let is_suspect = self.evidence >= SICK_AFTER / 4 && !self.standing.is_sick();
+        let is_suspect = self.evidence >= LASTING / 4 && !self.standing.is_sick();
         if is_suspect { Verdict::Suspect } else { self.standing }
     }
 }
 
-fn diagnose(own: Latency, peers: Duration) -> Diagnosis {
+fn diagnose(symptom: Symptom, own: Latency, peers: Duration) -> Diagnosis {
     let micros = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
-    Diagnosis {
-        symptom: own.worst_symptom(),
-        latency_us: micros(own.total()),
-        peers_latency_us: micros(peers),
-    }
+    Diagnosis { symptom, latency_us: micros(own.total()), peers_latency_us: micros(peers) }
 }

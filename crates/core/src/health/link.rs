@@ -3,17 +3,14 @@
 use std::time::Duration;
 
 use baton_proto::health::{Segments, TcpSample};
-use baton_proto::limits::HEARTBEAT_INTERVAL;
+use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP};
 
 use super::PeerSample;
-use super::judge::SICK_AFTER;
+use super::judge::is_far_slower;
+use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// What a lost segment costs when no other follows it: Linux's least retransmission timeout.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(200);
-/// What is kept at each heartbeat of a link's recent figures, and of its lasting ones. These halve in
-/// about a tenth of a second, and in about two.
-const RECENT_KEPT: f32 = 0.75;
-const LASTING_KEPT: f32 = 0.98;
 
 #[derive(Default)]
 pub struct LinkMonitor {
@@ -68,11 +65,11 @@ impl LinkMonitor {
     /// Called at each heartbeat.
     pub fn tick(&mut self) {
         self.unloaded_for =
-            self.unloaded_for.map(|it| it + HEARTBEAT_INTERVAL).filter(|it| *it < SICK_AFTER);
-        self.recent.fade(RECENT_KEPT);
-        self.lasting.fade(LASTING_KEPT);
-        self.lasting_round_trip = self.lasting_round_trip.mul_f32(LASTING_KEPT)
-            + self.round_trip().mul_f32(1.0 - LASTING_KEPT);
+            self.unloaded_for.map(|it| it + HEARTBEAT_INTERVAL).filter(|it| *it < LASTING);
+        self.recent.fade(kept_for(HICCUP));
+        self.lasting.fade(kept_for(STUCK_AFTER));
+        self.lasting_round_trip = self.lasting_round_trip.mul_f32(kept_for(STUCK_AFTER))
+            + self.round_trip().mul_f32(1.0 - kept_for(STUCK_AFTER));
     }
 
     /// A heartbeat also waits behind our own data, and TCP for delayed acknowledgements. The first
@@ -82,24 +79,36 @@ impl LinkMonitor {
     }
 }
 
-/// The round trip and the cost of loss that this shard has even on the best third of its links. A bad
+/// The links that show whether this shard's own is narrow, given what even its `best` add.
+///
+/// Heartbeats alone may slip through a narrow link, so those that bring data say more. But it takes two
+/// nodes to tell their fault from ours, and a peer whose every link is bad tells nothing.
+pub fn telling<'a>(peers: &[PeerSample<'a>], best: Duration) -> Vec<&'a LinkMonitor> {
+    let tells = |peer: &&PeerSample| {
+        peer.link.unloaded_for.is_some() && !is_far_slower(peer.best_links, best)
+    };
+    let mut nodes = peers.iter().filter(tells).map(|peer| peer.node);
+    let has_two = nodes.next().is_some_and(|first| nodes.any(|node| node != first));
+    peers.iter().filter(|peer| !has_two || tells(peer)).map(|peer| peer.link).collect()
+}
+
+/// The round trip and the cost of loss that this shard has even on the best third of these links. A bad
 /// link is the fault of one end or the other, and only at the faulty end are all links bad. So much
 /// of a peer's queue is `explained` by this shard's drive and CPU, and not by its link.
-pub fn own_share(peers: &[PeerSample], explained: Duration) -> (Duration, Duration) {
-    // Heartbeats alone may slip through a narrow link, so those that bring data say more. But it
-    // takes two nodes to tell their fault from ours.
-    let mut links: Vec<_> = peers.iter().filter(|peer| peer.link.unloaded_for.is_some()).collect();
-    if links.iter().all(|peer| peer.node == links[0].node) {
-        links = peers.iter().collect();
-    }
+pub fn own_share(mut links: Vec<&LinkMonitor>, explained: Duration) -> (Duration, Duration) {
     let stall = |link: &LinkMonitor| link.recent.stall().max(link.lasting.stall());
     let queue = |link: &LinkMonitor| link.queue.saturating_sub(explained + stall(link));
     let lasting =
         |link: &LinkMonitor| link.lasting_round_trip.max(queue(link)) + link.lasting.cost();
-    links.sort_unstable_by_key(|peer| lasting(peer.link));
-    let best = || links.iter().take((links.len() / 3).max(1)).map(|peer| peer.link);
+    links.sort_unstable_by_key(|link| lasting(link));
+    let best = || links.iter().take((links.len() / 3).max(1));
     let loss = best().fold(LossRate::default(), |sum, link| sum.pooled_with(link.recent));
     (best().map(|link| link.round_trip().max(queue(link))).min().unwrap_or_default(), loss.cost())
+}
+
+/// What is kept at each heartbeat of an average over about this span.
+fn kept_for(span: Duration) -> f32 {
+    1.0 - HEARTBEAT_INTERVAL.div_duration_f32(span)
 }
 
 #[derive(Clone, Copy, Default)]

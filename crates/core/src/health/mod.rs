@@ -25,14 +25,14 @@ use baton_proto::limits::HICCUP;
 use baton_proto::{NodeId, Time};
 
 use self::drive::DriveMonitor;
-pub use self::judge::FAR_SLOWER;
-use self::judge::{Judge, SIGNIFICANT};
+use self::judge::Judge;
+pub use self::judge::{FAR_SLOWER, is_far_slower};
 pub use self::link::LinkMonitor;
 use crate::store::DriveSample;
+use crate::tuning::{ANSWER_TIME, JITTER};
 
 /// A shard that is late, or whose network is, can't tell a silent peer from a slow one. It waits
-/// this many times its own jitter longer before it counts one as lost, up to a limit.
-const SLACK_PER_JITTER: u32 = 16;
+/// up to this much longer before it counts one as lost, in proportion to its own jitter.
 pub const SLACK_MAX: Duration = Duration::from_millis(1600);
 
 /// What a request would wait for at this shard, by cause.
@@ -70,6 +70,20 @@ impl Latency {
     }
 }
 
+impl std::ops::Add for Latency {
+    type Output = Self;
+
+    fn add(self, more: Self) -> Self {
+        Self {
+            round_trip: self.round_trip + more.round_trip,
+            loss: self.loss + more.loss,
+            cpu: self.cpu + more.cpu,
+            flush: self.flush + more.flush,
+            read: self.read + more.read,
+        }
+    }
+}
+
 /// A moving average that rises quickly and falls slowly, and so stays near the peaks.
 #[derive(Clone, Copy, Debug, Default)]
 struct Envelope(Duration);
@@ -85,8 +99,9 @@ impl Envelope {
 pub struct PeerSample<'a> {
     pub node: NodeId,
     pub link: &'a LinkMonitor,
-    /// As the peer advertises it, and whether that is fresh news.
+    /// As the peer advertises them, and whether that is fresh news.
     pub latency: Duration,
+    pub best_links: Duration,
     pub is_fresh: bool,
 }
 
@@ -95,6 +110,9 @@ pub struct Monitor {
     drive: DriveMonitor,
     judge: Judge,
     latency: Envelope,
+    best_links: Envelope,
+    /// With the queue that the shard itself puts on the drive, since peers' writes meet that too.
+    flush: Envelope,
     jitter: Envelope,
     ticked_at: Option<Time>,
     /// The time since the judge last had anything to compare.
@@ -113,10 +131,15 @@ impl Monitor {
         let elapsed = now - self.ticked_at.replace(now).unwrap_or(now);
         let (flush, read) = self.drive.tick(elapsed, drive);
         // A write may wait for two flushes, and for a late shard before and after.
-        let (round_trip, loss) = link::own_share(peers, 2 * (flush + lateness));
+        self.flush.add(drive.flush);
+        let explained = 2 * (drive.flush.max(self.flush.0) + lateness);
+        let best = link::own_share(peers.iter().map(|peer| peer.link).collect(), explained);
+        self.best_links.add(best.0 + best.1);
+        let telling = link::telling(peers, self.best_links.0);
+        let (round_trip, loss) = link::own_share(telling, explained);
         let latency = Latency { round_trip, loss, cpu: lateness, flush, read };
         self.latency.add(latency.total());
-        self.jitter.add(latency.jitter().min(SLACK_MAX / SLACK_PER_JITTER + SIGNIFICANT));
+        self.jitter.add(latency.jitter().min(ANSWER_TIME + JITTER));
 
         self.unjudged += elapsed;
         // Stale figures alone prove nothing, since the peers may have our trouble too by now.
@@ -147,9 +170,14 @@ impl Monitor {
         self.latency.0
     }
 
+    /// What even its best links add. A peer is not to blame for a link to it that is no worse.
+    pub fn best_links(&self) -> Duration {
+        self.best_links.0
+    }
+
     /// How much longer than usual to wait for any peer.
     pub fn slack(&self) -> Duration {
-        self.jitter.0.saturating_sub(SIGNIFICANT) * SLACK_PER_JITTER
+        SLACK_MAX.mul_f64(self.jitter.0.saturating_sub(JITTER).div_duration_f64(ANSWER_TIME))
     }
 }
 

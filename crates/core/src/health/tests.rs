@@ -1,8 +1,8 @@
 use baton_proto::health::{Segments, TcpSample};
 use baton_proto::limits::HEARTBEAT_INTERVAL;
 
-use super::judge::{HOLD_DOWN, SICK_AFTER};
 use super::*;
+use crate::tuning::{LASTING, RECENT};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -49,6 +49,7 @@ impl Rig {
                 node: NodeId(peer as u64),
                 link: &self.links[peer],
                 latency: it.peers[peer],
+                best_links: Duration::ZERO,
                 is_fresh: !it.are_peers_stale,
             });
             self.monitor.tick(self.now, it.lateness, self.drive, &peers);
@@ -77,8 +78,8 @@ fn every_kind_of_sickness_is_condemned_after_a_second_and_named() {
     for (conditions, symptom) in kinds {
         let mut rig = Rig::default();
         assert_eq!(rig.run(ms(5000), calm()), Verdict::Healthy);
-        assert_eq!(rig.run(SICK_AFTER / 2, conditions), Verdict::Suspect);
-        let verdict = rig.run(SICK_AFTER / 2 + ms(100), conditions);
+        assert_eq!(rig.run(LASTING / 2, conditions), Verdict::Suspect);
+        let verdict = rig.run(LASTING / 2 + ms(100), conditions);
         assert!(matches!(verdict, Verdict::Sick(it) if it.symptom == symptom), "{verdict:?}");
     }
 }
@@ -113,7 +114,7 @@ fn hiccups_are_forgiven_unless_they_fill_a_third_of_the_time() {
 #[test]
 fn each_relapse_doubles_the_hold_down() {
     let mut rig = Rig::default();
-    for hold_down in [HOLD_DOWN, 2 * HOLD_DOWN, 4 * HOLD_DOWN] {
+    for hold_down in [RECENT, 2 * RECENT, 4 * RECENT] {
         assert!(rig.run(ms(3000), far()).is_sick());
         assert!(matches!(rig.run(ms(3000) + hold_down, calm()), Verdict::Recovering(_)));
         assert_eq!(rig.run(ms(2000), calm()), Verdict::Healthy);

@@ -2,14 +2,15 @@
 //!
 //! Both must have lost the target themselves, and have heard each other without a break meanwhile.
 //! So a target is not replaced because a host complains, or one link breaks, or the whole network
-//! stops for a moment. A target that is sick counts as lost, if the others are well enough to do
+//! stops for a moment. A target that is sick counts as lost, if the others would do far better
 //! without it. Raft keeps any election safe; these rules keep elections rare and quick.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use baton_proto::admin::Cause;
-use baton_proto::health::{Diagnosis, Verdict};
+use baton_proto::health::{Diagnosis, Symptom, Verdict};
+use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
 use baton_proto::peer::{Body, Envelope, Health, Round, Space, VoteRequest};
 use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use raft::StateRole;
@@ -17,10 +18,9 @@ use rustc_hash::FxBuildHasher;
 
 use super::group::Group;
 use crate::context::Context;
+use crate::health::is_far_slower;
 use crate::peers::{Life, Peer, Touch};
-use crate::tuning::{
-    BUSY_FOR, ELECTION_TIME, FIRST_WORD_TIME, IDLE_ELECTIONS, PRE_VOTE_AFTER, UNSTEADY_PATIENCE,
-};
+use crate::tuning::{ELECTION_TIME, JITTER, LASTING, RECENT, backoff};
 
 /// The target that we last heard from.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,9 +49,38 @@ impl Rank {
     }
 }
 
+/// A volume's memory of having left an overloaded target. If the next one soon has the same trouble,
+/// the volume's own load is the likely cause. It then stays, or it would be chased from node to node.
+#[derive(Clone, Copy)]
+struct Escape {
+    /// What condemned the target that it left.
+    latency: Duration,
+    /// `None` once the trouble has followed it.
+    expires_at: Option<Time>,
+}
+
+impl Escape {
+    fn after(now: Time, verdict: Verdict) -> Option<Self> {
+        let Verdict::Sick(diagnosis) = verdict else { return None };
+        let latency = Duration::from_micros(diagnosis.latency_us.into());
+        may_be_load(diagnosis).then_some(Self { latency, expires_at: Some(now + RECENT) })
+    }
+
+    fn explains(self, now: Time, diagnosis: Diagnosis, latency: Duration) -> bool {
+        self.expires_at.is_none_or(|at| now < at)
+            && may_be_load(diagnosis)
+            && !is_far_slower(latency, self.latency)
+    }
+}
+
+fn may_be_load(diagnosis: Diagnosis) -> bool {
+    matches!(diagnosis.symptom, Symptom::Read | Symptom::Flush | Symptom::Cpu)
+}
+
 #[derive(Default)]
 pub struct Election {
     followed: Option<Followed>,
+    escape: Option<Escape>,
     /// Since when we have wanted another target.
     orphaned_at: Option<Time>,
     /// When there was last an entry or a request.
@@ -66,9 +95,10 @@ pub struct Election {
 
 impl Election {
     pub fn new(cx: &Context, group: &Group) -> Self {
+        // Only the first of a new volume's replicas waits for no word from a target, and so becomes it.
         let patience = match group.epoch() {
             Epoch(0) if group.members[0].id == group.me => Duration::ZERO,
-            _ => FIRST_WORD_TIME,
+            _ => SILENCE,
         };
         Self { patient_until: cx.now + patience, ..Self::default() }
     }
@@ -85,9 +115,15 @@ impl Election {
     pub fn hear_target(&mut self, cx: &Context, group: &Group, id: ReplicaId, shard: ShardId) {
         let (epoch, life) = (group.epoch(), cx.peers.life(shard));
         let followed = Some(Followed { id, shard, epoch, life });
-        if self.followed != followed || self.sickness(cx, group).is_none() {
-            *self = Self { followed, active_at: self.active_at, ..Self::default() };
+        if self.followed != followed {
+            let others = group.members.iter().filter(|member| member.shard != shard);
+            let verdicts = others.filter_map(|member| Some(cx.peers.reach(member)?.verdict()));
+            self.escape = verdicts.chain([cx.verdict()]).find_map(|it| Escape::after(cx.now, it));
+        } else if self.sickness(cx, group).is_some() {
+            return;
         }
+        let Self { escape, active_at, .. } = *self;
+        *self = Self { followed, escape, active_at, ..Self::default() };
     }
 
     /// Whether to ignore the target's appends. While a sick one goes on sending them, each
@@ -97,15 +133,27 @@ impl Election {
             && self.sickness(cx, group).is_some()
     }
 
-    /// What ails the target, if it is sick and a majority that is well could do without it.
+    /// What ails the target, if it is sick and a majority would do far better without it.
     fn sickness(&self, cx: &Context, group: &Group) -> Option<Diagnosis> {
-        let target = self.target(cx, group)?;
-        let Verdict::Sick(diagnosis) = cx.peers.get(target.shard)?.verdict() else { return None };
-        let is_well =
-            |verdict: Verdict, health: Health| !verdict.is_slow() && health.space == Space::Ample;
-        let can_do_without = is_well(cx.verdict(), cx.health())
-            && group.reaches_majority(cx, |peer| is_well(peer.verdict(), peer.health()));
+        let (diagnosis, latency) = self.diagnosis(cx, group)?;
+        if self.escape.is_some_and(|escape| escape.explains(cx.now, diagnosis, latency)) {
+            return None;
+        }
+        let is_better = |verdict: Verdict, its: Duration, health: Health| {
+            (!verdict.is_slow() || is_far_slower(latency, its)) && health.space < Space::Scarce
+        };
+        let can_do_without =
+            is_better(cx.verdict(), cx.peers.monitor().advertised_latency(), cx.health())
+                && group
+                    .reaches_majority(cx, |it| is_better(it.verdict(), it.latency(), it.health()));
         can_do_without.then_some(diagnosis)
+    }
+
+    /// What condemned the target, if anything has, and its latency now.
+    fn diagnosis(&self, cx: &Context, group: &Group) -> Option<(Diagnosis, Duration)> {
+        let peer = cx.peers.get(self.target(cx, group)?.shard)?;
+        let Verdict::Sick(diagnosis) = peer.verdict() else { return None };
+        Some((diagnosis, peer.latency()))
     }
 
     fn wants_target(&self, cx: &Context, group: &Group) -> bool {
@@ -136,21 +184,28 @@ impl Election {
 
     /// Sets the alarm for standing, if the target is lost and we could win, or for resigning.
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
+        if let Some((diagnosis, latency)) = self.diagnosis(cx, group)
+            && let Some(escape) = &mut self.escape
+            && escape.explains(cx.now, diagnosis, latency)
+        {
+            escape.expires_at = None;
+        }
         let is_orphan = self.wants_target(cx, group);
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
         if !self.should_stand(cx, group) && !self.should_resign(cx, group) {
             if is_orphan {
                 cx.await_steady_peers(group.volume);
                 if group.raft.promotable() && group.reaches_majority(cx, |_| true) {
-                    group.wake_after(cx, UNSTEADY_PATIENCE / 2);
+                    group.wake_after(cx, LASTING / 2);
                 }
             }
             self.stand_at = None;
             return;
         }
-        let is_busy = self.active_at.is_some_and(|at| cx.now - at < BUSY_FOR);
+        let is_busy = self.active_at.is_some_and(|at| cx.now - at < RECENT);
         let is_urgent = is_busy || group.epoch() == Epoch(0);
-        let choose = || if is_urgent { cx.now } else { cx.jittered(IDLE_ELECTIONS) };
+        let choose =
+            || if is_urgent { cx.now } else { cx.jittered(HEARTBEAT_INTERVAL..=ELECTION_TIME) };
         let at = *self.stand_at.get_or_insert_with(choose);
         group.wake_by(cx, at.max(self.patient_until));
     }
@@ -246,7 +301,8 @@ impl Election {
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
     fn can_elect_with(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
         let found_at = peer.found_at() + cx.peers.monitor().slack();
-        let is_overdue = |since: Time| cx.now >= since.max(found_at) + UNSTEADY_PATIENCE;
+        // An overloaded link may never be steady, so that is not waited for without end.
+        let is_overdue = |since: Time| cx.now >= since.max(found_at) + LASTING;
         // A volume that has never had a target has none to wait for.
         let is_new = group.log().last().index == 0;
         match peer.touch() {
@@ -257,7 +313,7 @@ impl Election {
     }
 
     fn back_off(&mut self, cx: &mut Context) {
-        let wait = PRE_VOTE_AFTER.wait(self.tries);
+        let wait = backoff(JITTER, self.tries);
         self.stand_at = Some(cx.jittered(wait..=wait * 2));
         self.tries += 1;
     }

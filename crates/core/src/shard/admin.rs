@@ -12,9 +12,7 @@ use super::salvage::{is_reserved, volume_of};
 use crate::context::Held;
 use crate::identity::Witness;
 use crate::store::{Store, Vote};
-use crate::tuning::SALVAGE_WITHIN;
-
-const LIST_PAGE: usize = 4096;
+use crate::tuning::{LIST_MAX, STUCK_AFTER};
 
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
@@ -63,7 +61,7 @@ impl<S: Store + 'static> Shard<S> {
             }
             Command::Copies { volume } => return Ok(Done::Copies(self.copies(volume))),
             Command::Discard { volume, copy } => self.discard(volume, copy),
-            Command::Salvage { report_sent, .. } if self.cx.now - report_sent > SALVAGE_WITHIN => {
+            Command::Salvage { report_sent, .. } if self.cx.now - report_sent > STUCK_AFTER => {
                 return Err(CommandError::Late);
             }
             Command::Salvage { volume, salvage, .. } => self.salvage(volume, salvage)?,
@@ -71,7 +69,7 @@ impl<S: Store + 'static> Shard<S> {
                 let volumes =
                     BTreeSet::from_iter(self.cx.store.volumes().into_iter().map(volume_of));
                 let volumes = volumes.into_iter().filter(|&volume| volume > after);
-                return Ok(Done::Volumes(volumes.take(LIST_PAGE).collect()));
+                return Ok(Done::Volumes(volumes.take(LIST_MAX).collect()));
             }
             _ => return Err(CommandError::Unsupported),
         }

@@ -9,8 +9,8 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use baton_proto::limits::HICCUP;
 use baton_proto::limits::{EXTENT_BLOCKS, REPLICAS};
 use baton_proto::peer::{Content, Loan, PeerMessage, Space};
 use baton_proto::{Extent, Index, Origin, Position, ShardId, Time, VolumeId};
@@ -22,8 +22,6 @@ use crate::tuning::{FETCH_TIME, REPLICAS_PER_TURN};
 
 /// How many extents a shard borrows at once in the background. Their lenders set the pace.
 const WIDTH: usize = 2;
-/// The pause of a volume that no lender can help now, or that waits for its other replicas.
-const REST: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Fills {
@@ -185,7 +183,7 @@ impl<S: Store + 'static> Shard<S> {
 
     fn fill_next(&mut self, volume: VolumeId) {
         let Some(origin) = self.origin(volume) else { return self.fills.unschedule(volume) };
-        self.fills.schedule(volume, self.cx.now + REST);
+        self.fills.schedule(volume, self.cx.now + HICCUP);
         match self.cx.store.next_unfilled(volume, 0) {
             Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
             Some(extent) if self.cx.health().space == Space::Ample => {

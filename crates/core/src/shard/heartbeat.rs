@@ -45,6 +45,7 @@ impl<S: Store + 'static> Shard<S> {
                 self.heartbeat(shard);
             }
         }
+        self.cx.peers.handle_timeout(now);
         if self.cx.peers.take_steadied() {
             for volume in self.cx.take_awaiting_steady_peers() {
                 self.with(volume, Replica::reconsider);
@@ -65,6 +66,7 @@ impl<S: Store + 'static> Shard<S> {
         let Some(peer) = cx.peers.get(to).filter(|_| cx.identity.is_durable(flushed)) else {
             return;
         };
+        let micros = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
         let heartbeat = Heartbeat {
             boot: cx.identity.boot,
             disk: cx.disk(),
@@ -77,8 +79,9 @@ impl<S: Store + 'static> Shard<S> {
                 .life()
                 .and_then(|life| cx.identity.mark_for(Witness::Peer(life.disk), flushed)),
             health: cx.health(),
-            queue_us: cx.scheduler().standing_queue(to).as_micros().try_into().unwrap_or(u32::MAX),
-            latency_us: monitor.advertised_latency().as_micros().try_into().unwrap_or(u32::MAX),
+            queue_us: micros(cx.scheduler().standing_queue(to)),
+            latency_us: micros(monitor.advertised_latency()),
+            link_us: micros(monitor.best_links()),
             verdict: monitor.verdict(),
             segments,
             needed: peer.is_needed(),

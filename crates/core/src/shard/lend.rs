@@ -10,12 +10,9 @@ use baton_proto::peer::{Content, Loan, Patch, PeerMessage};
 use baton_proto::{ShardId, Time, VolumeId};
 
 use super::Shard;
-use crate::flow::{Call, Class, Demand, Sender};
+use crate::flow::{Call, Class, Demand, FETCHES_PER_SHARD, Sender};
 use crate::store::{Store, Ticket};
 use crate::tuning::FETCH_TIME;
-
-/// How many extents a shard gathers at once for others. The rest ask elsewhere, or later.
-const GATHERS_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Loans {
@@ -106,7 +103,7 @@ impl<S: Store + 'static> Shard<S> {
             );
         }
         let may_lend = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
-            && self.loans.gathering.len() < GATHERS_MAX;
+            && self.loans.gathering.len() < FETCHES_PER_SHARD;
         match self.cx.store.state(loan.source).filter(|_| may_lend) {
             Some(state) if state.snapshots.get_kept(loan.snapshot).is_some() => {
                 let ticket = self.cx().ticket();

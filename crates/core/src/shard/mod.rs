@@ -150,8 +150,8 @@ impl<S: Store + 'static> Shard<S> {
         let may_call = cx.scheduler().may_call(cx.may_admit_writes());
         let call = (may_call || cx.repairs().may_start()).then_some(cx.now);
         let census = self.census.is_some().then_some(cx.now);
-        let others =
-            [cx.poll_timeout(), call, census, self.fills.next_at(), cx.store.poll_timeout()];
+        let (peers, store) = (cx.peers.poll_timeout(), cx.store.poll_timeout());
+        let others = [cx.poll_timeout(), call, census, self.fills.next_at(), peers, store];
         others.into_iter().flatten().fold(self.next_heartbeat, Time::min)
     }
 

@@ -24,11 +24,10 @@ use roaring::RoaringBitmap;
 use super::Shard;
 use crate::context::Held;
 use crate::store::{Store, Vote};
+use crate::tuning::LIST_MAX;
 
 /// In the store, a copy that is set aside has its volume's id, with a slot's number above this.
 const SLOT_SHIFT: u32 = 48;
-/// Keeps a message well within a frame.
-const NEWS_MAX: usize = 4096;
 
 /// Whether this id is kept for copies that are set aside, and so is no volume's.
 pub fn is_reserved(id: VolumeId) -> bool {
@@ -143,7 +142,7 @@ impl<S: Store + 'static> Shard<S> {
         let latest = self.histories.latest.iter();
         let held = latest.filter(|(volume, _)| self.cx.store.state(**volume).is_some());
         let news: Vec<_> = held.map(|(&volume, &count)| Salvaged { volume, count }).collect();
-        for some in news.chunks(NEWS_MAX) {
+        for some in news.chunks(LIST_MAX) {
             self.cx().send_peer(peer, PeerMessage::Salvaged(some.into()));
         }
     }

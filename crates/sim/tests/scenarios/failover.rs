@@ -32,6 +32,29 @@ fn a_paused_target_is_replaced_once_and_wakes_to_serve_nothing() {
 }
 
 #[test]
+fn in_a_calm_cluster_a_silent_target_is_replaced_within_three_tenths_of_a_second() {
+    tell(|world| {
+        world.inflict(Fault::Pause(TARGET), ms(4000));
+        world.run_for(ms(1000))?;
+        assert_eq!(changes(world), [1, 1, 0]);
+        assert_stall(world, ms(300));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_calm_cluster_keeps_its_targets_through_a_short_glitch_of_everything() {
+    for span in [200, 250, 300] {
+        tell(|world| {
+            world.cut(&world.everyone(), &world.everyone(), ms(span));
+            world.run_for(ms(1500))?;
+            assert_eq!(changes(world), [0, 0, 0]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_target_that_restarts_at_once_is_replaced_once() {
     lose_target(STALL_MAX, |world| world.inflict(Fault::Kill(TARGET), ms(0)));
 }

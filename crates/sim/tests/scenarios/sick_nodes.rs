@@ -24,10 +24,14 @@ struct Fleet {
 impl Fleet {
     /// Each node is the target of a quarter of the volumes, and follows half.
     fn new(seed: u64) -> Verdict<Self> {
+        Self::placed(seed, NODES, |vm| [0, 1, 2].map(|nth| (vm + nth) % NODES))
+    }
+
+    fn placed(seed: u64, nodes: usize, place: impl Fn(usize) -> [Pid; 3]) -> Verdict<Self> {
         println!("seed {seed}");
         let mut dice = Dice::new(seed);
-        let vms = (0..VOLUMES).map(|vm| vec![[0, 1, 2].map(|nth| (vm + nth) % NODES)]).collect();
-        let shape = Shape { nodes: NODES, hosts: 3, vms, ..shape() };
+        let vms = (0..VOLUMES).map(|vm| vec![place(vm)]).collect();
+        let shape = Shape { nodes, racks: nodes, hosts: 3, vms, ..shape() };
         // Without the log's cache, reads go to the drives.
         let config = Config { cached_log_bytes: 0, ..Config::default() };
         let mut world = World::with_store(dice.fork(), &shape, &config, Trace::default())?;
@@ -42,13 +46,16 @@ impl Fleet {
 
     /// A request each millisecond, and about 12 MB/s of writes. Returns the 99th percentile.
     fn work(&mut self, span: Duration) -> Verdict<Duration> {
+        self.work_on(&self.world.volumes(), span)
+    }
+
+    fn work_on(&mut self, volumes: &[VolumeId], span: Duration) -> Verdict<Duration> {
         let Self { world, dice } = self;
-        let volumes = world.volumes();
         world.take_latencies();
         for _ in 0..span.as_millis() {
             let verb = if dice.percent(30) { Verb::Read } else { Verb::Write };
             let (first, kib) = (dice.below(4) * 128, dice.pick(&[4, 4, 4, 16, 64]));
-            world.offer(verb, dice.pick(&volumes), first..first + 2 * kib);
+            world.offer(verb, dice.pick(volumes), first..first + 2 * kib);
             world.run_for(ms(1))?;
         }
         let mut waits: Vec<_> = world.take_latencies().into_iter().map(|(_, took)| took).collect();
@@ -74,7 +81,8 @@ impl Fleet {
     }
 
     fn verdicts(&self) -> Vec<impl Debug> {
-        (0..NODES).filter_map(|node| Some(self.world.shard(node)?.report().verdict)).collect()
+        let verdict = |node| Some(self.world.shard(node)?.report().verdict);
+        self.world.node_pids().filter_map(verdict).collect()
     }
 
     fn diagnosis(&self, node: Pid) -> Option<Symptom> {
@@ -229,4 +237,67 @@ fn slow_drives_or_starved_cpus_everywhere_move_no_target() -> Verdict {
 #[test]
 fn a_lossy_host_moves_no_target() -> Verdict {
     moves_nothing(|fleet| fleet.lose(fleet.world.host_pids().start, 20, FOREVER))
+}
+
+/// Node 2 is sent writes by the two sick nodes alone, and its other peers are idle.
+#[test]
+fn a_node_that_follows_only_sick_targets_is_not_taken_for_sick() -> Verdict {
+    let busy = [[0, 2, 3], [1, 2, 4]];
+    let idle = [[2, 5, 6], [2, 3, 4], [3, 5, 6], [4, 5, 6]];
+    (0..SEEDS).try_for_each(|seed| {
+        let mut fleet =
+            Fleet::placed(seed, 7, |vm| if vm < 8 { busy[vm % 2] } else { idle[vm % 4] })?;
+        let volumes = fleet.world.volumes();
+        fleet.work_on(&volumes[..8], ms(2000))?;
+        [0, 1].into_iter().for_each(|node| fleet.lag(node, ms(100), FOREVER));
+        fleet.work_on(&volumes[..8], ms(5000))?;
+        let expected: Vec<_> = (0..VOLUMES).map(|vm| usize::from(vm < 8)).collect();
+        assert_eq!(changes(&fleet.world), expected, "{:?}", fleet.verdicts());
+        assert_eq!(fleet.diagnosis(2), None);
+        Ok(())
+    })
+}
+
+/// Whichever node serves its reads is far slower than the rest, though all the drives are alike.
+#[test]
+fn a_volume_that_overloads_any_drive_is_not_chased_from_node_to_node() -> Verdict {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut fleet = Fleet::placed(seed, 3, |vm| [0, 1, 2].map(|nth| (vm + nth) % 3))?;
+        let ailments = Ailments { ration_bytes: Some(4 << 20), ..Ailments::default() };
+        (0..3).for_each(|node| fleet.world.inflict(Fault::Disk(node, ailments), FOREVER));
+        for millis in 0..20_000 {
+            if millis % 8000 < 4000 {
+                fleet.world.offer(Verb::Read, LEAD, 0..256);
+            }
+            fleet.work(ms(1))?;
+        }
+        let changes = changes(&fleet.world);
+        assert!(changes.iter().all(|&it| it <= 1), "{changes:?}");
+        assert!((0..3).all(|node| fleet.diagnosis(node) != Some(Symptom::RoundTrip)));
+        Ok(())
+    })
+}
+
+#[test]
+fn targets_leave_a_hung_drive_though_another_replica_is_mildly_sick() -> Verdict {
+    let mut fleet = Fleet::new(0)?;
+    fleet.lag(1, ms(20), FOREVER);
+    fleet.work(ms(2000))?;
+    let ailments = Ailments { delay: ms(60_000), ..Ailments::default() };
+    fleet.world.inflict(Fault::Disk(SICK, ailments), FOREVER);
+    fleet.work(ms(4000))?;
+    assert_stall(&mut fleet.world, WAIT_MAX);
+    Ok(())
+}
+
+/// Half of the volumes then need the lossy node for every commit, and some for an election.
+#[test]
+fn a_lossy_node_stands_in_for_a_dead_one() -> Verdict {
+    let mut fleet = Fleet::new(0)?;
+    fleet.lose(SICK, 10, FOREVER);
+    fleet.work(ms(3000))?;
+    fleet.world.inflict(Fault::PowerOff(1), FOREVER);
+    fleet.work(ms(12_000))?;
+    assert_stall(&mut fleet.world, ms(10_000));
+    Ok(())
 }

@@ -13,10 +13,10 @@ use bytes::Bytes;
 use super::reads::Purpose;
 use super::{Claim, Disk, Errand, took_effect};
 use crate::agent::job::{JobKey, Part};
-use crate::agent::limits::MARKERS_MAX;
 use crate::agent::piece::{Change, Partial};
 use crate::agent::retransmit::Flight;
 use crate::agent::{Context, IoError, Standing};
+use crate::tuning::SMALL_REQUESTS_MAX;
 
 /// A piece of a client's write or zeroing.
 pub struct Write {
@@ -132,7 +132,7 @@ impl Disk {
     pub fn check_markable(&self) -> Result<(), CommandError> {
         match self.standing() {
             Standing::Fenced => Err(CommandError::Fenced),
-            _ if self.session.is_open() && self.markers().count() < MARKERS_MAX => Ok(()),
+            _ if self.session.is_open() && self.markers().count() < SMALL_REQUESTS_MAX => Ok(()),
             _ => Err(CommandError::Failed(format!("it is waiting for volume {}", self.name))),
         }
     }

@@ -1,12 +1,17 @@
 //! Recognises a resend of a request that the target already holds, so that a host that has waited
 //! long causes no extra work.
 
+use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Party, ROUND_BITS, ShardId};
 
 use super::Target;
 use crate::context::{Caller, Context};
+use crate::flow::Memory;
 use crate::replication::group::Group;
-use crate::tuning::COPIES_SOUGHT_AMONG;
+
+/// Among how many of a volume's requests a copy is looked for. An honest host has fewer in flight,
+/// and to miss one costs only a resend.
+const COPIES_SOUGHT_AMONG: usize = Memory::DEFAULT.volume_bytes() / BLOCK_BYTES;
 
 impl Target {
     /// Whether the caller's request, or a copy of it, is sure to be answered.

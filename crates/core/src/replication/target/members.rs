@@ -12,7 +12,7 @@ use crate::peers::Touch;
 use crate::replication::Fate;
 use crate::replication::group::Group;
 use crate::replication::reconfiguration::{Change, Configuration};
-use crate::tuning::TRANSFER_TIME;
+use crate::tuning::ELECTION_TIME;
 
 #[derive(Default)]
 pub struct Reshaping {
@@ -80,7 +80,7 @@ impl Target {
             None => return,
             Some(Change::Remove(id)) if id == group.me => {
                 self.begin_transfer(cx, group, None, |_, _| true);
-                return group.wake_after(cx, TRANSFER_TIME);
+                return group.wake_after(cx, ELECTION_TIME);
             }
             Some(change) => configuration.into_members_after(change),
         };

@@ -19,7 +19,7 @@ use crate::context::{Caller, Context};
 use crate::replication::group::Group;
 use crate::replication::repair::Verdict;
 use crate::store::{Flawed, Ticket};
-use crate::tuning::{HEDGE_AFTER, REFUSALS_KEPT, STUCK_AFTER};
+use crate::tuning::{JITTER, SMALL_REQUESTS_MAX, STUCK_AFTER};
 
 #[derive(Clone, Copy)]
 pub enum Question {
@@ -129,7 +129,8 @@ impl Target {
         question: Question,
     ) {
         // Any host can earn refusals as fast as it likes. An honest one asks again.
-        let is_flood = self.queries.pending.len() >= REFUSALS_KEPT && !cx.budget().can_spare(0);
+        let is_flood =
+            self.queries.pending.len() >= SMALL_REQUESTS_MAX && !cx.budget().can_spare(0);
         if is_flood && matches!(question, Question::Refuse(_)) {
             return;
         }
@@ -234,7 +235,7 @@ impl Target {
         if self.queries.pending.last().is_some_and(|query| query.round > self.queries.round) {
             self.queries.round += 1;
             let since = *self.queries.unanswered_since.get_or_insert(cx.now);
-            let hedge = cx.now - since >= HEDGE_AFTER;
+            let hedge = cx.now - since >= JITTER;
             self.send_confirms(cx, group, hedge);
         }
     }
@@ -274,7 +275,7 @@ impl Target {
         for follower in voters {
             group.tell(cx, follower.member.id, Body::Confirm { round: self.queries.round });
         }
-        group.wake_after(cx, HEDGE_AFTER);
+        group.wake_after(cx, JITTER);
     }
 
     fn confirmed_round(&self, group: &Group) -> u64 {

@@ -11,7 +11,7 @@ use super::Target;
 use crate::context::{Caller, Context};
 use crate::peers::Peer;
 use crate::replication::group::Group;
-use crate::tuning::TRANSFER_TIME;
+use crate::tuning::ELECTION_TIME;
 
 pub struct Transfer {
     to: ReplicaId,
@@ -79,7 +79,7 @@ impl Target {
         // Spreads the shard's volumes over the candidates, and tries another after each failure.
         let to =
             candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()].id;
-        let until = cx.now + TRANSFER_TIME;
+        let until = cx.now + ELECTION_TIME;
         self.transfer = Some(Transfer { to, until, told: false, caller });
         group.wake_by(cx, until);
         true
@@ -102,7 +102,7 @@ impl Target {
         let expired = self.transfer.take_if(|transfer| transfer.until <= cx.now);
         if expired.is_some() {
             self.failed_transfers += 1;
-            self.next_transfer = cx.now + 3 * TRANSFER_TIME;
+            self.next_transfer = cx.now + 3 * ELECTION_TIME;
         }
         if let Some(caller) = expired.and_then(|transfer| transfer.caller) {
             group.route_here(cx, caller);

@@ -14,8 +14,7 @@ use crate::context::Context;
 use crate::flow::{Call, Class, Demand, QUEUED, Sender};
 use crate::peers::Life;
 use crate::replication::group::Group;
-use crate::tuning::RESEND_AFTER;
-use crate::tuning::on_the_heartbeat;
+use crate::tuning::{ANSWER_TIME, on_the_heartbeat};
 
 /// What the target knows of another member, beyond the Raft library's progress.
 pub struct Follower {
@@ -127,7 +126,7 @@ impl Followers {
             follower.send_entries(cx, group);
         }
         (self.sent_up_to, self.sent_at) = (last, cx.now);
-        group.wake_after(cx, RESEND_AFTER.first);
+        group.wake_after(cx, ANSWER_TIME);
     }
 
     pub fn handle_call(&mut self, cx: &mut Context, group: &mut Group, call: Call) {
@@ -248,7 +247,7 @@ impl Followers {
                 follower.probe(cx, group);
             }
         }
-        group.wake_after(cx, RESEND_AFTER.first);
+        group.wake_after(cx, ANSWER_TIME);
     }
 
     /// Asks again of each follower that has kept us waiting, and sets the alarm for the next time.

@@ -11,20 +11,21 @@ use super::standing::Standing;
 use crate::context::Context;
 use crate::flow::Demand;
 use crate::replication::group::Group;
-use crate::tuning::{RESEND_AFTER, SETTLE_AFTER};
+use crate::tuning::{ANSWER_TIME, LASTING, backoff};
 
 impl Follower {
     pub(super) fn next_probe(&self, cx: &Context, group: &Group, sent_at: Time) -> Option<Time> {
         let peer = cx.peers.reach(&self.member).filter(|_| !self.gone)?;
-        let again = self.probed_at + RESEND_AFTER.wait(self.probes.saturating_sub(1));
+        let again = self.probed_at + backoff(ANSWER_TIME, self.probes.saturating_sub(1));
         let lacks_entries = self.progress(group).matched < group.log().last().index;
         let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
         if lacks_entries || self.life != peer.life() {
             // On a congested path, the wait is no sign of a loss.
             let tries = if cx.scheduler().is_congested(self.sender.path()) { u32::MAX } else { 0 };
-            Some(again.max(self.waited_since + RESEND_AFTER.wait(tries)))
+            Some(again.max(self.waited_since + backoff(ANSWER_TIME, tries)))
         } else if lacks_news || !self.whole {
-            Some(again.max(sent_at + SETTLE_AFTER))
+            // Until the log has been idle for this long, the news rides on the next append for free.
+            Some(again.max(sent_at + LASTING))
         } else {
             None
         }
@@ -126,6 +127,6 @@ impl Follower {
         (self.whole, self.probed_at) = (false, cx.now);
         self.progress_mut(group).become_snapshot(state.applied.index);
         group.tell(cx, self.member.id, Body::Snapshot(CatchUp { state, since, changed }));
-        group.wake_after(cx, RESEND_AFTER.first);
+        group.wake_after(cx, ANSWER_TIME);
     }
 }

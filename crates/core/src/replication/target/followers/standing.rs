@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::flow::{Class, PathId, QUEUED};
 use crate::health::FAR_SLOWER;
 use crate::replication::group::Group;
-use crate::tuning::{RESEND_AFTER, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, STUCK_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -70,7 +70,7 @@ impl Followers {
             }
             if matches!(before, Standing::Spared | Standing::Behind) {
                 follower.probe(cx, group);
-                group.wake_after(cx, RESEND_AFTER.first);
+                group.wake_after(cx, ANSWER_TIME);
             } else {
                 follower.send_backlog(cx, group, self.sent_up_to);
             }
@@ -97,8 +97,13 @@ impl Followers {
         }
         let (path, delay) = (follower.sender.path(), follower.delay(cx, group));
         // These are sent little, so a short round trip says little of them.
+        // But on a well shard that is being repaired, the queue is the repair's own. To leave the
+        // follower behind for that would give it more to repair, without end.
+        let is_repairing = !follower.whole && !peer.verdict().is_slow();
         let is_known_to_lag = peer.verdict().is_sick()
-            || (follower.standing.is_outside() && cx.scheduler().is_backing_off(path));
+            || (follower.standing.is_outside()
+                && cx.scheduler().is_backing_off(path)
+                && !is_repairing);
         let may_do_without = match is_known_to_lag {
             true => self
                 .majority_without(cx, group, path, |_, its| its <= QUEUED.max(delay / FAR_SLOWER)),
