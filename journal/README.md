@@ -45,6 +45,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Controllers](controllers.md): no locks, and the lead volume's log as the judge.
 - [Gateways](gateways.md): one control connection for each machine, and controllers that forward for each other.
 - [The catalog](catalog.md): three calls, over etcd or an embedded store.
+- [Rebuilding the catalog](catalog-rebuild.md): labels in the logs, and marks by which an old catalog is found out.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
 - [Relieving full nodes](relieving-full-nodes.md): each volume is judged alone, by a planner with no I/O.
@@ -52,6 +53,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Operating](operating.md): what an operator sees, and what trying it found.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [Keys](keys.md): controllers hold the authority, members keep one key, and a token joins a machine.
+- [Upgrades](upgrades.md): one version for the cluster, carried by every frame and record; and two honest builds to test it.
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
 - [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.

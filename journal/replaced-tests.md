@@ -563,3 +563,12 @@ the verdicts above, but for the first two rows. The tests of gateways and keys w
 | A node loses its roster in half of the outages; the leader weighs only created volumes | Stricter, and sound, by their description. | |
 | With snapshots: the seeds, the gap of an origin, and the store's counts | As strict. Only the origin's own version is excused, and only while the volume has that origin. | |
 | With snapshots: ENOSPC for a trim's edge, or a clone's read | **Looser,** as admitted, in runs that have both a snapshot and a full disk. The read stays excused after the clone has been filled. | Left. |
+## An old catalog is no longer used
+
+Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does
+[nothing until a rebuild](catalog-rebuild.md), so they changed with the behaviour, and not after a failure.
+
+| Test | Now |
+| --- | --- |
+| `a_controller_that_has_lost_its_catalog_erases_and_closes_nothing` | It waits for the advice to rebuild, and not for four members to be turned away. The rest stays. |
+| The three that restore a backup | Each rebuilds after the restore. One had demanded that a moved VM's disk be *closed*, and now that it still takes writes. One first ends the removal that the rebuild has recovered. |

@@ -41,6 +41,13 @@ groups:
           summary: "No controller can reach the catalog. I/O and failover go on, but nothing can be attached or repaired."
           advice: "Start the controllers, and check etcd."
 
+      - alert: BatonCatalogOld
+        expr: max(baton_control_catalog_old) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The catalog is empty, or from a backup. I/O and failover go on, but nothing can be attached or repaired."
+          advice: "Run `baton catalog rebuild`."
+
       - alert: BatonReplicaStoppedItself
         expr: sum by (instance) (increase(baton_node_halts_total[10m]) + increase(baton_node_replica_panics_total[10m])) > 0
         labels: { severity: critical }
@@ -167,3 +174,11 @@ groups:
         annotations:
           summary: "The cluster's authority expires within a month, or has expired."
           advice: "Run `baton cert replace-authority`."
+
+      - alert: BatonUpgradeUnfinished
+        expr: count(baton_newest_version > baton_cluster_version) > 0
+        for: 7d
+        labels: { severity: warning }
+        annotations:
+          summary: "An upgrade was begun a week ago, and has not been finalised."
+          advice: "`baton upgrade status` shows who lacks it. Then run `baton upgrade finalise`, or roll it back."

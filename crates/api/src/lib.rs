@@ -1,6 +1,7 @@
 //! The JSON types of Baton's HTTP API, and a [`Client`] for it. Every call is safe to repeat.
 
 mod attachment;
+mod catalog;
 mod client;
 mod cluster;
 mod error;
@@ -11,6 +12,7 @@ mod version;
 mod volume;
 
 pub use attachment::*;
+pub use catalog::*;
 pub use client::*;
 pub use cluster::*;
 pub use error::*;

@@ -154,6 +154,10 @@ impl Identity {
     pub fn testimony(&self, disk: DiskId) -> Option<Mark> {
         self.notes.witnessed.get(&disk).copied()
     }
+
+    pub fn testimonies(&self) -> Vec<(DiskId, Mark)> {
+        self.notes.witnessed.iter().map(|(&disk, &mark)| (disk, mark)).collect()
+    }
 }
 
 #[cfg(test)]
@@ -168,5 +172,12 @@ mod tests {
         let bears = |run, at| notes.bears(Mark { run, boot: BootId(run), position: Position(at) });
         assert!(bears(1, 10) && bears(4999, 10));
         assert!((1..5000).all(|run| !bears(run, 11)));
+    }
+
+    #[test]
+    fn the_notes_match_the_samples() {
+        baton_samples::sheet("notes", |sheet| {
+            sheet.add_fixed::<super::Notes>("notes", baton_samples::Postcard);
+        });
     }
 }

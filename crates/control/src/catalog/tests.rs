@@ -221,12 +221,12 @@ async fn a_long_table_is_listed_whole_by_short_ranges_and_leaves_no_signposts(
         let after = &rows[first].0;
         assert_eq!(b.page::<Listed>("", Some(after), 100).await.unwrap(), rows[first + 1..][..100]);
         let rest = path::<Listed>(after)..path::<Listed>("~");
-        let stretch = signposts::stretch(&*b.0, rest, 100).await.unwrap();
-        assert!(b.0.range(stretch, rows.len()).await.unwrap().len() < 1500);
+        let stretch = signposts::stretch(&*b.backend, rest, 100).await.unwrap();
+        assert!(b.backend.range(stretch, rows.len()).await.unwrap().len() < 1500);
     }
 
     join_all(rows.chunks(80).map(|rows| change(rows, Transaction::delete))).await;
-    assert_eq!(b.0.range("a".into().."~".into(), 1).await, Ok(vec![]));
+    assert_eq!(b.backend.range("a".into().."~".into(), 1).await, Ok(vec![]));
 }
 
 async fn many_of_the_largest_transactions_fit_at_once(a: &Catalog, b: &Catalog) {
@@ -277,4 +277,26 @@ async fn etcd_keeps_serving_without_a_member_and_keeps_clusters_apart() {
     put(&catalog, &count("y", 2)).await;
     assert_eq!(catalog.all("").await, Ok(vec![count("x", 1), count("y", 2)]));
     assert_eq!(etcd.catalog("another").all::<Count>("").await, Ok(vec![]));
+}
+
+/// A row as it is stored, but for its stamp.
+pub(super) struct KeyAndValue;
+
+impl<R: Row> baton_samples::Encoding<R> for KeyAndValue {
+    fn encode(&self, row: &R) -> String {
+        format!("{} {}", super::path::<R>(&row.key()), serde_json::to_string(row).unwrap())
+    }
+
+    fn decode(&self, text: &str) -> Option<R> {
+        let (key, value) = text.split_once(' ')?;
+        super::decode(&value.into()).ok().filter(|row: &R| super::path::<R>(&row.key()) == key)
+    }
+}
+
+#[test]
+fn rows_match_the_samples() {
+    baton_samples::sheet("catalog", |sheet| {
+        super::rows::add_samples(sheet);
+        sheet.add::<super::counter::Taken>("counters", KeyAndValue);
+    });
 }
