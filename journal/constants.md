@@ -18,7 +18,7 @@ A tuning constant here is any `const` in `core` outside its tests, derived ones 
 | --- | --- | --- | --- |
 | 571e0bb | 93 | 118 | 52 |
 | With health, the scheduler and snapshots (b50d6cd) | 67 | 75 | 74 |
-| With shared scales | **43** | 47 | 75 |
+| With shared scales | **45** | 49 | 75 |
 
 Deriving each old name from a scale would have kept every name, and the reader's work with it.
 
@@ -30,5 +30,5 @@ and a pre-vote is first repeated after 5 ms and not 4.
 
 ## What went wrong
 
-The named constants have halved, but all the numbers together have fallen only from 170 to 122. Health and the scheduler keep
+The named constants have halved, but all the numbers together have fallen only from 170 to 124. Health and the scheduler keep
 their ratios and averaging weights inline.

@@ -78,11 +78,13 @@ On real processes, on a machine that was busy with other work:
 - **A returning node could chase the log for ever,** on drives with little to spare. Its repair made a queue, third copies backed off from it and fell
   behind the log, and each snapshot left more to repair: 206 in 26 s, with no gain. A well follower that is being repaired now returns to the
   quorum whatever the back-off. That took 85 snapshots, of which 60 are the first.
+- **A rebuild on slow drives crawled at 2 to 6 MiB/s.** A returning node's path kept the base of its last run, and a patch's own reads passed for a queue.
+  The base is now measured afresh after a restart, and a patch is allowed another round trip. With every operation 20 ms late, 32 MiB took 2 s in place of 5.
 
 Still so:
 
 - Reads on a node, write-back and the scrub don't pass through the queue. The store paces the last two by its own backlog, and credit sees them as delay.
 - A host's disks each have their own credit, so its connection to a shard is not shared by a queue.
-- After every drive has become slow at once, a rebuild crawls for a second or two, until the base has risen.
+- If drives become slow during a rebuild, it crawls until the base has risen. Where CPUs are short too, that may take long.
 - A base of over 400 ms is not believed, and a volume has at most 4 MiB in flight.
 - A path that is first used behind another's queue takes that for its base, until it sees a shorter round trip.

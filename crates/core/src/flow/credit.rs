@@ -141,13 +141,23 @@ impl Credit {
     }
 
     pub fn acknowledge(&mut self, now: Time, sent_at: Time, bytes: usize) {
+        self.acknowledge_after(now, sent_at, bytes, Duration::ZERO);
+    }
+
+    /// A patch is read from one drive and merged on another before it is flushed. That takes about
+    /// another round trip, which on slow drives would pass for a queue.
+    pub fn acknowledge_patch(&mut self, now: Time, sent_at: Time, bytes: usize) {
+        self.acknowledge_after(now, sent_at, bytes, self.round_trip(Duration::ZERO));
+    }
+
+    fn acknowledge_after(&mut self, now: Time, sent_at: Time, bytes: usize, work: Duration) {
         let took = now - sent_at;
-        if self.is_late(took, QUEUED) {
+        if self.is_late(took, work + QUEUED) {
             if self.backoff.strikes(now) == 0 {
                 // The route may have just changed, and earlier round trips would hide that.
                 self.spell = Spell::new(now);
             }
-            self.backoff.strike(now, sent_at, took - self.round_trip(Duration::ZERO));
+            self.backoff.strike(now, sent_at, took - self.round_trip(work));
         }
         self.measure_base(now, took);
         self.measure_rate(now, took, bytes);
@@ -158,6 +168,11 @@ impl Credit {
         // One that is due is on its way to the greatest patience, which may yet be enough.
         let patience = if patience >= PATIENCE { PATIENCE_MAX } else { patience };
         self.spell.refused = self.spell.refused.max(Some(patience));
+    }
+
+    /// The other end has restarted, perhaps on other drives, so the base is measured afresh.
+    pub fn forget_base(&mut self) {
+        *self = Self::new(self.burst_bytes);
     }
 
     /// Something has gone unanswered for so long that it is no longer waited for.

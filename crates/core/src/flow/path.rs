@@ -134,7 +134,8 @@ impl Path {
     pub fn acknowledge_patch(&mut self, now: Time, key: Key) {
         if let Some(at) = self.pipe.patches.position(key) {
             let (sent_at, bytes) = self.pipe.patches.remove(at);
-            self.pipe.acknowledge(now, sent_at, bytes);
+            self.pipe.credit.acknowledge_patch(now, sent_at, bytes);
+            self.pipe.latest = now - sent_at;
         }
     }
 
@@ -160,6 +161,10 @@ impl Path {
     /// All that was in flight has been lost with its connection.
     pub fn forget(&mut self) {
         (self.pipe.writes, self.pipe.patches, self.pipe.latest) = Default::default();
+    }
+
+    pub fn forget_base(&mut self) {
+        self.pipe.credit.forget_base();
     }
 
     /// A replica may drop a message and say nothing. That must not close the path to the rest.

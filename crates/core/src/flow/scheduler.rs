@@ -223,6 +223,12 @@ impl Scheduler {
         }
     }
 
+    pub fn handle_restarted(&mut self, shard: ShardId) {
+        if let Some(&id) = self.ids.get(&shard) {
+            self.free_credit(id, |path, _| path.forget_base());
+        }
+    }
+
     fn path(&self, id: PathId) -> &Path {
         &self.paths[id.0 as usize]
     }

@@ -96,7 +96,11 @@ impl<S: Store + 'static> Shard<S> {
         }
         let echo =
             heartbeat.echo.as_ref().filter(|e| (e.boot, e.disk) == (cx.identity.boot, cx.disk()));
+        let life = cx.peers.life(from);
         let wants_echo = cx.peers.hear(cx.now, from, heartbeat, echo);
+        if life.is_some() && life != cx.peers.life(from) {
+            cx.scheduler_mut().handle_restarted(from);
+        }
         if let Some(echo) = echo {
             self.hear_witness(Witness::Peer(heartbeat.disk), echo.mark);
         }
