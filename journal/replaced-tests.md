@@ -572,3 +572,6 @@ Four tests in `late_calls.rs` described what a controller did with a catalog tha
 | --- | --- |
 | `a_controller_that_has_lost_its_catalog_erases_and_closes_nothing` | It waits for the advice to rebuild, and not for four members to be turned away. The rest stays. |
 | The three that restore a backup | Each rebuilds after the restore. One had demanded that a moved VM's disk be *closed*, and now that it still takes writes. One first ends the removal that the rebuild has recovered. |
+
+`a_disk_can_be_taken_away_and_the_lead_cannot` had failed since connections let a claimed attachment lose its lead volume. It now demands the
+refusal of an export that is not claimed, and success for one that is. Nobody else has read that, or the two tightened tests above.

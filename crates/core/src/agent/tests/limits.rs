@@ -25,7 +25,7 @@ fn a_volume_that_has_grown_takes_writes_past_its_old_end() {
 }
 
 #[test]
-fn a_disk_can_be_taken_away_and_the_lead_cannot() {
+fn a_disk_can_be_taken_away_and_the_lead_only_once_all_are_claimed() {
     let mut story = Story::owner(3);
     story.export.volumes.remove(1);
     story.export_again();
@@ -35,7 +35,9 @@ fn a_disk_can_be_taken_away_and_the_lead_cannot() {
     assert!(story.is_acknowledged(writes[1]));
 
     story.export.volumes.remove(0);
-    assert!(story.agent.export(story.now, story.export.clone()).is_err());
+    let unclaimed = Export { claimed: false, ..story.export.clone() };
+    assert!(story.agent.export(story.now, unclaimed).is_err());
+    assert!(story.agent.export(story.now, story.export.clone()).is_ok());
 }
 
 #[test]
