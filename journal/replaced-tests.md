@@ -563,6 +563,15 @@ the verdicts above, but for the first two rows. The tests of gateways and keys w
 | A node loses its roster in half of the outages; the leader weighs only created volumes | Stricter, and sound, by their description. | |
 | With snapshots: the seeds, the gap of an origin, and the store's counts | As strict. Only the origin's own version is excused, and only while the volume has that origin. | |
 | With snapshots: ENOSPC for a trim's edge, or a clone's read | **Looser,** as admitted, in runs that have both a snapshot and a full disk. The read stays excused after the clone has been filled. | Left. |
+## The cold log
+
+These changed with [the cold log](cold-log.md). Not yet read by anyone else.
+
+| Test | Change |
+| --- | --- |
+| `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | Its store has no cold log. With one, it failed its own precondition: that the last run lands on the second drive. Its assertions stay. |
+| All that use `Config::tiny()` | Unchanged, but their stores now have a cold log of 4 MiB, so fewer of their blocks go straight home. |
+| `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: the seeds must reach the cold log too. |
 ## An old catalog is no longer used
 
 Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does
@@ -575,3 +584,5 @@ Four tests in `late_calls.rs` described what a controller did with a catalog tha
 
 `a_disk_can_be_taken_away_and_the_lead_cannot` had failed since connections let a claimed attachment lose its lead volume. It now demands the
 refusal of an export that is not claimed, and success for one that is. Nobody else has read that, or the two tightened tests above.
+`a_move_that_is_under_way_at_the_loss_is_finished` then failed once, on its demand for a move in the rebuilt catalog. The members had already changed, so
+rightly there was none. Its log showed a real fault: the old node counted as removed at once. It now demands that the removal waits. A test of the plan has the move.
