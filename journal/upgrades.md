@@ -57,6 +57,12 @@ With version 17 marked as released, each of these failed the store's tests, whic
 | Swap a frame header's `payload_blocks` and `payload_sum`, both `u32` | fails | fails |
 | Write and read pages big-endian | passes | fails |
 
+The successor passes version 17's samples. If it writes its new fields before the upgrade is finalised, the upgrade test fails.
+
+That test restarts three controllers, three nodes and two agents three times each, under four writers and two VMs that migrate
+without pause. In two runs on a busy machine the longest stall was 127 and 149 ms, through about 610 migrations each. It takes 85 s.
+The successor's build took 2 minutes more there.
+
 ## What went wrong
 
 The first two were found by reading, before anything ran.
