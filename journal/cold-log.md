@@ -56,15 +56,32 @@ Write-back puts scattered survivors in a **cold log**: slabs of bare blocks, fil
 **It does nothing for a node that is full or large.** The first has no room for it. On the second the log itself, at 0.25% of the data, is longer.
 On a roomy node it trades bytes for operations: the drain writes 1.53 bytes for each one stored, against 1.42.
 
-**What is left.** The fill's 16 GB overrun the cache, and the load begins while the disk takes 420 MiB/s. The log's first lap is all new space, so a backlog forms.
-The p99 then depends on whether the host writes back before the warm-up ends. 571e0bb escapes because its fill takes 32 s where ours takes 13; in one run
-where its fill was quick, it too had seconds. We did not slow the fill to suit the benchmark.
+### The log's first lap is zeroed
+
+The fill's 16 GB overrun the cache, and the load begins while the disk takes 420 MiB/s of new space. The log's first lap was all new space, so a backlog formed.
+Now large writes pay for zeroing that lap on a thin device, at one byte for eight (`prezero.rs`). A fill costs 1.12 where it cost 1.01. A block device gets no zeros.
+
+| Four rounds in turns | Write p99, ms | The timed part begins at, s |
+| --- | --- | --- |
+| 571e0bb | 6.7, 6.0, 5.9, 10.4 | 40 to 45 |
+| The cold log alone (201d7f3) | 5,526, 1,569, 5,038, 6,144 | 26 to 28 |
+| **With the first lap zeroed** (12e2421) | 6.6, 1,922, 11.3, 3,344 | 22 to 33 |
+
+No run had a violation. Zeroing has since been spread out, since a whole slab at once halved a rebuild's pace. That has not been run on this disk.
+
+**What is left.** In a slow spell the disk takes 600 to 700 MiB/s of this store's writes, and the drain needs about 780. In these runs the spell ended 24 to 48 s after the start.
+571e0bb writes its fill twice, so its timed part began after that. Ours often begins before. We did not slow the fill to suit the benchmark.
+Outside a spell, the two have a p99 of 5 to 20 ms in nearly every second.
 
 The margin afterwards is about a sixth. One run of 180 s had a p99 of 3.0 s from its start, and three blips of 0.3 to 0.9 s later. The cold log reaches its
 length after about 250 s, and the model then adds up to 1 GB a period for compaction. **That has not been run,** so the gain may shrink there.
+Another run of 180 s collapsed after 70 s, to a p99 of 121 s with 13 stalls that break P4. 571e0bb had 13 s and ENOSPC just after it. A run that we had
+killed had probably left the file system nearly full, and there is then no cold log. We did not confirm that.
 
 ## What went wrong
 
 - **Our model first took the pieces to be 256 KiB,** and so favoured sending half-full units home. The runs disagreed. With pieces of 1 MiB it fits them.
 - Shortening the log of every small store made the simulated overloads worse. So did a cold log behind a log that was as long as the data. Neither was kept.
 - We expected a shorter log to cure the start. At 64 MiB it did not.
+- The cold log's slabs counted toward the log's floor, so a store that filled quickly could stop committing for good. A reviewer found it.
+- Cold blocks on a drive that returned old passed for sound until they were read.

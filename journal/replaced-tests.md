@@ -464,6 +464,7 @@ These changed with [layers](layers.md) and [clones](clones.md).
 | The simulator's check that a whole replica has no gap on its disk | The gap of a clone's or a revert's origin doesn't count, while the volume has that origin. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: it also counts snapshots, clones, reverts and sunk blocks. |
 | The store's tests that build a `Want` or a `Patch` | They give the new fields their defaults. |
+
 ## Targets that were asserted to stay on a sick node
 
 [One judgement of health](health.md) moves them. Each test's other limits are unchanged.
@@ -544,6 +545,7 @@ Nor has anyone else read these. Two tests asserted that a shard keeps its identi
 | --- | --- |
 | `a_drive_that_returns_old_counts_as_empty…`, `an_emptied_drive_costs_only_the_shard…` | With three drives, every old assertion holds. With two, the identity must change and the shard must keep its whole log. The limits on time stay. A limit on the blocks repaired, in 2fbeaa5, never passed: it counted the writes missed while rejoining. |
 | The model test, and `a_drive_is_added_and_another_drained…` | Their rig records a drive's removal in a roster, as a node does. The assertions stay. |
+
 ## A second old disk, before the first was found out
 
 Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
@@ -563,6 +565,7 @@ the verdicts above, but for the first two rows. The tests of gateways and keys w
 | A node loses its roster in half of the outages; the leader weighs only created volumes | Stricter, and sound, by their description. | |
 | With snapshots: the seeds, the gap of an origin, and the store's counts | As strict. Only the origin's own version is excused, and only while the volume has that origin. | |
 | With snapshots: ENOSPC for a trim's edge, or a clone's read | **Looser,** as admitted, in runs that have both a snapshot and a full disk. The read stays excused after the clone has been filled. | Left. |
+
 ## The cold log
 
 These changed with [the cold log](cold-log.md). Not yet read by anyone else.
@@ -572,6 +575,7 @@ These changed with [the cold log](cold-log.md). Not yet read by anyone else.
 | `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | Its store has no cold log. With one, it failed its own precondition: that the last run lands on the second drive. Its assertions stay. |
 | All that use `Config::tiny()` | Unchanged, but their stores now have a cold log of 4 MiB, so fewer of their blocks go straight home. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: the seeds must reach the cold log too. |
+
 ## An old catalog is no longer used
 
 Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does

@@ -45,7 +45,7 @@ The audit strikes a node off once all its shards answer that they have none.
 
 An operation that is unanswered for 5 s is reported as failed, and from there the drive is like any that fails. The write may still land. So its space stays busy,
 the shard sends that drive nothing more until it has answered, and a slab whose discard is outstanding is never used again in that run. Each drive has its own ring and
-threads, or a hung one could fill them. The kernel shares its own threads among a shard's rings, so their limit grows with the number of drives.
+threads, or a hung one could fill them. The kernel shares its own threads among a shard's rings, so their limit grows with the number of drives. Before that, a frozen file system held up a write to another drive until it thawed.
 
 A shard that loses an unapplied write with a drive still rejoins as a new member. It had told its target that it held that entry, and Raft has no way to take that back.
 
