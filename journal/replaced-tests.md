@@ -568,3 +568,9 @@ Four tests in `late_calls.rs` described what a controller did with a catalog tha
 | --- | --- |
 | `a_controller_that_has_lost_its_catalog_erases_and_closes_nothing` | It waits for the advice to rebuild, and not for four members to be turned away. The rest stays. |
 | The three that restore a backup | Each rebuilds after the restore. One had demanded that a moved VM's disk be *closed*, and now that it still takes writes. One first ends the removal that the rebuild has recovered. |
+
+## Write-back in short turns
+
+| Test | Change |
+| --- | --- |
+| `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | It failed its own precondition again, since which drive gets a unit depends on write-back's timing. It now overwrites one run after another until one lands on the second drive, and takes the old image just before that. Its assertions stay. |

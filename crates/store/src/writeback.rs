@@ -30,6 +30,9 @@ use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit,
 
 /// Operations in flight while the log is at its target length, and when it is at its limit.
 const DEPTH: Range<u64> = 2..64;
+/// Requests wait while a turn works on a batch, so each stage is spread over many. A turn takes this
+/// many blocks for each operation that may be in flight.
+const TURN_BLOCKS: usize = 16;
 /// A batch waits for two commits and a flush however small it is, and one commit can fill half a
 /// segment. So to catch up with long commits, it takes up to this many segments.
 const BATCH_SEGMENTS_MAX: u64 = 4;
@@ -61,9 +64,12 @@ pub struct WriteBack {
 
 struct Batch {
     segments: Range<u64>,
+    /// The extents that it has yet to look for survivors in.
+    keys: std::vec::IntoIter<ExtentKey>,
+    may_go_cold: bool,
     survivors: Vec<Survivor>,
-    /// Of unapplied entries, which it has logged again.
-    moved_blocks: u64,
+    /// Those of unapplied entries, which it has logged again, and then the survivors that did not move.
+    left_blocks: u64,
     /// No home is written until this is settled: by then the older versions there are needless.
     position: Position,
     stage: Stage,
@@ -78,8 +84,10 @@ struct Batch {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
+    Choosing,
     Reading,
     Writing,
+    Recording,
 }
 
 struct Survivor {
@@ -109,13 +117,16 @@ impl WriteBack {
             (self.activity, self.active_end) = ((written, now), engine.log().end());
         }
         if let Some(mut batch) = self.batch.take() {
-            match batch.advance(engine, depth(engine)) {
-                true => self.conclude(now, batch, engine, jobs),
-                false => self.batch = Some(batch),
+            let depth = depth(engine);
+            let has_more = batch.advance(engine, depth);
+            if batch.stage == Stage::Recording && self.record(&mut batch, depth, engine, jobs) {
+                self.conclude(now, batch, engine);
+            } else {
+                self.batch = Some(batch);
+                return has_more.then_some(now);
             }
         }
-        if self.batch.is_none()
-            && now >= self.rest_until
+        if now >= self.rest_until
             && let Some(segments) = self.choose(now, engine)
         {
             self.was_cold = engine.lease().geometry().is_cold(segments.start);
@@ -123,9 +134,7 @@ impl WriteBack {
             let batch = self.batch.insert(Batch::new(segments, may_go_cold, engine));
             return batch.advance(engine, depth(engine)).then_some(now);
         }
-        let retry_at =
-            self.stuck.values().copied().chain([self.rest_until]).filter(|at| *at > now).min();
-        retry_at.filter(|_| self.batch.is_none())
+        self.stuck.values().copied().chain([self.rest_until]).filter(|at| *at > now).min()
     }
 
     pub fn finish(&mut self, number: usize, done: Finished) {
@@ -197,18 +206,21 @@ impl WriteBack {
         None
     }
 
-    fn conclude<Q: Queue>(
+    /// Records where some more of the survivors have gone, and returns whether that was all.
+    fn record<Q: Queue>(
         &mut self,
-        now: Time,
-        batch: Batch,
+        batch: &mut Batch,
+        depth: usize,
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
-    ) {
-        let Batch { segments, mut survivors, moved_blocks, writes, .. } = batch;
-        survivors.retain(|survivor| survivor.is_current(engine));
-        survivors.sort_unstable_by_key(|survivor| (survivor.key, survivor.block));
-        let mut left_in_log = moved_blocks;
-        for unit in survivors.chunk_by(Survivor::shares_unit) {
+    ) -> bool {
+        let Batch { survivors, left_blocks, next, writes, .. } = batch;
+        let until = *next + TURN_BLOCKS * depth;
+        for unit in survivors[*next..].chunk_by_mut(Survivor::shares_unit) {
+            if *next >= until {
+                return false;
+            }
+            *next += unit.len();
             let key = unit[0].key;
             let has_moved = |it: &&Survivor| {
                 it.is_written
@@ -216,7 +228,8 @@ impl WriteBack {
                         .destination(engine)
                         .is_some_and(|to| writes.is_durable(engine.io(), to.drive))
             };
-            let (moved, rest): (Vec<_>, Vec<_>) = unit.iter().partition(has_moved);
+            let (moved, rest): (Vec<_>, Vec<_>) =
+                unit.iter().filter(|it| it.is_current(engine)).partition(has_moved);
             if !moved.is_empty() {
                 let cold = moved.iter().filter(|it| it.cold.is_some()).count();
                 engine.stats_mut().cold_blocks += cold as u64;
@@ -225,9 +238,15 @@ impl WriteBack {
                 let slots = moved.iter().map(|it| (it.block, it.slot.at(place(it)))).collect();
                 engine.record(Change::Put { key, homes: Vec::new(), slots });
             }
-            left_in_log += rest.len() as u64;
+            *left_blocks += rest.len() as u64;
             self.deal_with(key, &rest, engine, jobs);
+            unit.iter_mut().for_each(|survivor| survivor.data = None);
         }
+        true
+    }
+
+    fn conclude<Q: Queue>(&mut self, now: Time, batch: Batch, engine: &mut Engine<Q>) {
+        let Batch { segments, left_blocks, .. } = batch;
         for segment in segments.clone() {
             if is_empty(segment, engine) {
                 engine.stats_mut().written_back_segments += 1;
@@ -240,7 +259,7 @@ impl WriteBack {
         let stuck = self.stuck.range(..engine.lease().geometry().segment(COLD_START));
         engine.set_stuck_segments(stuck.count() as u64);
         // Logging the same blocks again frees nothing, so it must not go on at full speed.
-        if 2 * left_in_log > (segments.end - segments.start) * engine.lease().geometry().slab_blocks
+        if 2 * left_blocks > (segments.end - segments.start) * engine.lease().geometry().slab_blocks
         {
             self.rest_until = now + RETRY_PAUSE;
         }
@@ -295,26 +314,15 @@ impl Batch {
                 }
             }
         }
-        let mut survivors = Vec::new();
-        for key in keys {
-            find_survivors(key, &addresses, engine, &mut survivors);
-        }
-        if may_go_cold {
-            survivors.chunk_by_mut(|a, b| a.key == b.key).for_each(|it| send_cold(it, engine));
-        }
-        survivors.sort_unstable_by_key(|survivor| survivor.address);
-        let position =
-            if Bug::HomeBeforeSettled.is_planted() { Position(0) } else { engine.log().last() };
-        if !survivors.is_empty() {
-            engine.log_mut().settle(position);
-        }
-        let (next, operations, reads, rereads, writes) = Default::default();
+        let (survivors, position, next, operations, reads, rereads, writes) = Default::default();
         Self {
             segments,
+            keys: keys.into_iter(),
+            may_go_cold,
             survivors,
-            moved_blocks: engine.stats_mut().relogged_blocks - relogged,
+            left_blocks: engine.stats_mut().relogged_blocks - relogged,
             position,
-            stage: Stage::Reading,
+            stage: Stage::Choosing,
             next,
             operations,
             reads,
@@ -323,10 +331,39 @@ impl Batch {
         }
     }
 
-    /// Starts what it can, and returns whether it is over.
+    /// Looks through some more of its extents, and returns whether that was all.
+    fn choose<Q: Queue>(&mut self, engine: &mut Engine<Q>, extents: usize) -> bool {
+        let start_of = |segment| engine.lease().geometry().addresses(segment).start;
+        let addresses = start_of(self.segments.start)..start_of(self.segments.end);
+        for key in self.keys.by_ref().take(extents) {
+            let first = self.survivors.len();
+            find_survivors(key, &addresses, engine, &mut self.survivors);
+            if self.may_go_cold && first < self.survivors.len() {
+                send_cold(&mut self.survivors[first..], engine);
+            }
+        }
+        self.keys.len() == 0
+    }
+
+    /// Does a turn's work. Returns whether it could do more at once, without waiting for a drive.
     fn advance<Q: Queue>(&mut self, engine: &mut Engine<Q>, depth: usize) -> bool {
+        if self.stage == Stage::Choosing {
+            if !self.choose(engine, TURN_BLOCKS * depth) {
+                return true;
+            }
+            self.survivors.sort_unstable_by_key(|survivor| survivor.address);
+            if !self.survivors.is_empty() && !Bug::HomeBeforeSettled.is_planted() {
+                self.position = engine.log().last();
+                engine.log_mut().settle(self.position);
+            }
+            self.stage = Stage::Reading;
+        }
         if self.stage == Stage::Reading {
+            let until = self.next + TURN_BLOCKS * depth;
             while self.reads < depth && self.next < self.survivors.len() {
+                if self.next >= until {
+                    return true;
+                }
                 self.next += self.start_read(engine, self.next..self.survivors.len());
             }
             while self.reads < depth
@@ -334,19 +371,25 @@ impl Batch {
             {
                 self.start_read(engine, at..at + 1);
             }
-            if self.reads > 0
-                || (engine.log().settled() < self.position && !self.survivors.is_empty())
+            if self.reads > 0 || engine.log().settled() < self.position {
+                return false;
+            }
+            self.survivors.sort_unstable_by_key(|it| (it.cold, it.home, it.block));
+            (self.stage, self.next) = (Stage::Writing, 0);
+        }
+        if self.stage == Stage::Writing {
+            while self.writes.in_flight() < depth && self.next < self.survivors.len() {
+                self.start_write(engine);
+            }
+            if self.next < self.survivors.len()
+                || !self.writes.flush(engine.io_mut(), Purpose::WriteBack(usize::MAX))
             {
                 return false;
             }
-            self.survivors.sort_by_cached_key(|survivor| survivor.destination(engine));
-            (self.stage, self.next) = (Stage::Writing, 0);
+            self.survivors.sort_unstable_by_key(|survivor| (survivor.key, survivor.block));
+            (self.stage, self.next) = (Stage::Recording, 0);
         }
-        while self.writes.in_flight() < depth && self.next < self.survivors.len() {
-            self.start_write(engine);
-        }
-        self.next == self.survivors.len()
-            && self.writes.flush(engine.io_mut(), Purpose::WriteBack(usize::MAX))
+        true
     }
 
     /// Reads as many of these as lie together, and returns how many that is.

@@ -7,6 +7,9 @@ use bytes::Bytes;
 
 use crate::layout::{Address, bytes};
 
+/// Freeing a whole segment's writes in one turn would hold up requests.
+const TURN_BYTES: u64 = 512 << 10;
+
 #[derive(Default)]
 pub struct Cache {
     writes: BTreeMap<Address, Bytes>,
@@ -25,10 +28,11 @@ impl Cache {
         (start < data.len()).then(|| data.slice(start..start + BLOCK_BYTES))
     }
 
-    /// Drops the writes that begin before `address`, and then the oldest of any that don't fit.
+    /// Drops some of the writes that begin before `address`, and the oldest of any that don't fit.
     pub fn trim(&mut self, address: Address, bytes_max: u64) {
+        let least_bytes = self.bytes.saturating_sub(TURN_BYTES);
         while let Some(oldest) = self.writes.first_entry()
-            && (*oldest.key() < address || self.bytes > bytes_max)
+            && ((*oldest.key() < address && self.bytes > least_bytes) || self.bytes > bytes_max)
         {
             self.bytes -= oldest.remove().len() as u64;
         }

@@ -163,18 +163,20 @@ fn a_drive_that_returns_old_counts_as_empty_without_a_read_to_find_that_out() {
 
 #[test]
 fn a_log_whose_drive_returns_old_is_given_away_by_the_other_drives() {
-    // With no cold log, the last run's home is on the drive that the log is not on.
+    // With no cold log, some runs' homes are on the drive that the log is not on.
     let config = Config { cold_log_bytes: 0, ..Config::tiny() };
     let mut rig = Rig::open(vec![disk(0, false), disk(1, false)], config).unwrap();
     rig.create(VOLUME);
     rig.flush();
     fill(&mut rig, 0..RUNS);
-    rig.rest(8);
-    let old = rig.drive().platter.clone();
-    let checkpoints = rig.store.stats().checkpoints;
-    rig.commit(VOLUME, run(RUNS - 1), 1);
-    rig.rest(1);
-    assert!(!rig.disks[1].drive().find(&block(1)).is_empty());
+    let spill = |number| {
+        rig.rest(8);
+        let before = (rig.drive().platter.clone(), rig.store.stats().checkpoints);
+        rig.commit(VOLUME, run(number), 1);
+        rig.rest(1);
+        (!rig.disks[1].drive().find(&block(1)).is_empty()).then_some(before)
+    };
+    let (old, checkpoints) = (0..RUNS).rev().find_map(spill).expect("a write reaches that drive");
     assert_eq!(rig.store.stats().checkpoints, checkpoints, "the root would give it away");
     rig.drive().platter = old;
     assert!(rig.lose_power().store.has_lost_writes());
