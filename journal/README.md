@@ -33,11 +33,14 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The benchmark's disk](the-write-cache.md): what brings on a shared virtual disk's slow spells.
 - [Waits that were not the data path's](the-tail.md): a 50 ms stall, pinning, polling, and the pileup.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
+- [Short turns](short-turns.md): write-back spreads each stage over many.
+- [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
+- [Third copies](third-copies.md): all three at once, or two and the third gathered.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
-- [A node's memory](node-memory.md): why it takes huge pages, and gives nothing back.
+- [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
 
 
 ## The control plane

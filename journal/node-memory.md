@@ -31,4 +31,14 @@ An operator's own values win.
 
 ## What went wrong
 
-Nothing that we know of.
+The store later gained a cache of its log, which fills over the first seconds of small writes. On a virtual machine that hands its free memory back
+to the hypervisor, a huge page's first touch took 6.5 ms, on the shard's own thread. In the drain that stalled each shard for 11% of the time, until
+its cache was full. It was a quarter of the nodes' CPU time, and a write p99 of 10 ms even in memory.
+
+| | Page faults a second, on 12 shards | The largest node, MiB |
+| --- | --- | --- |
+| As it was | 192 to 236 | 786 |
+| A thread backs the 128 MiB that the allocator will give out next | 87 to 114 | 1,140 to 1,169 |
+| **A thread takes the caches' memory once there is the data to fill them** | 0 to 3 | 976 to 1,056 |
+
+The last is [`node/memory.rs`](../crates/node/src/memory.rs). It also moves that work from the first small writes to the fill. We have the counts, but no run on a quiet machine for the p99.
