@@ -48,6 +48,9 @@ Instead the catalog itself answers nothing, as in an outage, which all calls and
   and the catalog is old again when an absent node returns. So there is no second way to take in what a late member knows.
 - **Its writes are not atomic,** but the catalog stays old until the last. Each depends on one row that names the writer.
 
+With 40,000 volumes and 15,000 attachments on 6 nodes and 20 hosts, a dry run took 9 s, and a rebuild of the embedded catalog 24 s and 370 MB. Every
+attachment was listed as before. That is one run of an unoptimised build, with the data in memory, on a machine with five times more work than cores.
+
 ## What went wrong
 
 Found by reading, before it ran:
@@ -56,10 +59,16 @@ Found by reading, before it ran:
 - A deleted volume whose nodes were away had no snapshots that anyone knew of, and so would have been erased.
 - With no record of what members hold, a replacement of the authority would have ended at once, and shut out the absent ones.
 
+A test then showed a node's removal ending just after a rebuild. The node had yet to be admitted, and so seemed to hold nothing.
+
+A script then emptied or restored the catalog 23 times under 24 callers, who made 11,860 calls of every kind and checked their data. No data was wrong. Three repeats of
+a call that had been cut short got the answers that the guide now lists, since an aborted migration leaves no label.
+
 Left:
 
 - An old catalog passes for current if the controller's own mark went back too, and no node that is up has been up since the backup.
 - A node's mark is saved within a minute, and at once for a new run. If every member restarts, the nodes can't tell a backup from that minute.
 - A rebuilt catalog takes each listed member's key on trust once, as a new cluster does.
 - After an incomplete rebuild, the catalog vouches for disks on the word of the peers that answered.
+- A revocation is lost if no node has heard of it. Hosts are not asked.
 - The simulator does not run it. Its decisions have tests of their own, and the rest is tested on real processes.

@@ -574,3 +574,5 @@ Four tests in `late_calls.rs` described what a controller did with a catalog tha
 | Test | Change |
 | --- | --- |
 | `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | It failed its own precondition again, since which drive gets a unit depends on write-back's timing. It now overwrites one run after another until one lands on the second drive, and takes the old image just before that. Its assertions stay. |
+`a_move_that_is_under_way_at_the_loss_is_finished` then failed once, on its demand for a move in the rebuilt catalog. The members had already changed, so
+rightly there was none. Its log showed a real fault: the old node counted as removed at once. It now demands that the removal waits. A test of the plan has the move.
