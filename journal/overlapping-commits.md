@@ -29,7 +29,7 @@ two cases, and passes the store's other tests, power losses included.
 | IOPS per busy core | 2,463, 2,214 | 2,231, 2,312 |
 | `journals.toml`, overloaded: flushes for each write, in memory; on a disk | 0.46; 0.10 | 0.48; 0.24 |
 | IOPS served there, of 12,000 | 11,712; 9,359 | 11,786; 9,406 |
-AGED3
+
 **In the simulator,** whose drives do any number of operations side by side, which is the best case for overlapping:
 
 | | One | Up to four |

@@ -31,7 +31,7 @@ On the disk a copy counted as late after 3 ms, or nothing would have been gather
 | The drain on a disk: flushes for each write | 0.68 | 0.68 | | |
 | Write p50 / p99, ms | 3.8 / 16.0 | 4.0 / 17.1 | | |
 | `journals.toml` in memory, overloaded: flushes; IOPS per busy core | 0.46; 3,582 | 0.47; 3,503 | | |
-AGED1
+
 **In the simulator,** where nothing else disturbs the tail: 24,000 writes of 4 KiB to 48 volumes on six nodes. A drive takes 80 to 600 µs, and up to 8 ms one time in fifty.
 
 | | At once | Gathered | For 2 ms at most | Beside the same peer |
@@ -52,4 +52,4 @@ It might pay on drives that commit in tens of microseconds, which we don't have.
 ## What went wrong
 
 - The real p99s say nothing about either side. They were set by [page faults](node-memory.md), and later by a hypervisor that took a fifth of the CPUs' time.
-- The variant was not finished. It passes its own three scenarios, but of the 132 simulator tests that we ran, `volumes_with_the_fewest_copies_are_repaired_first` failed, and we did not find out why.
+- The variant was not finished. Of the 132 simulator tests that we ran, `volumes_with_the_fewest_copies_are_repaired_first` failed, and we did not find out why. Its scenario of a disk that stalls has not been run.
