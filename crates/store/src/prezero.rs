@@ -16,6 +16,8 @@ pub struct Prezero {
     /// The store's count of direct blocks, as far as it has been spent.
     spent: u64,
     slab: Option<Slab>,
+    /// How many of its blocks have been started on.
+    started: u64,
     in_flight: u64,
     has_failed: bool,
 }
@@ -31,19 +33,26 @@ impl Prezero {
         } else if self.slab.is_none() && earned - self.spent >= price {
             let Some(slab) = engine.lease_mut().take_thin_slab() else { return };
             (self.slab, self.spent, self.has_failed) = (Some(slab), self.spent + price, false);
-            for block in (0..geometry.slab_blocks).step_by(OPERATION_BLOCKS_MAX as usize) {
-                let zeros = Buffer::zeroed(bytes(OPERATION_BLOCKS_MAX) as usize);
-                let at = geometry.start(slab).plus(block);
-                engine.io_mut().write(Purpose::Prezero, at, zeros.into(), false);
-                self.in_flight += 1;
-            }
+            self.started = 0;
+        }
+        // A whole slab at once would be a queue, for which repair makes way. So it is one write at a
+        // time, and more only to keep up with the large writes.
+        while let Some(slab) = self.slab.filter(|_| self.started < geometry.slab_blocks)
+            && (self.in_flight == 0 || DIRECT_PER_ZERO * self.started < earned - self.spent)
+        {
+            let zeros = Buffer::zeroed(bytes(OPERATION_BLOCKS_MAX) as usize);
+            let at = geometry.start(slab).plus(self.started);
+            engine.io_mut().write(Purpose::Prezero, at, zeros.into(), false);
+            (self.started, self.in_flight) =
+                (self.started + OPERATION_BLOCKS_MAX, self.in_flight + 1);
         }
     }
 
     pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, done: &Finished) {
         self.in_flight -= 1;
         self.has_failed |= done.result.is_err();
-        match self.slab.take_if(|_| self.in_flight == 0) {
+        let is_last = self.in_flight == 0 && self.started >= engine.lease().geometry().slab_blocks;
+        match self.slab.take_if(|_| is_last) {
             Some(slab) if self.has_failed => engine.free_slab(slab),
             Some(slab) => engine.lease_mut().keep_spare(slab),
             None => {}
