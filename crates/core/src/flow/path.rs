@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
-use super::credit::{Credit, MEMORY};
+use super::credit::Credit;
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
+use crate::tuning::LASTING;
 
 /// What an acknowledgement names: a volume's last entry or its extent, or a position in the log.
 pub type Key = (VolumeId, u64);
@@ -133,7 +134,8 @@ impl Path {
     pub fn acknowledge_patch(&mut self, now: Time, key: Key) {
         if let Some(at) = self.pipe.patches.position(key) {
             let (sent_at, bytes) = self.pipe.patches.remove(at);
-            self.pipe.acknowledge(now, sent_at, bytes);
+            self.pipe.credit.acknowledge_patch(now, sent_at, bytes);
+            self.pipe.latest = now - sent_at;
         }
     }
 
@@ -161,11 +163,15 @@ impl Path {
         (self.pipe.writes, self.pipe.patches, self.pipe.latest) = Default::default();
     }
 
+    pub fn forget_base(&mut self) {
+        self.pipe.credit.forget_base();
+    }
+
     /// A replica may drop a message and say nothing. That must not close the path to the rest.
     pub fn give_up_on_silence(&mut self, now: Time) {
         let Pipe { credit, writes, patches, .. } = &mut self.pipe;
         for in_flight in [writes, patches] {
-            while in_flight.waited(now) > MEMORY {
+            while in_flight.waited(now) > LASTING {
                 in_flight.remove(0);
                 credit.give_up();
             }
@@ -256,7 +262,7 @@ mod tests {
         let endings: [fn(&mut Path); 3] = [
             |path| path.acknowledge_write(Time(1), (VolumeId(2), 3)),
             |path| path.forget_writes(VolumeId(1)),
-            |path| path.give_up_on_silence(Time(1) + MEMORY),
+            |path| path.give_up_on_silence(Time(1) + LASTING),
         ];
         for ending in endings {
             let mut path = Path::new(BURST);
