@@ -15,7 +15,7 @@ A shard has one commit in flight. A write that just misses it waits for that one
 
 Overlapping commits retire in the order in which they began, and nothing counts as flushed or is attested until then. So one that is durable behind a
 torn one is void, and was never acknowledged. If a commit takes a detour, those behind it are written again. The variant has a test for each of those
-two cases, and passes the store's other tests, power losses included.
+two cases, and passes the store's other tests, power losses included. The simulator's faults were not run on it.
 
 **On real processes,** with the short drain of [the other comparison](third-copies.md). Each figure is one run.
 
@@ -29,6 +29,8 @@ two cases, and passes the store's other tests, power losses included.
 | IOPS per busy core | 2,463, 2,214 | 2,231, 2,312 |
 | `journals.toml`, overloaded: flushes for each write, in memory; on a disk | 0.46; 0.10 | 0.48; 0.24 |
 | IOPS served there, of 12,000 | 11,712; 9,359 | 11,786; 9,406 |
+| `aged.toml` at a quarter of its size, in memory: write p50 / p99, ms | 0.82 / 9.8 | 0.87 / 9.8 |
+| Flushes for each write; IOPS per busy core | 2.35; 1,760 | 2.50; 1,750 |
 
 **In the simulator,** whose drives do any number of operations side by side, which is the best case for overlapping:
 

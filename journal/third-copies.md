@@ -31,6 +31,10 @@ On the disk a copy counted as late after 3 ms, or nothing would have been gather
 | The drain on a disk: flushes for each write | 0.68 | 0.68 | | |
 | Write p50 / p99, ms | 3.8 / 16.0 | 4.0 / 17.1 | | |
 | `journals.toml` in memory, overloaded: flushes; IOPS per busy core | 0.46; 3,582 | 0.47; 3,503 | | |
+| `aged.toml` at a quarter of its size, in memory: flushes; the nodes' CPU, s | 2.35; 37.4 | 2.17; 37.7 | | |
+| Write p50 / p99, ms | 0.82 / 9.8 | 0.91 / 7.2 | | |
+| The drain in memory, with the busiest node killed: the longest stall, ms | 25 | 59 | | |
+| Write p99 / p99.9, ms; the nodes' CPU, s | 9.1 / 13.6; 51.8 | 8.9 / 19.0; 51.4 | | |
 
 **In the simulator,** where nothing else disturbs the tail: 24,000 writes of 4 KiB to 48 volumes on six nodes. A drive takes 80 to 600 µs, and up to 8 ms one time in fifty.
 
@@ -51,5 +55,6 @@ It might pay on drives that commit in tens of microseconds, which we don't have.
 
 ## What went wrong
 
-- The real p99s say nothing about either side. They were set by [page faults](node-memory.md), and later by a hypervisor that took a fifth of the CPUs' time.
+- The real p99s say little about either side, since the benchmark's own driver had a p99 lateness of 3 to 5 ms. Gathering's better one on aged data came with
+  a driver that was a quarter less late. The drain's runs in the first rows also had [page faults](node-memory.md).
 - The variant was not finished. Of the 132 simulator tests that we ran, `volumes_with_the_fewest_copies_are_repaired_first` failed, and we did not find out why. Its scenario of a disk that stalls has not been run.
