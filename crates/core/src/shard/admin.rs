@@ -12,9 +12,8 @@ use super::salvage::{is_reserved, volume_of};
 use crate::context::Held;
 use crate::identity::Witness;
 use crate::store::{DELETED_TOMBSTONE, Store, Vote};
-use crate::tuning::SALVAGE_WITHIN;
+use crate::tuning::{LIST_MAX, STUCK_AFTER};
 
-const LIST_PAGE: usize = 4096;
 /// About 200 volumes, so that a page holds up no I/O for long.
 const COPIES_PAGE_BYTES: usize = 64 * 1024;
 
@@ -66,7 +65,7 @@ impl<S: Store + 'static> Shard<S> {
             }
             Command::Copies { volume } => return Ok(Done::Copies(self.copies(volume))),
             Command::Discard { volume, copy } => self.discard(volume, copy),
-            Command::Salvage { report_sent, .. } if self.cx.now - report_sent > SALVAGE_WITHIN => {
+            Command::Salvage { report_sent, .. } if self.cx.now - report_sent > STUCK_AFTER => {
                 return Err(CommandError::Late);
             }
             Command::Salvage { volume, salvage, .. } => self.salvage(volume, salvage)?,
@@ -74,11 +73,11 @@ impl<S: Store + 'static> Shard<S> {
                 let volumes =
                     BTreeSet::from_iter(self.cx.store.volumes().into_iter().map(volume_of));
                 let volumes = volumes.into_iter().filter(|&volume| volume > after);
-                return Ok(Done::Volumes(volumes.take(LIST_PAGE).collect()));
+                return Ok(Done::Volumes(volumes.take(LIST_MAX).collect()));
             }
             Command::HeldCopies { after } => return Ok(Done::HeldCopies(self.held_copies(after))),
             Command::Deleted { after } => {
-                return Ok(Done::Volumes(self.cx.store.deleted(after, LIST_PAGE)));
+                return Ok(Done::Volumes(self.cx.store.deleted(after, LIST_MAX)));
             }
             Command::Marks => return Ok(Done::Marks(self.cx.identity.testimonies())),
             _ => return Err(CommandError::Unsupported),
