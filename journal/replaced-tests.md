@@ -613,3 +613,23 @@ Four tests in `late_calls.rs` described what a controller did with a catalog tha
 refusal of an export that is not claimed, and success for one that is. Nobody else has read that, or the two tightened tests above.
 `a_move_that_is_under_way_at_the_loss_is_finished` then failed once, on its demand for a move in the rebuilt catalog. The members had already changed, so
 rightly there was none. Its log showed a real fault: the old node counted as removed at once. It now demands that the removal waits. A test of the plan has the move.
+
+## A third outsider's verdicts, from snapshots to the cold log
+
+Every change to an existing test or to the simulator's checks since b50d6cd was compared with its original, by someone who wrote none of them. Those not
+named here are new signatures, or only add to a test. **No limit on a stall is looser, and no seed has changed.** Those that were tightened were run again.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `a_full_link_that_every_majority_needs…`, and both `disks_that_are_all_capped…` | As strict as the second outsider meant. The second test has the old guard and assertion, under a lower cap. | |
+| `a_disk_can_be_taken_away…` | The rule is safe for P5 and P6. The lead volume only decides between a switch and an abort. It may go only once every claim is committed, and a disk leaves only after any migration has ended. But the test did not look at what the agent then serves. | The former lead refuses a write, and the last disk takes one. |
+| `a_controller_that_has_lost_its_catalog_erases…` | **Looser.** One node's word brings the advice, so the host might not have come back yet to have its export closed. | It waits until every node and host is connected. |
+| The three in `late_calls.rs` that restore a backup | Rightly changed, and the moved VM's is stricter. `catalog.rs` has what happens before the rebuild. | |
+| `a_move_that_is_under_way_at_the_loss…` | As strict. The demand that went was a race. | |
+| `a_controllers_machine_that_is_restored…` | **Looser, and not listed:** its load was put off until the nodes were back. No limit on a stall holds while all are paused, but nothing was left in flight. | Each busy disk has a write waiting throughout, which must succeed. |
+| `a_store_that_fills_up_faster_than_its_cold_log_empties…` | **Looser than its draft, and not listed.** It stopped at the first sign of a shortage, and had dropped three cases. | It goes on until space is scarce, in all seven. |
+| `a_log_whose_drive_returns_old…`, twice | As strict. Only its set-up has changed, though it no longer has a cold log. Zeroing the log's first lap changed no test. | |
+| The two tests of seed 3806 | As strict with three drives. With two, the old ones demanded what was unsafe. | |
+| The device test's script | Stricter. Its waits now have a limit, and its agents no longer inherit a device. The two devices that stay at the end are those of its pretended reboot. | |
+| Cinder's `service_down_time` | Sound. It is Cinder's own timer, and no limit on Baton. So nothing shows that the driver never holds up Cinder's heartbeats. | |
+| The simulator's excuse of ENOSPC for a clone's read | **Wider than [the guide](../docs/SNAPSHOTS.md):** it lasted for ever. | Only if the volume was filling while the read was in flight. It still does not ask which blocks were lacking. |

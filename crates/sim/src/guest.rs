@@ -1,7 +1,7 @@
 //! A VM's I/O. A guest knows nothing of migrations: it goes on until it is fenced, and a little
 //! beyond.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -78,8 +78,8 @@ pub struct Logbook {
     pub space_was_short: bool,
     /// A trim that ends within a block then needs room too, since a snapshot keeps that block.
     pub had_snapshots: bool,
-    /// So does a read of one of these clones and reverted volumes, until it is filled.
-    pub with_origins: BTreeSet<VolumeId>,
+    /// So does a read of a clone or a reverted volume. This is when each was last seen to be filling.
+    pub filling_at: BTreeMap<VolumeId, Time>,
     pub refused_for_space: u64,
     /// Every copy of some block has been spoiled, so a request may be refused for that.
     pub data_was_lost: bool,
@@ -205,8 +205,8 @@ impl Guest {
             Err(error) => {
                 let Range { start, end } = operation.sectors;
                 let has_edge = verb == Verb::Trim && !(start | end).is_multiple_of(BLOCK_SECTORS);
-                let must_fill =
-                    verb == Verb::Read && logbook.with_origins.contains(&operation.volume);
+                let must_fill = verb == Verb::Read
+                    && logbook.filling_at.get(&operation.volume).is_some_and(|&at| at >= issued_at);
                 let needs_room =
                     verb == Verb::Write || (has_edge && logbook.had_snapshots) || must_fill;
                 let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;

@@ -268,6 +268,8 @@ fn a_controllers_machine_that_is_restored_from_a_backup_learns_so_from_the_nodes
 
     // The hosts are back long before any node, with exports that the catalog does not want.
     cluster.with_role(Role::Node).for_each(|node| node.pause().unwrap());
+    // With no node, their wait has no limit. But they must not fail.
+    let writes = fleet.busy.clone().map(|uri| thread::spawn(move || write(&uri, 1)));
     copy_machine(&cluster, true);
     wait_until("the hosts were back", || api.get("status").ok::<Status>().hosts_up == 2);
     for _ in 0..3 {
@@ -275,6 +277,7 @@ fn a_controllers_machine_that_is_restored_from_a_backup_learns_so_from_the_nodes
     }
     assert_eq!(api.get("status").ok::<Status>().catalog, CatalogState::Unconfirmed);
     cluster.with_role(Role::Node).for_each(|node| node.resume().unwrap());
+    writes.into_iter().for_each(|write| write.join().unwrap());
     let fleet = fleet.at_work();
     assert_held(api);
 

@@ -10,7 +10,7 @@ use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, GIB, TestCluster, wait_until};
+use crate::harness::{Api, GIB, TestCluster, fetch, wait_until};
 
 /// Well below any timeout that a call could have sat out.
 const NO_WAIT: Duration = Duration::from_millis(2500);
@@ -273,6 +273,10 @@ fn a_controller_that_has_lost_its_catalog_erases_and_closes_nothing() {
     cluster.process("c1").kill().unwrap();
     cluster.process("c1").empty_data().unwrap();
     cluster.revive("c1");
+    let metrics = cluster.process("c1").url("/metrics");
+    wait_until("every node and host was back", || {
+        fetch(&metrics).is_some_and(|it| it.contains("baton_control_machines 5\n"))
+    });
     wait_until("status said what to do", || {
         let problems = cluster.api.get("status").ok::<Status>().problems;
         problems.iter().any(|problem| problem.advice.contains("baton catalog rebuild`"))

@@ -175,6 +175,32 @@ fn a_revert_reaches_a_replica_that_was_away_and_spares_later_snapshots() {
     });
 }
 
+fn fill_the_clones_disks(world: &mut World) -> Verdict {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    (0..3).for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
+    let are_full = |world: &World| {
+        (4..7).all(|pid| world.shard(pid).unwrap().report().health.space >= Space::Scarce)
+    };
+    wait(world, ms(5000), "the disks are full", are_full)
+}
+
+#[test]
+fn a_clone_that_is_filled_needs_no_room_to_be_read() {
+    let shape = baton_sim::Shape { shards: 2, ..super::shape() };
+    super::tell_in(&shape, |world| {
+        let snapshot = take(world, LEAD)?;
+        rest(world)?;
+        let clone = clone(world, LEAD, snapshot, [4, 5, 6])?;
+        wait(world, ms(5000), "it is filled", |world| is_filled(world, clone))?;
+        world.wait_until_attached()?;
+        fill_the_clones_disks(world)?;
+        world.request(Verb::Read, clone, 0..8);
+        drain(world, ms(1000))?;
+        assert_eq!(world.refused_for_space(), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error() {
     let shape = baton_sim::Shape { shards: 2, ..super::shape() };
@@ -184,12 +210,7 @@ fn a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error() {
         let clone = clone(world, LEAD, snapshot, [4, 5, 6])?;
         world.inflict(Fault::Withhold(clone), FOREVER);
         world.run_for(ms(500))?;
-        let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
-        (0..3).for_each(|node| world.inflict(Fault::Disk(node, full), FOREVER));
-        let are_full = |world: &World| {
-            (4..7).all(|pid| world.shard(pid).unwrap().report().health.space >= Space::Scarce)
-        };
-        wait(world, ms(5000), "the disks are full", are_full)?;
+        fill_the_clones_disks(world)?;
         world.request(Verb::Read, clone, 0..8);
         wait(world, ms(5000), "it is refused", |world| world.refused_for_space() > 0)
     });

@@ -118,14 +118,16 @@ fn cold_blocks_on_a_drive_that_returns_old_are_known_to_be_lost_without_a_read()
 #[test]
 fn a_store_that_fills_up_faster_than_its_cold_log_empties_still_commits_and_can_be_trimmed() {
     // Each write's blocks, the writes in a turn, and the room that is left on the drive.
-    for (count, burst, left_mib) in [(64, 16, 24), (64, 2, 24), (1, 64, 24), (1, 16, 0)] {
+    for (count, burst, left_mib) in
+        [(64, 16, 24), (64, 2, 24), (1, 64, 24), (1, 16, 0), (1, 256, 24), (64, 1, 0), (1, 64, 2)]
+    {
         let mut it = Scattered::new(1, 1 << 30);
         it.overwrite(3 * BLOCKS);
         let rig = &mut it.rig;
         let size_bytes = rig.drive().used_bytes() + left_mib * MIB;
         rig.drive().size_bytes = size_bytes;
         let mut first = BLOCKS;
-        while rig.store.health(rig.now).space == Space::Ample {
+        while rig.store.health(rig.now).space < Space::Scarce {
             rig.wait_until("room in the log", Store::takes_writes);
             for _ in 0..burst {
                 if rig.store.takes_writes() {

@@ -37,7 +37,11 @@ fn a_disk_can_be_taken_away_and_the_lead_only_once_all_are_claimed() {
     story.export.volumes.remove(0);
     let unclaimed = Export { claimed: false, ..story.export.clone() };
     assert!(story.agent.export(story.now, unclaimed).is_err());
-    assert!(story.agent.export(story.now, story.export.clone()).is_ok());
+    story.export_again();
+    let writes = [1, 3].map(|volume| story.write(volume, 0, 4 * KIB, 2));
+    story.serve();
+    assert_eq!(story.result(writes[0]), Some(Err(IoError::Fenced)));
+    assert!(story.is_acknowledged(writes[1]));
 }
 
 #[test]
