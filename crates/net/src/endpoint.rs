@@ -65,6 +65,10 @@ pub enum Event {
 pub struct Stats {
     pub bytes_received: u64,
     pub bytes_sent: u64,
+    pub messages_received: u64,
+    pub messages_sent: u64,
+    /// How often a turn has written to a connection. Each such batch costs a packet at least.
+    pub batches_sent: u64,
     /// Connections that came up.
     pub opened: u64,
     /// Those of them that resumed an earlier TLS session.
@@ -290,6 +294,7 @@ impl Endpoint {
     pub fn send(&mut self, party: Party, message: Message) {
         let Some(&token) = self.parties.get(&party) else { return };
         let line = self.lines.get_mut(&token).expect("a party has a line");
+        self.stats.messages_sent += 1;
         match line.connection.enqueue(message) {
             Err(fault) => self.close(token, fault),
             Ok(()) if line.connection.backlog_bytes() > BACKLOG_BYTES_MAX => {
@@ -312,6 +317,7 @@ impl Endpoint {
                         line.since = now;
                     }
                     self.stats.bytes_sent += count as u64;
+                    self.stats.batches_sent += u64::from(count > 0);
                     self.watch(token);
                 }
                 Err(fault) => self.close(token, fault),
@@ -430,6 +436,7 @@ impl Endpoint {
         line.schedule(token, &mut self.readable, &mut self.writable);
         let Some(party) = line.party() else { return Ok(()) };
         let mut messages = mem::take(&mut self.scratch.messages);
+        self.stats.messages_received += messages.len() as u64;
         for message in messages.drain(..) {
             self.deliver(party, message);
         }
