@@ -2,8 +2,12 @@
 //!
 //! A volume's first replica goes on the least loaded shard, its anchor, and the other two on that
 //! shard's neighbours. Those are on a few nodes in the next racks: on each, the shard with the same
-//! index as the anchor. So a shard has a bounded number of peers however large the cluster is, and
-//! yet a failed node's load spreads over many.
+//! index as the anchor. So a shard has a bounded number of peers however large the cluster is.
+//!
+//! The anchor and its first neighbour in each of the next two racks make its *copyset*, which is
+//! used unless another neighbour is clearly less loaded. So nearly all of a shard's messages go to
+//! four peers, and share packets. Each shard of a node has its copyset on different nodes, so a
+//! failed node's load still spreads over many.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +19,8 @@ use rand_pcg::Pcg64Mcg;
 /// The nodes that an anchor's volumes are shared with, and the most racks that those are in.
 const NEIGHBOURS: usize = 6;
 const NEIGHBOUR_RACKS: usize = 3;
+/// A member of the copyset is passed over if its cost is this many times the cheapest neighbour's.
+const COPYSET_SLACK: f64 = 1.125;
 /// In a large cluster the anchor is the best of this many shards, drawn at random.
 const ANCHOR_DRAWS: usize = 64;
 /// A shard that is fuller than this gets no new replica: those that it has need room to grow.
@@ -158,7 +164,7 @@ impl Placer {
         if !(0..self.racks()).any(|rack| self.open[rack] > 0 && is_free(rack)) {
             return None;
         }
-        let near = known.iter().flat_map(|&at| self.neighbours(at)).collect();
+        let near = known.iter().flat_map(|&at| self.neighbours(at).concat()).collect();
         let at = self.cheapest_of_all(near, &known, |slot| slot.load.up && suits(slot.shard))?;
         Some(self.slots[at].shard)
     }
@@ -178,10 +184,24 @@ impl Placer {
         let draws = if count > ANCHOR_DRAWS { ANCHOR_DRAWS } else { 0 };
         let drawn = (0..draws).map(|_| self.random.random_range(0..count)).collect();
         let anchor = self.cheapest_of_all(drawn, &[], |slot| slot.load.up)?;
-        let near = self.neighbours(anchor);
-        let second = self.cheapest_of_all(near.clone(), &[anchor], |slot| slot.load.up)?;
-        let third = self.cheapest_of_all(near, &[anchor, second], |_| true)?;
+        let second = self.companion(&[anchor], |slot| slot.load.up)?;
+        let third = self.companion(&[anchor, second], |_| true)?;
         Some([anchor, second, third])
+    }
+
+    /// One more shard for a volume. `taken` begins with its anchor.
+    fn companion(&mut self, taken: &[usize], allowed: impl Fn(&Slot) -> bool) -> Option<usize> {
+        let near = self.neighbours(taken[0]);
+        let best = self.cheapest_of_all(near.concat(), taken, &allowed)?;
+        let Slot { load, rack, .. } = self.slots[best];
+        let cost_max = load.replica_cost() as f64 * COPYSET_SLACK;
+        let taken_racks: Vec<_> = taken.iter().map(|&at| self.slots[at].rack).collect();
+        let is_as_good = |slot: &Slot| {
+            let is_apart = slot.rack == rack || !taken_racks.contains(&slot.rack);
+            slot.load.up && is_apart && slot.load.replica_cost() as f64 <= cost_max
+        };
+        let copyset = near.iter().take(REPLICAS - 1).filter_map(|rack| rack.first().copied());
+        self.cheapest(copyset, taken, is_as_good).or(Some(best))
     }
 
     fn why_not(&self) -> NoPlace {
@@ -220,20 +240,23 @@ impl Placer {
             })
     }
 
-    fn neighbours(&self, at: usize) -> Vec<usize> {
+    /// Those in each of the next racks.
+    fn neighbours(&self, at: usize) -> Vec<Vec<usize>> {
         let Slot { shard, rack, rank, .. } = self.slots[at];
         let own_shards = self.racks[rack][rank].len();
         // With too few racks, the anchor's own comes round again.
         let racks = (self.racks.len() - 1).clamp(REPLICAS - 1, NEIGHBOUR_RACKS);
-        let mut neighbours = Vec::new();
-        for nodes in (1..=racks).map(|step| &self.racks[(rack + step) % self.racks.len()]) {
-            for step in 0..nodes.len().min(NEIGHBOURS / racks) {
-                let node = nodes[(rank + step) % nodes.len()].clone();
+        let in_rack = |distance: usize| {
+            let nodes = &self.racks[(rack + distance) % self.racks.len()];
+            let first = rank + distance * (usize::from(shard.index) + 1);
+            let on_node = |step: usize| {
+                let node = nodes[(first + step) % nodes.len()].clone();
                 let stride = own_shards.min(node.len());
-                neighbours.extend(node.skip(usize::from(shard.index) % stride).step_by(stride));
-            }
-        }
-        neighbours
+                node.skip(usize::from(shard.index) % stride).step_by(stride)
+            };
+            (0..nodes.len().min(NEIGHBOURS / racks)).flat_map(on_node).collect()
+        };
+        (1..=racks).map(in_rack).collect()
     }
 }
 

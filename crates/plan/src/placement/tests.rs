@@ -74,11 +74,36 @@ fn a_shard_has_as_few_peers_among_a_thousand_nodes_as_among_a_hundred() {
     for (nodes, racks) in [(99, 3), (999, 3), (100, 10), (1000, 25)] {
         let placed = place(&mut cluster(nodes, racks, 2), 200 * nodes as usize);
         let (fewest_peers, most_peers) = least_and_most(&peers(&placed));
-        assert!(fewest_peers >= 6 && most_peers <= 18, "{nodes}: {fewest_peers} to {most_peers}");
+        assert!(fewest_peers >= 4 && most_peers <= 18, "{nodes}: {fewest_peers} to {most_peers}");
         for counts in [counts(placed.concat()), counts(placed.iter().map(|shards| shards[0]))] {
             let (least, most) = least_and_most(&counts);
             assert!(most * 10 <= least * 12, "{nodes} nodes: {least} to {most}");
         }
+    }
+}
+
+#[test]
+fn most_of_a_shards_volumes_are_shared_with_four_peers_and_a_nodes_with_many() {
+    for (nodes, racks) in [(48, 3), (100, 10), (97, 10), (1000, 25)] {
+        let placed = place(&mut cluster(nodes, racks, 4), 400 * nodes as usize);
+        let mut shared = BTreeMap::<ShardId, Vec<ShardId>>::new();
+        for &[a, b, c] in &placed {
+            for (shard, others) in [(a, [b, c]), (b, [a, c]), (c, [a, b])] {
+                shared.entry(shard).or_default().extend(others);
+            }
+        }
+        let (mut with_four, mut peer_nodes) = (0, BTreeMap::<NodeId, BTreeSet<NodeId>>::new());
+        for (shard, others) in shared {
+            let mut ranked = Vec::from_iter(counts(others));
+            ranked.sort_by_key(|&(_, volumes)| std::cmp::Reverse(volumes));
+            for &(peer, volumes) in ranked.iter().take(4) {
+                with_four += volumes;
+                peer_nodes.entry(shard.node).or_default().insert(peer.node);
+            }
+        }
+        let share = with_four as f64 / (6 * placed.len()) as f64;
+        let fewest = peer_nodes.values().map(BTreeSet::len).min().unwrap();
+        assert!(share >= 0.8 && fewest >= 10, "{nodes} nodes: {share}, {fewest}");
     }
 }
 
