@@ -5,7 +5,7 @@ use baton_net::PkiError;
 use baton_plan::placement::NoPlace;
 use baton_proto::admin::CommandError;
 use baton_proto::limits::{BLOCK_BYTES, PINS_MAX, SNAPSHOTS_MAX, VOLUME_BLOCKS_MAX};
-use baton_proto::{Identity, NAME_RULE, Refusal};
+use baton_proto::{Identity, NAME_RULE, Refusal, Version};
 
 use crate::catalog::CatalogError;
 use crate::catalog::rows::DISKS_MAX;
@@ -145,6 +145,10 @@ pub enum Failure {
     Replacing(u32),
     #[error("authority {0} has no successor: replace it first")]
     Unreplaced(u32),
+    #[error("version {0} is unknown to {1}: upgrade every member first")]
+    OlderMembers(Version, String),
+    #[error("what {0} would run is unknown: start each one that is away, or remove or revoke it")]
+    AbsentMembers(String),
     #[error("node {0} refuses: {1}")]
     DriveRefused(String, String),
     #[error("volumes {0} and {1} are not in one attachment: snapshot each by itself")]
@@ -162,11 +166,8 @@ pub enum Failure {
          counts until no export or filling clone needs it"
     )]
     TooManySnapshots(String),
-    #[error(
-        "the nodes of volume {0} are full, and after a snapshot even an overwrite needs room: add \
-         drives or nodes, or delete snapshots"
-    )]
-    NoRoomForSnapshot(String),
+    #[error("the nodes of volume {0} are full, and {1}: add drives or nodes, or delete snapshots")]
+    FullNodes(String, &'static str),
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
@@ -231,6 +232,7 @@ impl Failure {
             Aborted(_) => Code::Aborted,
             AlreadySwitched(_) => Code::AlreadySwitched,
             WouldLoseMajority { .. } | Irreplaceable(_) => Code::Unsafe,
+            OlderMembers(..) | AbsentMembers(_) => Code::Unsafe,
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
@@ -239,7 +241,7 @@ impl Failure {
                 Code::Conflict
             }
             Busy | TooManyPins(_) => Code::Busy,
-            NoPlace(self::NoPlace::NoRoom) | NoRoomForSnapshot(_) => Code::NoRoom,
+            NoPlace(self::NoPlace::NoRoom) | FullNodes(..) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
             | Silent(_) | Untold(_) | Command(..) | Fenced(_) | Filling(_) => Code::Unavailable,
         }

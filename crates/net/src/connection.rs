@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
 
 use baton_proto::health::{Segments, TcpSample};
-use baton_proto::{Buffer, Identity, Message};
+use baton_proto::{Buffer, Identity, Message, Version};
 use mio::net::TcpStream;
 
 use crate::fault::Fault;
@@ -26,6 +26,8 @@ pub(crate) struct Scratch {
     /// What the last read brought.
     pub greeting: Option<Greeting>,
     pub messages: Vec<Message>,
+    /// The latest version that any of it was in.
+    pub version: Option<Version>,
 }
 
 impl Scratch {
@@ -36,6 +38,7 @@ impl Scratch {
             outgoing: Vec::new(),
             greeting: None,
             messages: Vec::new(),
+            version: None,
         }
     }
 }
@@ -114,7 +117,7 @@ impl Connection {
 
     /// Reads once, into `scratch.greeting` and `scratch.messages`, and returns how many bytes.
     pub fn read(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
-        let Scratch { incoming, greeting, messages, .. } = scratch;
+        let Scratch { incoming, greeting, messages, version, .. } = scratch;
         let (old, room) = incoming.split_at_mut(self.untaken.len());
         old.copy_from_slice(&self.untaken);
         let count = match self.stream.read(room) {
@@ -128,12 +131,16 @@ impl Connection {
 
         let input = &mut incoming[..self.untaken.len() + count];
         let mut take_frame = |frame: &[u8], bulk: Vec<Buffer>| {
-            match mem::replace(&mut self.greeted, true) {
-                true => messages.push(Message::decode(frame)?.with_bulk(bulk)?),
-                false if bulk.is_empty() => *greeting = Some(Greeting::decode(frame)?),
-                false => return Err(Fault::BadGreeting),
-            }
-            Ok(())
+            let (stamp, taken) = Version::unstamp(frame, |frame| {
+                match mem::replace(&mut self.greeted, true) {
+                    true => messages.push(Message::decode(frame)?.with_bulk(bulk)?),
+                    false if bulk.is_empty() => *greeting = Some(Greeting::decode(frame)?),
+                    false => return Err(Fault::BadGreeting),
+                }
+                Ok(())
+            })?;
+            *version = Some(stamp).max(*version);
+            taken
         };
         let take_plain = |plain: &[u8]| self.deframer.feed(plain, &mut take_frame);
         let taken = self.tls.decrypt(input, &mut self.unsent, take_plain)?;
@@ -145,17 +152,22 @@ impl Connection {
     }
 
     /// Queues the frame that must come first.
-    pub fn greet(&mut self, greeting: Greeting, scratch: &mut Scratch) -> Result<(), Fault> {
+    pub fn greet(
+        &mut self,
+        version: Version,
+        greeting: Greeting,
+        scratch: &mut Scratch,
+    ) -> Result<(), Fault> {
         scratch.plain.clear();
-        frame::append(&mut scratch.plain, |buffer| greeting.encode(buffer));
+        frame::append(&mut scratch.plain, |frame| version.stamp(frame, |it| greeting.encode(it)));
         let Scratch { plain, outgoing, .. } = scratch;
         let length = self.tls.encrypt(plain, &mut self.untaken, outgoing, 0)?;
         self.unsent.extend_from_slice(&outgoing[..length]);
         Ok(())
     }
 
-    pub fn enqueue(&mut self, message: Message) -> Result<(), Fault> {
-        self.framer.push(message)
+    pub fn enqueue(&mut self, version: Version, message: Message) -> Result<(), Fault> {
+        self.framer.push(version, message)
     }
 
     /// Writes until all is sent or the socket is full, and returns how many bytes.

@@ -1,4 +1,5 @@
-//! A frame is four bytes of length, little-endian, and then that many bytes. It holds a message.
+//! A frame is four bytes of length, little-endian, and then that many bytes. It holds a message,
+//! after one byte that gives its version.
 //!
 //! A large payload's data, its *bulk*, travels ahead of its message in a frame of its own, whose
 //! length has its top bit set. So the sender encrypts it from where it lies, and the receiver
@@ -8,7 +9,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX};
-use baton_proto::{Buffer, Message};
+use baton_proto::{Buffer, Message, Version};
 use bytes::Bytes;
 
 use crate::fault::Fault;
@@ -37,25 +38,26 @@ pub(crate) struct Framer {
 }
 
 enum Queued {
-    Message(Message),
+    Message(Version, Message),
     Bulk(Bytes),
     /// Its frame's header has been taken already.
     RestOfBulk(Bytes),
 }
 
 impl Framer {
-    pub fn push(&mut self, mut message: Message) -> Result<(), Fault> {
-        let length = message.encoded_len();
+    pub fn push(&mut self, version: Version, mut message: Message) -> Result<(), Fault> {
+        let length_of = |it: &Message| size_of::<Version>() + version.coding(|| it.encoded_len());
+        let length = length_of(&message);
         if length > FRAME_BYTES_MAX {
             return Err(Fault::HugeFrame(length));
         }
         let bulk = message.detach_bulk();
         self.queued_bytes += match bulk.is_empty() {
             true => length,
-            false => message.encoded_len() + bulk.iter().map(Bytes::len).sum::<usize>(),
+            false => length_of(&message) + bulk.iter().map(Bytes::len).sum::<usize>(),
         };
         self.queue.extend(bulk.into_iter().map(Queued::Bulk));
-        self.queue.push_back(Queued::Message(message));
+        self.queue.push_back(Queued::Message(version, message));
         Ok(())
     }
 
@@ -79,12 +81,13 @@ impl Framer {
         scratch.clear();
         while let Some(queued) = self.queue.pop_front_if(|next| {
             // A message follows its bulk at once, since the bulk is of no use without it.
-            let is_small = matches!(next, Queued::Message(_)) && scratch.is_empty();
+            let is_small = matches!(next, Queued::Message(..)) && scratch.is_empty();
             is_small || queued_before - self.queued_bytes < bytes_wanted
         }) {
             match queued {
-                Queued::Message(message) => {
-                    self.queued_bytes -= append(scratch, |buffer| message.encode(buffer));
+                Queued::Message(version, message) => {
+                    self.queued_bytes -=
+                        append(scratch, |frame| version.stamp(frame, |it| message.encode(it)));
                 }
                 Queued::Bulk(bulk) => {
                     scratch.extend((bulk.len() as u32 | IS_BULK).to_le_bytes());
@@ -230,7 +233,7 @@ mod tests {
         let sent = [BULK_BYTES_MIN, BLOCK_BYTES, 3 * BULK_BYTES_MIN, BULK_BYTES_MIN].map(reply);
         for size in [1, 3, 5, 16 * 1024, BULK_BYTES_MIN + 5, FRAME_BYTES_MAX] {
             let (mut framer, mut stream) = (Framer::default(), Vec::new());
-            sent.iter().for_each(|message| framer.push(message.clone()).unwrap());
+            sent.iter().for_each(|message| framer.push(Version::NEWEST, message.clone()).unwrap());
             while !framer.is_empty() {
                 let emit = |bytes: &[u8]| {
                     stream.extend_from_slice(bytes);
@@ -243,7 +246,7 @@ mod tests {
             let (mut deframer, mut found) = (Deframer::default(), Vec::new());
             for chunk in stream.chunks(size) {
                 let deliver = |frame: &[u8], bulk| {
-                    found.push(Message::decode(frame)?.with_bulk(bulk)?);
+                    found.push(Message::decode(&frame[1..])?.with_bulk(bulk)?);
                     Ok(())
                 };
                 deframer.feed(chunk, deliver).unwrap();

@@ -8,7 +8,7 @@ use baton_proto::peer::{Content, Health, Patch, PatchBlock, Space, Want};
 use baton_proto::planted::Bug;
 use baton_proto::{
     Blocks, Entry, Extent, Index, Outcome, Position, ReplicaId, Snapshot, SnapshotId, State, Time,
-    VolumeId,
+    Version, VolumeId,
 };
 use roaring::RoaringBitmap;
 
@@ -139,6 +139,10 @@ impl<Q: Queue> ShardStore<Q> {
 }
 
 impl<Q: Queue> Store for ShardStore<Q> {
+    fn version(&self) -> Version {
+        self.engine.lease().version()
+    }
+
     fn notes(&self) -> &[u8] {
         self.engine.index().notes()
     }
@@ -295,8 +299,9 @@ impl<Q: Queue> Store for ShardStore<Q> {
         self.volume(volume).written(blocks, two[0].index + 1..two[1].index + 1)
     }
 
-    fn bytes_held_alone(&self, volume: VolumeId) -> Vec<u64> {
-        self.volume(volume).blocks_held_alone().into_iter().map(bytes).collect()
+    fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>) {
+        let (blocks, next) = self.volume(volume).held_alone(of.index, from);
+        (bytes(blocks), next)
     }
 
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent> {

@@ -6,13 +6,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Json, Router};
 use baton_api::*;
+use baton_proto::Version;
 use baton_proto::admin::DriveCommand;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Filtered, Names, Paged};
+use super::extract::{Body, Filtered, Label, Names, Paged};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
 
@@ -68,6 +69,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(authority))
             .routes(routes!(replace_authority))
             .routes(routes!(retire_authority))
+            .routes(routes!(versions))
+            .routes(routes!(finalise))
             .routes(routes!(invite))
             .routes(routes!(withdraw_invitation))
             .routes(routes!(join))
@@ -145,7 +148,7 @@ async fn republish(
 /// Lists what the nodes hold of a volume: its replicas, and copies that are set aside.
 #[utoipa::path(get, path = "/v1/volumes/{name}/copies", params(("name" = String, Path)),
     responses((status = OK, body = Copies)))]
-async fn copies(State(control): Control, Names([name]): Names<1>) -> Result<Json<Copies>> {
+async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copies>> {
     repeat(|| control.copies(&name)).await.map(Json)
 }
 
@@ -154,7 +157,7 @@ async fn copies(State(control): Control, Names([name]): Names<1>) -> Result<Json
     request_body = CopyFilter, responses((status = OK, body = Copies)))]
 async fn discard(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Body(body): Body<CopyFilter>,
 ) -> Result<Json<Copies>> {
     repeat(|| control.discard(&name, &body)).await.map(Json)
@@ -165,7 +168,7 @@ async fn discard(
     params(("name" = String, Path), CopyFilter), responses((status = OK, body = SalvagePlan)))]
 async fn plan_salvage(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Filtered(filter): Filtered,
 ) -> Result<Json<SalvagePlan>> {
     repeat(|| control.plan_salvage(&name, &filter)).await.map(Json)
@@ -176,7 +179,7 @@ async fn plan_salvage(
     request_body = Salvage, responses((status = OK, body = Volume)))]
 async fn salvage(
     State(control): Control,
-    Names([name]): Names<1>,
+    Label(name): Label,
     Body(body): Body<Salvage>,
 ) -> Result<Json<Volume>> {
     repeat(|| control.salvage(&name, &body)).await.map(Json)
@@ -551,6 +554,20 @@ async fn retire_authority(
     Body(old): Body<AuthorityNumber>,
 ) -> Result<Json<Authority>> {
     repeat(|| control.retire_authority(old.number)).await.map(Json)
+}
+
+/// Gives the cluster's version, and what each member runs.
+#[utoipa::path(get, path = "/v1/upgrade", responses((status = OK, body = Versions)))]
+async fn versions(State(control): Control) -> Json<Versions> {
+    Json(control.versions.show())
+}
+
+/// Raises the cluster's version, after which no member can be rolled back. It is refused while any
+/// member is older, or is not connected.
+#[utoipa::path(post, path = "/v1/upgrade/finalise", request_body = Finalisation,
+    responses((status = OK, body = Versions)))]
+async fn finalise(State(control): Control, Body(to): Body<Finalisation>) -> Result<Json<Versions>> {
+    repeat(|| control.versions.finalise(Version(to.version))).await.map(Json)
 }
 
 /// Makes the token with which one machine can join.

@@ -150,7 +150,7 @@ impl Replica {
             StoreEvent::Merged { ticket, .. } => self.repairing(cx, |repair, cx, group| {
                 repair.handle_merged(cx, group, ticket);
             }),
-            StoreEvent::Damaged { .. } if is_active => repair.look_for_flaws(cx, group),
+            StoreEvent::Damaged { .. } if is_active => repair.handle_damage(cx, group),
             // Repair begins once the disk is vouched for.
             StoreEvent::Damaged { .. } => group.whole = false,
         }
@@ -241,6 +241,18 @@ impl Replica {
             group.tell(cx, target.id, Body::Filled { version });
         }
         self.settle(cx);
+    }
+
+    /// If this replica is the target, it tries to pass that role to any other that is current.
+    pub fn transfer_target(&mut self, cx: &mut Context) {
+        if let Some(target) = &mut self.target {
+            target.begin_transfer(cx, &mut self.group, None, |_, _| true);
+            self.settle(cx);
+        }
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| target.is_transferring())
     }
 
     pub fn repair_next(&mut self, cx: &mut Context) {
