@@ -1,5 +1,6 @@
 //! What is in `deploy/`, used as docs/OPERATIONS.md says to.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -19,6 +20,7 @@ struct Site {
     /// The operator's machine, which has the bridge.
     desk: Machine,
     running: Vec<Background>,
+    machines: BTreeMap<String, Machine>,
     token: String,
     dir: TempDir,
 }
@@ -53,7 +55,23 @@ impl Site {
     fn new() -> Self {
         let desk = Machine::boot(Background::command("unshare --map-root-user"));
         desk.ip(&["link add lan up type bridge", "address add 10.0.9.1/16 dev lan"]);
-        Self { desk, running: Vec::new(), token: String::new(), dir: temporary_folder() }
+        let (running, machines) = Default::default();
+        Self { desk, running, machines, token: String::new(), dir: temporary_folder() }
+    }
+
+    /// They are c1 to c3, on etcd, with the nodes n1 to n3 and the host h1.
+    fn with_three_controllers() -> Self {
+        let mut site = Self::new();
+        site.found("c1", "--etcd");
+        for n in [2, 3] {
+            site.join(&format!("c{n}"), &format!("10.0.0.{n}"), "control");
+            let list = format!("cert list --api https://10.0.0.{n}:7400");
+            wait_until("the new controller answered", || site.baton(&list).code == Some(0));
+        }
+        (1..=3).for_each(|n| site.join(&format!("n{n}"), &format!("10.0.1.{n}"), "node"));
+        site.join("h1", "10.0.2.1", "host");
+        site.wait_for(3, 1);
+        site
     }
 
     fn run(&self, words: &str) -> Ran {
@@ -124,7 +142,8 @@ impl Site {
                 );
             }
         }
-        self.running.extend(commands.iter_mut().map(Background::spawn).chain([machine.0]));
+        self.running.extend(commands.iter_mut().map(Background::spawn));
+        self.machines.insert(name.into(), machine);
     }
 
     fn path(&self, within: &str) -> PathBuf {
@@ -138,6 +157,29 @@ impl Site {
                 (up, status.hosts_up) == (nodes, hosts as u64)
             })
         });
+    }
+
+    /// Silently drops what passes between these addresses and the members' port of either side.
+    fn cut(&self, controller: &str, addresses: &str) {
+        let rules = format!(
+            "add table ip cut ; add chain ip cut in {{ type filter hook input priority 0 ; }} ; \
+             add rule ip cut in ip saddr {addresses} tcp dport 7401 drop ; \
+             add rule ip cut in ip saddr {addresses} tcp sport 7401 drop"
+        );
+        Ran::from(&mut self.machines[controller].command(&format!("nft {rules}"))).ok();
+    }
+
+    fn heal(&self, controller: &str) {
+        Ran::from(&mut self.machines[controller].command("nft delete table ip cut")).ok();
+    }
+
+    /// How many nodes and hosts are connected to each controller.
+    fn gateways(&self) -> [u32; 3] {
+        [1, 2, 3].map(|n| {
+            let metrics = self.run(&format!("curl -sS --noproxy * 10.0.0.{n}:7402/metrics")).ok();
+            let count = metrics.lines().find_map(|it| it.strip_prefix("baton_control_machines "));
+            count.unwrap().parse().unwrap()
+        })
     }
 
     fn curl(&self, ca: &str, path: &str) -> Ran {
@@ -182,16 +224,7 @@ fn three_machines_make_a_cluster_that_grows_and_changes_its_authority_under_load
 
 #[test]
 fn the_example_configs_make_a_cluster_with_its_api_and_etcd_behind_tls() {
-    let mut site = Site::new();
-    site.found("c1", "--etcd");
-    for n in [2, 3] {
-        site.join(&format!("c{n}"), &format!("10.0.0.{n}"), "control");
-        let list = format!("cert list --api https://10.0.0.{n}:7400");
-        wait_until("the new controller answered", || site.baton(&list).code == Some(0));
-    }
-    (1..=3).for_each(|n| site.join(&format!("n{n}"), &format!("10.0.1.{n}"), "node"));
-    site.join("h1", "10.0.2.1", "host");
-    site.wait_for(3, 1);
+    let site = Site::with_three_controllers();
     let config = fs::read(site.path("h1/etc/baton/host.toml")).unwrap();
     assert_eq!(toml::from_slice::<baton_host::Config>(&config).unwrap().controllers.len(), 3);
     site.baton("volume create disk --size 20G").ok();
@@ -214,6 +247,63 @@ fn the_example_configs_make_a_cluster_with_its_api_and_etcd_behind_tls() {
     };
     read_catalog_as("c2", "etcd").ok();
     assert_ne!(read_catalog_as("h1", "host").code, Some(0), "a host can reach the catalog");
+}
+
+#[test]
+fn a_controller_serves_calls_while_it_is_cut_off_from_its_machines_or_from_its_peers() {
+    const MACHINES: u32 = 5;
+    let mut site = Site::with_three_controllers();
+    site.join("h2", "10.0.2.2", "host");
+    site.wait_for(3, 2);
+    site.baton("volume create disk --size 20G").ok();
+    let attached = site.baton("attachment create vm --host h1 disk --json").ok();
+    let uri = &serde_json::from_str::<Attachment>(&attached).unwrap().exports["disk"];
+    let load = Load::start(uri);
+
+    // Between them, these calls need all three nodes and both hosts.
+    let move_a_vm = |name: &str, controller: usize| {
+        let api = format!("--api https://10.0.0.{controller}:7400");
+        let status = || site.baton(&format!("status --json {api}")).stdout;
+        wait_until("it saw every member", || {
+            serde_json::from_str(&status()).is_ok_and(|status: Status| {
+                status.nodes.iter().all(|node| node.up) && status.hosts_up == 2
+            })
+        });
+        for words in [
+            format!("volume create {name} --size 20G"),
+            format!("attachment create {name} --host h1 {name}"),
+            format!("migration begin {name} --attachment {name} --to h2"),
+            format!("migration finish {name}"),
+        ] {
+            site.baton(&format!("{words} {api}")).ok();
+        }
+        assert!(site.curl("ca.pem", &format!("volumes/{name}")).ok().contains(r#""owner":"h2""#));
+    };
+    let wait_for_one_gateway_each = || {
+        wait_until("each had one gateway", || site.gateways().iter().sum::<u32>() == MACHINES);
+    };
+
+    wait_for_one_gateway_each();
+    let before = site.gateways();
+    let busiest = (0..3).max_by_key(|&at| before[at]).unwrap();
+    let (name, others) = (format!("c{}", busiest + 1), [(busiest + 1) % 3, (busiest + 2) % 3]);
+    site.cut(&name, "10.0.1.0-10.0.2.255");
+    wait_until("the others had its machines", || {
+        let now = site.gateways();
+        now[others[0]] + now[others[1]] == MACHINES
+    });
+    move_a_vm("forwarded", busiest + 1);
+    site.heal(&name);
+    wait_until("its machines had returned", || site.gateways() == before);
+
+    site.cut(&name, "10.0.0.0/24");
+    wait_until("it had every machine", || site.gateways()[busiest] == MACHINES);
+    let status = site.baton(&format!("status --api https://10.0.0.{}:7400", busiest + 1));
+    assert!(status.stdout.contains("can't reach each other"), "{status:?}");
+    (1..=3).for_each(|controller| move_a_vm(&format!("apart-{controller}"), controller));
+    site.heal(&name);
+    wait_for_one_gateway_each();
+    load.stop().assert_on(uri);
 }
 
 #[test]
