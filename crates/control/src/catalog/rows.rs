@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 pub use baton_api::Connection;
 use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
+use baton_proto::VolumeLabel;
 pub use baton_proto::admin::DELETED;
-use baton_proto::admin::Limits;
+use baton_proto::admin::{self, Limits, Listing, Site};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
@@ -25,8 +26,13 @@ pub const WRITES_MAX: usize = 3 * DISKS_MAX + 8;
 const HISTORY_SLOTS: u64 = 16;
 
 macro_rules! tables {
-    ($($row:ty: $table:literal, $(long = $is_long:literal,)? |$this:pat_param| $key:expr;)*) => {$(
-        impl Row for $row {
+    ($($row:ty: $table:literal, $(long = $is_long:literal,)? |$this:pat_param| $key:expr;)*) => {
+        #[cfg(test)]
+        pub(super) fn add_samples(sheet: &mut baton_samples::Sheet) {
+            $(sheet.add::<$row>($table, super::tests::KeyAndValue);)*
+        }
+
+        $(impl Row for $row {
             const TABLE: &str = $table;
             $(const IS_LONG: bool = $is_long;)?
 
@@ -34,8 +40,8 @@ macro_rules! tables {
                 let $this = self;
                 $key
             }
-        }
-    )*};
+        })*
+    };
 }
 
 tables! {
@@ -65,6 +71,8 @@ tables! {
     Witnessed: "marks", |row| row.node.to_string();
     Presence: "controllers", |row| row.controller.clone();
     Leader: "leader", |_| String::new();
+    Era: "era", |_| String::new();
+    Rebuilt: "rebuilt", |_| String::new();
     Format: "format", |_| String::new();
 }
 
@@ -97,6 +105,7 @@ pub struct Volume {
     pub from: Option<Origin>,
     /// Kept until the clone is full.
     pub source: Option<Source>,
+    pub created_ms: u64,
 }
 
 /// Where a clone's data comes from.
@@ -115,6 +124,10 @@ pub struct Source {
 /// such a name, and it sorts after all that can be given.
 pub fn nameless(volume: &Volume) -> String {
     format!("~{}.{}", volume.name, volume.id)
+}
+
+pub fn name_before_deletion(name: &str) -> &str {
+    name.strip_prefix('~').and_then(|it| it.rsplit_once('.')).map_or(name, |(name, _)| name)
 }
 
 pub fn is_nameless(name: &str) -> bool {
@@ -140,6 +153,16 @@ pub struct Placed {
 }
 
 impl Volume {
+    pub fn label(&self, version: u64) -> VolumeLabel {
+        VolumeLabel {
+            version,
+            name: self.name.clone(),
+            created_ms: self.created_ms,
+            limits: self.limits,
+            from: self.from.clone().map(|from| (from.snapshot, from.volume)),
+        }
+    }
+
     pub fn placed(&self) -> [Placed; REPLICAS] {
         let (id, shards) = (self.id, self.placement.shards);
         shards.map(|shard| Placed { shard, id, name: self.name.clone(), shards })
@@ -233,7 +256,10 @@ pub struct Disk {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DiskStage {
     Joining,
-    Exported { socket: String },
+    /// The path is empty after a rebuild, until the host has said it.
+    Exported {
+        socket: String,
+    },
     Leaving,
 }
 
@@ -331,6 +357,11 @@ pub struct Hold {
     pub number: u64,
 }
 
+impl Hold {
+    /// For whatever snapshots a volume has that a rebuild could not ask, until a later one does.
+    pub const UNKNOWN: u64 = 0;
+}
+
 /// A snapshot or a pin that is over, and the record that has yet to tell its volumes so.
 #[derive(Serialize, Deserialize)]
 pub struct Release {
@@ -399,6 +430,17 @@ pub struct Shard {
 impl Node {
     pub fn id(&self) -> NodeId {
         NodeId::named(&self.name)
+    }
+
+    pub fn listing(&self) -> Listing {
+        let mode = match self.mode {
+            NodeMode::Active => admin::NodeMode::Active,
+            NodeMode::Draining => admin::NodeMode::Draining,
+            NodeMode::Removing => admin::NodeMode::Removing,
+            NodeMode::Removed => admin::NodeMode::Removed,
+        };
+        let site = Site { rack: self.rack.clone(), shards: self.shard_count, mode };
+        Listing { node: self.id(), node_name: self.name.clone(), address: self.address, site }
     }
 
     pub fn is_staying(&self) -> bool {
@@ -535,6 +577,25 @@ pub struct Presence {
 pub struct Leader {
     pub controller: String,
     pub heartbeat: u64,
+}
+
+/// The catalog's life since its last rebuild. There is no row until it is first found to be old.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Era {
+    /// Ids and generations up to this one are from before that rebuild.
+    pub number: u64,
+    /// Why it is known to be empty or old. No controller uses it until it has been rebuilt.
+    pub old: Option<String>,
+    /// Drawn at random by the rebuild that is writing, and again every so often.
+    pub writer: Option<u64>,
+}
+
+/// The last rebuild.
+#[derive(Serialize, Deserialize)]
+pub struct Rebuilt {
+    pub report: baton_api::Rebuild,
+    /// The nodes that were away from an incomplete one. The catalog is old again when any is back.
+    pub awaited: BTreeSet<NodeId>,
 }
 
 /// The cluster's version. No row is of a later one.
