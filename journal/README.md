@@ -68,7 +68,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The baseline](baseline.md), against which speed is measured.
 - [The independent check](independent-check.md).
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
-- [Scaling](scaling.md): from 3 nodes to 102.
+- [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.
 - [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.

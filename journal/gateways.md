@@ -1,6 +1,6 @@
 # Gateways
 
-**Status:** current. It replaces [a connection from every shard to every controller](scaling.md#connections-at-ten-times-the-target).
+**Status:** current. It replaces a connection from every shard to every controller.
 
 ## Problem
 
@@ -52,4 +52,4 @@ Those are single runs, at load averages of 45 to 65 on 32 cores. We first blamed
 shards' in one packet. That is kept, but it did not cure anything.
 
 Still open: every controller handles every report, so that cost does not fall with more controllers. Each change to the roster makes
-every controller read all of it. No test cuts two real controllers off from each other: that rule is tested only in parts.
+every controller read all of it.

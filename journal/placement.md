@@ -21,9 +21,9 @@ Only the last was built. The others were ruled out on paper.
 
 ## Decision
 
-A volume goes on the least loaded shard (of 64 drawn, in a large cluster) and two of its neighbours.
-Whichever of the three has fewest targets is the first target. In `placement/tests.rs` a shard has
-between 6 and 18 peers at 100 nodes and at 1,000, in 3, 10 or 25 racks, and replicas and targets are
+A volume goes on the least loaded shard (of 64 drawn, in a large cluster) and two of its neighbours,
+nearly always [the same two](scaling.md). Whichever of the three has fewest targets is the first target. In `placement/tests.rs` a shard has
+between 4 and 18 peers at 100 nodes and at 1,000, in 3, 10 or 25 racks, and replicas and targets are
 within 20% from the least to the most. Measured on 12 real nodes with 40,000 volumes: 9,993 to 10,009
 replicas and 3,331 to 3,337 targets a node with one controller; 9,880 to 10,095 and 3,265 to 3,449
 with three, which each count only their own placements between reports.
