@@ -11,6 +11,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Fencing](fencing.md): what reservations taught us, and where the check goes.
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
 - [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
+- [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
@@ -25,6 +26,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 ## The data path
 
 - [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
+- [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
 - [Write-offs](write-offs.md): a node overwrites nothing that it can't read until that is whole elsewhere; hung drives.
 - [A node's drives and cores](drives-and-cores.md): who keeps the list of drives, and shards that retire.
@@ -82,4 +84,5 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 
 ## The code
 
+- [Constants](constants.md): a few shared time scales, and how they are counted.
 - [Libraries](libraries.md): what each is for, and where its choice is explained.

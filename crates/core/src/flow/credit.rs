@@ -14,6 +14,8 @@ use std::time::Duration;
 use baton_proto::Time;
 use baton_proto::limits::{HICCUP, SILENCE};
 
+use crate::tuning::LASTING;
+
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
 pub const PATIENCE_MIN: Duration = Duration::from_millis(2);
 /// A standing queue longer than this is more than jitter. Background work makes way for it.
@@ -22,8 +24,6 @@ pub const QUEUED: Duration = Duration::from_millis(20);
 pub const PATIENCE: Duration = Duration::from_millis(50);
 /// The patience of one that is long overdue. Heartbeats and votes wait in the same queue.
 pub const PATIENCE_MAX: Duration = Duration::from_millis(150);
-/// How long a measurement is trusted, and how long an acknowledgement is waited for.
-pub const MEMORY: Duration = Duration::from_secs(1);
 
 const _: () = assert!(PATIENCE_MAX.as_millis() < HICCUP.as_millis());
 
@@ -75,7 +75,7 @@ impl Backoff {
             (self.strikes, self.struck_at) = (self.strikes(sent_at).saturating_add(1), now);
         }
         let wait = (queue - QUEUED) * (2 * (self.strikes - 1).min(4));
-        (self.queue, self.wait) = (queue, wait.clamp(QUEUED, MEMORY));
+        (self.queue, self.wait) = (queue, wait.clamp(QUEUED, LASTING));
         self.until = self.until.max(now + self.wait);
     }
 }
@@ -141,13 +141,23 @@ impl Credit {
     }
 
     pub fn acknowledge(&mut self, now: Time, sent_at: Time, bytes: usize) {
+        self.acknowledge_after(now, sent_at, bytes, Duration::ZERO);
+    }
+
+    /// A patch is read from one drive and merged on another before it is flushed. That takes about
+    /// another round trip, which on slow drives would pass for a queue.
+    pub fn acknowledge_patch(&mut self, now: Time, sent_at: Time, bytes: usize) {
+        self.acknowledge_after(now, sent_at, bytes, self.round_trip(Duration::ZERO));
+    }
+
+    fn acknowledge_after(&mut self, now: Time, sent_at: Time, bytes: usize, work: Duration) {
         let took = now - sent_at;
-        if self.is_late(took, QUEUED) {
+        if self.is_late(took, work + QUEUED) {
             if self.backoff.strikes(now) == 0 {
                 // The route may have just changed, and earlier round trips would hide that.
                 self.spell = Spell::new(now);
             }
-            self.backoff.strike(now, sent_at, took - self.round_trip(Duration::ZERO));
+            self.backoff.strike(now, sent_at, took - self.round_trip(work));
         }
         self.measure_base(now, took);
         self.measure_rate(now, took, bytes);
@@ -158,6 +168,11 @@ impl Credit {
         // One that is due is on its way to the greatest patience, which may yet be enough.
         let patience = if patience >= PATIENCE { PATIENCE_MAX } else { patience };
         self.spell.refused = self.spell.refused.max(Some(patience));
+    }
+
+    /// The other end has restarted, perhaps on other drives, so the base is measured afresh.
+    pub fn forget_base(&mut self) {
+        *self = Self::new(self.burst_bytes);
     }
 
     /// Something has gone unanswered for so long that it is no longer waited for.
@@ -172,7 +187,7 @@ impl Credit {
     }
 
     fn measure_base(&mut self, now: Time, took: Duration) {
-        if now - self.spell.began > MEMORY {
+        if now - self.spell.began > LASTING {
             let Spell { shortest, total, count, refused, .. } = self.spell;
             let is_steady = count > 0 && total / count <= shortest * 5 / 2;
             if is_steady && refused.is_some_and(|patience| self.is_late(shortest, patience)) {
@@ -296,7 +311,7 @@ mod tests {
 
     #[test]
     fn one_hiccup_is_no_standing_queue_and_hardly_stops_background_work() {
-        let (mut credit, start) = (Credit::new(1 << 20), Time(0) + MEMORY);
+        let (mut credit, start) = (Credit::new(1 << 20), Time(0) + LASTING);
         credit.acknowledge(start, start, PIECE);
         let end = start + ms(500);
         (0..100).for_each(|sent| credit.acknowledge(end, start + ms(sent), PIECE));
