@@ -19,9 +19,6 @@ pub const REQUEST_BYTES: u64 = BLOCK_BYTES as u64;
 /// A disk may have this many requests on their way, however large they are. A VM's queue holds so
 /// many requests and not so many bytes, so with fewer, large ones would be the first to break P4.
 pub const FLIGHTS_MIN: usize = 4;
-/// Where round trips are very long, it may have one more for each such time that the oldest has
-/// waited. A VM's queue of 32 takes eight round trips with the least, and they may exceed a second.
-pub const FLIGHT_INTERVAL: Duration = Duration::from_millis(125);
 /// A VM with a request waiting sends it within this long of there being room, even on a busy host.
 pub const REFILL_TIME: Duration = Duration::from_millis(150);
 

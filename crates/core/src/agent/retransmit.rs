@@ -18,7 +18,7 @@ use baton_proto::{ShardId, Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHT_INTERVAL, FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES};
+use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES};
 use super::route::{Leg, Route};
 use crate::flow::{Credit, Memory, PATIENCE_MAX};
 use crate::tuning::LASTING;
@@ -89,18 +89,8 @@ impl<T> RetransmitQueue<T> {
     }
 
     pub fn has_room(&self, now: Time) -> bool {
-        self.flights.len() < self.flights_min()
+        self.flights.len() < FLIGHTS_MIN
             || (self.flight_bytes as u64) < self.credit_bytes(now) + self.held_bytes()
-    }
-
-    /// How many requests may be on their way without credit. The number grows only so far, since the
-    /// wait may be one that they cause themselves.
-    pub fn flights_min(&self) -> usize {
-        if self.flight_bytes >= Memory::DEFAULT.volume_bytes() / 2 {
-            return FLIGHTS_MIN;
-        }
-        let intervals = (self.waited.as_micros() / FLIGHT_INTERVAL.as_micros()) as usize;
-        intervals.clamp(FLIGHTS_MIN, 4 * FLIGHTS_MIN)
     }
 
     pub fn set_backlogged_since(&mut self, since: Time) {

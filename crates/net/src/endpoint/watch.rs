@@ -19,9 +19,6 @@ use crate::fault::Fault;
 use crate::socket::Delivery;
 
 pub(super) const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// How long TCP has to mend a loss. A new connection takes several round trips too, and then all
-/// that was in flight is sent again. On a link that is full, that only causes more loss.
-const LOSS_ROUND_TRIPS: u32 = 16;
 /// Long, so that diallers don't fill the backlog of a process that is stopped.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// When the places for handshakes are all taken, perhaps by strangers who say nothing.
@@ -116,9 +113,8 @@ impl Line {
         match delivery {
             Delivery::Complete => Ok(!is_up || self.connection.backlog_bytes() > 0),
             Delivery::Pending => Ok(true),
-            Delivery::Failing if now - failing_since > LOSS_ROUND_TRIPS * round_trip => {
-                Err(Fault::Lossy)
-            }
+            // The retransmission has had its chance.
+            Delivery::Failing if now - failing_since > 2 * round_trip => Err(Fault::Lossy),
             Delivery::Failing => {
                 self.watch.failing_since = Some(failing_since);
                 Ok(true)

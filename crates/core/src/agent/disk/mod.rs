@@ -18,7 +18,7 @@ use self::reads::Purpose;
 use self::session::Session;
 use self::writes::Write;
 use super::job::{JobKey, Jobs};
-use super::limits::{AGENT_WINDOW_BYTES, IO_BYTES_MAX, SECTOR_BYTES};
+use super::limits::{AGENT_WINDOW_BYTES, FLIGHTS_MIN, IO_BYTES_MAX, SECTOR_BYTES};
 use super::piece;
 use super::retransmit::RetransmitQueue;
 use super::route::{Route, locate_round};
@@ -164,7 +164,7 @@ impl Disk {
         let share = AGENT_WINDOW_BYTES.saturating_sub(cx.stats.window_bytes) / 2;
         let room = 2 * self.queue.credit_bytes(cx.now) + self.queue.held_bytes();
         let taken = self.jobs.window_bytes();
-        taken > share || (taken > room && self.jobs.count() >= self.queue.flights_min())
+        taken > share || (taken > room && self.jobs.count() >= FLIGHTS_MIN)
     }
 
     /// Cuts up the jobs that the rate limit allows, and says when it will allow the next.

@@ -66,22 +66,6 @@ fn a_huge_write_goes_out_a_window_at_a_time_and_shares_it_with_reads() {
 }
 
 #[test]
-fn a_disk_whose_answers_take_seconds_has_more_on_its_way_but_not_without_end() {
-    let mut story = Story::owner(1);
-    story.write(1, 0, 64 * KIB, 1);
-    let mut sent_after = |ms| {
-        story.wait_ms(ms);
-        while story.agent.accepts(key(1)) {
-            story.write(1, 0, 64 * KIB, 1);
-        }
-        story.wire.iter().filter(|(_, sent)| matches!(sent.op, Op::Commit(_))).count()
-    };
-    assert_eq!(sent_after(350), FLIGHTS_MIN);
-    assert!((6..=8).contains(&sent_after(650)));
-    assert_eq!(sent_after(3000), 4 * FLIGHTS_MIN);
-}
-
-#[test]
 fn a_limited_volume_gets_its_rate_and_a_short_burst() {
     let by_requests = Limits { iops: Some(100), bytes_per_s: None };
     let by_bytes = Limits { iops: None, bytes_per_s: Some(400 * KIB) };
@@ -123,19 +107,12 @@ fn a_disk_takes_little_from_its_vm_while_answers_are_late_and_more_once_they_are
 /// Returns the backlog that the last of them tell of. The VM takes `idle_ms` to use any room.
 fn backlog_ms(answer_ms: u64, idle_ms: u64) -> u64 {
     let (mut story, mut backlog_ms) = (Story::owner(1), 0);
-    let fill = |story: &mut Story| {
+    for _ in 0..=5000 / (answer_ms + idle_ms) {
         while story.agent.accepts(key(1)) {
             story.write(1, 0, 256 * KIB, 1);
         }
-    };
-    for _ in 0..=5000 / (answer_ms + idle_ms) {
-        fill(&mut story);
         backlog_ms = story.wire.iter().map(|(_, sent)| sent.backlog_ms).max().unwrap_or(0);
-        // A long wait makes room too.
-        for _ in 0..answer_ms / 50 {
-            story.wait_ms(50);
-            fill(&mut story);
-        }
+        story.wait_ms(answer_ms);
         story.serve_all();
         story.wait_ms(idle_ms);
     }
