@@ -34,7 +34,24 @@ The measured build differed in one detail: shard 0's copyset was at its own rank
 
 ## What went wrong
 
-The run on a hundred nodes is told in the performance guide.
+**P4 broke on 98 nodes, and that is not fixed.** All 201 violations at a million IOPS came from two hypervisors that were starved of CPU, and all 20 at
+565,000 from one of those. The worst of the latter:
+
+```
+P4 on vm6592-d0: a request stalled for 11.5 s with a majority in reach
+    #301: Write of 65536 bytes at 19624624128 (Load) from h19-1 (tenure 2, dial 5), sent at 143.524564 s, Done at 155.051738 s
+```
+
+That machine could not carry its load, but overload should wait in the VMs, and not inside Baton. We got the same on 12 nodes, by giving one of six
+hypervisors a link of 400 Mbit/s (about two thirds of its load), 200 ms of delay and 4% of loss for 40 s. That is harsher, since TCP then retransmitted a quarter or more.
+
+| On that link | Volumes that broke P4 | Longest |
+| --- | --- | --- |
+| 48c2bf2 | 80 | 33 s |
+| d5a8708: up to 16 requests in flight without credit where round trips are long, and a redial only after 16 round trips | 82 | 35 s |
+
+Both changes are out again. The first also wasted a fifth of the capacity in the simulator's overloads. With or without them, an agent sent over a quarter of its
+requests twice, nearly all by way of a follower. Such a detour can't help when the host's own link is what is full, so that is the next thing to try.
 
 **Near saturation, Baton adds to the tail.** On 48 nodes at 10,000 IOPS each, the echo's p99 was 44 ms and a write's 1,084. A follower on a
 starved machine stays in the quorum until it is four times slower than the rest, and meanwhile sets its volumes' pace. We tried two changes on 12 nodes
