@@ -130,6 +130,8 @@ pub struct ExtentMut<'a> {
     /// Where its own begin among those, and how many there are.
     start: usize,
     count: &'a mut u16,
+    /// The whole map's [`Tally::logged`], which would otherwise take two passes for each write.
+    logged: &'a mut u64,
 }
 
 static NO_ROW: Row = Row { version: 0, page: None, data: Bits::NONE, homes: [None; EXTENT_UNITS] };
@@ -182,18 +184,20 @@ impl Map {
         let (first, within) = split(row);
         let chunk = Arc::make_mut(self.chunks.entry(first).or_default());
         match chunk.extent(within) {
-            Some(before) => self.tally -= before.tally(),
+            Some(before) => self.tally -= before.tally_without_logged(),
             None => chunk.add_row(within, row.layer()),
         }
         let (at, start) = (chunk.row_index(within), chunk.span(within).start);
         let (Chunk { rows, held, deltas, counts, .. }, mut all) = (chunk, Bits::ALL);
         let (held, count) = (held.get_mut(at).unwrap_or(&mut all), &mut counts[within as usize]);
-        let mut extent = ExtentMut { row: &mut rows[at], held, deltas, start, count };
+        let logged = &mut self.tally.logged;
+        let mut extent = ExtentMut { row: &mut rows[at], held, deltas, start, count, logged };
         let result = change(&mut extent);
-        self.tally += extent.as_ref().tally();
         if row.layer() != BOTTOM {
             self.stacks.set(row, *extent.held);
         }
+        let after = extent.as_ref().tally_without_logged();
+        self.tally += after;
         result
     }
 
@@ -299,6 +303,11 @@ impl<'a> ExtentRef<'a> {
     }
 
     pub fn tally(self) -> Tally {
+        let logged = self.deltas.iter().filter(|delta| delta.is_logged()).count() as u64;
+        Tally { logged, ..self.tally_without_logged() }
+    }
+
+    fn tally_without_logged(self) -> Tally {
         let is_owed =
             |unit: &usize| self.row.homes[*unit].is_none() && self.row.data.has_any_of_group(*unit);
         Tally {
@@ -306,7 +315,6 @@ impl<'a> ExtentRef<'a> {
             data_blocks: self.row.data.len(),
             owed_units: (0..EXTENT_UNITS).filter(is_owed).count() as u64,
             deltas: self.deltas.len() as u64,
-            logged: self.deltas.iter().filter(|delta| delta.is_logged()).count() as u64,
             ..Tally::default()
         }
     }
@@ -328,7 +336,10 @@ impl ExtentMut<'_> {
         let found = self.deltas[self.span()].binary_search_by_key(&block, Delta::block);
         match found.map(|at| self.start + at).map_err(|at| self.start + at) {
             Ok(at) if self.deltas[at].version > slot.version => return false,
-            Ok(at) => self.deltas[at] = delta,
+            Ok(at) => {
+                *self.logged -= u64::from(self.deltas[at].is_logged());
+                self.deltas[at] = delta;
+            }
             Err(_) if self.row.page.is_none() && self.row.version > slot.version => return false,
             Err(at) => {
                 // Doubling would waste a third of the largest table that there is.
@@ -339,6 +350,7 @@ impl ExtentMut<'_> {
                 *self.count += 1;
             }
         }
+        *self.logged += u64::from(delta.is_logged());
         self.held.set(block, true);
         self.row.data.set(block, slot.place != Place::Zeros);
         true
@@ -346,7 +358,10 @@ impl ExtentMut<'_> {
 
     pub fn drop_deltas(&mut self, blocks: Bits) {
         let dropped = self.deltas.extract_if(self.span(), |delta| blocks.contains(delta.block()));
-        *self.count -= dropped.count() as u16;
+        for delta in dropped {
+            *self.count -= 1;
+            *self.logged -= u64::from(delta.is_logged());
+        }
         if self.deltas.len() < self.deltas.capacity() * 3 / 4 {
             self.deltas.shrink_to_fit();
         }
@@ -432,5 +447,27 @@ impl SubAssign for Tally {
         self.logged -= less.logged;
         self.unapplied -= less.unapplied;
         self.sinking_layers -= less.sinking_layers;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tally_follows_deltas_that_are_added_replaced_refused_and_dropped() {
+        let (mut map, row) = (Map::default(), RowId::new(BOTTOM, 3));
+        let mut logged_after = |change: &dyn Fn(&mut ExtentMut)| {
+            map.edit(row, |extent| change(extent));
+            assert_eq!(map.tally(), map.extent(row).tally());
+            map.tally().logged
+        };
+        let slot = |version, place| Slot { version, place, sum: 0 };
+        assert_eq!(logged_after(&|it| _ = it.put(0, slot(1, Place::Log(10)))), 1);
+        assert_eq!(logged_after(&|it| _ = it.put(1, slot(2, Place::Log(11)))), 2);
+        assert_eq!(logged_after(&|it| _ = it.put(1, slot(3, Place::Log(12)))), 2);
+        assert_eq!(logged_after(&|it| _ = it.put(1, slot(3, Place::Home))), 1);
+        assert_eq!(logged_after(&|it| _ = it.put(1, slot(2, Place::Log(11)))), 1);
+        assert_eq!(logged_after(&|it| it.drop_deltas(Bits::ALL)), 0);
     }
 }
