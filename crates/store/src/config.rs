@@ -15,7 +15,7 @@ pub struct Config {
     pub commit_bytes_max: u64,
     /// How long a shard's log grows, room allowing, before its oldest blocks are written back.
     pub log_bytes: u64,
-    /// A log whose target is no longer than this is kept in memory too, for write-back.
+    /// A log whose target is no longer than this is kept in memory too, for write-back and reads.
     pub cached_log_bytes: u64,
     /// How much log a restart may have to replay.
     pub checkpoint_bytes: u64,

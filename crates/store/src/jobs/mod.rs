@@ -457,6 +457,12 @@ impl Jobs {
         {
             return self.answer_read(ticket, id, Err(Flawed));
         }
+        // A copy in memory must not pass for proof that the drive's has become readable.
+        if matches!(job.task, Task::Read(..))
+            && self.unreadable.blocks_in_any_layer(id, extent).is_empty()
+        {
+            job.blocks.iter_mut().for_each(|block| block.look_in_cache(engine));
+        }
         self.read_blocks(engine, job);
     }
 
@@ -635,6 +641,18 @@ impl Block {
             _ => None,
         };
         Self { row, number, slot, source, data, is_unreadable: false, is_read_again: false }
+    }
+
+    /// Spares the drive a read of what the log still has in memory. It is copied, since a reply that
+    /// waits for a slow host would otherwise hold on to a whole commit.
+    fn look_in_cache<Q: Queue>(&mut self, engine: &Engine<Q>) {
+        if let (Place::Log(address), Source::Drive(_)) = (self.slot.place, &self.source)
+            && let Some(data) = engine.log().cache().block(address)
+            && checksum(&data) == self.slot.sum
+        {
+            let data = Bytes::copy_from_slice(&data);
+            (self.source, self.data) = (Source::Memory(data.clone()), Some(data));
+        }
     }
 
     fn location(&self) -> Option<Location> {

@@ -1,4 +1,4 @@
-//! The log's latest writes, kept in memory so that write-back need not read them.
+//! The log's latest writes, kept in memory so that neither write-back nor a VM need read them.
 
 use std::collections::BTreeMap;
 

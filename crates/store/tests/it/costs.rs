@@ -185,6 +185,20 @@ fn large_writes_are_written_once() {
     assert!(cost.written <= 1.25, "{cost:?}");
 }
 
+#[test]
+fn a_block_that_the_log_has_in_memory_is_read_from_there() {
+    let reads_with = |cached_log_bytes| {
+        let mut trial = Trial::new(GIB, 10, Config { cached_log_bytes, ..Config::default() });
+        trial.write(7, 1);
+        trial.rig.flush();
+        let before = trial.rig.store.stats().client_read_bytes;
+        let read = trial.rig.read(VOLUME, Blocks { first: 7, count: 1 }).unwrap();
+        assert!(read.is_intact());
+        (trial.rig.store.stats().client_read_bytes - before) / BLOCK_BYTES as u64
+    };
+    assert_eq!([reads_with(0), reads_with(GIB)], [1, 0]);
+}
+
 /// One shard's half of a node of 8 GiB. The log begins empty, and is emptied again at the end.
 /// It is not cached, so that its reads count.
 #[test]
