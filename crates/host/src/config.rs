@@ -29,6 +29,10 @@ pub struct Config {
     /// Also present each attached volume as a kernel block device. See docs/OPENSTACK.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub devices: bool,
+    /// The longest wait that it spins through, while all of its waits are short. The default is
+    /// 200, and with 0 it always sleeps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spin_us: Option<u16>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use baton_core::agent::{self, Agent};
 use baton_daemon::ClusterVersion;
-use baton_net::{Credentials, Directory, Endpoint, NEVER, Place};
+use baton_net::{Credentials, Directory, Endpoint, NEVER, Place, Poller};
 use baton_proto::admin::AdminMessage;
 use baton_proto::{HostId, Link, Message, Party, Time};
-use mio::{Events, Poll, Token, Waker};
+use mio::{Events, Token, Waker};
 use tracing::info;
 
 use crate::archive::Archive;
@@ -26,7 +26,7 @@ const WAKER: Token = Token(0);
 const EVENTS_PER_TURN: usize = 256;
 
 pub struct Server {
-    poll: Poll,
+    poll: Poller,
     events: Events,
     endpoint: Endpoint,
     agent: Agent,
@@ -42,7 +42,7 @@ impl Server {
         credentials: &Credentials,
         version: &ClusterVersion,
     ) -> Result<Self, Error> {
-        let poll = Poll::new()?;
+        let poll = Poller::new(config.spin_us)?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let wake = move || waker.wake().expect("an eventfd can always be written");
 
@@ -121,11 +121,7 @@ impl Server {
         };
         let deadline = deadline.min(self.frontend.latencies.poll_timeout());
         // After a pause, news of clients that have gone must come before their input is read.
-        while let Err(error) = self.poll.poll(&mut self.events, baton_net::until(deadline)) {
-            if error.kind() != io::ErrorKind::Interrupted {
-                return Err(error);
-            }
-        }
+        self.poll.wait(&mut self.events, deadline)?;
         for event in &self.events {
             if event.token() == WAKER {
                 self.exports.take_in_news(&mut self.frontend)?;

@@ -15,6 +15,7 @@ mod frame;
 mod gateways;
 mod greeting;
 mod pki;
+mod poller;
 mod socket;
 mod tls;
 
@@ -23,6 +24,7 @@ pub use directory::Directory;
 pub use endpoint::{Endpoint, Event, FIRST_TOKEN, Place, Stats};
 pub use pki::{Authority, CERTIFICATE_LIFE, Certificate, ClusterId, Credentials, Fingerprint};
 pub use pki::{Key, PkiError, PublicKey, Trust, trusting_only, unix_s};
+pub use poller::Poller;
 
 #[cfg(test)]
 mod tests;

@@ -27,6 +27,10 @@ pub struct Config {
     /// The CPU that each shard keeps to. Without it they go wherever the kernel puts them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
+    /// The longest wait that a shard spins through, while all of its waits are short. The default is
+    /// 200, and with 0 it always sleeps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spin_us: Option<u16>,
     /// The folder with `ca.pem`, `cert.pem` and `key.pem`. It must be writable, for renewals.
     pub credentials: PathBuf,
     /// The folder for the node's own few files.

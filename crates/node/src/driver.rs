@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use baton_core::shard::Departure;
 use baton_daemon::ClusterVersion;
-use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now, until};
+use baton_net::{Credentials, Directory, Endpoint, Event, Place, Poller, entropy, now};
 use baton_proto::admin::{AdminMessage, Command};
 use baton_proto::{Message, NodeId, Output, Party, ShardId, Time};
 use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Interest, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{info, info_span};
 
@@ -33,7 +33,7 @@ const EVENTS_PER_TURN: usize = 1024;
 pub struct Driver {
     id: ShardId,
     cpu: Option<usize>,
-    poll: Poll,
+    poll: Poller,
     endpoint: Endpoint,
     uplink: Tap,
     /// What the uplink has passed on since the last turn.
@@ -62,7 +62,7 @@ impl Driver {
         let port = config.port.checked_add(index).ok_or(ConfigError::Ports)?;
         let address = SocketAddr::new(config.address, port);
         let place = Place { address: address.ip(), listen: Some(address.port()), shard: index };
-        let poll = Poll::new()?;
+        let poll = Poller::new(config.spin_us)?;
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)
             .map_err(|error| Error::Listen { address, error })?;
         endpoint.follow(version.clone());
@@ -125,13 +125,7 @@ impl Driver {
 
     /// The disk's event needs no handling, since every turn takes in what the disk has finished.
     fn wait(&mut self, events: &mut Events, deadline: Time) -> io::Result<()> {
-        let deadline = deadline.min(self.endpoint.poll_timeout());
-        // io_uring interrupts the wait in order to post completions.
-        while let Err(error) = self.poll.poll(events, until(deadline)) {
-            if error.kind() != ErrorKind::Interrupted {
-                return Err(error);
-            }
-        }
+        self.poll.wait(events, deadline.min(self.endpoint.poll_timeout()))?;
         for event in &*events {
             if event.token() == UPLINK {
                 self.news.extend(self.uplink.take_news());
