@@ -4,6 +4,7 @@ mod allocator;
 mod attachment;
 mod backup;
 mod bench;
+mod catalog;
 mod cert;
 mod drive;
 mod error;
@@ -93,6 +94,8 @@ enum Command {
     Control(role::Verb),
     /// List and revoke members' certificates, and replace the cluster's authority
     Cert(cert::Certs),
+    /// Rebuild a catalog that is empty or old
+    Catalog(catalog::Catalog),
     /// Show what each member runs, and finalise an upgrade
     Upgrade(upgrade::Upgrade),
     /// Print a shell's completion script
@@ -140,6 +143,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::BenchWorker(worker) => worker.run(),
         Command::Control(verb) => verb.run(Role::Control),
         Command::Cert(certs) => certs.run(),
+        Command::Catalog(catalog) => catalog.run(),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();

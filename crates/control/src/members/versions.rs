@@ -102,7 +102,8 @@ impl Versions {
         };
         let follow = async {
             loop {
-                match Self::settle(&self.catalog, &self.cluster, Version::OLDEST).await {
+                match Self::settle(&self.catalog.unguarded(), &self.cluster, Version::OLDEST).await
+                {
                     Err(error @ VersionError::Unknown(_)) => return error,
                     Err(error @ VersionError::Unrecorded(_)) => tracing::error!(%error),
                     // The catalog's troubles are reported elsewhere.
@@ -199,7 +200,7 @@ impl Versions {
     }
 
     async fn list_controllers(&self) -> Result<(), CatalogError> {
-        let present = self.catalog.all::<Presence>("").await?;
+        let present = self.catalog.unguarded().all::<Presence>("").await?;
         self.heard.lock().controllers = present.into_iter().map(|it| it.controller).collect();
         Ok(())
     }
