@@ -22,7 +22,7 @@ pub use page::{Page, PagePointer};
 pub use volume::{ALL_VERSIONS, Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
 
 use self::map::Map;
-use crate::layout::{Address, DriveNumber, ExtentKey, RowId};
+use crate::layout::{Address, COLD_START, DriveNumber, ExtentKey, RowId};
 
 /// A clone shares its volumes until they change, so it costs little.
 #[derive(Clone, Default)]
@@ -121,7 +121,9 @@ impl Index {
             }
             Change::Put { key: (volume, extent), homes, slots } => {
                 let slots = slots.into_iter().map(|(block, slot)| match slot.place {
-                    Place::Log(offset) => (block, slot.at(Place::Log(address + offset))),
+                    Place::Log(offset @ ..COLD_START) => {
+                        (block, slot.at(Place::Log(address + offset)))
+                    }
                     _ => (block, slot),
                 });
                 self.edit(volume, |it| it.put(extent, homes, slots, garbage))?;
@@ -144,7 +146,7 @@ impl Index {
             Change::Verified((volume, extent)) => {
                 self.edit(volume, |it| it.set_verified(extent))?
             }
-            Change::Image(_) => {}
+            Change::Image(_) | Change::ColdSegment(..) => {}
             Change::Sink { key: (volume, row), how } => {
                 self.edit(volume, |it| it.sink(row, how, garbage))??;
             }
