@@ -36,6 +36,9 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
+- [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
+- [Large payloads](aligned-payloads.md): copied, or received into aligned memory.
+- [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, and gives nothing back.

@@ -27,7 +27,9 @@ These are the same runs as for [one io_uring](one-ring.md): in memory, in turns,
 | Write p99, ms | 12.8, 11.4, 12.4 | 13.4, 11.9, 13.6 |
 | `aged.toml`: IOPS for each busy core | 1,713, 1,750, 1,624 | 1,734, 1,674, 1,517 |
 | Write p99, ms | 8.8, 11.4, 21.2 | 9.2, 8.5, 39.0 |
-PROFILE
+
+In one profile each of one volume's 1 MiB writes, on disk, copying fell from 11.5% of the nodes' CPU to 8.5%, and from 9.0% of the host's to 5.7%. A write took 4,951 and 4,710 µs on the nodes.
+
 ## Decision
 
 Aligned, narrowly. Hosts used 4% less CPU on large requests in each pair. On the nodes, and for small requests, the runs can't tell the two apart.

@@ -22,8 +22,7 @@ These were reasoned at first, and not measured against each other.
 150 µs before sleeping. The machine was losing a quarter of its time to other guests, and two runs of
 the unchanged code differed by half (4 KiB write at depth 1: p50 2.4 and 1.6 ms). Sending first showed
 no gain (2.5 and 2.9 ms). Polling's one run had the lowest latencies (write 1.3 ms; read 179 µs,
-against 522 and 305), and the most CPU for each read. Neither is in the code. Polling deserves a
-quiet machine.
+against 522 and 305), and the most CPU for each read. Polling was [taken up later](wake-ups.md#spinning).
 
 ## Decision
 

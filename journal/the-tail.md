@@ -59,7 +59,7 @@ So it is the disk, which on one machine the nodes share with the catalog and eve
 ## Decision
 
 - The descriptor table is grown while the process has one thread.
-- A node can be given `cpus`. It does not poll: that bought a sixth of the median for two thirds more CPU, and nothing at the p99.
+- A node can be given `cpus`. It does not poll before every sleep: that bought a sixth of the median for two thirds more CPU, and nothing at the p99. It now [spins while its waits are short](wake-ups.md#spinning).
 - An agent's I/O thread touches no file, and the embedded catalog rests between commits.
 - Moves are not spread over the ten seconds allowed. That would take a limit of 200 a second, and the storm needs 300.
 

@@ -16,7 +16,7 @@ In the drain, a request costs 350 to 450 µs of CPU, a third of it on the host. 
 | Our own code and libraries | 38 | 43 |
 | of which copying; encryption | 4; 4 | 4; 2 |
 
-No read ends in `EAGAIN`, and timers take 1%. No function of ours has 3%. The same code takes a quarter as much for each request under deep queues, where one turn serves many.
+No read ends in `EAGAIN`, and timers take 1%. No function of ours has 3%. The same code takes a fifth as much for each request under deep queues, where one turn serves many.
 So the cost is in turns. A write takes about ten, each on a thread that has just been woken.
 
 ## Options
@@ -37,9 +37,25 @@ Under deep queues, on disk, the profile showed two things that were worth doing:
 
 - Each write went twice over its extent's deltas, to count them. That was 5% of the nodes' CPU.
 - Starting a read on the drive was 30%, even where the log's cache held the block.
-SPIN
+
+### Spinning
+
+[Spinning before every sleep](the-tail.md#cores) once cost two thirds more CPU. A thread can instead spin, for up to 200 µs, only once 3.2 ms have passed with no longer wait.
+One volume, on disk, in turns, for 2 s each:
+
+| | Always sleeps | Spins while waits are short |
+| --- | --- | --- |
+| 4 KiB read at depth 1: p50, µs | 395, 354, 305 | 326, 208, 257 |
+| CPU for each, µs | 347, 434, 313 | 370, 400, 362 |
+| 4 KiB write at depth 1: p50, µs | 1,028, 889, 922 | 987, 815, 954 |
+| 4 KiB writes at depth 32, IOPS | 10,845, 9,167, 8,916 | 17,239, 9,232, 10,484 |
+| 4 KiB reads at depth 32, IOPS | 25,054, 11,390, 21,101 | 24,090, 24,794, 24,208 |
+
+That machine interrupted the spinning often. On a quiet one, expect a larger gain, and up to three whole cores for one volume at depth 1.
+
 ## Decision
 
+- Shards and agents spin while their waits are short ([`net/poller.rs`](../crates/net/src/poller.rs)). `spin_us = 0` turns that off.
 - A write counts only the deltas that it changes.
 - A VM's read takes a block from the log's cache if it is there. **This helps only a store small enough for its log to be cached,** and only for blocks written lately. The scrub and repair still read the drive.
 - Turns are not spaced out. That doubled the median write for 5% of the CPU, and latency comes first.
