@@ -52,6 +52,7 @@ One volume, on disk, in turns, for 2 s each:
 | 4 KiB reads at depth 32, IOPS | 25,054, 11,390, 21,101 | 24,090, 24,794, 24,208 |
 
 That machine interrupted the spinning often. On a quiet one, expect a larger gain, and up to three whole cores for one volume at depth 1.
+We have not measured the drain with and without it. By the rule it should seldom spin there, and more as the load rises.
 
 ## Decision
 
