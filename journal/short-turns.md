@@ -25,3 +25,4 @@ Each stage is spread over turns. A turn's share rises with write-back's debt, as
 ## What went wrong
 
 The check that a segment is empty still takes one turn, and so does a checkpoint's copy of the index. We have no run on a quiet machine that shows the gain in the drain's p99.
+On a busy one, where the driver's own p99 lateness was 4.6 ms, a short drain in memory had a write p99 of 10.1 ms and 2,336 IOPS per busy core. 571e0bb had 9.9 ms and 2,412.
