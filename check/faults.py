@@ -1,4 +1,4 @@
-"""The faults. Each starts from a healthy cluster, and all but one keep within docs/PROMISES.md."""
+"""The faults. Each starts from a healthy cluster, and all but one keep within docs/LIMITS.md."""
 
 import asyncio
 import contextlib

@@ -85,5 +85,4 @@ killed had probably left the file system nearly full, and there is then no cold 
 - **Our model first took the pieces to be 256 KiB,** and so favoured sending half-full units home. The runs disagreed. With pieces of 1 MiB it fits them.
 - Shortening the log of every small store made the simulated overloads worse. So did a cold log behind a log that was as long as the data. Neither was kept.
 - We expected a shorter log to cure the start. At 64 MiB it did not.
-- The cold log's slabs counted toward the log's floor, so a store that filled quickly could stop committing for good. A reviewer found it.
 - Cold blocks on a drive that returned old passed for sound until they were read.
