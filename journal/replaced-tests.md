@@ -594,6 +594,13 @@ in write-back are still caught, which their tests demand. No test filled a store
 That reader changed `the_blocks_of_a_store_match_the_samples`, and nobody else has read that. It failed in 2 runs of 12 on a busy disk, and in none in memory. Its clock is
 the rig's, and races ahead while a real read is under way, so the store gave the drive up for hung. Its store now waits for ever. The assertions stay.
 
+The same goes for two tests of snapshots, each of which failed once on a busy machine.
+
+| Test | Change |
+| --- | --- |
+| `a_snapshot_whose_controller_died_is_finished_if_its_markers_landed` | It stopped the agent, which may wake to a reset connection and never read its order. Slow drives now hold the markers up instead. The assertions stay. |
+| The benchmark's `snapshot` event | It dropped a call for an export when the host went down, and that call could take effect after the one that closed the export. It now awaits the answer. |
+
 ## An old catalog is no longer used
 
 Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 
 use crate::api::repeated;
 use crate::etcd::{Etcd, cluster_on};
+use crate::failure_domains::delay_disk;
 use crate::harness::{Api, GIB, Load, MIB, TestCluster, fetch, noise, run, wait_until};
 
 const KIB: u64 = 1024;
@@ -458,11 +459,11 @@ fn a_snapshot_of_a_deleted_volume_can_be_salvaged() {
     api.delete(&format!("volumes/{name}")).refused(400, "not a name");
 }
 
-/// Calls for a snapshot of a VM whose agent is stopped, and kills the controller while it waits.
-fn orphan_a_snapshot(cluster: &TestCluster) {
+/// Calls for a snapshot of a VM whose markers are held up, and kills the controller while it waits.
+fn orphan_a_snapshot(cluster: &TestCluster, hold_up: impl FnOnce()) {
     let vm = cluster.api.vm("vm", "h1", &["a", "b"], GIB);
     disk(&vm, "b").write(0, &[1; 4096]).unwrap();
-    cluster.process("h1").pause().unwrap();
+    hold_up();
     let body = json!({ "name": "orphan", "volumes": ["a", "b"] }).to_string();
     thread::scope(|scope| {
         let call = scope.spawn(|| cluster.api.send("POST", "snapshots", &body));
@@ -476,8 +477,9 @@ fn orphan_a_snapshot(cluster: &TestCluster) {
 #[test]
 fn a_snapshot_whose_controller_died_is_finished_if_its_markers_landed() {
     let cluster = TestCluster::start();
-    orphan_a_snapshot(&cluster);
-    cluster.process("h1").resume().unwrap();
+    let delay_all = |ms| ["n1", "n2", "n3"].iter().for_each(|it| delay_disk(&cluster, it, ms));
+    orphan_a_snapshot(&cluster, || delay_all(2500));
+    delay_all(0);
     cluster.revive("c1");
     wait_until("it was there", || cluster.api.get("snapshots/orphan").status == 200);
     assert_eq!(head(&cluster.api.export("orphan", "h2", None)["b"], 4096), [1; 4096]);
@@ -487,7 +489,7 @@ fn a_snapshot_whose_controller_died_is_finished_if_its_markers_landed() {
 fn a_snapshot_whose_controller_died_is_undone_and_its_late_markers_take_nothing() {
     let cluster = TestCluster::start();
     let api = &cluster.api;
-    orphan_a_snapshot(&cluster);
+    orphan_a_snapshot(&cluster, || cluster.process("h1").pause().unwrap());
     cluster.revive("c1");
     wait_until("it was undone", || control_metric(&cluster, "snapshots_undone_total") == Some(1));
     wait_until("the volumes knew", || control_metric(&cluster, "unfinished") == Some(0));

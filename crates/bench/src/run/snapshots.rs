@@ -96,9 +96,12 @@ impl Run {
         self.patiently("finding a host to read a snapshot on", any_host).await?;
         let (host, host_name) = hosts().choose(rng).expect("one was just found");
         let began = self.clock.now();
+        // This is awaited whatever becomes of the host. A call that was dropped could take effect
+        // after the one that closes the export.
+        let export = api.export_snapshot(name, host_name, None);
+        let export = self.call("exporting a snapshot", export).await;
         let read = async {
-            let export = api.export_snapshot(name, host_name, None);
-            let export = self.call("exporting a snapshot", export).await?;
+            let export = export?;
             let exports = vm.place(host, &export.exports)?.exports;
             let order = Order::Sample { vm: vm.id, name: name.into(), call: call.clone(), exports };
             self.patiently("reading a snapshot", worker.order(order)).await
