@@ -39,6 +39,9 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Third copies](third-copies.md): all three at once, or two and the third gathered.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
+- [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
+- [Large payloads](aligned-payloads.md): copied, or received into aligned memory.
+- [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
