@@ -39,6 +39,9 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Third copies](third-copies.md): all three at once, or two and the third gathered.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
+- [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
+- [Large payloads](aligned-payloads.md): copied, or received into aligned memory.
+- [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
@@ -73,7 +76,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The baseline](baseline.md), against which speed is measured.
 - [The independent check](independent-check.md).
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
-- [Scaling](scaling.md): from 3 nodes to 102.
+- [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.
 - [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.

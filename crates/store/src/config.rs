@@ -15,7 +15,7 @@ pub struct Config {
     pub commit_bytes_max: u64,
     /// How long a shard's log grows, room allowing, before its oldest blocks are written back.
     pub log_bytes: u64,
-    /// A log whose target is no longer than this is kept in memory too, for write-back.
+    /// A log whose target is no longer than this is kept in memory too, for write-back and reads.
     pub cached_log_bytes: u64,
     /// The most spare space that a shard takes for its cold log. With none, all survivors go home.
     pub cold_log_bytes: u64,
