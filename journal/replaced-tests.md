@@ -456,7 +456,6 @@ These changed with the [way to install](keys.md).
 ## Snapshots in the store and the simulator
 
 These changed with [layers](layers.md) and [clones](clones.md). Someone who wrote none of it has read them, and the verdict follows the table.
-These changed with [layers](layers.md) and [clones](clones.md).
 
 | Test | Change |
 | --- | --- |
@@ -591,10 +590,10 @@ Someone who wrote neither version read these. The first and the last are **as st
 about 420,000 blocks are written back, where it was 840,000, and 170 write-backs are torn, where it was 210. That is enough while the planted bugs
 in write-back are still caught, which their tests demand. No test filled a store that had a cold log, and [that hid a bug](cold-log.md#what-went-wrong).
 
-That reader changed `the_blocks_of_a_store_match_the_samples`, and nobody else has read that. It failed in 2 runs of 12 on a busy disk, and in none in memory. Its clock is
+That reader changed `the_blocks_of_a_store_match_the_samples`. It failed in 2 runs of 12 on a busy disk, and in none in memory. Its clock is
 the rig's, and races ahead while a real read is under way, so the store gave the drive up for hung. Its store now waits for ever. The assertions stay.
 
-The same goes for two tests of snapshots, each of which failed once on a busy machine.
+It also changed two tests of snapshots, each of which failed once on a busy machine.
 
 | Test | Change |
 | --- | --- |
@@ -616,8 +615,9 @@ Four tests in `late_calls.rs` described what a controller did with a catalog tha
 | Test | Change |
 | --- | --- |
 | `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | It failed its own precondition again, since which drive gets a unit depends on write-back's timing. It now overwrites one run after another until one lands on the second drive, and takes the old image just before that. Its assertions stay. |
+
 `a_disk_can_be_taken_away_and_the_lead_cannot` had failed since connections let a claimed attachment lose its lead volume. It now demands the
-refusal of an export that is not claimed, and success for one that is. Nobody else has read that, or the two tightened tests above.
+refusal of an export that is not claimed, and success for one that is.
 `a_move_that_is_under_way_at_the_loss_is_finished` then failed once, on its demand for a move in the rebuilt catalog. The members had already changed, so
 rightly there was none. Its log showed a real fault: the old node counted as removed at once. It now demands that the removal waits. A test of the plan has the move.
 
@@ -640,3 +640,5 @@ named here are new signatures, or only add to a test. **No limit on a stall is l
 | The device test's script | Stricter. Its waits now have a limit, and its agents no longer inherit a device. The two devices that stay at the end are those of its pretended reboot. | |
 | Cinder's `service_down_time` | Sound. It is Cinder's own timer, and no limit on Baton. So nothing shows that the driver never holds up Cinder's heartbeats. | |
 | The simulator's excuse of ENOSPC for a clone's read | **Wider than [the guide](../docs/SNAPSHOTS.md):** it lasted for ever. | Only if the volume was filling while the read was in flight. It still does not ask which blocks were lacking. |
+| `the_blocks_of_a_store_match_the_samples`, `a_snapshot_whose_controller_died_is_finished…` | As strict. The first is no test of faults. The second now leans on a delay of 2.5 s, and fails if its markers land before the kill. | |
+| `a_shard_has_as_few_peers…` | **Looser, and not listed:** the fewest peers are 4, where they were 6. That is the rule of [copysets](scaling.md). A new test demands 10 peers for each node of four shards. | Left. |
