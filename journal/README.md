@@ -11,6 +11,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Fencing](fencing.md): what reservations taught us, and where the check goes.
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
 - [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
+- [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Layers](layers.md): how replicas keep snapshots, repair them and free their space.
@@ -33,11 +34,17 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The benchmark's disk](the-write-cache.md): what brings on a shared virtual disk's slow spells.
 - [Waits that were not the data path's](the-tail.md): a 50 ms stall, pinning, polling, and the pileup.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
+- [Short turns](short-turns.md): write-back spreads each stage over many.
+- [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
+- [Third copies](third-copies.md): all three at once, or two and the third gathered.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
+- [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
+- [Large payloads](aligned-payloads.md): copied, or received into aligned memory.
+- [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
-- [A node's memory](node-memory.md): why it takes huge pages, and gives nothing back.
+- [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
 
 
 ## The control plane
@@ -69,7 +76,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [The baseline](baseline.md), against which speed is measured.
 - [The independent check](independent-check.md).
 - [Separate machines](separate-machines.md): power loss, partitions and destroyed nodes.
-- [Scaling](scaling.md): from 3 nodes to 102.
+- [Scaling](scaling.md): what a request costs among many peers, copysets, and a hundred nodes.
 - [The storm](storm.md): why targets changed when CPU was short, and where a glitch's last second goes.
 - [Real clients](real-clients.md): a guest under QEMU and libvirt, fio and libnbd.
 - [Comparing with Ceph](ceph-comparison.md), and giving it the benefit of each doubt.
@@ -83,4 +90,5 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 
 ## The code
 
+- [Constants](constants.md): a few shared time scales, and how they are counted.
 - [Libraries](libraries.md): what each is for, and where its choice is explained.

@@ -455,7 +455,7 @@ These changed with the [way to install](keys.md).
 
 ## Snapshots in the store and the simulator
 
-These changed with [layers](layers.md) and [clones](clones.md). Not yet read by anyone else.
+These changed with [layers](layers.md) and [clones](clones.md). Someone who wrote none of it has read them, and the verdict follows the table.
 
 | Test | Change |
 | --- | --- |
@@ -464,6 +464,14 @@ These changed with [layers](layers.md) and [clones](clones.md). Not yet read by 
 | The simulator's check that a whole replica has no gap on its disk | The gap of a clone's or a revert's origin doesn't count, while the volume has that origin. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: it also counts snapshots, clones, reverts and sunk blocks. |
 | The store's tests that build a `Want` or a `Patch` | They give the new fields their defaults. |
+
+The listed seeds were **not as strict,** since a shifted fault may miss what it once found. Each now runs twice, with snapshots and without.
+The check of refusals allows what [the guide](../docs/SNAPSHOTS.md#space-and-limits) now says, and a little more: it goes on excusing a clone's reads
+once the clone is full. The rest are as strict.
+
+That reader made one test stricter: `a_full_cluster_refuses_a_snapshot…` also demands that a revert is refused. And the store's tests add up
+a snapshot's space from its steps, against the same figures.
+
 ## Targets that were asserted to stay on a sick node
 
 [One judgement of health](health.md) moves them. Each test's other limits are unchanged.
@@ -538,27 +546,60 @@ The same reader made one change that nobody else has read. In half of the simula
 That adds a fault to the recorded seeds 21, 22, 26 and 2541, and changes none of their dice. And the simulator's leader now weighs only the volumes that have been created.
 A real one places none on a node that has never joined, but the simulator does, and seed 1293 then waited for ever.
 
-Nor has anyone else read these. Two tests asserted that a shard keeps its identity through a start that lacks the other of two drives, which [seed 3806](write-offs.md) showed to be unsafe.
+Two tests asserted that a shard keeps its identity through a start that lacks the other of two drives, which [seed 3806](write-offs.md) showed to be unsafe.
 
 | Test | Now |
 | --- | --- |
 | `a_drive_that_returns_old_counts_as_empty…`, `an_emptied_drive_costs_only_the_shard…` | With three drives, every old assertion holds. With two, the identity must change and the shard must keep its whole log. The limits on time stay. A limit on the blocks repaired, in 2fbeaa5, never passed: it counted the writes missed while rejoining. |
 | The model test, and `a_drive_is_added_and_another_drained…` | Their rig records a drive's removal in a roster, as a node does. The assertions stay. |
+
+Someone who wrote neither version read these, and found them **as strict.** The one assertion that is reversed, for two drives, demanded the very thing
+that lost writes. The new tests cover both sides of it: a log that has left a drive, and a root that only one of three drives has.
+
 ## A second old disk, before the first was found out
 
 Seed 501172 (at 5158200) left a volume without a majority. One node came back with an old disk and held none of the volume, so the simulator thought that all had recovered,
 and gave a second node an old disk. The first was then made a voter, and only afterwards learnt from the catalog that it was old. That is two lost disks at once, which no promise
 covers. Nothing acknowledged was lost. The simulator now waits for an old disk to be found out before it harms another node.
 
+## A second outsider's verdicts, from health to seed 501172
+
+The tests of health, the scheduler and a host's timers were compared with 571e0bb once more, by someone who wrote none of them. That reader agrees with
+the verdicts above, but for the first two rows. The tests of gateways and keys were not read again.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `disks_that_are_all_capped_and_equally_busy…` | **Looser, and outside the exception.** Its guard asserted no rule. Nothing was left to show that targets stay while requests wait over 100 ms. | A second test has the old guard and assertion, on disks that are capped three times lower. |
+| `a_full_link_that_every_majority_needs…` | **Looser than it had to be.** Any volume could change its target twice. | Only the full link's targets may. The kill may change each once, and the healthy node's must stay. |
+| The simulator waits for an old disk to be found out (seed 501172) | Sound. The old test already meant to harm one node at a time, and overlooked a node that held no replica yet. No assertion changed. A second fault now comes later in some seeds. | |
+| A node loses its roster in half of the outages; the leader weighs only created volumes | Stricter, and sound, by their description. | |
+| With snapshots: the seeds, the gap of an origin, and the store's counts | As strict. Only the origin's own version is excused, and only while the volume has that origin. | |
+| With snapshots: ENOSPC for a trim's edge, or a clone's read | **Looser,** as admitted, in runs that have both a snapshot and a full disk. The read stays excused after the clone has been filled. | Left. |
+
 ## The cold log
 
-These changed with [the cold log](cold-log.md). Not yet read by anyone else.
+These changed with [the cold log](cold-log.md).
 
 | Test | Change |
 | --- | --- |
 | `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | Its store has no cold log. With one, it failed its own precondition: that the last run lands on the second drive. Its assertions stay. |
 | All that use `Config::tiny()` | Unchanged, but their stores now have a cold log of 4 MiB, so fewer of their blocks go straight home. |
 | `a_few_hundred_seeds_take_the_store_down_every_path` | Stricter: the seeds must reach the cold log too. |
+
+Someone who wrote neither version read these. The first and the last are **as strict.** The second keeps its assertions, and goes home less often: in 1,000 seeds
+about 420,000 blocks are written back, where it was 840,000, and 170 write-backs are torn, where it was 210. That is enough while the planted bugs
+in write-back are still caught, which their tests demand. No test filled a store that had a cold log, and [that hid a bug](cold-log.md#what-went-wrong).
+
+That reader changed `the_blocks_of_a_store_match_the_samples`. It failed in 2 runs of 12 on a busy disk, and in none in memory. Its clock is
+the rig's, and races ahead while a real read is under way, so the store gave the drive up for hung. Its store now waits for ever. The assertions stay.
+
+It also changed two tests of snapshots, each of which failed once on a busy machine.
+
+| Test | Change |
+| --- | --- |
+| `a_snapshot_whose_controller_died_is_finished_if_its_markers_landed` | It stopped the agent, which may wake to a reset connection and never read its order. Slow drives now hold the markers up instead. The assertions stay. |
+| The benchmark's `snapshot` event | It dropped a call for an export when the host went down, and that call could take effect after the one that closed the export. It now awaits the answer. |
+
 ## An old catalog is no longer used
 
 Four tests in `late_calls.rs` described what a controller did with a catalog that it had lost or that was restored. It now does
@@ -569,5 +610,35 @@ Four tests in `late_calls.rs` described what a controller did with a catalog tha
 | `a_controller_that_has_lost_its_catalog_erases_and_closes_nothing` | It waits for the advice to rebuild, and not for four members to be turned away. The rest stays. |
 | The three that restore a backup | Each rebuilds after the restore. One had demanded that a moved VM's disk be *closed*, and now that it still takes writes. One first ends the removal that the rebuild has recovered. |
 
+## Write-back in short turns
+
+| Test | Change |
+| --- | --- |
+| `a_log_whose_drive_returns_old_is_given_away_by_the_other_drives` | It failed its own precondition again, since which drive gets a unit depends on write-back's timing. It now overwrites one run after another until one lands on the second drive, and takes the old image just before that. Its assertions stay. |
+
+`a_disk_can_be_taken_away_and_the_lead_cannot` had failed since connections let a claimed attachment lose its lead volume. It now demands the
+refusal of an export that is not claimed, and success for one that is.
 `a_move_that_is_under_way_at_the_loss_is_finished` then failed once, on its demand for a move in the rebuilt catalog. The members had already changed, so
 rightly there was none. Its log showed a real fault: the old node counted as removed at once. It now demands that the removal waits. A test of the plan has the move.
+
+## A third outsider's verdicts, from snapshots to the cold log
+
+Every change to an existing test or to the simulator's checks since b50d6cd was compared with its original, by someone who wrote none of them. Those not
+named here are new signatures, or only add to a test. **No limit on a stall is looser, and no seed has changed.** Those that were tightened were run again.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `a_full_link_that_every_majority_needs…`, and both `disks_that_are_all_capped…` | As strict as the second outsider meant. The second test has the old guard and assertion, under a lower cap. | |
+| `a_disk_can_be_taken_away…` | The rule is safe for P5 and P6. The lead volume only decides between a switch and an abort. It may go only once every claim is committed, and a disk leaves only after any migration has ended. But the test did not look at what the agent then serves. | The former lead refuses a write, and the last disk takes one. |
+| `a_controller_that_has_lost_its_catalog_erases…` | **Looser.** One node's word brings the advice, so the host might not have come back yet to have its export closed. | It waits until every node and host is connected. |
+| The three in `late_calls.rs` that restore a backup | Rightly changed, and the moved VM's is stricter. `catalog.rs` has what happens before the rebuild. | |
+| `a_move_that_is_under_way_at_the_loss…` | As strict. The demand that went was a race. | |
+| `a_controllers_machine_that_is_restored…` | **Looser, and not listed:** its load was put off until the nodes were back. No limit on a stall holds while all are paused, but nothing was left in flight. | Each busy disk has a write waiting throughout, which must succeed. |
+| `a_store_that_fills_up_faster_than_its_cold_log_empties…` | **Looser than its draft, and not listed.** It stopped at the first sign of a shortage, and had dropped three cases. | It goes on until space is scarce, in all seven. |
+| `a_log_whose_drive_returns_old…`, twice | As strict. Only its set-up has changed, though it no longer has a cold log. Zeroing the log's first lap changed no test. | |
+| The two tests of seed 3806 | As strict with three drives. With two, the old ones demanded what was unsafe. | |
+| The device test's script | Stricter. Its waits now have a limit, and its agents no longer inherit a device. The two devices that stay at the end are those of its pretended reboot. | |
+| Cinder's `service_down_time` | Sound. It is Cinder's own timer, and no limit on Baton. So nothing shows that the driver never holds up Cinder's heartbeats. | |
+| The simulator's excuse of ENOSPC for a clone's read | **Wider than [the guide](../docs/SNAPSHOTS.md):** it lasted for ever. | Only if the volume was filling while the read was in flight. It still does not ask which blocks were lacking. |
+| `the_blocks_of_a_store_match_the_samples`, `a_snapshot_whose_controller_died_is_finished…` | As strict. The first is no test of faults. The second now leans on a delay of 2.5 s, and fails if its markers land before the kill. | |
+| `a_shard_has_as_few_peers…` | **Looser, and not listed:** the fewest peers are 4, where they were 6. That is the rule of [copysets](scaling.md). A new test demands 10 peers for each node of four shards. | Left. |
