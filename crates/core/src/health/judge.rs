@@ -11,13 +11,11 @@ use std::time::Duration;
 use baton_proto::health::{Diagnosis, Symptom, Verdict};
 
 use super::Latency;
-use crate::tuning::{JITTER, LASTING, RECENT};
+use crate::tuning::{HOLD_DOWN_MAX, JITTER, LASTING, RECENT};
 
 /// A shard is far slower than another if its latency is this many times as long, and longer by more
 /// than jitter.
 pub const FAR_SLOWER: u32 = 4;
-/// A hold-down doubles up to this, and a sickness that is older is forgotten.
-const HOLD_DOWN_MAX: Duration = Duration::from_secs(3600);
 
 pub fn is_far_slower(latency: Duration, other: Duration) -> bool {
     latency >= (other * FAR_SLOWER).max(other + JITTER)

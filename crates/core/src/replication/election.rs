@@ -20,7 +20,7 @@ use super::group::Group;
 use crate::context::Context;
 use crate::health::is_far_slower;
 use crate::peers::{Life, Peer, Touch};
-use crate::tuning::{ELECTION_TIME, JITTER, LASTING, RECENT, backoff};
+use crate::tuning::{ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, backoff};
 
 /// The target that we last heard from.
 #[derive(Clone, Copy, PartialEq)]
@@ -55,21 +55,26 @@ impl Rank {
 struct Escape {
     /// What condemned the target that it left.
     latency: Duration,
-    /// `None` once the trouble has followed it.
-    expires_at: Option<Time>,
+    expires_at: Time,
 }
 
 impl Escape {
     fn after(now: Time, verdict: Verdict) -> Option<Self> {
         let Verdict::Sick(diagnosis) = verdict else { return None };
         let latency = Duration::from_micros(diagnosis.latency_us.into());
-        may_be_load(diagnosis).then_some(Self { latency, expires_at: Some(now + RECENT) })
+        may_be_load(diagnosis).then_some(Self { latency, expires_at: now + RECENT })
     }
 
     fn explains(self, now: Time, diagnosis: Diagnosis, latency: Duration) -> bool {
-        self.expires_at.is_none_or(|at| now < at)
-            && may_be_load(diagnosis)
-            && !is_far_slower(latency, self.latency)
+        now < self.expires_at && may_be_load(diagnosis) && !is_far_slower(latency, self.latency)
+    }
+
+    /// Takes in that the present target is sick. Trouble that has followed the volume is remembered
+    /// for long, but not for ever, or a real fault of that target's would be put down to load too.
+    fn note_sickness(&mut self, now: Time, diagnosis: Diagnosis, latency: Duration) {
+        if self.explains(now, diagnosis, latency) {
+            self.expires_at = now + HOLD_DOWN_MAX;
+        }
     }
 }
 
@@ -186,9 +191,8 @@ impl Election {
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
         if let Some((diagnosis, latency)) = self.diagnosis(cx, group)
             && let Some(escape) = &mut self.escape
-            && escape.explains(cx.now, diagnosis, latency)
         {
-            escape.expires_at = None;
+            escape.note_sickness(cx.now, diagnosis, latency);
         }
         let is_orphan = self.wants_target(cx, group);
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
@@ -333,5 +337,23 @@ impl Election {
         if is_flushed || group.other_voters().next().is_some() {
             group.stand(cx);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trouble_that_followed_a_volume_is_forgotten_once_its_target_has_long_been_well() {
+        let diagnosis =
+            Diagnosis { symptom: Symptom::Flush, latency_us: 50_000, peers_latency_us: 1000 };
+        let (latency, followed_at) = (Duration::from_millis(50), Time(0) + RECENT / 2);
+        let mut escape = Escape::after(Time(0), Verdict::Sick(diagnosis)).unwrap();
+        assert!(!escape.explains(Time(0) + RECENT, diagnosis, latency));
+
+        escape.note_sickness(followed_at, diagnosis, latency);
+        assert!(escape.explains(followed_at + HOLD_DOWN_MAX / 2, diagnosis, latency));
+        assert!(!escape.explains(followed_at + HOLD_DOWN_MAX, diagnosis, latency));
     }
 }
