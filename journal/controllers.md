@@ -56,3 +56,4 @@ each minute in case only another controller had lost it.
 - Under a bulk creation, status called 130 volumes unavailable that had yet to hold their first election. A shard now reports a replica only if it has no target at two reports in a row.
 - A shard that missed a volume's deletion kept its replica for up to 30 minutes, and reported it as degraded, which held up balancing. Auditing every troubled shard would list thousands of volumes
   just when a node has failed. So each second the leader looks up 32 of the volumes that reports name, at random, and removes those that were deleted.
+  That missed an idle replica whose peers had missed the order too, and were audited first. So a replica that is deleted names its members, and they get the order as well.

@@ -387,6 +387,8 @@ pub enum Done {
     Device {
         path: String,
     },
+    /// A deleted volume's replica is gone. These are the shards of the members that it knew of.
+    Deleted(Vec<ShardId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

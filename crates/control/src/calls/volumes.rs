@@ -1,9 +1,10 @@
 //! Volumes: creating, describing, changing and deleting them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
-use baton_proto::admin::{Command, CommandError, DELETED, Limits};
+use baton_proto::admin::{Command, CommandError, DELETED, Done, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
 use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Party, Record, ShardId};
 use baton_proto::{Label, RackId, Salvaged, State, VolumeId};
@@ -377,7 +378,16 @@ impl Controller {
     ) {
         let command = || Command::Remove { volume, salvages, as_of };
         let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
-        join_all(shards.iter().map(remove)).await;
+        let answers = join_all(shards.iter().map(remove)).await;
+        // If one replica missed its volume's deletion, the others may have too. An idle one would
+        // notice nothing, and keep its space until its shard's next audit.
+        let mut others = BTreeSet::new();
+        for answer in answers {
+            if let Some(Ok(Done::Deleted(members))) = answer {
+                others.extend(members.into_iter().filter(|shard| !shards.contains(shard)));
+            }
+        }
+        join_all(others.iter().map(remove)).await;
     }
 }
 

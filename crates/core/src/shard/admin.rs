@@ -51,9 +51,12 @@ impl<S: Store + 'static> Shard<S> {
                 self.create(volume, *state, &unfilled.0)?
             }
             Command::Remove { volume, as_of: DELETED, .. } => {
+                let members = self.cx.store.state(volume).into_iter().flat_map(|it| &it.members);
+                let shards = members.map(|member| member.shard).collect();
                 self.unload(volume);
                 self.cx.store.remove(volume, DELETED_TOMBSTONE);
                 self.discard_all(volume);
+                return Ok(Done::Deleted(shards));
             }
             Command::Remove { volume, salvages, as_of } => {
                 self.hear_of_salvage(Salvaged { volume, count: salvages });
