@@ -642,3 +642,9 @@ named here are new signatures, or only add to a test. **No limit on a stall is l
 | The simulator's excuse of ENOSPC for a clone's read | **Wider than [the guide](../docs/SNAPSHOTS.md):** it lasted for ever. | Only if the volume was filling while the read was in flight. It still does not ask which blocks were lacking. |
 | `the_blocks_of_a_store_match_the_samples`, `a_snapshot_whose_controller_died_is_finished…` | As strict. The first is no test of faults. The second now leans on a delay of 2.5 s, and fails if its markers land before the kill. | |
 | `a_shard_has_as_few_peers…` | **Looser, and not listed:** the fewest peers are 4, where they were 6. That is the rule of [copysets](scaling.md). A new test demands 10 peers for each node of four shards. | Left. |
+
+## A node that was still trying a paused controller
+
+`each_machine_keeps_one_connection…` failed twice. It took starting a VM on each host to need every node, and so counted nine machines at the last controller straight
+afterwards. But a creation needs two nodes. The third was within the 3 s for which it tries a controller that has just been dialled, and that one was paused.
+Each machine now has 6 s from the kill, which is what one call gave a host. Nothing else changed.

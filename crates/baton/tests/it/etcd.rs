@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use baton_api::{Attachment, Migration, MigrationState, Node, NodeMode, Page, Volume};
 use baton_local::{Role, Shape};
@@ -247,7 +248,7 @@ fn each_machine_keeps_one_connection_and_any_controller_reaches_it_whichever_oth
         cluster_of(Shape { hosts: 6, cores_per_node: 2, ..Shape::default() }, &etcd);
     let one_each = || machines_of(&cluster, ALL).iter().sum::<usize>() == MACHINES;
     wait_until("each machine had one connection", one_each);
-    // It needs every node and every host.
+    // It needs every host, and two of the nodes.
     let mut rounds = 0..;
     let mut start_vms = |api: &Api| {
         let round = rounds.next().unwrap();
@@ -264,8 +265,13 @@ fn each_machine_keeps_one_connection_and_any_controller_reaches_it_whichever_oth
     cluster.process(ALL[busiest]).pause().unwrap();
     start_vms(&apis[next]);
     cluster.process(ALL[next]).kill().unwrap();
+    let killed = Instant::now();
     start_vms(&apis[last]);
-    assert_eq!(machines_of(&cluster, [ALL[last]]), [MACHINES]);
+    // The third node may still be trying the one that is paused. It has as long as one call has.
+    while machines_of(&cluster, [ALL[last]]) != [MACHINES] {
+        assert!(killed.elapsed() < Duration::from_secs(6), "a machine has no gateway");
+        thread::sleep(Duration::from_millis(50));
+    }
 
     cluster.process(ALL[busiest]).resume().unwrap();
     cluster.revive(ALL[next]);
