@@ -51,3 +51,5 @@ A later review found these in the simulator. Each now has a test.
 | The same | The drive's queue was called "long round trips", from one bad moment | The symptom is what added most over the whole second |
 
 A volume that fills any node's *link* can still be chased, since that looks like distance.
+- **At 30% of loss, targets once took over 4 s to leave. That is not fixed.** The likely cause is that a shard judges itself. It needs fresh heartbeats to do so, and both followers must then get its
+  verdict with an echo, all over the links that are failing. Enough gets through meanwhile that they seldom lose it at the same moment. The followers measure that loss too, so they could judge it themselves.
