@@ -8,7 +8,7 @@ The simulator and the benchmark were written by those who wrote the system, and 
 
 ## Options
 
-Tests of our own are quicker, and can aim at a line of code. [`check/`](../check) was written from the brief, the documents and the binary alone, and shares no code with Baton. Five readers in turn have listed the
+Tests of our own are quicker, and can aim at a line of code. [`check/`](../check) was written from the brief, the documents and the binary alone, and shares no code with Baton. Six readers in turn have listed the
 promises afresh and added faults. Its README lists the promises, how each is checked, and what is left out.
 
 It can fail. Besides the doctored records in `check/tests`, two nodes were paused for 11.5 s with no outage entered (257 stalls reported), and every disk was put back by 4 s (886 lost writes or stale reads, and
@@ -16,7 +16,7 @@ It can fail. Besides the doctored records in `check/tests`, two nodes were pause
 
 ## Decision
 
-Both. `make test` runs it for a minute. The long runs are here, with every one that failed. All from 7e2c773 on had `--heavy`. Those on separate machines had power lost on one node, on all at once and on the
+Both. `make test` runs it for a minute. The long runs are here, with every one that failed. Most from 7e2c773 on had `--heavy`. Those on separate machines had power lost on one node, on all at once and on the
 controller, partitions, and from 7e2c773 on a destroyed node. A power loss there keeps direct writes, so it says nothing of a drive's own cache.
 
 | Commit | Where, and seed | Minutes | Requests | Moves | Longest stall | Result |
@@ -49,6 +49,9 @@ controller, partitions, and from 7e2c773 on a destroyed node. A power loss there
 | affe498 | One machine, 550303 | 31 | 12,177,713 | 8,834 | 11.6 s | **Failed:** `lossy-node` |
 | f7dcf90 | One machine, 747950 | 11 | 4,296,798 | 3,062 | 1.5 s | Passed |
 | The log with homes | One machine, 945273 | | | | 11.5 s | **Failed:** a write of 28 MiB |
+| 935400e | One machine, 1, 13 and 14, with snapshots and lost catalogs | 7 | | | | Failed, by two mistakes in the check |
+| 935400e | One machine, 21 to 23 | 14.5 | | | 1.8 s at most | Passed: 4,709 snapshots, with the next row |
+| d0f959b | One machine, 24 | 3.5 | | | | Passed |
 
 No run saw a lost write, a stale read, a zombie's write, damaged data or a flapping target.
 
@@ -73,3 +76,5 @@ And in itself:
 - It failed a creation that got 507 on a full rack, a volume whose every write was rightly refused, and a call to a controller whose loss of power had not been entered. [Each change had an outside reader.](replaced-tests.md)
 - **`fill-two-devices` could pass with no ENOSPC at all,** and `delay-old-agent` with no late write. A run now fails if a fault misses its aim.
 - `lossy-node` draws its node and its rate, so one pass shows no cure.
+- It took a 404 for proof that a snapshot was absent, and wanted a returning host's export paths at once after a rebuild. Its author corrected both, and nobody else has read that.
+- Its first judge of P8 missed snapshots that were taken disk by disk, in 77 tries. With a VM that writes its disks in turn, it caught 3 of 126.

@@ -647,4 +647,5 @@ named here are new signatures, or only add to a test. **No limit on a stall is l
 
 `each_machine_keeps_one_connection…` failed twice. It took starting a VM on each host to need every node, and so counted nine machines at the last controller straight
 afterwards. But a creation needs two nodes. The third was within the 3 s for which it tries a controller that has just been dialled, and that one was paused.
-Each machine now has 6 s from the kill, which is what one call gave a host. Nothing else changed.
+The test now waits for that node until 6 s after the kill, which is what one call gives a host. An outside reader agreed that the old test was wrong. The new one is looser for that node alone,
+and as strict as the design allows. That reader also found none of the section above's tightened tests looser.
