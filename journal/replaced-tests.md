@@ -649,3 +649,8 @@ named here are new signatures, or only add to a test. **No limit on a stall is l
 afterwards. But a creation needs two nodes. The third was within the 3 s for which it tries a controller that has just been dialled, and that one was paused.
 The test now waits for that node until 6 s after the kill, which is what one call gives a host. An outside reader agreed that the old test was wrong. The new one is looser for that node alone,
 and as strict as the design allows. That reader also found none of the section above's tightened tests looser.
+
+## A kill that fell between all moves
+
+`a_new_controller_completes_what_a_killed_one_left…` failed once, on its guard that each of three kills interrupts a move. Its 24 callers share commits, and
+the log shows their aborts answered together, 9 ms before the kill. It still needs three kills that interrupt a move, out of six at most, and checks every kill's outcome as before.

@@ -142,7 +142,9 @@ fn a_new_controller_completes_what_a_killed_one_left_at_any_step() {
             }
         }
     };
-    for life in 0..3 {
+    // The callers share commits, and so keep in step. A kill can thus fall between all of their moves.
+    let mut interruptions = 0;
+    for life in 0..6 {
         let generations = || vms.iter().map(|vm| api.volume(&vm.volumes[0]).generation);
         let highest = generations().max().unwrap();
         thread::scope(|scope| {
@@ -163,7 +165,7 @@ fn a_new_controller_completes_what_a_killed_one_left_at_any_step() {
             };
             left.iter().all(is_true)
         });
-        assert!(!left.is_empty(), "the kill interrupted nothing");
+        interruptions += usize::from(!left.is_empty());
         for migration in left {
             let step = if migration.state == MigrationState::Open { "abort" } else { "finish" };
             api.step(&migration.id, step).ok::<Value>();
@@ -172,7 +174,11 @@ fn a_new_controller_completes_what_a_killed_one_left_at_any_step() {
             assert_eq!((sole_owner(api, &vm), &vm.migration), (Some(vm.host.clone()), &None));
             assert!(vm.exports.values().all(|uri| writes(uri)));
         }
+        if interruptions == 3 {
+            return;
+        }
     }
+    panic!("only {interruptions} of the kills interrupted a move");
 }
 
 #[test]
