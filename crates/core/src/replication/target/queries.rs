@@ -161,7 +161,9 @@ impl Target {
                 Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
                 _ => None,
             })?;
-        let is_unfilled = |extent| cx.store.is_unfilled(group.volume, extent);
+        // While a volume is filling, a replica that lacks the block may yet get it from the origin.
+        let is_filling = group.state(cx).snapshots.origin().is_some();
+        let is_unfilled = |extent| is_filling || cx.store.is_unfilled(group.volume, extent);
         query.work = match result {
             Ok(payload) => Work::Done(Answer::Data(payload)),
             Err(Flawed) if last_try && !query.question.extent().is_some_and(is_unfilled) => {
