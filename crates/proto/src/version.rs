@@ -14,9 +14,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub struct Version(pub u8);
 
 impl Version {
+    /// No release knows an earlier one.
+    const FIRST: Self = Self(18);
     /// The oldest that a cluster may be at, for this build to run in it.
-    pub const OLDEST: Self = Self(17);
-    pub const NEWEST: Self = Self(17);
+    pub const OLDEST: Self = Self(18);
+    pub const NEWEST: Self = Self(18);
 }
 
 thread_local! {
@@ -30,6 +32,8 @@ thread_local! {
     known = Version::known(),
     advice = match *.0 > Version::NEWEST {
         true => "there is no way back once an upgrade is finalised, so install a later release",
+        false if *.0 < Version::FIRST => "no release can upgrade it, so copy its volumes to a new cluster: \
+            `baton volume export` with the build that made it, and `baton volume import` with this one",
         false => "upgrade by way of the releases in between, and finalise each",
     }
 )]

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use baton_api::{Migration, MigrationState, Snapshot, Versions, Volume};
 use baton_local::{Cluster, Program, Role, Shape};
@@ -10,7 +11,7 @@ use baton_nbd_client::Client;
 use baton_proto::Version;
 use serde_json::json;
 
-use crate::harness::{Api, BATON, GIB, MIB, PATIENCE, wait_until};
+use crate::harness::{Api, BATON, GIB, MIB, PATIENCE, Ran, temporary_folder, wait_until};
 
 /// Small, so that the stores' slabs are too.
 fn shape() -> Shape {
@@ -91,4 +92,34 @@ fn check(dir: &Path, version: Version) {
 #[test]
 fn a_cluster_comes_back_from_folders_that_match_the_samples() {
     baton_samples::archive("cluster", make, check);
+}
+
+#[test]
+fn a_folder_a_drive_and_a_catalog_of_version_17_are_refused_and_left_untouched() {
+    let (old, new) = (temporary_folder(), temporary_folder());
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples/refused/cluster.tar.gz");
+    Ran::from(Command::new("tar").args(["-xzf", archive, "-C"]).arg(old.path())).ok();
+    let cluster = Cluster::lay_out(new.path(), &shape(), &Program::at(BATON)).unwrap();
+    // Gives a member a copy of a part of its old folder.
+    let refuses = |name: &str, part: &str, why: &str| {
+        let entry = cluster.process(name).entry();
+        let (original, copy) = (old.path().join(name).join(part), entry.data.join(part));
+        let _ = fs::remove_dir_all(&entry.data);
+        fs::create_dir(&entry.data).unwrap();
+        Ran::from(Command::new("cp").arg("-aT").args([&original, &copy])).ok();
+        let why = format!(
+            "{why} version 17, and this build of Baton ({}) knows",
+            env!("CARGO_PKG_VERSION")
+        );
+        for mentions in [&why, "`baton volume export`"] {
+            Ran::from(Command::new(BATON).args(&entry.argv[1..])).failed(1, mentions);
+        }
+        Ran::from(Command::new("diff").arg("-r").args([&original, &copy]))
+    };
+    for name in ["n1", "h1", "c1"] {
+        refuses(name, "", "was left untouched: it has format").ok();
+    }
+    refuses("n1", "drive", "/drive was left untouched: it has format").ok();
+    // Out of its folder it stands for etcd. Opening the file alters it, though no row is written.
+    refuses("c1", "catalog.redb", "the catalog is at");
 }

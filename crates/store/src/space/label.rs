@@ -25,6 +25,12 @@ impl Format {
     pub fn of(version: Version) -> Self {
         Self { magic: Self::MAGIC, version }
     }
+
+    /// The version of a label that this build may be unable to unseal. Up to version 17, four bytes
+    /// of checksum came before the format.
+    fn unchecked_version(block: &[u8]) -> Option<Version> {
+        block[4..].strip_prefix(&Self::MAGIC).map(|rest| Version(rest[0]))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +71,7 @@ impl Label {
 
 /// Only reads.
 pub fn examine(device: &impl Device) -> io::Result<Contents> {
+    let mut unchecked = None;
     for copy in header::LABELS {
         let Ok(block) = read_now(device, copy, 1) else { continue };
         let format = unseal_sector::<Format>(&block).filter(|it| it.magic == Format::MAGIC);
@@ -79,8 +86,11 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
                 }
             }
             Some(Err(unknown)) => return Ok(Contents::OtherFormat(unknown)),
-            None => {}
+            None => unchecked = unchecked.or(Format::unchecked_version(&block)),
         }
+    }
+    if let Some(Err(unknown)) = unchecked.map(Version::check) {
+        return Ok(Contents::OtherFormat(unknown));
     }
     // File systems, volume managers and partition tables all leave a signature near one end.
     let tail = match device.provisioning() {
