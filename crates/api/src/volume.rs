@@ -159,8 +159,11 @@ pub struct VolumeCopy {
     pub node: String,
     pub shard: u16,
     pub set_aside: bool,
-    /// It has yet to be sent some of the volume's data.
+    /// It has yet to be sent some of the volume's data, or has changes from beyond its log.
     pub part_built: bool,
+    /// Its disk came back old, and has yet to be read and checked.
+    #[serde(default)]
+    pub verifying: bool,
     /// The salvage with which its history began, or 0.
     pub history: u16,
     /// The last entry of its log. Within one history, a copy with a higher one has later writes.
@@ -168,6 +171,19 @@ pub struct VolumeCopy {
     pub used_bytes: u64,
     /// At most this much of it can't be read.
     pub unreadable_bytes: u64,
+    /// It has yet to copy this much from the snapshot that it is a clone of, or was reverted to.
+    #[serde(default)]
+    pub unfilled_bytes: u64,
+    /// This much of it has some changes from after `last_entry`, and may lack others.
+    #[serde(default)]
+    pub ahead_bytes: u64,
+}
+
+impl VolumeCopy {
+    /// At most this much of it is not as it was at its last entry.
+    pub fn unbuilt_bytes(&self) -> u64 {
+        self.unreadable_bytes + self.unfilled_bytes + self.ahead_bytes
+    }
 }
 
 /// A volume's latest changes of owner, target and placement, oldest first.

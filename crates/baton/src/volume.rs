@@ -271,7 +271,7 @@ impl Row for VolumeCopy {
         &["COPY", "NODE", "SHARD", "ROLE", "HISTORY", "LAST ENTRY", "USED", "CONDITION"];
 
     fn cells(&self) -> Vec<String> {
-        let unreadable = size::show(self.unreadable_bytes);
+        let unreadable = size::show(self.unbuilt_bytes());
         vec![
             self.id.to_string(),
             self.node.clone(),
@@ -280,8 +280,10 @@ impl Row for VolumeCopy {
             self.history.to_string(),
             self.last_entry.to_string(),
             size::show(self.used_bytes),
-            match self.unreadable_bytes {
+            match self.unbuilt_bytes() {
+                0 if self.verifying => "being verified".into(),
                 0 => "whole".into(),
+                all if all == self.unfilled_bytes => format!("filling, lacks up to {unreadable}"),
                 _ if self.part_built => format!("part-built, lacks up to {unreadable}"),
                 _ => format!("damaged, lacks up to {unreadable}"),
             },

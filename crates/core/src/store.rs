@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_proto::peer::{Content, Health, Patch, Want};
 use baton_proto::{Blocks, Entry, Epoch, Extent, Index, Outcome, Payload, Position};
-use baton_proto::{ReplicaId, Snapshot, SnapshotId, State, Time, VolumeId};
+use baton_proto::{ReplicaId, Snapshot, SnapshotId, State, Time, VolumeCopy, VolumeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,7 @@ pub trait Store {
 
     /// The first at or after `from`.
     fn next_unfilled(&self, volume: VolumeId, from: Extent) -> Option<Extent>;
+    fn unfilled_extents(&self, volume: VolumeId) -> u64;
     /// Merges what the origin has in an extent, with the origin's version, and closes that gap. Ends
     /// in [`StoreEvent::Merged`].
     ///
@@ -122,6 +123,8 @@ pub trait Store {
 
     /// At least the extents that any entry after `index` changed, those still in a gap included.
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap;
+    /// How many extents have a block whose version is above `index`.
+    fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64;
     fn flawed_extents(&self, volume: VolumeId) -> u64;
     /// Whether it may have flaws that [`distrust`](Self::distrust) has yet to find.
     fn is_verifying(&self, volume: VolumeId) -> bool;
@@ -149,6 +152,16 @@ pub trait Store {
 
     fn is_sound(&self, volume: VolumeId) -> bool {
         self.flawed_extents(volume) == 0 && !self.is_verifying(volume)
+    }
+
+    /// What the copy lacks, as far as that takes no pass over its extents.
+    fn outline(&self, volume: VolumeId) -> VolumeCopy {
+        VolumeCopy {
+            flawed_extents: self.flawed_extents(volume),
+            unfilled_extents: self.unfilled_extents(volume),
+            is_verifying: self.is_verifying(volume),
+            ..VolumeCopy::default()
+        }
     }
 
     // Driving it.

@@ -81,10 +81,13 @@ pub fn choose(
 }
 
 /// A whole copy is a disk as it once was, so the oldest of them beats any that is part-built. Of
-/// those, the one that lacks least is best.
+/// those, the one that lacks least is best. What an origin has may still come from there, so among
+/// copies that lack only that, the latest is best.
 fn rank(copy: &VolumeCopy) -> impl Ord + use<> {
-    let unbuilt = if copy.is_part_built { copy.flawed_extents.max(1) } else { 0 };
-    (Reverse(unbuilt), copy.id.salvages(), copy.last, Reverse(copy.flawed_extents), copy.was_voter)
+    let torn = copy.ahead_extents + if copy.has_gaps { copy.flawed_extents.max(1) } else { 0 };
+    let lacks = (copy.flawed_extents + copy.unfilled_extents, copy.is_verifying);
+    let unbuilt = (torn, copy.is_part_built());
+    (Reverse(unbuilt), copy.id.salvages(), copy.last, Reverse(lacks), copy.was_voter)
 }
 
 impl Plan {
@@ -97,7 +100,7 @@ impl Plan {
         placement: &Placement,
     ) -> Result<Salvage, Refusal> {
         let (_, copy) = &self.from;
-        if copy.is_part_built && !accept_part_built && !Bug::SalvageTakesPartBuilt.is_planted() {
+        if copy.is_part_built() && !accept_part_built && !Bug::SalvageTakesPartBuilt.is_planted() {
             return Err(Refusal::PartBuilt);
         }
         Ok(Salvage {
@@ -119,7 +122,7 @@ pub fn is_redundant(copy: &VolumeCopy, volume: &Description) -> bool {
             && ends.any(|end| end.epoch == copy.last.epoch && end.index >= copy.last.index)
     });
     let is_safe = volume.is_whole() && volume.unreadable_extents == 0;
-    copy.is_set_aside && copy.is_within_log && is_inherited && is_safe
+    copy.is_set_aside && copy.is_whole() && is_inherited && is_safe
 }
 
 #[cfg(test)]
@@ -137,11 +140,11 @@ mod tests {
     }
 
     fn whole(id: u64, last: Stamp) -> VolumeCopy {
-        VolumeCopy { id: ReplicaId(id), last, is_within_log: true, ..VolumeCopy::default() }
+        VolumeCopy { id: ReplicaId(id), last, ..VolumeCopy::default() }
     }
 
     fn part_built(id: u64, last: Stamp, flawed_extents: u64) -> VolumeCopy {
-        VolumeCopy { is_part_built: true, flawed_extents, is_within_log: false, ..whole(id, last) }
+        VolumeCopy { has_gaps: true, flawed_extents, ..whole(id, last) }
     }
 
     fn set_aside(id: u64, last: Stamp) -> VolumeCopy {
@@ -190,6 +193,21 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_that_is_unfilled_or_ahead_of_its_log_ranks_below_a_whole_one_and_needs_the_flag() {
+        let later = whole(2, stamp(1, 9));
+        for copy in [
+            VolumeCopy { unfilled_extents: 1, ..later.clone() },
+            VolumeCopy { ahead_extents: 1, ..later },
+        ] {
+            let copies = [(shard(1, 0), whole(1, stamp(1, 5))), (shard(2, 0), copy)];
+            let plan = |filter| choose(&copies, filter, None).unwrap().unwrap();
+            assert_eq!(plan(Filter::default()).from, copies[0]);
+            let order = plan(on(2)).order(false, 0, 1, &healed().state.placement);
+            assert_eq!(order, Err(Refusal::PartBuilt));
+        }
+    }
+
+    #[test]
     fn a_served_volume_goes_back_only_to_a_copy_that_is_named_and_a_repeat_does_nothing() {
         let copies = [
             (shard(1, 0), set_aside(7, stamp(1, 5))),
@@ -213,7 +231,7 @@ mod tests {
         for last in [stamp(1, 11), stamp(2, 11), stamp(3, 21), stamp(4, 15)] {
             assert!(!is_redundant(&set_aside(2, last), &healed()), "{last:?}");
         }
-        assert!(!is_redundant(&VolumeCopy { is_within_log: false, ..copy.clone() }, &healed()));
+        assert!(!is_redundant(&VolumeCopy { ahead_extents: 1, ..copy.clone() }, &healed()));
         assert!(!is_redundant(&copy, &Description { unreadable_extents: 1, ..healed() }));
         let mut healing = healed();
         healing.replicas[2].1 = Condition::CatchingUp;

@@ -25,7 +25,7 @@ impl Bar {
     }
 
     pub fn is_met_by(self, copy: &VolumeCopy) -> bool {
-        !copy.is_set_aside && copy.flawed_extents == 0 && Self::of_copy(copy) >= self
+        !copy.is_set_aside && copy.is_whole() && Self::of_copy(copy) >= self
     }
 }
 
@@ -41,11 +41,8 @@ mod tests {
             is_set_aside: false,
             was_voter: true,
             last: Stamp { epoch: Epoch(epoch), index },
-            is_within_log: true,
-            is_part_built: false,
-            flawed_extents: 0,
-            used_bytes: 0,
             highest: Generation(1),
+            ..VolumeCopy::default()
         }
     }
 
@@ -55,6 +52,9 @@ mod tests {
         assert!(bar.is_met_by(&copy(2, 10)) && bar.is_met_by(&copy(3, 9)));
         assert!(!bar.is_met_by(&copy(2, 9)) && !bar.is_met_by(&copy(1, 11)));
         assert!(!bar.is_met_by(&VolumeCopy { flawed_extents: 1, ..copy(2, 10) }));
+        assert!(!bar.is_met_by(&VolumeCopy { unfilled_extents: 1, ..copy(2, 10) }));
+        assert!(!bar.is_met_by(&VolumeCopy { ahead_extents: 1, ..copy(2, 10) }));
+        assert!(!bar.is_met_by(&VolumeCopy { is_verifying: true, ..copy(2, 10) }));
         assert!(!bar.is_met_by(&VolumeCopy { is_set_aside: true, ..copy(2, 10) }));
     }
 }

@@ -45,7 +45,7 @@ pub struct Salvaged {
 pub struct Ancestor {
     pub shard: ShardId,
     pub copy: ReplicaId,
-    /// The last entry that it had of each recent epoch. Empty if it lacked any block.
+    /// The last entry that it had of each recent epoch. Empty unless it was whole.
     pub epoch_ends: Vec<Stamp>,
 }
 
@@ -58,13 +58,31 @@ pub struct VolumeCopy {
     pub was_voter: bool,
     /// The last entry of its log.
     pub last: Stamp,
-    /// Every block that it has or lacks was written by an entry up to `last`. Repair can bring a
-    /// replica blocks that are ahead of its log.
-    pub is_within_log: bool,
-    /// It has yet to be sent some of the data that its log speaks of.
-    pub is_part_built: bool,
-    /// Extents with a gap or a damaged block.
+    /// It has yet to be sent some of the writes that its log speaks of.
+    pub has_gaps: bool,
+    /// Extents with such a gap, or with a block that is damaged or that its drive has failed to read.
     pub flawed_extents: u64,
+    /// Extents that it has yet to copy from its origin.
+    pub unfilled_extents: u64,
+    /// Extents with a change from after `last`, which a repair or an early trim has made.
+    pub ahead_extents: u64,
+    /// Its disk has gone back in time, and it may have flaws that are yet to be found.
+    pub is_verifying: bool,
     pub used_bytes: u64,
     pub highest: Generation,
+}
+
+impl VolumeCopy {
+    /// Whether it can itself supply every block, as of its last entry.
+    ///
+    /// This is the one meaning of "whole". No copy is erased, retired or written off on the strength
+    /// of another that is less, unless an operator says so.
+    pub fn is_whole(&self) -> bool {
+        !self.is_part_built() && self.flawed_extents == 0 && !self.is_verifying
+    }
+
+    /// Whether it is no disk that there ever was, even with all of its blocks read.
+    pub fn is_part_built(&self) -> bool {
+        self.has_gaps || self.unfilled_extents > 0 || self.ahead_extents > 0
+    }
 }

@@ -316,6 +316,10 @@ impl<Q: Queue> Store for ShardStore<Q> {
         self.volume(volume).replica().flaws.unfilled().range(from..).next()
     }
 
+    fn unfilled_extents(&self, volume: VolumeId) -> u64 {
+        self.volume(volume).replica().flaws.unfilled().len()
+    }
+
     fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
         let (version, needed) = self.volume(volume).needed_of_origin(extent);
         let blocks = (0..=u8::MAX).zip(blocks).filter(|(block, _)| needed.contains(*block));
@@ -332,6 +336,10 @@ impl<Q: Queue> Store for ShardStore<Q> {
 
     fn changed_since(&self, volume: VolumeId, index: Index) -> RoaringBitmap {
         self.volume(volume).changed_since(index)
+    }
+
+    fn extents_ahead_of(&self, volume: VolumeId, index: Index) -> u64 {
+        self.volume(volume).written_since(index).len()
     }
 
     fn flawed_extents(&self, volume: VolumeId) -> u64 {

@@ -199,6 +199,22 @@ impl Controller {
             let mib = from.unreadable_bytes >> 20;
             losses.push(format!("That copy is {state}: up to {mib} MiB can't be read"));
         }
+        if from.unfilled_bytes > 0 {
+            losses.push(format!(
+                "That copy has yet to fill {} MiB from its snapshot, which are lost if that is gone",
+                from.unfilled_bytes >> 20
+            ));
+        }
+        if from.ahead_bytes > 0 {
+            losses.push(format!(
+                "In {} MiB that copy has some later trims or writes and lacks others, so it is not \
+                 the disk as it ever was",
+                from.ahead_bytes >> 20
+            ));
+        }
+        if from.verifying {
+            losses.push("That copy is still being verified, and may prove to be damaged".into());
+        }
         if is_served {
             losses.push(
                 "The present replicas are set aside, with all that was written to them".into(),
@@ -237,7 +253,7 @@ impl Controller {
         }
         let salvage = plan
             .order(part_built, volume.salvages, volume.size_blocks, &volume.placement)
-            .map_err(|_| Failure::PartBuilt(from.node.clone(), from.unreadable_bytes >> 20))?;
+            .map_err(|_| Failure::PartBuilt(from.node.clone(), from.unbuilt_bytes() >> 20))?;
         let sighting = self.fleet.sighting(shard).filter(|sighting| sighting.up);
         let report_sent =
             sighting.ok_or(Failure::Silent(format!("node {}", from.node)))?.report.sent;
@@ -288,11 +304,14 @@ impl Controller {
             node: self.fleet.roster().node_name(*shard),
             shard: shard.index,
             set_aside: copy.is_set_aside,
-            part_built: copy.is_part_built,
+            part_built: copy.is_part_built(),
+            verifying: copy.is_verifying,
             history: copy.id.salvages(),
             last_entry: copy.last.index,
             used_bytes: copy.used_bytes,
             unreadable_bytes: extent_bytes(copy.flawed_extents),
+            unfilled_bytes: extent_bytes(copy.unfilled_extents),
+            ahead_bytes: extent_bytes(copy.ahead_extents),
         }
     }
 }

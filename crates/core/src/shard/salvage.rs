@@ -91,25 +91,29 @@ impl Histories {
 impl<S: Store + 'static> Shard<S> {
     /// All that the shard holds of the volume.
     pub fn copies(&self, volume: VolumeId) -> Vec<VolumeCopy> {
+        let ids = [volume].into_iter().chain(self.histories.copies(volume));
+        ids.filter_map(|id| self.describe_copy(id)).collect()
+    }
+
+    fn describe_copy(&self, id: VolumeId) -> Option<VolumeCopy> {
         let store = &self.cx.store;
-        let describe = |id| {
-            let (state, me) = (store.state(id)?, store.vote(id).me);
-            let last = store.unapplied(id).last().map_or(state.applied, |entry| entry.stamp);
-            let next_flaw = |from| store.next_flaw(id, from);
-            let mut flaws = std::iter::successors(next_flaw(0), |it| next_flaw(it.extent + 1));
-            Some(VolumeCopy {
-                id: me,
-                is_set_aside: is_reserved(id),
-                was_voter: state.member(me).is_some_and(|me| me.is_voter()),
-                last,
-                is_within_log: store.changed_since(id, last.index).is_empty(),
-                is_part_built: flaws.any(|flaw| !flaw.gaps.is_empty()),
-                flawed_extents: store.flawed_extents(id),
-                used_bytes: store.used_bytes(id),
-                highest: state.ownership.highest,
-            })
-        };
-        [volume].into_iter().chain(self.histories.copies(volume)).filter_map(describe).collect()
+        let (state, me) = (store.state(id)?, store.vote(id).me);
+        let last = store.unapplied(id).last().map_or(state.applied, |entry| entry.stamp);
+        let next_flaw = |from| store.next_flaw(id, from);
+        let mut flaws = std::iter::successors(next_flaw(0), |it| next_flaw(it.extent + 1));
+        // A clone has its origin's version even before its first entry.
+        let origin = state.snapshots.origin().map_or(0, |origin| origin.version);
+        Some(VolumeCopy {
+            id: me,
+            is_set_aside: is_reserved(id),
+            was_voter: state.member(me).is_some_and(|me| me.is_voter()),
+            last,
+            has_gaps: flaws.any(|flaw| !flaw.gaps.is_empty()),
+            ahead_extents: store.extents_ahead_of(id, last.index.max(origin)),
+            used_bytes: store.used_bytes(id),
+            highest: state.ownership.highest,
+            ..store.outline(id)
+        })
     }
 
     /// Ends every history before this salvage. A replica of one of those is set aside.
@@ -173,11 +177,12 @@ impl<S: Store + 'static> Shard<S> {
             id = if id == volume { replica } else { id };
         }
         self.apply_all(id);
+        let is_whole = self.describe_copy(id).is_some_and(|copy| copy.is_whole());
 
         let (shard, disk, store) = (self.cx.id, self.cx.identity.disk(), &mut self.cx.store);
         let old = store.state(id).expect("it has just been found");
         hosts.extend(old.ownership.hosts());
-        let epoch_ends = if store.is_sound(id) { old.epoch_ends() } else { Vec::new() };
+        let epoch_ends = if is_whole { old.epoch_ends() } else { Vec::new() };
         let ancestor = Ancestor { shard, copy: order.copy, epoch_ends };
         let state = old.salvaged(&order, store.vote(id).epoch, disk, ancestor);
         tracing::warn!(%volume, from = old.applied.index, "going on from this copy alone");

@@ -239,11 +239,14 @@ impl Volume {
     }
 
     pub fn changed_since(&self, index: Index) -> RoaringBitmap {
-        let changed = self.map.extents(RowId::default()).filter(|(_, it)| it.version() > index);
         let flaws = &self.replica.flaws;
-        changed.map(|(row, _)| row.extent()).collect::<RoaringBitmap>()
-            | flaws.extents()
-            | flaws.unfilled()
+        self.written_since(index) | flaws.extents() | flaws.unfilled()
+    }
+
+    /// The extents in which this replica has a later version.
+    pub fn written_since(&self, index: Index) -> RoaringBitmap {
+        let changed = self.map.extents(RowId::default()).filter(|(_, it)| it.version() > index);
+        changed.map(|(row, _)| row.extent()).collect()
     }
 
     /// The origin's version, and the blocks of the extent that get it.
