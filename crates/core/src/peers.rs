@@ -20,7 +20,7 @@ use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
 use crate::health::{FAR_SLOWER, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
 use crate::store::DriveSample;
-use crate::tuning::{ANSWER_TIME, RECENT};
+use crate::tuning::{ANSWER_TIME, LASTING, RECENT};
 
 /// One run of a shard on one disk. A target that has a new life no longer leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +71,8 @@ pub struct Peer {
     echoed: Time,
     heard_at: Time,
     unbroken_since: Time,
+    /// How much of its present silence has been put down to stalls of our own.
+    excused: Duration,
     /// When any of its replicas last spoke. While they do, its heartbeat may be queued among their
     /// messages.
     spoke_at: Time,
@@ -114,7 +116,7 @@ impl Peer {
         if was_broken || self.life != Some(life) {
             self.unbroken_since = now;
         }
-        (self.life, self.echoed) = (Some(life), sent);
+        (self.life, self.echoed, self.excused) = (Some(life), sent, Duration::ZERO);
         // Under overload heartbeats queue behind data, and a link that is slow but flowing is not lost.
         self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ANSWER_TIME));
         self.touch = self.judge(now, slack);
@@ -372,10 +374,17 @@ impl Peers {
         self.changed.extend(sick.map(|(shard, _)| *shard));
     }
 
-    /// We were stalled ourselves, so the silence says nothing about anyone else.
-    pub fn restart_timers(&mut self, now: Time) {
+    /// We were stalled ourselves, so the silence says nothing about anyone else. But a peer that
+    /// has not answered between our stalls either is excused only for their length, and not for ever.
+    pub fn discount_stall(&mut self, now: Time, stall: Duration) {
         for peer in self.peers.values_mut().filter(|peer| peer.touch != Touch::Lost) {
-            (peer.heard_at, peer.unbroken_since, peer.touch) = (now, now, Touch::Recent);
+            peer.heard_at = match peer.excused {
+                Duration::ZERO => now,
+                used => now.min(peer.heard_at + stall.min(SLACK_MAX.saturating_sub(used))),
+            };
+            // One long stall must not use up the excuse for a short one that follows it.
+            peer.excused += stall.min(LASTING);
+            (peer.unbroken_since, peer.touch) = (now, Touch::Recent);
         }
     }
 }

@@ -201,7 +201,7 @@ impl<S: Store + 'static> Shard<S> {
     /// Moves the clock on, and notices if this shard has itself been stalled.
     fn observe(&mut self, now: Time) {
         if now - self.cx.now > HICCUP {
-            self.cx.peers.restart_timers(now);
+            self.cx.peers.discount_stall(now, now - self.cx.now);
         }
         let now = self.cx.now.max(now);
         self.cx.now = now;
