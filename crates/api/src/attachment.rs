@@ -33,6 +33,8 @@ pub struct NewAttachment {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
     pub name: String,
+    /// It rises when a disk joins or a migration begins, and in a rebuild of the catalog.
+    pub generation: u64,
     pub host: String,
     pub volumes: Vec<String>,
     /// Each volume's NBD URI on `host`.
@@ -92,6 +94,8 @@ pub struct Migration {
     pub attachment: String,
     pub from: String,
     pub to: String,
+    /// The one that the destination is offered. No other migration has the same.
+    pub generation: u64,
     pub state: MigrationState,
     /// Each volume's NBD URI on the destination.
     #[schema(value_type = BTreeMap<String, String>)]

@@ -76,6 +76,7 @@ pub struct Client {
     turns: Arc<AtomicUsize>,
     token: String,
     patience: Duration,
+    meant: Meant,
 }
 
 impl Client {
@@ -126,7 +127,8 @@ impl Client {
             .build()
             .expect("these settings are valid");
         let apis = apis.iter().map(|api| api.trim_end_matches('/').to_owned()).collect();
-        Self { http, apis, turns: Arc::default(), token: token.into(), patience: Duration::ZERO }
+        let (patience, meant) = (Duration::ZERO, Meant::default());
+        Self { http, apis, turns: Arc::default(), token: token.into(), patience, meant }
     }
 
     /// Repeats each call that fails as retryable, or gets no answer, for up to this long. Without
@@ -134,6 +136,13 @@ impl Client {
     #[must_use]
     pub fn retrying_for(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// For one call that destroys or fences: `client.meaning(volume.meant()).delete_volume(name)`.
+    /// No try at that call can then act on anything else, however late it runs.
+    #[must_use]
+    pub fn meaning(&self, meant: Meant) -> Self {
+        Self { meant, ..self.clone() }
     }
 
     /// Turns to a controller that answers promptly, which a frozen one would not for a long time.
@@ -476,7 +485,7 @@ impl Client {
         let turns = self.turns.load(Relaxed);
         let url = format!("{}/v1/{path}", self.apis[turns % self.apis.len()]);
         let request = fill(self.http.request(method.clone(), url).bearer_auth(&self.token));
-        let result = match request.send().await {
+        let result = match request.query(&self.meant).send().await {
             Ok(response) if response.status().is_success() => return Ok(response),
             Ok(response) => response.json().await,
             Err(error) => Err(error),

@@ -43,6 +43,17 @@ pub struct Node {
     pub problems: Vec<Problem>,
     #[serde(default)]
     pub drives: Vec<Drive>,
+    /// The one that it waits for.
+    #[serde(default)]
+    pub write_off: Option<WriteOff>,
+}
+
+/// A node's request to give up data that it can't read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WriteOff {
+    /// It changes with what is at stake.
+    pub id: u64,
+    pub what: String,
 }
 
 /// Why a node's targets have left it.

@@ -29,6 +29,8 @@ words! {
         NotFound = "not_found",
         /// The name is taken by something with other arguments.
         Exists = "exists",
+        /// The name stands for something else than the call means, or that has changed.
+        Changed = "changed",
         Attached = "attached",
         Exported = "exported",
         Migrating = "migrating",
@@ -54,6 +56,7 @@ impl Code {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::Exists
+            | Self::Changed
             | Self::Attached
             | Self::Exported
             | Self::Migrating

@@ -17,6 +17,8 @@ pub struct NewSnapshot {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Snapshot {
     pub name: String,
+    /// It is never reused.
+    pub id: u64,
     /// By the names that they had when it was taken.
     pub volumes: Vec<String>,
     /// When it was taken, in RFC 3339, by the controller's clock.
@@ -57,6 +59,8 @@ pub struct NewSnapshotExport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotExport {
     pub host: String,
+    /// No other export has the same.
+    pub generation: u64,
     /// With this, each export has the block status context `qemu:dirty-bitmap:SINCE`.
     pub since: Option<String>,
     /// Each volume's read-only NBD URI on `host`.

@@ -23,6 +23,9 @@ pub struct Volume {
     pub name: String,
     /// The number that logs and hosts know it by. It is never reused.
     pub id: u64,
+    /// Drawn afresh whenever it is attached, detached, reverted, salvaged or given limits, and by a
+    /// rebuild of the catalog.
+    pub revision: u64,
     pub size_bytes: u64,
     pub used_bytes: u64,
     /// At most this much has no good copy on any replica. Unless it is 0, the volume is not healthy.
@@ -142,6 +145,8 @@ pub struct SalvagePlan {
     pub from: Option<VolumeCopy>,
     /// What would be lost, a sentence each.
     pub losses: Vec<String>,
+    /// The volume's.
+    pub revision: u64,
 }
 
 /// What the nodes hold of a volume.
@@ -150,6 +155,8 @@ pub struct Copies {
     pub copies: Vec<VolumeCopy>,
     /// Nodes that should hold a replica, and do not answer.
     pub silent: Vec<String>,
+    /// The volume's.
+    pub revision: u64,
 }
 
 /// A replica, or a former one that was set aside because the volume was salvaged from another.

@@ -5,7 +5,7 @@ use baton_api::{Attachment, Client, Connection, NewConnection};
 use crate::error::Error;
 use crate::hypervisor::{self, Dialect};
 use crate::output::{Output, Row, fields, or_dash};
-use crate::remote::Remote;
+use crate::remote::{Remote, if_found};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -92,13 +92,16 @@ impl Verb {
                 }
             }),
             Self::Delete { name } => {
-                api.detach(&name).await?;
+                if let Some(attachment) = if_found(api.attachment(&name).await)? {
+                    api.meaning(attachment.meant()).detach(&name).await?;
+                }
                 out.done(format!("{name} is detached"))
             }
             Self::AddDisk { name, volume } => {
                 out.show(&api.add_disk(&name, &volume).await?, describe)
             }
             Self::RemoveDisk { name, volume } => {
+                let api = api.meaning(api.attachment(&name).await?.meant());
                 out.show(&api.remove_disk(&name, &volume).await?, describe)
             }
             Self::Connect { name, volume, connection, host, device } => {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{Client, Drive, DriveState, Node};
+use baton_api::{Client, Drive, DriveState, Meant, Node};
 use serde::Serialize;
 
 use crate::error::Error;
@@ -63,7 +63,10 @@ impl Verb {
             Self::Drain { which, timeout } => (drain(api, out, &which, timeout).await?, which.node),
             Self::Undrain(Which { node, path }) => (api.undrain_drive(&node, &path).await?, node),
             Self::Remove(Which { node, path }) => (api.remove_drive(&node, &path).await?, node),
-            Self::WriteOff { node, .. } => (api.write_off(&node).await?, node),
+            Self::WriteOff { node, .. } => match api.node(&node).await?.write_off {
+                Some(wanted) => (api.meaning(Meant::id(wanted.id)).write_off(&node).await?, node),
+                None => (api.drives(&node).await?, node),
+            },
         };
         out.list(of(&node, &drives).collect())
     }

@@ -1,11 +1,11 @@
 //! `baton migration`
 
-use baton_api::{Client, Migration};
+use baton_api::{Client, Meant, Migration};
 
 use crate::error::Error;
 use crate::hypervisor::{self, Dialect};
 use crate::output::{Output, Row, fields};
-use crate::remote::Remote;
+use crate::remote::{Remote, if_found};
 
 const EXAMPLES: &str = "\
 Begin, migrate the VM with its hypervisor, then finish. The destination's first write moves
@@ -68,8 +68,12 @@ impl Migrations {
 
 impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
+        let meaning = async |id: &str| api.migration(id).await.map(|it| api.meaning(it.meant()));
         match self {
             Self::Begin { id, attachment, to } => {
+                // No attachment has generation 0. A repeat is answered though its VM is gone.
+                let found = if_found(api.attachment(&attachment).await)?;
+                let api = api.meaning(found.map_or(Meant::generation(0), |it| it.meant()));
                 out.show(&api.begin_migration(&id, &attachment, &to).await?, describe)
             }
             Self::List => out.list(api.all::<Migration>().await?),
@@ -79,9 +83,9 @@ impl Verb {
                 let volumes = api.attachment(&migration.attachment).await?.volumes;
                 out.show(&migration, |it| dialect.spell(&hypervisor::disks(&volumes, &it.exports)))
             }
-            Self::Switch { id } => out.one(api.switch_migration(&id).await?),
-            Self::Finish { id } => out.one(api.finish_migration(&id).await?),
-            Self::Abort { id } => out.one(api.abort_migration(&id).await?),
+            Self::Switch { id } => out.one(meaning(&id).await?.switch_migration(&id).await?),
+            Self::Finish { id } => out.one(meaning(&id).await?.finish_migration(&id).await?),
+            Self::Abort { id } => out.one(meaning(&id).await?.abort_migration(&id).await?),
         }
     }
 }

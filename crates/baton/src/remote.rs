@@ -80,6 +80,14 @@ impl Remote {
     }
 }
 
+/// For a deletion, which has nothing to do if the name is free.
+pub fn if_found<T>(looked_up: Result<T, baton_api::Error>) -> Result<Option<T>, Error> {
+    match looked_up {
+        Err(error) if error.code() == Some(baton_api::Code::NotFound) => Ok(None),
+        looked_up => Ok(Some(looked_up?)),
+    }
+}
+
 pub fn runtime() -> Result<Runtime, Error> {
     Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
 }

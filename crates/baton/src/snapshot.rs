@@ -5,7 +5,7 @@ use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
 use crate::backup::Backup;
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
-use crate::remote::Remote;
+use crate::remote::{Remote, if_found};
 use crate::size;
 
 const EXAMPLES: &str = "\
@@ -90,7 +90,9 @@ impl Verb {
             Self::List => out.list(api.all::<Snapshot>().await?),
             Self::Show { name } => out.show(&api.snapshot(&name).await?, describe),
             Self::Delete { name } => {
-                api.delete_snapshot(&name).await?;
+                if let Some(snapshot) = if_found(api.snapshot(&name).await)? {
+                    api.meaning(snapshot.meant()).delete_snapshot(&name).await?;
+                }
                 out.done(format!("{name} is deleted"))
             }
             Self::Export { name, host, since } => {
@@ -98,7 +100,12 @@ impl Verb {
                 out.show(&export, |export| fields(uris(export)))
             }
             Self::Unexport { name, host } => {
-                api.unexport_snapshot(&name, &host).await?;
+                let snapshot = if_found(api.snapshot(&name).await)?;
+                for export in snapshot.iter().flat_map(|it| &it.exported) {
+                    if export.host == host {
+                        api.meaning(export.meant()).unexport_snapshot(&name, &host).await?;
+                    }
+                }
                 out.done(format!("{name} is no longer exported on {host}"))
             }
             Self::Backup(backup) => backup.run(api, out).await,
@@ -117,7 +124,7 @@ fn describe(snapshot: &Snapshot) -> String {
 }
 
 fn uris(export: &SnapshotExport) -> impl Iterator<Item = (&'static str, String)> {
-    let SnapshotExport { host, since, exports } = export;
+    let SnapshotExport { host, since, exports, .. } = export;
     let since = since.as_ref().map(|since| format!(", since {since}")).unwrap_or_default();
     exports.values().map(move |uri| ("export", format!("{uri} (on {host}{since})")))
 }

@@ -1,11 +1,11 @@
 //! `baton volume`
 
 use baton_api::{Client, Copies, CopyFilter, Event, Limits, Replica, Salvage, Volume};
-use baton_api::{Origin, VolumeChange, VolumeCopy};
+use baton_api::{Meant, Origin, VolumeChange, VolumeCopy};
 
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
-use crate::remote::Remote;
+use crate::remote::{Remote, if_found};
 use crate::{image, size};
 
 const EXAMPLES: &str = "\
@@ -146,19 +146,27 @@ impl Verb {
             Self::Create { name, size, from: None } => {
                 out.one(api.create_volume(&name, size.expect("clap requires it")).await?)
             }
-            Self::Revert { name, to } => out.one(api.revert(&name, &to).await?),
+            Self::Revert { name, to } => {
+                let volume = api.volume(&name).await?;
+                let meant = Meant { snapshot: Some(api.snapshot(&to).await?.id), ..volume.meant() };
+                out.one(api.meaning(meant).revert(&name, &to).await?)
+            }
             Self::List => out.list(api.all::<Volume>().await?),
             Self::Show { name } => out.show(&api.volume(&name).await?, describe),
             Self::Delete { name } => {
-                api.delete_volume(&name).await?;
+                if let Some(volume) = if_found(api.volume(&name).await)? {
+                    api.meaning(volume.meant()).delete_volume(&name).await?;
+                }
                 out.done(format!("{name} is deleted"))
             }
             Self::Grow { name, size } => {
                 let change = VolumeChange { size_bytes: Some(size), limits: None };
-                out.one(api.change_volume(&name, &change).await?)
+                let meant = Meant::id(api.volume(&name).await?.id);
+                out.one(api.meaning(meant).change_volume(&name, &change).await?)
             }
             Self::Limit { name, iops, bandwidth } => {
-                let old = api.volume(&name).await?.limits;
+                let volume = api.volume(&name).await?;
+                let (old, api) = (volume.limits, api.meaning(volume.meant()));
                 let merge = |new: Option<u64>, old| new.or(old).filter(|&limit| limit > 0);
                 let limits = Limits {
                     iops: merge(iops, old.iops),
@@ -191,10 +199,12 @@ impl Verb {
                     )));
                 }
                 let salvage = Salvage { node, copy, accept_data_loss, accept_part_built };
+                let api = api.meaning(Meant::revision(plan.revision));
                 out.show(&api.salvage(&name, &salvage).await?, describe)
             }
             Self::Copies { name } => out.show(&api.copies(&name).await?, list_copies),
             Self::Discard { name, which } => {
+                let api = api.meaning(Meant::revision(api.copies(&name).await?.revision));
                 out.show(&api.discard(&name, &which.into()).await?, list_copies)
             }
         }
@@ -211,7 +221,7 @@ async fn origin(api: &Client, from: &str) -> Result<Origin, Error> {
     }
 }
 
-fn list_copies(Copies { copies, silent }: &Copies) -> String {
+fn list_copies(Copies { copies, silent, .. }: &Copies) -> String {
     match &silent[..] {
         [] => table(copies),
         nodes => format!("{}\n\nNo answer from {}", table(copies), nodes.join(", ")),

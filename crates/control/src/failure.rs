@@ -55,6 +55,11 @@ pub enum Failure {
 
     #[error("the {0} {1} exists, with other arguments: repeat those, or use another name")]
     Exists(&'static str, String),
+    #[error(
+        "the {0} {1} is not the one that this call means, or has changed, so nothing was done: look \
+         at it again"
+    )]
+    Changed(&'static str, String),
     #[error("volume {volume} is attached to {attachment}: detach it first")]
     Attached { volume: String, attachment: String },
     #[error("migration {0} of this attachment is under way: finish or abort it first")]
@@ -171,6 +176,10 @@ pub enum Failure {
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
+    #[error("the caller has hung up, so nothing was done; try again")]
+    HungUp,
+    #[error("the {0} {1} has changed since this call began; repeat it if you still mean it")]
+    Overtaken(&'static str, String),
     #[error("the catalog is being rebuilt; repeat the call")]
     Rebuilding,
     #[error(
@@ -233,6 +242,8 @@ impl Failure {
                 Code::Conflict
             }
             NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
+            Changed(..) => Code::Changed,
+            HungUp | Overtaken(..) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,

@@ -16,6 +16,7 @@ mod config;
 mod controller;
 mod failure;
 mod http;
+mod intent;
 mod keys;
 mod members;
 mod metrics;

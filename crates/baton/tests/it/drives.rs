@@ -17,6 +17,7 @@ use crate::harness::{
     Answer, BATON, GIB, Load, MIB, TestCluster, Written, fetch, noise, run, temporary_folder,
     wait_until,
 };
+use crate::stale_calls::{abandon, assert_changed};
 
 const BLOCK: u64 = 4096;
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
@@ -608,6 +609,23 @@ fn what_is_whole_nowhere_is_written_off_only_on_an_operators_word() {
     cluster.baton("node drive write-off n1 --accept-data-loss").ok();
     wait_until("n1 was up", || n1(&cluster).up);
     wait_for_problem(&cluster, Severity::Warning, "node n2 waits to write off");
+}
+
+#[test]
+fn a_write_off_that_was_given_up_or_means_an_earlier_request_approves_nothing() {
+    let cluster = cluster_with(2, 2);
+    Tenants::fill(&cluster, 4, 8 * MIB);
+    restart_all(&cluster, empty);
+    let wanted = || n1(&cluster).write_off.map(|it| it.id);
+    wait_until("n1 asked", || wanted().is_some());
+    let (path, earlier) = ("nodes/n1/drives/write-off", wanted().unwrap());
+    abandon(&cluster, &[("POST", path, json!({}))]);
+    assert!(!n1(&cluster).up, "a call that had been given up was carried out");
+
+    cluster.process("n1").kill().unwrap();
+    cluster.process("n1").start().unwrap();
+    wait_until("n1 asked anew", || wanted().is_some_and(|id| id != earlier));
+    assert_changed(cluster.api.post(&format!("{path}?if_id={earlier}"), json!({})));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_api::{self as api, Change, Page, Paging};
+use baton_api::{self as api, Change, Meant, Page, Paging};
 use baton_proto::{Generation, GrantLabel, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
@@ -15,6 +15,7 @@ use crate::catalog::rows::{Attachment, DISKS_MAX, Disk, DiskStage, Exported, Hap
 use crate::catalog::rows::{Volume, Work, event};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::intent::Intent;
 
 impl Controller {
     pub async fn attach(&self, new: &api::NewAttachment) -> Result<api::Attachment> {
@@ -56,12 +57,13 @@ impl Controller {
         self.settle(transaction, attachment).await.map(shown)
     }
 
-    pub async fn detach(&self, name: &str) -> Result<()> {
+    pub async fn detach(&self, name: &str, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
             return Ok(());
         };
         self.check_not_migrating(&attachment).await?;
+        check_meant(intent, &attachment)?;
         attachment.disks.iter_mut().for_each(|disk| disk.stage = DiskStage::Leaving);
         attachment.connections.clear();
         record_unsettled(&mut transaction, &attachment).await?;
@@ -86,11 +88,17 @@ impl Controller {
         self.settle(transaction, attachment).await.map(shown)
     }
 
-    pub async fn remove_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
+    pub async fn remove_disk(
+        &self,
+        name: &str,
+        volume: &str,
+        intent: &Intent,
+    ) -> Result<api::Attachment> {
         let mut transaction = self.catalog.transaction();
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
         check_not_connected(&attachment)?;
         self.check_not_migrating(&attachment).await?;
+        check_meant(intent, &attachment)?;
         // So that this call never leaves an attachment with no disks.
         if attachment.disks[0].name == volume {
             return Err(Failure::LeadDisk(volume.to_owned()));
@@ -170,6 +178,7 @@ impl Controller {
         attachment.highest = generation;
         for mut volume in volumes {
             volume.attachment = Some(attachment.name.clone());
+            volume.revise(None);
             transaction.put(&volume);
             let Volume { name, id, owner_changes, .. } = volume;
             attachment.disks.push(Disk {
@@ -288,6 +297,7 @@ impl Controller {
                 &format!("detached from {}", attachment.name),
             );
             volume.attachment = None;
+            volume.revise(None);
             volume.highest = attachment.highest;
             volume.owner_changes = disk.owner_changes;
             transaction.put(&volume);
@@ -320,6 +330,10 @@ pub fn record_owner(
     transaction.put(&Happening::new(disk.id, disk.owner_changes, event));
 }
 
+pub fn check_meant(intent: &Intent, attachment: &Attachment) -> Result<()> {
+    intent.check("attachment", &attachment.name, Meant::generation(attachment.highest.0))
+}
+
 fn check_not_connected(attachment: &Attachment) -> Result<()> {
     match attachment.connections.is_empty() {
         true => Ok(()),
@@ -341,7 +355,7 @@ fn shown(attachment: Attachment) -> api::Attachment {
         DiskStage::Exported { socket } => Some(socket),
         _ => None,
     });
-    let Attachment { name, host, disks, migration, connections, .. } = attachment;
+    let Attachment { name, host, disks, highest, migration, connections, .. } = attachment;
     let volumes = disks.into_iter().map(|disk| disk.name).collect();
-    api::Attachment { name, host, volumes, exports, migration, connections }
+    api::Attachment { name, generation: highest.0, host, volumes, exports, migration, connections }
 }

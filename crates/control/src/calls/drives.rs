@@ -1,6 +1,6 @@
 //! A node's drives. The node alone keeps their list, so each call is a command to it.
 
-use baton_api::{self as api, Page};
+use baton_api::{self as api, Meant, Page};
 use baton_proto::admin::{Command, CommandError, Done, DriveCommand, DriveReport, DriveState};
 use baton_proto::{Party, ShardId};
 
@@ -8,6 +8,7 @@ use super::status::or_else;
 use crate::catalog::rows::Node;
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
+use crate::intent::Intent;
 use crate::members::Wanted;
 
 impl Controller {
@@ -32,10 +33,13 @@ impl Controller {
     }
 
     /// On an operator's word, whatever is lost by it. A node that wants none is left as it is.
-    pub async fn write_off(&self, name: &str) -> Result<Page<api::Drive>> {
+    pub async fn write_off(&self, name: &str, intent: &Intent) -> Result<Page<api::Drive>> {
         let node: Node = self.row("node", name).await?;
         let items = match self.write_offs.of(node.id()) {
-            Some(wanted) => self.approve(&node, &wanted).await?,
+            Some(wanted) => {
+                intent.check("write-off of node", name, Meant::id(wanted.write_off.id))?;
+                self.approve(&node, &wanted).await?
+            }
             None => self.list_drives(&node).await?,
         };
         Ok(Page { items, next: None })

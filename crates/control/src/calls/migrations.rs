@@ -15,12 +15,12 @@
 
 use std::time::Duration;
 
-use baton_api::{self as api, MigrationState as State, Page, Paging};
+use baton_api::{self as api, Meant, MigrationState as State, Page, Paging};
 use baton_proto::planted::Bug;
 use baton_proto::{Grant, GrantLabel, MigrationLabel, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
-use super::attachments::{is_settled, record_owner};
+use super::attachments::{check_meant, is_settled, record_owner};
 use super::exports::{generations, grant, uris, volumes_of};
 use super::known;
 use crate::catalog::Transaction;
@@ -29,6 +29,7 @@ use crate::catalog::rows::{
 };
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::intent::Intent;
 
 /// The reconciler aborts a migration whose destination is still not ready after this long.
 const BEGINNING_MAX: Duration = Duration::from_secs(60);
@@ -50,7 +51,11 @@ enum Verdict {
 }
 
 impl Controller {
-    pub async fn begin_migration(&self, new: &api::NewMigration) -> Result<api::Migration> {
+    pub async fn begin_migration(
+        &self,
+        new: &api::NewMigration,
+        intent: &Intent,
+    ) -> Result<api::Migration> {
         [&new.id, &new.attachment, &new.to].into_iter().try_for_each(|name| check_name(name))?;
         let mut transaction = self.catalog.transaction();
         let migration = match transaction.get::<Migration>(&new.id).await? {
@@ -58,7 +63,12 @@ impl Controller {
             Some(old) => return Err(Failure::Exists("migration", old.id)),
             None => {
                 let name = &new.attachment;
-                let attachment = known(transaction.get(name).await?, "attachment", name)?;
+                let attachment: Attachment =
+                    known(transaction.get(name).await?, "attachment", name)?;
+                // One that is migrating is refused for that.
+                if attachment.migration.is_none() {
+                    check_meant(intent, &attachment)?;
+                }
                 self.record_migration(&mut transaction, attachment, new).await?
             }
         };
@@ -77,16 +87,16 @@ impl Controller {
         .await
     }
 
-    pub async fn switch_migration(&self, id: &str) -> Result<api::Migration> {
-        self.wish(id, Wish::Switch).await.and_then(unless_aborted)
+    pub async fn switch_migration(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
+        self.step(id, Wish::Switch, intent).await.and_then(unless_aborted)
     }
 
-    pub async fn finish_migration(&self, id: &str) -> Result<api::Migration> {
-        self.wish(id, Wish::Finish).await.and_then(unless_aborted)
+    pub async fn finish_migration(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
+        self.step(id, Wish::Finish, intent).await.and_then(unless_aborted)
     }
 
-    pub async fn abort_migration(&self, id: &str) -> Result<api::Migration> {
-        match self.wish(id, Wish::Abort).await? {
+    pub async fn abort_migration(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
+        match self.step(id, Wish::Abort, intent).await? {
             migration if migration.state == State::Aborted => Ok(migration),
             migration => Err(Failure::AlreadySwitched(migration.id)),
         }
@@ -146,6 +156,13 @@ impl Controller {
     pub(super) async fn wish(&self, id: &str, wish: Wish) -> Result<api::Migration> {
         let mut transaction = self.catalog.transaction();
         let migration = known(transaction.get(id).await?, "migration", id)?;
+        self.advance(transaction, migration, wish).await
+    }
+
+    async fn step(&self, id: &str, wish: Wish, intent: &Intent) -> Result<api::Migration> {
+        let mut transaction = self.catalog.transaction();
+        let migration: Migration = known(transaction.get(id).await?, "migration", id)?;
+        intent.check("migration", id, Meant::generation(migration.generation.0))?;
         self.advance(transaction, migration, wish).await
     }
 
@@ -350,6 +367,6 @@ fn unless_aborted(migration: api::Migration) -> Result<api::Migration> {
 
 pub fn shown(migration: Migration) -> api::Migration {
     let exports = uris(&migration.disks, |_| migration.socket.as_ref());
-    let Migration { id, attachment, from, to, state, .. } = migration;
-    api::Migration { id, attachment, from, to, state, exports }
+    let Migration { id, attachment, from, to, generation, state, .. } = migration;
+    api::Migration { id, attachment, from, to, generation: generation.0, state, exports }
 }

@@ -77,6 +77,8 @@ impl Controller {
                 .fold(0, u64::saturating_add),
             drives: self.reported_drives(node),
             problems: self.removal_problems(node),
+            write_off: (self.write_offs.of(node.id()).map(|it| it.write_off))
+                .map(|it| api::WriteOff { id: it.id, what: it.what }),
         }
     }
 

@@ -11,9 +11,10 @@ use futures_util::future::{join_all, try_join_all};
 
 use super::known;
 use crate::catalog::Row;
-use crate::catalog::rows::{Happening, Move, Superseded, Volume, VolumeName, event};
+use crate::catalog::rows::{Deed, Happening, Move, Superseded, Volume, VolumeName, event};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::intent::Intent;
 use crate::members::Described;
 
 /// What the shards hold of a volume.
@@ -36,23 +37,29 @@ pub fn extent_bytes(extents: u64) -> u64 {
 
 impl Controller {
     pub async fn copies(&self, name: &str) -> Result<api::Copies> {
-        let Survey { copies, silent } = self.survey(&self.row("volume", name).await?).await?;
+        let volume: Volume = self.row("volume", name).await?;
+        let Survey { copies, silent } = self.survey(&volume).await?;
         let mut copies: Vec<_> = copies.iter().map(|found| self.show_copy(found)).collect();
         copies.sort_by_key(|copy| (copy.node.clone(), copy.shard, copy.id));
-        Ok(api::Copies { copies, silent: silent.into_iter().collect() })
+        Ok(api::Copies { copies, silent: silent.into_iter().collect(), revision: volume.revision })
     }
 
     pub async fn plan_salvage(&self, name: &str, of: &api::CopyFilter) -> Result<api::SalvagePlan> {
-        Ok(match self.outlook(&self.row("volume", name).await?, of).await? {
-            Outlook::Done(_) => api::SalvagePlan { from: None, losses: Vec::new() },
-            Outlook::Ready(plan, losses) => {
-                api::SalvagePlan { from: Some(self.show_copy(&plan.from)), losses }
-            }
-        })
+        let volume: Volume = self.row("volume", name).await?;
+        let (from, losses) = match self.outlook(&volume, of).await? {
+            Outlook::Done(_) => (None, Vec::new()),
+            Outlook::Ready(plan, losses) => (Some(self.show_copy(&plan.from)), losses),
+        };
+        Ok(api::SalvagePlan { from, losses, revision: volume.revision })
     }
 
-    pub async fn salvage(&self, name: &str, call: &api::Salvage) -> Result<api::Volume> {
-        let volume: Volume = self.row("volume", name).await?;
+    pub async fn salvage(
+        &self,
+        name: &str,
+        call: &api::Salvage,
+        intent: &Intent,
+    ) -> Result<api::Volume> {
+        let mut volume: Volume = self.row("volume", name).await?;
         let filter = api::CopyFilter { node: call.node.clone(), copy: call.copy };
         let described = match (self.outlook(&volume, &filter).await, call.accept_data_loss) {
             (Ok(Outlook::Ready(_, losses)), false) => {
@@ -62,7 +69,7 @@ impl Controller {
                 return Err(Failure::LossNotAccepted("It goes on from one copy alone".into()));
             }
             (Ok(Outlook::Ready(plan, _)), true) => {
-                self.order_salvage(&volume, &plan, call.accept_part_built).await?;
+                volume = self.order_salvage(&volume, &plan, call.accept_part_built, intent).await?;
                 self.targets.describe(&volume).await?
             }
             (Ok(Outlook::Done(described)), true) => *described,
@@ -74,14 +81,24 @@ impl Controller {
     }
 
     /// Erases copies that are set aside, and returns what is left.
-    pub async fn discard(&self, name: &str, which: &api::CopyFilter) -> Result<api::Copies> {
-        let (volume, filter): (Volume, _) = (self.row("volume", name).await?, self.filter(which)?);
+    pub async fn discard(
+        &self,
+        name: &str,
+        which: &api::CopyFilter,
+        intent: &Intent,
+    ) -> Result<api::Copies> {
+        let mut transaction = self.catalog.transaction();
+        let volume: Volume = known(transaction.get(name).await?, "volume", name)?;
+        intent.check_volume(&volume, None)?;
+        let filter = self.filter(which)?;
         // They may be all that is left of the volume.
         if filter.copy.is_none() && self.targets.describe(&volume).await.is_err() {
             return Err(Failure::LastCopies(volume.name));
         }
         let mut doomed = self.survey(&volume).await?.copies;
         doomed.retain(|(shard, copy)| copy.is_set_aside && filter.admits(*shard, copy.id));
+        // Or they may have been set aside by a salvage that came after the call.
+        transaction.commit().await?;
         let discard = |(shard, copy): Found| {
             self.order(shard, Command::Discard { volume: volume.id, copy: copy.id })
         };
@@ -243,14 +260,23 @@ impl Controller {
     }
 
     /// It is counted before it is ordered, since an order may be carried out unanswered.
-    async fn order_salvage(&self, seen: &Volume, plan: &Plan, part_built: bool) -> Result<()> {
+    async fn order_salvage(
+        &self,
+        seen: &Volume,
+        plan: &Plan,
+        part_built: bool,
+        intent: &Intent,
+    ) -> Result<Volume> {
         let (shard, from) = (plan.from.0, self.show_copy(&plan.from));
         let mut transaction = self.catalog.transaction();
         let mut volume: Volume = known(transaction.get(&seen.name).await?, "volume", &seen.name)?;
-        // Another salvage has been ordered since the plan was made.
-        if (volume.id, volume.salvages) != (seen.id, seen.salvages) {
+        // It has changed since the plan was made, as by another salvage.
+        if (volume.id, volume.salvages, volume.revision) != (seen.id, seen.salvages, seen.revision)
+        {
             return Err(CONTENDED);
         }
+        let deed = Some(Deed::Salvage(shard, plan.from.1.id));
+        intent.check_volume(seen, deed)?;
         let salvage = plan
             .order(part_built, volume.salvages, volume.size_blocks, &volume.placement)
             .map_err(|_| Failure::PartBuilt(from.node.clone(), from.unbuilt_bytes() >> 20))?;
@@ -258,6 +284,7 @@ impl Controller {
         let report_sent =
             sighting.ok_or(Failure::Silent(format!("node {}", from.node)))?.report.sent;
         volume.salvages = salvage.count;
+        volume.revise(deed);
         volume.leaving.extend(Some(shard).filter(|it| !volume.placement.shards.contains(it)));
         transaction.put(&volume);
         let found = plan.ahead.iter().chain(&plan.better).map(|(shard, _)| shard);
@@ -271,7 +298,7 @@ impl Controller {
         transaction.commit().await?;
         self.order(shard, Command::Salvage { volume: volume.id, report_sent, salvage }).await?;
         self.targets.note(volume.id, shard);
-        Ok(())
+        Ok(volume)
     }
 
     /// Puts the salvage in the roster, so that a replica which returns hears of it as it joins.

@@ -12,11 +12,12 @@ use futures_util::future::join_all;
 
 use super::known;
 use super::salvage::extent_bytes;
-use crate::catalog::rows::{Attachment, DiskStage, Happening, Move, Volume, VolumeName};
-use crate::catalog::rows::{Unfinished, Work, event, is_nameless, nameless, now_ms};
+use crate::catalog::rows::{Attachment, Deed, DiskStage, Happening, Move, Volume, VolumeName};
+use crate::catalog::rows::{Unfinished, Work, event, is_nameless, nameless, now_ms, unique_number};
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
+use crate::intent::Intent;
 use crate::members::Described;
 use crate::paging;
 use crate::snapshots::Clones;
@@ -79,6 +80,8 @@ impl Controller {
         let volume = Volume {
             name: name.to_owned(),
             id,
+            revision: unique_number(),
+            last_deed: None,
             size_blocks,
             placement: State::new(size_blocks, founders).placement,
             founders: Some(founders),
@@ -269,6 +272,7 @@ impl Controller {
         &self,
         name: &str,
         change: &api::VolumeChange,
+        intent: &Intent,
     ) -> Result<api::Volume> {
         let size_blocks = change.size_bytes.map(blocks).transpose()?;
         if change.limits.is_some_and(|limits| [limits.iops, limits.bytes_per_s].contains(&Some(0)))
@@ -280,6 +284,12 @@ impl Controller {
         if volume.founders.is_some() {
             return Err(Failure::Unfounded(volume.name));
         }
+        let mut limited = volume.limits;
+        if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
+            (limited.iops, limited.bytes_per_s) = (iops, bytes_per_s);
+        }
+        let deed = change.limits.map(|_| Deed::Limit(limited));
+        intent.check_volume(&volume, deed)?;
         if let Some(blocks) = size_blocks {
             if blocks < volume.size_blocks {
                 return Err(Failure::Shrinks(volume.size_blocks * BLOCK_BYTES as u64));
@@ -291,6 +301,9 @@ impl Controller {
         if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
             volume.limits = Limits { iops, bytes_per_s };
             let latest = self.targets.describe(&volume).await?.description.state.labels.volume;
+            // Or a call that has paused since it read the row would replace a later call's label.
+            transaction.commit().await?;
+            volume.revise(deed);
             self.targets.relabel(&volume, Label::Volume(volume.label(latest.version + 1))).await?;
         }
         transaction.put(&volume);
@@ -306,9 +319,12 @@ impl Controller {
         Ok(self.show_volume(volume).await)
     }
 
-    pub async fn delete_volume(&self, name: &str) -> Result<()> {
+    pub async fn delete_volume(&self, name: &str, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        let Some(volume) = transaction.get::<Volume>(name).await? else { return Ok(()) };
+        let volume = transaction.get::<Volume>(name).await?;
+        let Some(volume) = volume.filter(|it| !intent.began_on_other_than(it.id.0)) else {
+            return Ok(());
+        };
         if let Some(attachment) = volume.attachment.clone() {
             // A volume with no majority never completes its detachment, and must still be
             // deletable.
@@ -317,6 +333,7 @@ impl Controller {
                 return Err(Failure::Attached { volume: volume.name, attachment });
             }
         }
+        intent.check_volume(&volume, None)?;
         if !volume.has_had_snapshots {
             return self.erase(transaction, &volume).await;
         }
@@ -343,8 +360,13 @@ impl Controller {
         }
     }
 
-    pub async fn revert(&self, name: &str, to: &api::Revert) -> Result<api::Volume> {
-        self.snapshots().clones().revert(name, to).await?;
+    pub async fn revert(
+        &self,
+        name: &str,
+        to: &api::Revert,
+        intent: &Intent,
+    ) -> Result<api::Volume> {
+        self.snapshots().clones().revert(name, to, intent).await?;
         self.volume(name).await
     }
 
@@ -419,6 +441,7 @@ fn as_catalogued(volume: Volume) -> api::Volume {
     api::Volume {
         name: volume.name,
         id: volume.id.0,
+        revision: volume.revision,
         size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
         used_bytes: 0,
         unreadable_bytes: 0,

@@ -11,7 +11,7 @@ pub use baton_proto::admin::DELETED;
 use baton_proto::admin::{self, Limits, Listing, Site};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
-    BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId,
+    BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId, ReplicaId,
 };
 use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,10 @@ tables! {
 pub struct Volume {
     pub name: String,
     pub id: VolumeId,
+    /// See [`revise`](Self::revise).
+    pub revision: u64,
+    /// What that was drawn for, if doing so again would undo nothing.
+    pub last_deed: Option<Deed>,
     pub size_blocks: u64,
     pub placement: Placement,
     /// Other shards that its target may be on, until a move ends: those of earlier placements, and
@@ -106,6 +110,18 @@ pub struct Volume {
     /// Kept until the clone is full.
     pub source: Option<Source>,
     pub created_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Deed {
+    Revert(SnapshotId),
+    Limit(Limits),
+    Salvage(ShardId, ReplicaId),
+}
+
+/// A number that even a catalog from a backup won't give again, and that any JSON reader can hold.
+pub fn unique_number() -> u64 {
+    rand::random_range(1..1 << f64::MANTISSA_DIGITS)
 }
 
 /// Where a clone's data comes from.
@@ -153,6 +169,11 @@ pub struct Placed {
 }
 
 impl Volume {
+    /// Shuts out the calls that were asked for before now, and would undo what comes next.
+    pub fn revise(&mut self, deed: Option<Deed>) {
+        (self.revision, self.last_deed) = (unique_number(), deed);
+    }
+
     pub fn label(&self, version: u64) -> VolumeLabel {
         VolumeLabel {
             version,

@@ -33,6 +33,8 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
     for number in vm * DISKS..(vm + 1) * DISKS {
         let id = VolumeId(number + 1);
         let volume = Volume {
+            revision: 1,
+            last_deed: None,
             name: format!("{name}-{}", number % DISKS),
             id,
             size_blocks: 100 << 18,

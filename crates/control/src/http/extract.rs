@@ -7,7 +7,9 @@ use baton_api::{CopyFilter, Paging};
 use baton_proto::is_volume_label;
 use serde::de::DeserializeOwned;
 
+use super::Caller;
 use crate::failure::{Failure, check_name};
+use crate::intent::Intent;
 
 /// A JSON body, whatever its `Content-Type` says.
 pub struct Body<T>(pub T);
@@ -81,6 +83,16 @@ impl<S: Send + Sync> FromRequestParts<S> for Filtered {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
         Query::try_from_uri(&parts.uri).map(|Query(filter)| Self(filter)).map_err(malformed)
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Intent {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        let Query(named) = Query::try_from_uri(&parts.uri).map_err(malformed)?;
+        let caller: Caller = parts.extensions.remove().expect("the gate adds it to each change");
+        Ok(Self::new(named, caller))
     }
 }
 

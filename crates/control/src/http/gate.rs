@@ -12,8 +12,8 @@ use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use super::BODY_BYTES_MAX;
 use super::extract::malformed;
+use super::{BODY_BYTES_MAX, Caller};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 use crate::metrics::Call;
@@ -103,7 +103,7 @@ impl Gate {
             return Ok(next.run(request).await);
         }
         let admin = admin.ok_or(Failure::ReadOnly)?.to_owned();
-        let (request, body) = read_whole(request, BODY_BYTES_MAX).await?;
+        let (mut request, body) = read_whole(request, BODY_BYTES_MAX).await?;
         let (method, path) = (request.method().clone(), request.uri().path().to_owned());
         if method == Method::POST
             && path.starts_with("/v1/volumes/")
@@ -112,12 +112,15 @@ impl Gate {
             let _turn = self.reports.enter().await?;
             return Ok(next.run(request).await);
         }
+        let query = request.uri().query().map(str::to_owned);
+        let (caller, _wanted) = Caller::of(&mut request);
         // In a task of its own, so that a caller can't keep a change out of the log by hanging up.
         let change = tokio::spawn(async move {
             let _turn = self.changes.enter().await?;
+            caller.check()?;
             let response = next.run(request).await;
             let (body, status) = (String::from_utf8_lossy(&body), response.status().as_u16());
-            tracing::info!(target: "audit", who = admin, %method, path, body = &*body, status);
+            tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, status);
             Ok(response)
         });
         change.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))

@@ -1,5 +1,6 @@
 //! The HTTP API.
 
+mod caller;
 mod extract;
 mod gate;
 mod routes;
@@ -13,10 +14,11 @@ use axum::extract::DefaultBodyLimit;
 use axum::http::{StatusCode, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
-use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use baton_api::{ApiError, Code};
 
+use self::caller::Acceptor;
+pub use self::caller::Caller;
 use crate::Config;
 use crate::controller::Controller;
 use crate::failure::Failure;
@@ -45,9 +47,9 @@ pub async fn serve(
     match tls {
         Some(tls) => {
             let tls = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls)));
-            server.acceptor(tls.acceptor(NoDelayAcceptor)).serve(service).await
+            server.acceptor(tls.acceptor(Acceptor)).serve(service).await
         }
-        None => server.acceptor(NoDelayAcceptor).serve(service).await,
+        None => server.acceptor(Acceptor).serve(service).await,
     }
 }
 

@@ -16,8 +16,11 @@ use utoipa_axum::routes;
 use super::extract::{Body, Filtered, Label, Names, Options, Paged};
 use crate::controller::{Controller, repeat};
 use crate::failure::Result;
+use crate::intent::Intent;
 
 type Control = State<Arc<Controller>>;
+
+const OF_VOLUME: &[&str] = &["if_id", "if_revision"];
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
@@ -119,21 +122,28 @@ async fn volume(State(control): Control, Names([name]): Names<1>) -> Result<Json
 }
 
 /// Grows a volume, or sets its limits. It may be attached.
-#[utoipa::path(patch, path = "/v1/volumes/{name}", params(("name" = String, Path)),
+#[utoipa::path(patch, path = "/v1/volumes/{name}", params(("name" = String, Path), Meant),
     request_body = VolumeChange, responses((status = OK, body = Volume)))]
 async fn change_volume(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(body): Body<VolumeChange>,
 ) -> Result<Json<Volume>> {
-    repeat(|| control.change_volume(&name, &body)).await.map(Json)
+    let intent = intent.taking(OF_VOLUME)?;
+    repeat(|| control.change_volume(&name, &body, &intent)).await.map(Json)
 }
 
 /// Deletes a volume that is not attached. Its snapshots and clones live on.
-#[utoipa::path(delete, path = "/v1/volumes/{name}", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/v1/volumes/{name}", params(("name" = String, Path), Meant),
     responses((status = NO_CONTENT)))]
-async fn delete_volume(State(control): Control, Names([name]): Names<1>) -> Result<StatusCode> {
-    repeat(|| control.delete_volume(&name)).await.map(|()| StatusCode::NO_CONTENT)
+async fn delete_volume(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<StatusCode> {
+    let intent = intent.taking(OF_VOLUME)?;
+    repeat(|| control.delete_volume(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Answers a path-failure report with the current target, and moves nothing.
@@ -155,14 +165,16 @@ async fn copies(State(control): Control, Label(name): Label) -> Result<Json<Copi
 }
 
 /// Erases copies that are set aside, on the nodes that are up. It never erases a replica.
-#[utoipa::path(post, path = "/v1/volumes/{name}/discard", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/volumes/{name}/discard", params(("name" = String, Path), Meant),
     request_body = CopyFilter, responses((status = OK, body = Copies)))]
 async fn discard(
     State(control): Control,
+    intent: Intent,
     Label(name): Label,
     Body(body): Body<CopyFilter>,
 ) -> Result<Json<Copies>> {
-    repeat(|| control.discard(&name, &body)).await.map(Json)
+    let intent = intent.taking(OF_VOLUME)?;
+    repeat(|| control.discard(&name, &body, &intent)).await.map(Json)
 }
 
 /// Says which copy a salvage would take, and what would be lost. It changes nothing.
@@ -177,14 +189,16 @@ async fn plan_salvage(
 }
 
 /// Goes on from one copy, with no owner. Acknowledged writes may be lost.
-#[utoipa::path(post, path = "/v1/volumes/{name}/salvage", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/volumes/{name}/salvage", params(("name" = String, Path), Meant),
     request_body = Salvage, responses((status = OK, body = Volume)))]
 async fn salvage(
     State(control): Control,
+    intent: Intent,
     Label(name): Label,
     Body(body): Body<Salvage>,
 ) -> Result<Json<Volume>> {
-    repeat(|| control.salvage(&name, &body)).await.map(Json)
+    let intent = intent.taking(OF_VOLUME)?;
+    repeat(|| control.salvage(&name, &body, &intent)).await.map(Json)
 }
 
 /// Gives a volume's latest owners, targets and moves, with the reason for each.
@@ -195,14 +209,16 @@ async fn history(State(control): Control, Names([name]): Names<1>) -> Result<Jso
 }
 
 /// Puts a volume that is not attached back as it was in one of its snapshots.
-#[utoipa::path(post, path = "/v1/volumes/{name}/revert", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/volumes/{name}/revert", params(("name" = String, Path), Meant),
     request_body = Revert, responses((status = OK, body = Volume)))]
 async fn revert(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(body): Body<Revert>,
 ) -> Result<Json<Volume>> {
-    repeat(|| control.revert(&name, &body)).await.map(Json)
+    let intent = intent.taking(&["if_id", "if_revision", "if_snapshot"])?;
+    repeat(|| control.revert(&name, &body, &intent)).await.map(Json)
 }
 
 /// Snapshots one volume, or several of one attachment at one instant. No I/O pauses.
@@ -233,11 +249,16 @@ async fn snapshot(State(control): Control, Names([name]): Names<1>) -> Result<Js
 }
 
 /// Deletes a snapshot that is not exported. Its clones live on.
-#[utoipa::path(delete, path = "/v1/snapshots/{name}", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/v1/snapshots/{name}", params(("name" = String, Path), Meant),
     responses((status = NO_CONTENT)))]
-async fn delete_snapshot(State(control): Control, Names([name]): Names<1>) -> Result<StatusCode> {
+async fn delete_snapshot(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<StatusCode> {
+    let intent = intent.taking(&["if_id"])?;
     let snapshots = control.snapshots();
-    repeat(|| snapshots.delete(&name)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| snapshots.delete(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Serves a snapshot read-only on a host, with the blocks that changed `since` an earlier one.
@@ -254,13 +275,16 @@ async fn export_snapshot(
 
 /// Closes all of a snapshot's exports on a host, even a dead one.
 #[utoipa::path(delete, path = "/v1/snapshots/{name}/exports/{host}",
-    params(("name" = String, Path), ("host" = String, Path)), responses((status = NO_CONTENT)))]
+    params(("name" = String, Path), ("host" = String, Path), Meant),
+    responses((status = NO_CONTENT)))]
 async fn unexport_snapshot(
     State(control): Control,
+    intent: Intent,
     Names([name, host]): Names<2>,
 ) -> Result<StatusCode> {
+    let intent = intent.taking(&["if_id", "if_generation"])?;
     let exports = control.snapshots().exports();
-    repeat(|| exports.close(&name, &host)).await.map(|()| StatusCode::NO_CONTENT)
+    repeat(|| exports.close(&name, &host, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Makes a host the owner of a VM's volumes, and exports them there.
@@ -291,10 +315,15 @@ async fn attachment(State(control): Control, Names([name]): Names<1>) -> Result<
 }
 
 /// Detaches a VM's volumes, even from a dead host.
-#[utoipa::path(delete, path = "/v1/attachments/{name}", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/v1/attachments/{name}", params(("name" = String, Path), Meant),
     responses((status = NO_CONTENT)))]
-async fn detach(State(control): Control, Names([name]): Names<1>) -> Result<StatusCode> {
-    repeat(|| control.detach(&name)).await.map(|()| StatusCode::NO_CONTENT)
+async fn detach(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<StatusCode> {
+    let intent = intent.taking(&["if_generation"])?;
+    repeat(|| control.detach(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Adds a disk to a VM.
@@ -310,13 +339,15 @@ async fn add_disk(
 
 /// Takes a disk away from a VM.
 #[utoipa::path(delete, path = "/v1/attachments/{name}/volumes/{volume}",
-    params(("name" = String, Path), ("volume" = String, Path)),
+    params(("name" = String, Path), ("volume" = String, Path), Meant),
     responses((status = OK, body = Attachment)))]
 async fn remove_disk(
     State(control): Control,
+    intent: Intent,
     Names([name, volume]): Names<2>,
 ) -> Result<Json<Attachment>> {
-    repeat(|| control.remove_disk(&name, &volume)).await.map(Json)
+    let intent = intent.taking(&["if_generation"])?;
+    repeat(|| control.remove_disk(&name, &volume, &intent)).await.map(Json)
 }
 
 /// Gives a VM one volume on a host. On a second host, it begins a migration of all of the VM's.
@@ -342,13 +373,15 @@ async fn disconnect(
 }
 
 /// Offers a VM's volumes to another host, whose first write is the switch.
-#[utoipa::path(post, path = "/v1/migrations", request_body = NewMigration,
-    responses((status = OK, body = Migration)))]
+#[utoipa::path(post, path = "/v1/migrations", params(Meant),
+    request_body = NewMigration, responses((status = OK, body = Migration)))]
 async fn begin_migration(
     State(control): Control,
+    intent: Intent,
     Body(body): Body<NewMigration>,
 ) -> Result<Json<Migration>> {
-    repeat(|| control.begin_migration(&body)).await.map(Json)
+    let intent = intent.taking(&["if_generation"])?;
+    repeat(|| control.begin_migration(&body, &intent)).await.map(Json)
 }
 
 /// Lists the migrations that are under way, or ended in the last week.
@@ -369,33 +402,39 @@ async fn migration(State(control): Control, Names([id]): Names<1>) -> Result<Jso
 }
 
 /// Moves ownership now, without the source's help.
-#[utoipa::path(post, path = "/v1/migrations/{id}/switch", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/migrations/{id}/switch", params(("id" = String, Path), Meant),
     responses((status = OK, body = Migration)))]
 async fn switch_migration(
     State(control): Control,
+    intent: Intent,
     Names([id]): Names<1>,
 ) -> Result<Json<Migration>> {
-    repeat(|| control.switch_migration(&id)).await.map(Json)
+    let intent = intent.taking(&["if_generation"])?;
+    repeat(|| control.switch_migration(&id, &intent)).await.map(Json)
 }
 
 /// Switches if need be, and detaches the source, even a dead one.
-#[utoipa::path(post, path = "/v1/migrations/{id}/finish", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/migrations/{id}/finish", params(("id" = String, Path), Meant),
     responses((status = OK, body = Migration)))]
 async fn finish_migration(
     State(control): Control,
+    intent: Intent,
     Names([id]): Names<1>,
 ) -> Result<Json<Migration>> {
-    repeat(|| control.finish_migration(&id)).await.map(Json)
+    let intent = intent.taking(&["if_generation"])?;
+    repeat(|| control.finish_migration(&id, &intent)).await.map(Json)
 }
 
 /// Detaches the destination, unless it is too late: `already_switched`.
-#[utoipa::path(post, path = "/v1/migrations/{id}/abort", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/migrations/{id}/abort", params(("id" = String, Path), Meant),
     responses((status = OK, body = Migration)))]
 async fn abort_migration(
     State(control): Control,
+    intent: Intent,
     Names([id]): Names<1>,
 ) -> Result<Json<Migration>> {
-    repeat(|| control.abort_migration(&id)).await.map(Json)
+    let intent = intent.taking(&["if_generation"])?;
+    repeat(|| control.abort_migration(&id, &intent)).await.map(Json)
 }
 
 /// Lists the storage nodes.
@@ -474,10 +513,16 @@ async fn undrain_drive(
 }
 
 /// Approves the write-off that a node waits for. **What it gives up may be the last copy.**
-#[utoipa::path(post, path = "/v1/nodes/{name}/drives/write-off", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/write-off",
+    params(("name" = String, Path), Meant),
     responses((status = OK, body = Page<Drive>)))]
-async fn write_off(State(control): Control, Names([name]): Names<1>) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.write_off(&name)).await.map(Json)
+async fn write_off(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<Json<Page<Drive>>> {
+    let intent = intent.taking(&["if_id"])?;
+    repeat(|| control.write_off(&name, &intent)).await.map(Json)
 }
 
 /// Forgets a drive that is drained or has failed.

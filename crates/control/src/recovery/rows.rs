@@ -226,6 +226,8 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
     Volume {
         name: found.name.clone(),
         id,
+        revision: unique_number(),
+        last_deed: None,
         size_blocks: state.size_blocks,
         placement: state.placement.clone(),
         leaving: found.leaving.clone(),

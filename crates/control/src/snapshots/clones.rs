@@ -9,8 +9,9 @@ use baton_proto::{Extents, Generation, Outcome, Pin, Reader, Record, VolumeId};
 
 use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
-use crate::catalog::rows::{Source, Volume, Work};
+use crate::catalog::rows::{Deed, Source, Volume, Work};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::intent::Intent;
 
 pub struct Clones<'a>(pub(super) Parts<'a>);
 
@@ -108,7 +109,7 @@ impl Clones<'_> {
 
     /// A revert uses up a generation, which is recorded first. An attachment that comes after that
     /// has a higher one, and so fences a revert that is late.
-    pub async fn revert(&self, name: &str, to: &api::Revert) -> Result<()> {
+    pub async fn revert(&self, name: &str, to: &api::Revert, intent: &Intent) -> Result<()> {
         check_name(&to.snapshot)?;
         let mut transaction = self.0.catalog.transaction();
         let mut volume: Volume = known(transaction.get(name).await?, "volume", name)?;
@@ -119,6 +120,8 @@ impl Clones<'_> {
         if !snapshot.volume_ids().any(|id| id == volume.id) {
             return Err(Failure::NotIn(volume.name, snapshot.name));
         }
+        let deed = Some(Deed::Revert(snapshot.id));
+        intent.check_volume(&volume, deed)?;
         let state = self.0.targets.describe(&volume).await?.description.state;
         let is_under_way = state.snapshots.origin().is_some_and(|it| it.snapshot == snapshot.id);
         if is_under_way && state.snapshots.was_reverted_by(state.ownership.highest) {
@@ -129,6 +132,7 @@ impl Clones<'_> {
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.0.generations.next_above(floor.0).await?);
         volume.highest = generation;
+        volume.revise(deed);
         transaction.put(&volume);
         transaction.commit().await?;
         let revert = Record::Revert { snapshot: snapshot.id, generation };

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baton_api as api;
+use baton_api::{self as api, Meant};
 use baton_proto::admin::{self, Command, Done, ExportedSnapshot, ExportedVolume, Limits};
 use baton_proto::{Generation, Grant, HostId, Label, Outcome, Party, Pin, Reader, Record, State};
 use futures_util::future::{join, try_join_all};
@@ -14,6 +14,7 @@ use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Host, Pinned, Snapshot, SnapshotExport, Volume, Work};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::intent::Intent;
 
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -62,13 +63,20 @@ impl Exports<'_> {
     }
 
     /// Needs no answer from the host: once the pins have ended, it can read nothing.
-    pub async fn close(&self, name: &str, host: &str) -> Result<()> {
+    pub async fn close(&self, name: &str, host: &str, intent: &Intent) -> Result<()> {
         loop {
             let mut transaction = self.0.catalog.transaction();
-            let Some(mut snapshot) = transaction.get::<Snapshot>(name).await? else {
+            let snapshot = transaction.get::<Snapshot>(name).await?;
+            let Some(mut snapshot) = snapshot.filter(|it| !intent.began_on_other_than(it.id.0))
+            else {
                 return Ok(());
             };
-            match snapshot.exports.iter().position(|export| export.host == host) {
+            intent.check("snapshot", name, Meant::id(snapshot.id.0))?;
+            let is_meant = |export: &SnapshotExport| {
+                let named = intent.named().generation;
+                export.host == host && named.is_none_or(|it| it == export.generation.0)
+            };
+            match snapshot.exports.iter().position(is_meant) {
                 Some(index) => self.remove(&mut transaction, &mut snapshot, index).await?,
                 None => return Ok(()),
             }
@@ -238,6 +246,7 @@ pub(super) fn shown(snapshot: &Snapshot, export: &SnapshotExport) -> api::Snapsh
     let uri = |volume: &String| Some((volume.clone(), api::uri(volume, export.socket.as_ref()?)));
     api::SnapshotExport {
         host: export.host.clone(),
+        generation: export.generation.0,
         since: export.since.clone().map(|(name, _)| name),
         exports: snapshot.disks.iter().filter_map(|disk| uri(&disk.volume)).collect(),
     }

@@ -21,7 +21,7 @@ mod salvage;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use baton_api::{self as api, Page, Paging};
+use baton_api::{self as api, Meant, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::planted::Bug;
@@ -35,6 +35,7 @@ pub use self::holds::Holds;
 use crate::catalog::rows::{DISKS_MAX, Snapshot, SnapshotDisk, Volume, VolumeName, Work, now_ms};
 use crate::catalog::{Catalog, Counter, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::intent::Intent;
 use crate::members::{Fleet, Links, Targets};
 use crate::metrics::SnapshotMetrics;
 
@@ -127,9 +128,13 @@ impl<'a> Snapshots<'a> {
         Ok(Page { items: items.into_iter().map(|it| shown(it, &held)).collect(), next })
     }
 
-    pub async fn delete(&self, name: &str) -> Result<()> {
+    pub async fn delete(&self, name: &str, intent: &Intent) -> Result<()> {
         let mut transaction = self.0.catalog.transaction();
-        let Some(snapshot) = transaction.get::<Snapshot>(name).await? else { return Ok(()) };
+        let snapshot = transaction.get::<Snapshot>(name).await?;
+        let Some(snapshot) = snapshot.filter(|it| !intent.began_on_other_than(it.id.0)) else {
+            return Ok(());
+        };
+        intent.check("snapshot", name, Meant::id(snapshot.id.0))?;
         if let Some(export) = snapshot.exports.first() {
             return Err(Failure::Exported { snapshot: snapshot.name, host: export.host.clone() });
         }
@@ -375,6 +380,7 @@ fn shown(snapshot: Snapshot, held: &HeldAlone) -> api::Snapshot {
     };
     let created = jiff::Timestamp::from_millisecond(snapshot.created_ms.cast_signed());
     api::Snapshot {
+        id: snapshot.id.0,
         volumes: snapshot.disks.iter().map(|disk| disk.volume.clone()).collect(),
         created: format!("{:.3}", created.unwrap_or_default()),
         disks: snapshot.disks.iter().map(disk).collect(),

@@ -1,0 +1,215 @@
+//! Calls that run after their callers have given up, or after what they meant has changed.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::thread;
+use std::time::Duration;
+
+use baton_api::{Attachment, Copies, Limits, Snapshot, SnapshotExport, Volume};
+use serde_json::{Value, json};
+
+use crate::control_edges::{create, first_byte, kill, revive, visiting, write};
+use crate::harness::{Answer, Api, GIB, TestCluster, wait_until};
+
+/// Each call is sent to the paused controller, and its caller hangs up before that wakes.
+pub fn abandon(cluster: &TestCluster, calls: &[(&str, &str, Value)]) {
+    cluster.process("c1").pause().unwrap();
+    for (method, path, body) in calls {
+        let (token, body) = (cluster.token(), body.to_string());
+        let request = format!(
+            "{method} /v1/{path} HTTP/1.1\r\nHost: baton\r\nAuthorization: Bearer {token}\r\n\
+             Content-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        // Whether the server first meets the call or the connection's end is a race.
+        for _ in 0..16 {
+            let mut stream = TcpStream::connect(cluster.api().replace("http://", "")).unwrap();
+            stream.write_all(request.as_bytes()).unwrap();
+        }
+    }
+    cluster.process("c1").resume().unwrap();
+    cluster.api.get("volumes").ok::<Value>();
+    // Nothing tells of a call that is not carried out.
+    thread::sleep(Duration::from_secs(2));
+}
+
+#[track_caller]
+pub fn assert_changed(answer: Answer) {
+    assert_eq!((answer.status, &answer.body["code"]), (409, &json!("changed")), "{answer:?}");
+}
+
+/// Leaves `disk` with two copies set aside, each with a write that it lacks.
+fn salvage_from_a_stale_copy(cluster: &TestCluster) {
+    let api = &cluster.api;
+    create(api, "disk");
+    api.wait_healthy("disk");
+    kill(cluster, &["n1"]);
+    visiting(api, "disk", |uri| write(uri, 1));
+    kill(cluster, &["n2", "n3"]);
+    cluster.revive("n1");
+    cluster.baton("volume salvage disk --node n1 --accept-data-loss").ok();
+    revive(cluster, &["n2", "n3"]);
+    api.wait_healthy("disk");
+    wait_until("both were set aside", || set_aside(api) == 2);
+}
+
+fn set_aside(api: &Api) -> usize {
+    let Copies { copies, .. } = api.get("volumes/disk/copies").ok();
+    copies.iter().filter(|copy| copy.set_aside).count()
+}
+
+#[test]
+fn a_controller_that_wakes_carries_out_no_call_whose_caller_has_hung_up() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    salvage_from_a_stale_copy(&cluster);
+    ["deleted", "reverted"].into_iter().for_each(|name| drop(create(api, name)));
+    api.snapshot("empty", &["reverted"]);
+    api.snapshot("deleted", &["reverted"]);
+    visiting(api, "reverted", |uri| write(uri, 7));
+    api.vm("detached", "h1", &["limited"], GIB);
+    api.vm("moved", "h1", &["moved"], GIB);
+    api.begin("m", "moved", "h2");
+
+    abandon(
+        &cluster,
+        &[
+            ("DELETE", "volumes/deleted", Value::Null),
+            ("POST", "volumes/reverted/revert", json!({ "snapshot": "empty" })),
+            ("DELETE", "snapshots/deleted", Value::Null),
+            ("DELETE", "attachments/detached", Value::Null),
+            ("PATCH", "volumes/limited", json!({ "limits": { "iops": 1 } })),
+            ("POST", "volumes/disk/discard", json!({})),
+            ("POST", "migrations/m/finish", Value::Null),
+        ],
+    );
+    let is_gone = |path| api.get(path).status == 404;
+    let mut done = vec![
+        ("delete", is_gone("volumes/deleted")),
+        ("revert", visiting(api, "reverted", first_byte) != 7),
+        ("snapshot's deletion", is_gone("snapshots/deleted")),
+        ("detach", is_gone("attachments/detached")),
+        ("limit", api.volume("limited").limits != Limits::default()),
+        ("discard", set_aside(api) != 2),
+        ("finish", api.get("migrations/m").body["state"] != "open"),
+    ];
+    done.retain(|(_, is_done)| *is_done);
+    assert_eq!(done, []);
+}
+
+#[test]
+fn a_call_on_a_volume_spares_a_later_namesake_and_later_changes() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let delete = format!("volumes/disk?if_id={}", create(api, "disk").id);
+    (0..2).for_each(|_| assert_eq!(api.delete(&delete).status, 204));
+    create(api, "disk");
+    assert_changed(api.delete(&delete));
+    api.delete("volumes/disk?if_generation=1").refused(400, "if_generation");
+
+    let (snapshot, back) = (api.snapshot("s", &["disk"]).id, json!({ "snapshot": "s" }));
+    let as_seen = || format!("if_revision={}", api.volume("disk").revision);
+    let revert = format!("volumes/disk/revert?{}&if_snapshot={snapshot}", as_seen());
+    (0..2).for_each(|_| drop(api.post(&revert, back.clone()).ok::<Volume>()));
+    let delete = format!("volumes/disk?{}", as_seen());
+    let while_attached = visiting(api, "disk", |uri| {
+        let seen = as_seen();
+        write(uri, 7);
+        seen
+    });
+    assert_changed(api.post(&revert, back.clone()));
+    assert_changed(api.post(&format!("volumes/disk/revert?{while_attached}"), back.clone()));
+    assert_changed(api.delete(&delete));
+    assert_eq!(visiting(api, "disk", first_byte), 7);
+
+    let limit = |seen: &str, iops: Option<u64>| {
+        api.call("PATCH", &format!("volumes/disk?{seen}"), json!({ "limits": { "iops": iops } }))
+    };
+    let seen = as_seen();
+    (0..2).for_each(|_| drop(limit(&seen, Some(100)).ok::<Volume>()));
+    limit(&as_seen(), None).ok::<Volume>();
+    assert_changed(limit(&seen, Some(100)));
+
+    let delete = format!("snapshots/s?if_id={snapshot}");
+    (0..2).for_each(|_| assert_eq!(api.delete(&delete).status, 204));
+    api.snapshot("s", &["disk"]);
+    assert_changed(api.delete(&delete));
+    assert_changed(api.post(&format!("volumes/disk/revert?if_snapshot={snapshot}"), back));
+
+    let export = || api.post("snapshots/s/exports", json!({ "host": "h1" })).ok::<SnapshotExport>();
+    let close = format!("snapshots/s/exports/h1?if_generation={}", export().generation);
+    assert_eq!(api.delete(&close).status, 204);
+    let later = export();
+    assert_eq!(api.delete(&close).status, 204);
+    assert_eq!(api.get("snapshots/s").ok::<Snapshot>().exported, [later]);
+}
+
+#[test]
+fn a_call_on_an_attachment_spares_a_later_namesake_and_a_disk_that_has_come_back() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let first = api.vm("vm", "h1", &["root", "extra"], GIB).generation;
+    let remove = format!("attachments/vm/volumes/extra?if_generation={first}");
+    (0..2).for_each(|_| drop(api.delete(&remove).ok::<Attachment>()));
+    let back: Attachment = api.call("PUT", "attachments/vm/volumes/extra", Value::Null).ok();
+    assert_changed(api.delete(&remove));
+
+    let detach = format!("attachments/vm?if_generation={}", back.generation);
+    (0..2).for_each(|_| assert_eq!(api.delete(&detach).status, 204));
+    let later = api.vm("vm", "h2", &["root", "extra"], GIB);
+    assert_changed(api.delete(&detach));
+    let begin = json!({ "id": "m", "attachment": "vm", "to": "h1" });
+    assert_changed(api.post(&format!("migrations?if_generation={first}"), begin));
+    api.begin("m", "vm", "h1");
+    assert_changed(api.step("m", &format!("finish?if_generation={first}")));
+    later.exports.values().for_each(|uri| write(uri, 1));
+}
+
+#[test]
+fn a_discard_or_a_salvage_that_was_asked_for_before_a_salvage_is_refused_after_it() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    salvage_from_a_stale_copy(&cluster);
+    let seen = api.get("volumes/disk/copies").ok::<Copies>().revision;
+    let salvage = |node: &str| {
+        let body = json!({ "node": node, "accept_data_loss": true });
+        api.post(&format!("volumes/disk/salvage?if_revision={seen}"), body)
+    };
+    visiting(api, "disk", |uri| write(uri, 2));
+    assert_changed(salvage("n2"));
+    cluster.baton("volume salvage disk --node n2 --accept-data-loss").ok();
+    salvage("n2").ok::<Volume>();
+    assert_changed(api.post(&format!("volumes/disk/discard?if_revision={seen}"), json!({})));
+    assert!(set_aside(api) > 0);
+}
+
+#[test]
+fn the_command_line_names_what_it_means() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["root", "extra"], GIB);
+    cluster.api.snapshot("s", &["root"]);
+    cluster.api.export("s", "h1", None);
+    for (command, named) in [
+        ("migration begin a --attachment vm --to h2", "if_generation"),
+        ("migration abort a", "if_generation"),
+        ("migration begin m --attachment vm --to h2", "if_generation"),
+        ("migration switch m", "if_generation"),
+        ("migration finish m", "if_generation"),
+        ("attachment remove-disk vm extra", "if_generation"),
+        ("attachment delete vm", "if_generation"),
+        ("volume limit root --iops 100", "if_revision"),
+        ("volume revert root --to s", "if_snapshot"),
+        ("volume discard root", "if_revision"),
+        ("snapshot unexport s --host h1", "if_generation"),
+        ("snapshot delete s", "if_id"),
+        ("volume delete root", "if_revision"),
+    ] {
+        let log = || fs::read_to_string(cluster.process("c1").log()).unwrap();
+        let before = log().len();
+        cluster.baton(command).ok();
+        wait_until(&format!("`{command}` was logged with {named}"), || {
+            log()[before..].contains(named)
+        });
+    }
+}

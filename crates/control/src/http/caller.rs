@@ -1,0 +1,90 @@
+//! Whether a call's caller is still there.
+//!
+//! The server notices a closed connection only when it next reads from it. A controller that wakes
+//! from a pause has begun the calls in its sockets' queues by then. So the kernel is asked instead.
+
+use std::future::{Ready, ready};
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+
+use axum::Extension;
+use axum::extract::Request;
+use axum::middleware::AddExtension;
+use axum_server::accept::Accept;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tower_layer::Layer;
+
+use crate::failure::{Failure, Result};
+
+/// Gives each request the socket that it came on.
+#[derive(Clone, Copy)]
+pub struct Acceptor;
+
+pub struct Stream(Arc<Mutex<TcpStream>>);
+
+#[derive(Clone)]
+pub struct Socket(Weak<Mutex<TcpStream>>);
+
+#[derive(Clone)]
+pub struct Caller(Weak<Socket>);
+
+impl Caller {
+    /// Adds one to the request. The second value is to be kept for as long as the server wants the
+    /// answer, since HTTP/2 can cancel one call of a connection.
+    pub fn of(request: &mut Request) -> (Self, Arc<Socket>) {
+        let socket: Socket = request.extensions_mut().remove().expect("the acceptor adds it");
+        let wanted = Arc::new(socket);
+        let caller = Self(Arc::downgrade(&wanted));
+        request.extensions_mut().insert(caller.clone());
+        (caller, wanted)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let stream = self.0.upgrade().and_then(|it| it.0.upgrade()).ok_or(Failure::HungUp)?;
+        let stream = stream.lock();
+        let mut closed = [PollFd::new(&*stream, PollFlags::RDHUP)];
+        match poll(&mut closed, Some(&Timespec::default())) {
+            Ok(0) => Ok(()),
+            _ => Err(Failure::HungUp),
+        }
+    }
+}
+
+impl<S> Accept<TcpStream, S> for Acceptor {
+    type Stream = Stream;
+    type Service = AddExtension<S, Socket>;
+    type Future = Ready<io::Result<(Stream, Self::Service)>>;
+
+    fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
+        ready(stream.set_nodelay(true).map(|()| {
+            let stream = Arc::new(Mutex::new(stream));
+            let service = Extension(Socket(Arc::downgrade(&stream))).layer(service);
+            (Stream(stream), service)
+        }))
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_read(cx, to)
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_shutdown(cx)
+    }
+}

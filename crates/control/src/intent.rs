@@ -1,0 +1,77 @@
+//! What a call that destroys or fences is to act on.
+//!
+//! A name may stand for something else by the time that a call runs, and a volume may have been
+//! written to since. So the caller can name what it means. The rest is fixed when the call first
+//! finds it. Whatever a try has found counts only if the caller is still waiting after that, since
+//! it is then of the call's own time. Each later step is tied to it by the call's transaction, or by
+//! an id or a generation.
+
+use std::sync::OnceLock;
+
+use baton_api::Meant;
+
+use crate::catalog::rows::{Deed, Volume};
+use crate::failure::{Failure, Result};
+use crate::http::Caller;
+
+pub struct Intent {
+    named: Meant,
+    caller: Caller,
+    fixed: OnceLock<Meant>,
+}
+
+impl Intent {
+    pub fn new(named: Meant, caller: Caller) -> Self {
+        Self { named, caller, fixed: OnceLock::new() }
+    }
+
+    /// Refuses any other parameter, since its caller would take it for a safeguard.
+    pub fn taking(self, parameters: &[&str]) -> Result<Self> {
+        let mut given = self.named.parts().into_iter().filter(|(_, value)| value.is_some());
+        match given.find(|(name, _)| !parameters.contains(name)) {
+            Some((name, _)) => Err(Failure::Malformed(format!("this call takes no `{name}`"))),
+            None => Ok(self),
+        }
+    }
+
+    pub fn named(&self) -> Meant {
+        self.named
+    }
+
+    /// Passes if what has just been read under that name is what the call means.
+    pub fn check(&self, kind: &'static str, name: &str, found: Meant) -> Result<()> {
+        if differ(self.named, found) {
+            return Err(Failure::Changed(kind, name.to_owned()));
+        }
+        self.caller.check()?;
+        match differ(*self.fixed.get_or_init(|| found), found) {
+            true => Err(Failure::Overtaken(kind, name.to_owned())),
+            false => Ok(()),
+        }
+    }
+
+    /// A call that would do what was last done to the volume undoes nothing. It may be a repeat, or
+    /// have drawn the present revision itself, so any revision will do for it.
+    pub fn check_volume(&self, volume: &Volume, deed: Option<Deed>) -> Result<()> {
+        let is_repeat = deed.is_some() && deed == volume.last_deed;
+        let found = Meant {
+            revision: Some(volume.revision).filter(|_| !is_repeat),
+            snapshot: match deed {
+                Some(Deed::Revert(snapshot)) => Some(snapshot.0),
+                _ => None,
+            },
+            ..Meant::id(volume.id.0)
+        };
+        self.check("volume", &volume.name, found)
+    }
+
+    /// Whether the call began on something with another id, which is therefore gone.
+    pub fn began_on_other_than(&self, id: u64) -> bool {
+        self.fixed.get().is_some_and(|&fixed| differ(fixed, Meant::id(id)))
+    }
+}
+
+fn differ(meant: Meant, found: Meant) -> bool {
+    let mut pairs = meant.parts().into_iter().zip(found.parts());
+    pairs.any(|((_, meant), (_, found))| meant.zip(found).is_some_and(|(a, b)| a != b))
+}
