@@ -2,10 +2,10 @@
 //!
 //! | Promise | Broken when | Checked in |
 //! | --- | --- | --- |
-//! | P1 Durable | the final read-back lacks an acknowledged write | `data` |
+//! | P1 Durable | the final read-back lacks an acknowledged write, or fails | `data`, `errors` |
 //! | P2 One owner | an earlier owner's write is acknowledged or seen; the owner is refused | `fence`, `data` |
-//! | P3 Fresh reads | no single order of a unit's writes explains its reads | `data` |
-//! | P4 One target | epochs overlap; a request takes over 10 s, or is never answered | `epochs`, `stalls` |
+//! | P3 Fresh reads | no single order of a unit's writes explains its reads; the owner's read fails | `data`, `errors` |
+//! | P4 One target | epochs overlap; a request takes over 10 s, or is never answered; the owner's write fails | `epochs`, `stalls`, `errors` |
 //! | P5 Safe abort | after an abort the source is refused, or is not the owner | `fence`, `run::moves` |
 //! | P6 Whole VMs | the source writes one disk after another has switched | `fence`, `run::moves` |
 //! | P7 No amnesia | a read returns damaged or misplaced data (lost data breaks P1 or P3) | `data` |
@@ -13,6 +13,7 @@
 
 mod data;
 pub mod epochs;
+mod errors;
 mod fence;
 mod snapshots;
 pub mod stalls;
@@ -65,6 +66,7 @@ pub fn check(history: &History, context: &Context) -> Vec<Violation> {
         let fence = fence::Fence::of(disk, &switches);
         fence.check(&mut case);
         data::check(&fence, &mut case);
+        errors::check(&mut case);
         stalls::check(&mut case);
         case.violations
     };
