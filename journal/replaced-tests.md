@@ -654,3 +654,24 @@ and as strict as the design allows. That reader also found none of the section a
 
 `a_new_controller_completes_what_a_killed_one_left…` failed once, on its guard that each of three kills interrupts a move. Its 24 callers share commits, and
 the log shows their aborts answered together, 9 ms before the kill. It still needs three kills that interrupt a move, out of six at most, and checks every kill's outcome as before.
+
+## Races in the harness, and the simulator's false alarms
+
+No limit, workload or seed has changed, and nothing is tried again.
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `Process::pause`, and so each test that expects silence straight after it | It returned once SIGSTOP was sent. A shard ran on until some thread had a CPU to take the signal. | It returns once no thread runs. | Not yet reviewed |
+| `a_starved_node_loses_its_targets…` | A busy machine did not run the node between two pauses, so it was rightly replaced as lost, and not as sick. | The next pause waits until the shard has had a turn. A pause is still 150 ms, and the history must still say "was sick". | Not yet reviewed |
+| Five looks at a node's drives straight after its restart, in `drives.rs` | Until the controller can ask the node, it lists the drives of the run before. | They first wait until the node answers a call that changes nothing. Each then looks once, as before. | Not yet reviewed |
+| The exact counts of target changes in `bench::sick`, `bench::faults` and `maintenance.rs` | Other work on the machine starved nodes, which is a fault that the test had not asked for. It also slowed the calm, against which sickness is judged. | Their processes run at the highest priority, where the tests run as root. The counts stay. | Not yet reviewed |
+| The simulator's start of a node (seeds 23011150, 31006375 and 31014495) | A drive was written off, the other was emptied and became a new pool, and the roster was lost. The node rightly refused to choose, and that counted as a failure. | The simulated operator erases the drive that was written off: only for that error, only with no roster, and only after an approved write-off. | Not yet reviewed |
+
+**The judge of origins' gaps** (seeds 31014177 and 31022059) was checked by someone who didn't write the change, and **is as narrow as it can be.** A replica says that it is whole
+up to some entry. The judge used to compare its disk's gaps with the origin that the disk has when the answer leaves. It now takes the origin as of that entry, and each gap only up to that entry.
+
+- It newly excuses a gap whose part up to the entry is exactly the origin's one version. That needs the disk to have gone past the entry, by ending the origin or by merging a later gap into its own.
+  Both halves were excused before, each alone. A gap with any other version up to the entry still fails.
+- It is stricter where the disk still has an origin that had ended by that entry.
+- An origin that it has no record of excuses nothing. Every end of one is recorded, as it is applied or installed, and each salvage has a record of its own.
+- Seed 31039833, a true false claim beside a revert, still failed with it, and the planted `whole-before-durable` was still caught.

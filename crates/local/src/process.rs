@@ -18,6 +18,8 @@ use crate::{Entry, Role, Usage, http};
 /// Holds the launcher's pid in the environment of what it starts.
 const LAUNCHER: &str = "BATON_LAUNCHER";
 const READY_POLL: Duration = Duration::from_millis(10);
+const PAUSE_POLL: Duration = Duration::from_micros(200);
+const PAUSE_PATIENCE: Duration = Duration::from_secs(60);
 const LOG_TAIL_LINES: usize = 15;
 /// How long a process has between SIGTERM and SIGKILL.
 pub(crate) const STOP_GRACE: Duration = Duration::from_secs(5);
@@ -202,8 +204,18 @@ impl Process {
         rustix::process::kill_process(pid, signal).at(Path::new(self.name()))
     }
 
+    /// SIGSTOP. Returns once no thread runs: all go on until one of them has had a CPU to take it.
     pub fn pause(&self) -> Result<(), Error> {
-        self.signal(Signal::STOP)
+        self.signal(Signal::STOP)?;
+        let (pid, began) = (self.entry().pid, Instant::now());
+        while self.is_running() && !has_stopped(pid) {
+            if began.elapsed() > PAUSE_PATIENCE {
+                let error = io::Error::new(io::ErrorKind::TimedOut, "it does not take SIGSTOP");
+                return Err(error).at(Path::new(self.name()));
+            }
+            thread::sleep(PAUSE_POLL);
+        }
+        Ok(())
     }
 
     pub fn resume(&self) -> Result<(), Error> {
@@ -249,6 +261,14 @@ impl Process {
         let data = &self.entry.data;
         fs::remove_dir_all(data).and_then(|()| fs::create_dir(data)).at(data)
     }
+}
+
+/// Once one thread has stopped, one that waits for a hung drive will stop before it runs again.
+fn has_stopped(pid: u32) -> bool {
+    let tasks = procfs::process::Process::new(pid.cast_signed()).and_then(|it| it.tasks());
+    let states = tasks.into_iter().flatten().filter_map(|task| Some(task.ok()?.stat().ok()?.state));
+    let states: String = states.collect();
+    states.contains(['T', 't']) && !states.contains(['R', 'S'])
 }
 
 impl Life {

@@ -59,6 +59,8 @@ pub struct Node {
     drives: BTreeMap<Bay, SimDisk>,
     /// It is in the node's data folder, which goes with a change of all its drives.
     roster: Roster,
+    /// The drives that have been written off, as the operator remembers them.
+    written_off: BTreeSet<Bay>,
     next_bay: Bay,
     /// How far each shard had flushed when the process last stopped, and what its runs have done.
     flushed: Vec<Position>,
@@ -108,6 +110,7 @@ impl Node {
             dice,
             model,
             roster: Roster::default(),
+            written_off: BTreeSet::new(),
             next_bay: drives.count,
             flushed: Vec::new(),
             work: Work::default(),
@@ -179,6 +182,15 @@ impl Node {
             }
             Ok(None) => Ok(None),
             Err(_) if self.drives().any(|drive| drive.is_unplugged()) => Ok(None),
+            // With no roster, only the operator can tell which of two pools is out of date.
+            Err(error)
+                if matches!(error.downcast_ref(), Some(PoolError::OtherPool(_)))
+                    && self.roster == Roster::default()
+                    && let Some(bay) = self.written_off.pop_first() =>
+            {
+                self.replace_drive(bay, None);
+                self.open(may_write_off, dice)
+            }
             Err(error) => {
                 let damaged = self.damaged.pop_first();
                 require!(FreshReads, damaged.is_some(), "{} can't open: {error}", self.id);
@@ -348,6 +360,7 @@ impl Node {
             disk.device().replace(images.map(|it| it.drives[bay].clone()).unwrap_or_default());
         }
         self.roster = images.map(|it| it.roster.clone()).unwrap_or_default();
+        self.written_off.clear();
         self.damaged = images.map(|it| it.damaged.clone()).unwrap_or_default();
         self.has_forgotten = true;
     }
@@ -408,6 +421,9 @@ impl Node {
     fn note_write_offs(&mut self, count: u64) {
         self.work.write_offs += count;
         self.has_forgotten |= count > 0;
+        let is_out = |bay: &Bay| self.drive_state(*bay).is_none_or(|it| it == DriveState::Failed);
+        let out = self.bays().into_iter().filter(is_out);
+        self.written_off = out.filter(|bay| count > 0 || self.written_off.contains(bay)).collect();
     }
 
     pub fn add_drive(&mut self) -> Option<Bay> {

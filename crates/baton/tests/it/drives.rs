@@ -218,6 +218,11 @@ fn states(cluster: &TestCluster) -> Vec<DriveState> {
     drives(cluster).iter().map(|drive| drive.state).collect()
 }
 
+/// Until the controller can ask a restarted n1, it lists the drives of the run before.
+fn wait_until_n1_answers(cluster: &TestCluster) {
+    wait_until("n1 answered", || ask(cluster, "drain", Path::new("/none")).status == 404);
+}
+
 /// `verb` is empty to add the drive.
 fn ask(cluster: &TestCluster, verb: &str, path: &Path) -> Answer {
     cluster
@@ -297,6 +302,7 @@ fn a_folder_gives_way_to_a_block_device_under_load_and_nothing_is_fetched() {
     assert_eq!(repaired_bytes(&cluster), repaired);
 
     restart(&cluster, || ());
+    wait_until_n1_answers(&cluster);
     let [left] = &drives(&cluster)[..] else { panic!("{:?}", drives(&cluster)) };
     assert!(
         Path::new(&left.path) == new && left.used_bytes + left.log_bytes >= 96 * MIB,
@@ -329,10 +335,12 @@ fn someone_elses_data_is_refused_and_left_untouched() {
     ask(&cluster, "", &neighbours).refused(409, "someone else's data");
     ask(&cluster, "", papers.path()).refused(409, "not Baton's");
     restart(&cluster, || ());
+    wait_until_n1_answers(&cluster);
     assert_eq!(states(&cluster), [DriveState::Active]);
 
     let foreign = [device.path.clone(), papers.path().into(), neighbours.clone()];
     restart(&cluster, || configure(&cluster, "n1", |config| config.drives.extend(foreign)));
+    wait_until_n1_answers(&cluster);
     assert_eq!(states(&cluster)[1..], [DriveState::Failed; 3]);
     wait_for_problem(&cluster, Severity::Warning, "someone else's data");
     tenants.assert_intact();
@@ -430,6 +438,7 @@ fn drives_that_cannot_be_opened_are_shown_and_stop_no_node_that_has_another() {
         fs::remove_file(maimed.join("logs-3")).unwrap();
         configure(&cluster, "n1", |config| config.drives.push(missing.clone()));
     });
+    wait_until_n1_answers(&cluster);
     assert_eq!(states(&cluster), [DriveState::Failed, DriveState::Active, DriveState::Failed]);
     wait_for_problem(&cluster, Severity::Warning, "no-such-drive of node n1 has failed");
     assert!(!missing.exists());
@@ -439,6 +448,7 @@ fn drives_that_cannot_be_opened_are_shown_and_stop_no_node_that_has_another() {
     }
     wait_until_all_is_well(&cluster);
     restart(&cluster, || ());
+    wait_until_n1_answers(&cluster);
     assert_eq!(states(&cluster), [DriveState::Active]);
     tenants.assert_all_on_n1();
 }

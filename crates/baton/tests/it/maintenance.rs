@@ -1,5 +1,6 @@
 //! A maintenance day, under load.
 
+use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,10 +8,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use baton_api::{Attachment, Change, History, Node, NodeMode, Volume};
-use baton_local::{Role, Shape};
+use baton_local::{Process, Role, Shape};
 use serde_json::json;
 
-use crate::harness::{GIB, Load, PATIENCE, TestCluster, fetch, wait_until};
+use crate::harness::{GIB, Load, PATIENCE, TestCluster, fetch, outrank_other_work, wait_until};
 
 /// VMs that write without pause, with enough disks that every node serves some.
 struct Fleet {
@@ -50,8 +51,17 @@ impl Fleet {
     }
 }
 
+/// How often the node's first shard has run out of work.
+fn sleeps_of_shard(node: &Process) -> String {
+    let threads = fs::read_dir(format!("/proc/{}/task", node.entry().pid)).unwrap().flatten();
+    let mut statuses = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+    let status = statuses.find(|it| it.starts_with("Name:\tshard-0\n")).unwrap();
+    status.lines().find(|it| it.starts_with("voluntary_ctxt_switches")).unwrap().into()
+}
+
 #[test]
 fn a_starved_node_loses_its_targets_and_the_status_metrics_and_history_say_why() {
+    outrank_other_work();
     let cluster = TestCluster::start();
     let fleet = Fleet::on(&cluster);
     let node = cluster.api.volume("vm0").target.unwrap();
@@ -68,10 +78,16 @@ fn a_starved_node_loses_its_targets_and_the_status_metrics_and_history_say_why()
         let (process, is_done) = (&process, &is_done);
         scope.spawn(move || {
             while !is_done.load(Relaxed) && Instant::now() < deadline {
+                let until = Instant::now() + Duration::from_millis(150);
                 process.pause().unwrap();
-                thread::sleep(Duration::from_millis(150));
+                let before = sleeps_of_shard(process);
+                thread::sleep(until.saturating_duration_since(Instant::now()));
                 process.resume().unwrap();
                 thread::sleep(Duration::from_millis(5));
+                // A node that had no turn between two pauses would be silent, and not starved.
+                while sleeps_of_shard(process) == before && Instant::now() < deadline {
+                    thread::sleep(Duration::from_millis(1));
+                }
             }
         });
         wait_until("it is reported", is_reported);
@@ -83,6 +99,7 @@ fn a_starved_node_loses_its_targets_and_the_status_metrics_and_history_say_why()
 
 #[test]
 fn a_drained_node_serves_nothing_and_the_history_says_why() {
+    outrank_other_work();
     let cluster = TestCluster::start();
     let fleet = Fleet::on(&cluster);
     let node = cluster.api.volume("vm0").target.unwrap();

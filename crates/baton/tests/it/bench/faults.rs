@@ -2,10 +2,12 @@
 //! no stall over 10 s; these add the counts. Tighter times are for the benchmark to show.
 
 use super::Outcome;
+use crate::harness::outrank_other_work;
 
 /// Returns the run, after checking how many times any one volume changed its target.
 #[track_caller]
 fn survives(workload: &str, changes: std::ops::RangeInclusive<u32>) -> Outcome {
+    outrank_other_work();
     let run = Outcome::clean(&format!("faults/{workload}"));
     let most = run.get("max_target_changes") as u32;
     assert!(changes.contains(&most), "a volume changed its target {most} times");

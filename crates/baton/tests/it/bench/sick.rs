@@ -1,9 +1,11 @@
 //! Sick nodes, on real sockets. The simulator has more kinds of sickness, and holds them to times.
 
 use super::Outcome;
+use crate::harness::outrank_other_work;
 
 /// Returns how many times any one volume changed its target.
 fn most_changes(workload: &str) -> f64 {
+    outrank_other_work();
     let run = Outcome::clean(&format!("sick/{workload}"));
     assert!(run.get("moves/finished") > 0.0);
     run.get("max_target_changes")

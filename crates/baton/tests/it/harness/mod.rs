@@ -24,6 +24,13 @@ pub const GIB: u64 = 1 << 30;
 /// Far more than anything should take, even on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Puts this thread, and all that it starts from now on, ahead of the machine's other work. It is for
+/// tests that count changes of target: a node that other work starves has a fault that the test did
+/// not ask for, and is rightly replaced. Without root it does nothing.
+pub fn outrank_other_work() {
+    let _ = rustix::process::setpriority_process(None, -20);
+}
+
 /// A running cluster. If its test fails, the end of every log is printed.
 pub struct TestCluster {
     /// With the admin token.
