@@ -13,8 +13,9 @@ const UNMARKED: &str = "BATON_SHOW_KNOWN_BUGS";
 /// known_bug!("K6" may fail with "was believed");
 /// ```
 ///
-/// The test then passes only if it fails with one of those pieces in a panic's message. So a fix
-/// makes it fail until the mark is taken off. `may fail` is for a race, whose test may pass too.
+/// The test then passes only if it fails with one of those pieces in a panic's message, or in the
+/// error that it returns. So a fix makes it fail until the mark is taken off. `may fail` is for a
+/// race, whose test may pass too.
 ///
 /// The rest of the test runs in a process of its own, so that a panic on any thread is heard.
 /// The mark is not Rust's syntax, so rustfmt leaves it on one line, where a search finds it.
@@ -29,9 +30,25 @@ macro_rules! known_bug {
     (@ $id:literal, $is_race:literal, $($piece:literal),+) => {
         let mark = $crate::Mark { id: $id, is_race: $is_race, pieces: &[$($piece),+] };
         if mark.has_run(::std::any::type_name_of_val(&|| ())) {
-            return;
+            return $crate::Pass::pass();
         }
     };
+}
+
+/// What a test can return.
+#[doc(hidden)]
+pub trait Pass {
+    fn pass() -> Self;
+}
+
+impl Pass for () {
+    fn pass() {}
+}
+
+impl<E> Pass for Result<(), E> {
+    fn pass() -> Self {
+        Ok(())
+    }
 }
 
 #[doc(hidden)]
@@ -63,8 +80,11 @@ impl Mark {
     }
 
     fn judge(&self, has_passed: bool, errors: &str) -> Result<String, String> {
-        let panics = errors.split_once(" panicked at ").map_or("", |(_, panics)| panics);
-        let has_shown = self.pieces.iter().any(|piece| panics.contains(piece));
+        let errors = format!("\n{errors}");
+        let failures = [" panicked at ", "\nError: "].map(|start| errors.split(start).skip(1));
+        // The logs of a failed test's cluster follow its message.
+        let mut messages = failures.into_iter().flatten().flat_map(|it| it.split("\n--- ").next());
+        let has_shown = messages.any(|it| self.pieces.iter().any(|piece| it.contains(piece)));
         match has_passed {
             true if self.is_race => Ok("is a race, and did not show this time".into()),
             true => Err("did not show. If it is fixed, take off its mark".into()),
@@ -76,6 +96,7 @@ impl Mark {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::{Pin, pin};
     use std::task::{Context, Waker};
 
     use super::*;
@@ -83,7 +104,7 @@ mod tests {
     #[test]
     fn a_marked_test_passes_only_by_failing_as_its_bug_does_unless_that_is_a_race() {
         let expected = "thread 'it' panicked at it.rs:1:1:\na write was lost";
-        let other = "a write was lost\nthread 'it' panicked at it.rs:1:1:\nno such file";
+        let other = "a write was lost\nthread 'it' panicked at it.rs:1:1:\nno file\n--- n1\nhung";
         for is_race in [false, true] {
             let mark = Mark { id: "X1", is_race, pieces: &["hung", "was lost"] };
             assert!(mark.judge(false, expected).is_ok());
@@ -99,8 +120,14 @@ mod tests {
     }
 
     #[test]
+    fn an_error_that_a_test_returns_is_heard() -> Result<(), &'static str> {
+        known_bug!("X1" fails with "was lost");
+        Err("a write was lost")
+    }
+
+    #[test]
     fn an_async_test_can_be_marked() {
-        let test = std::pin::pin!(async {
+        let test: Pin<&mut dyn Future<Output = ()>> = pin!(async {
             known_bug!("X1" fails with "was lost");
             panic!("a write was lost");
         });
