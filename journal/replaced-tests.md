@@ -675,3 +675,8 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 - It is stricter where the disk still has an origin that had ended by that entry.
 - An origin that it has no record of excuses nothing. Every end of one is recorded, as it is applied or installed, and each salvage has a record of its own.
 - Seed 31039833, a true false claim beside a revert, still failed with it, and the planted `whole-before-durable` was still caught.
+## A guest that made a file in its next disk's way
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `a_guest_that_has_had_a_disk_replaced…` | Its guest removes the plain file that `dd` makes in `/dev` if a disk leaves at that moment ([L20](bug-L20-disks-swapped-after-a-replacement.md)). Its steps, limits and judgement are as before. | Not yet reviewed |

@@ -37,6 +37,10 @@ pub struct Attachment {
     pub generation: u64,
     pub host: String,
     pub volumes: Vec<String>,
+    /// Where the guest is to find each volume. A volume keeps its slot while it is attached, and one
+    /// that is added gets the lowest that is free.
+    #[serde(default)]
+    pub slots: BTreeMap<String, u8>,
     /// Each volume's NBD URI on `host`.
     #[schema(value_type = BTreeMap<String, String>)]
     pub exports: Exports,

@@ -163,7 +163,18 @@ impl Client {
 
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<Volume, Error> {
         let (name, size_bytes) = (name.to_owned(), Some(size_bytes));
-        self.post("volumes", &NewVolume { name, size_bytes, from: None }).await
+        self.post("volumes", &NewVolume { name, size_bytes, from: None, creator: None }).await
+    }
+
+    /// Fails if the volume exists, unless an earlier call with this `creator` made it.
+    pub async fn create_new_volume(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        creator: &str,
+    ) -> Result<Volume, Error> {
+        let (name, size_bytes, creator) = (name.into(), Some(size_bytes), Some(creator.into()));
+        self.post("volumes", &NewVolume { name, size_bytes, from: None, creator }).await
     }
 
     /// Without `size_bytes`, the clone is as large as its snapshot.
@@ -173,7 +184,7 @@ impl Client {
         from: Origin,
         size_bytes: Option<u64>,
     ) -> Result<Volume, Error> {
-        let new = NewVolume { name: name.to_owned(), size_bytes, from: Some(from) };
+        let new = NewVolume { name: name.to_owned(), size_bytes, from: Some(from), creator: None };
         self.post("volumes", &new).await
     }
 

@@ -14,6 +14,9 @@ pub struct NewVolume {
     /// Makes it a clone, which starts with that snapshot's data.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from: Option<Origin>,
+    /// A name that only this caller uses. With it, the call gets 409 for a volume that it didn't make.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub creator: Option<String>,
 }
 
 /// A volume as its replicas describe it. While it is unavailable they can't, and `owner`,

@@ -85,7 +85,7 @@ impl Verb {
             }
             Self::List => out.list(api.all::<Attachment>().await?),
             Self::Show { name, only } => out.show(&api.attachment(&name).await?, |attachment| {
-                let disks = hypervisor::disks(&attachment.volumes, &attachment.exports);
+                let disks = hypervisor::disks(attachment, &attachment.exports);
                 match only {
                     Some(dialect) => dialect.spell(&disks),
                     None => format!("{}\n\n{}", describe(attachment), hypervisor::advice(&disks)),

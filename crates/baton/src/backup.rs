@@ -9,18 +9,24 @@
 //! that says which snapshot it holds, and another for the one that it builds on. qcow2 has no field
 //! for such text, so the labels are the names of empty bitmaps.
 
-use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::ErrorKind;
+use std::mem;
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{self, Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
 use baton_proto::union;
 use indicatif::ProgressBar;
 use serde::Serialize;
-use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
+use crate::chain::{BUILDS_ON, Chain, Format, HOLDS};
+use crate::draft::Draft;
 use crate::error::Error;
 use crate::output::{BYTES, Output, Row};
 use crate::size;
@@ -30,9 +36,7 @@ const CLUSTER_BYTES: u64 = 64 << 10;
 const READ_BYTES_MAX: u64 = 1 << 20;
 const STEPS_AT_ONCE: usize = 16;
 const ZERO_BYTES_MAX: u64 = 1 << 30;
-
-const HOLDS: &str = "baton holds ";
-const BUILDS_ON: &str = "baton builds on ";
+const TURN_POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -70,33 +74,47 @@ enum Step {
 
 impl Backup {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
-        // qemu-img takes what comes before a colon in a relative path for a protocol.
         let folder = path::absolute(&self.folder).map_err(Error::file(&self.folder))?;
+        let _turn = self.take_turn(&api.snapshot(&self.name).await?, out).await?;
         let snapshot = api.snapshot(&self.name).await?;
         let since = match &self.since {
             Some(since) => Some(api.snapshot(since).await?),
             None => None,
         };
-        let mut images = Vec::new();
-        for disk in &snapshot.disks {
-            images.push(Image::plan(&folder, &snapshot, disk, since.as_ref()).await?);
-        }
-        fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
+        let plan = |disk| Image::plan(&folder, &snapshot, disk, since.as_ref());
+        let mut images = snapshot.disks.iter().map(plan).collect::<Result<Vec<_>, _>>()?;
+        baton_daemon::create_folder(&folder).map_err(Error::file(&folder))?;
 
-        let interruptions = Interruptions::catch()?;
+        let mut interruptions = Interruptions::catch()?;
         let export = api.export_snapshot(&self.name, &self.host, self.since.as_deref()).await?;
-        let copied = interruptions.cut_short(self.copy(&export, &mut images, out)).await;
-        // An export that was there before is somebody else's, and one call closes them all.
-        let closed = match snapshot.exported.iter().any(|export| export.host == self.host) {
+        let drafts = interruptions.cut_short(self.copy(&export, &mut images, out)).await;
+        // An export that was there before is somebody else's.
+        let closed = match snapshot.exported.iter().any(|it| it.generation == export.generation) {
             true => Ok(()),
-            false => api.unexport_snapshot(&self.name, &self.host).await,
+            false => api.meaning(export.meant()).unexport_snapshot(&self.name, &self.host).await,
         };
-        // Half an image must never pass for a backup.
-        copied.inspect_err(|_| images.iter().for_each(|it| drop(fs::remove_file(it.draft()))))?;
-        images.iter().try_for_each(Image::publish)?;
-        sync(&folder)?;
+        drafts?.into_iter().try_for_each(Draft::publish)?;
         closed?;
         out.list(images)
+    }
+
+    /// Two backups of one snapshot on one host would share an export, which the first to end closes.
+    /// The lock is an abstract socket's name, which ends with its process and needs no folder.
+    async fn take_turn(&self, snapshot: &Snapshot, out: Output) -> Result<UnixDatagram, Error> {
+        let mut hasher = DefaultHasher::new();
+        (&snapshot.name, snapshot.created.to_string(), &self.host).hash(&mut hasher);
+        let name = SocketAddr::from_abstract_name(format!("baton-backup-{:x}", hasher.finish()))?;
+        let mut has_said = out.json;
+        loop {
+            match UnixDatagram::bind_addr(&name) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+                turn => return Ok(turn?),
+            }
+            if !mem::replace(&mut has_said, true) {
+                eprintln!("waiting for another backup of {} on {}", self.name, self.host);
+            }
+            tokio::time::sleep(TURN_POLL).await;
+        }
     }
 
     async fn copy(
@@ -104,7 +122,7 @@ impl Backup {
         export: &SnapshotExport,
         images: &mut [Image],
         out: Output,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<Draft>, Error> {
         let mut plans = Vec::new();
         for image in images.iter_mut() {
             let uri = &export.exports[&image.volume];
@@ -115,16 +133,17 @@ impl Backup {
         }
         let total = images.iter().map(|image| image.copied_bytes).sum();
         let bar = out.progress(format!("backing up {}", self.name), total, BYTES);
+        let mut drafts = Vec::new();
         for (image, (uri, steps)) in images.iter().zip(plans) {
-            image.write(uri, &steps, &bar).await?;
+            drafts.push(image.write(uri, &steps, &bar).await?);
         }
         bar.finish_and_clear();
-        Ok(())
+        Ok(drafts)
     }
 }
 
 impl Image {
-    async fn plan(
+    fn plan(
         folder: &Path,
         snapshot: &Snapshot,
         SnapshotDisk { volume, .. }: &SnapshotDisk,
@@ -133,7 +152,7 @@ impl Image {
         let file = |snapshot: &Snapshot| format!("{volume}@{}.qcow2", snapshot.name);
         let identity = |of: &Snapshot| format!("{volume}@{} of {}", of.name, of.created);
         let path = folder.join(file(snapshot));
-        if path.exists() {
+        if path.symlink_metadata().is_ok() {
             let path = path.display();
             return Err(Error::Conflict(format!("{path} exists; back up to another folder")));
         }
@@ -142,7 +161,10 @@ impl Image {
         let since = since.filter(|since| since.volumes.contains(volume));
         if let Some(since) = since {
             let base = folder.join(file(since));
-            if !base.exists() || check_chain(&base).await? != Some(identity(since)) {
+            // A restore follows no link.
+            if !base.symlink_metadata().is_ok_and(|it| it.is_file())
+                || Chain::open(&base, Some(Format::Qcow2))?.holds() != Some(&identity(since))
+            {
                 return Err(Error::Conflict(format!(
                     "{} is not a backup of the snapshot {} that the cluster has; leave out --since",
                     base.display(),
@@ -154,52 +176,24 @@ impl Image {
         Ok(Self { volume: volume.clone(), path, base: since.map(file), copied_bytes: 0, labels })
     }
 
-    fn draft(&self) -> PathBuf {
-        self.path.with_added_extension("partial")
-    }
-
-    async fn write(&self, uri: &str, steps: &[Step], bar: &ProgressBar) -> Result<(), Error> {
-        let (draft, cluster) = (self.draft(), format!("cluster_size={CLUSTER_BYTES}"));
+    async fn write(&self, uri: &str, steps: &[Step], bar: &ProgressBar) -> Result<Draft, Error> {
+        let draft = Draft::create(&self.path)?;
+        let (file, cluster) = (draft.target()?, format!("cluster_size={CLUSTER_BYTES}"));
         let overlay = ["create", "-f", "qcow2", "-o", &cluster, "-F", "raw", "-b", uri];
-        QEMU_IMG.run(|it| it.args(overlay).arg(&draft)).await?;
-        carry_out(steps, &draft, bar).await?;
+        QEMU_IMG.run(|it| it.args(overlay).arg(&file)).await?;
+        carry_out(steps, &file, bar).await?;
+        // Before it has its base, which qemu-img could not find from this path.
+        for label in &self.labels {
+            let add = ["bitmap", "--add", "--disable", "-f", "qcow2"];
+            QEMU_IMG.run(|it| it.args(add).arg(&file).arg(label)).await?;
+        }
         let base = match &self.base {
             Some(base) => vec!["-F", "qcow2", "-b", base],
             None => vec!["-b", ""],
         };
-        QEMU_IMG.run(|it| it.args(["rebase", "-u", "-f", "qcow2"]).args(base).arg(&draft)).await?;
-        for label in &self.labels {
-            let add = ["bitmap", "--add", "--disable", "-f", "qcow2"];
-            QEMU_IMG.run(|it| it.args(add).arg(&draft).arg(label)).await?;
-        }
-        sync(&draft)
+        QEMU_IMG.run(|it| it.args(["rebase", "-u", "-f", "qcow2"]).args(base).arg(&file)).await?;
+        Ok(draft)
     }
-
-    fn publish(&self) -> Result<(), Error> {
-        fs::rename(self.draft(), &self.path).map_err(Error::file(&self.path))
-    }
-}
-
-/// Checks that each backup in a qcow2 chain lies on the very one that it was made against. Returns
-/// the snapshot that the chain holds, if it is a backup.
-pub async fn check_chain(top: &Path) -> Result<Option<String>, Error> {
-    let info = ["info", "--output=json", "--backing-chain", "-f", "qcow2"];
-    let chain = QEMU_IMG.run(|it| it.args(info).arg(top)).await?;
-    let chain: Vec<Value> = serde_json::from_slice(&chain).map_err(|it| QEMU_IMG.failed(it))?;
-    let label = |image: &Value, kind: &str| {
-        let mut bitmaps = image["format-specific"]["data"]["bitmaps"].as_array()?.iter();
-        bitmaps.find_map(|bitmap| Some(bitmap["name"].as_str()?.strip_prefix(kind)?.to_owned()))
-    };
-    for pair in chain.windows(2) {
-        if let Some(wanted) = label(&pair[0], BUILDS_ON)
-            && label(&pair[1], HOLDS).as_ref() != Some(&wanted)
-        {
-            let [upper, lower] = [&pair[0]["filename"], &pair[1]["filename"]];
-            let why = format!("{upper} builds on {wanted}, but {lower} holds something else");
-            return Err(Error::Conflict(why));
-        }
-    }
-    Ok(chain.first().and_then(|top| label(top, HOLDS)))
 }
 
 async fn plan(uri: &str, since: Option<&str>) -> Result<Vec<Step>, Error> {
@@ -278,10 +272,6 @@ async fn carry_out(steps: &[Step], overlay: &Path, bar: &ProgressBar) -> Result<
     let ((), left) = tokio::try_join!(feed, follow)?;
     QEMU_IO.finish(child).await?;
     if left == 0 { Ok(()) } else { Err(QEMU_IO.failed(format!("it skipped {left} requests"))) }
-}
-
-fn sync(path: &Path) -> Result<(), Error> {
-    File::open(path).and_then(|file| file.sync_all()).map_err(Error::file(path))
 }
 
 impl Step {

@@ -1,9 +1,11 @@
 //! A VM's disks, in the words of QEMU and of libvirt.
 
-use baton_api::{Exports, socket_of};
+use baton_api::{Attachment, Exports, socket_of};
 
 /// How long QEMU holds I/O while a host agent restarts. After that the guest is paused, not failed.
 const RECONNECT_DELAY_S: u32 = 30;
+/// The PCI address of slot 0. The lower ones are left to the guest's other devices.
+const FIRST_ADDRESS: u32 = 8;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Dialect {
@@ -16,12 +18,17 @@ pub enum Dialect {
 pub struct Disk<'a> {
     volume: &'a str,
     socket: &'a str,
+    slot: u8,
 }
 
-/// In the attachment's order, which is the order in which the guest finds them.
-pub fn disks<'a>(volumes: &'a [String], exports: &'a Exports) -> Vec<Disk<'a>> {
-    let disk = |volume: &'a String| Some(Disk { volume, socket: socket_of(exports.get(volume)?)? });
-    volumes.iter().filter_map(disk).collect()
+/// By slot, which is the order in which a guest finds them when it boots.
+pub fn disks<'a>(vm: &'a Attachment, exports: &'a Exports) -> Vec<Disk<'a>> {
+    let disk = |(volume, &slot): (&'a String, _)| {
+        Some(Disk { volume, socket: socket_of(exports.get(volume)?)?, slot })
+    };
+    let mut disks: Vec<_> = vm.slots.iter().filter_map(disk).collect();
+    disks.sort_by_key(|disk| disk.slot);
+    disks
 }
 
 pub fn advice(disks: &[Disk]) -> String {
@@ -36,21 +43,23 @@ impl Dialect {
             Self::Qemu => qemu,
             Self::Libvirt => libvirt,
         };
-        let disks = disks.iter().enumerate().map(|(index, disk)| spell(&device(index), disk));
+        let disks = disks.iter().map(|disk| spell(&device(disk.slot.into()), disk));
         disks.collect::<Vec<_>>().join("\n")
     }
 }
 
-fn qemu(device: &str, Disk { volume, socket }: &Disk) -> String {
+/// A migration matches devices by their addresses alone, so none may be left to QEMU's choice.
+fn qemu(device: &str, Disk { volume, socket, slot }: &Disk) -> String {
+    let address = FIRST_ADDRESS + u32::from(*slot);
     let socket = socket.replace(',', ",,");
     format!(
         "-blockdev driver=nbd,node-name={device},server.type=unix,server.path={socket},\
          export={volume},reconnect-delay={RECONNECT_DELAY_S},discard=unmap,cache.direct=on\n\
-         -device virtio-blk-pci,drive={device},werror=stop,rerror=stop"
+         -device virtio-blk-pci,drive={device},id={device},addr={address:#x},werror=stop,rerror=stop"
     )
 }
 
-fn libvirt(device: &str, Disk { volume, socket }: &Disk) -> String {
+fn libvirt(device: &str, Disk { volume, socket, .. }: &Disk) -> String {
     let socket = socket.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
     format!(
         "<disk type='network' device='disk'>
@@ -84,7 +93,7 @@ mod tests {
 
     #[test]
     fn an_odd_path_is_escaped_for_each_hypervisor() {
-        let disks = [Disk { volume: "root", socket: "/a,b/it's.sock" }];
+        let disks = [Disk { volume: "root", socket: "/a,b/it's.sock", slot: 0 }];
         assert!(Dialect::Qemu.spell(&disks).contains("server.path=/a,,b/it's.sock,"));
         assert!(Dialect::Libvirt.spell(&disks).contains("socket='/a,b/it&apos;s.sock'"));
     }

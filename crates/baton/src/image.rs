@@ -1,19 +1,19 @@
 //! Import and export: a volume is attached to this machine for a while, and qemu-img copies it.
 
 use std::ffi::OsStr;
-use std::fs;
-use std::path::{self, Path, PathBuf};
+use std::path::{self, PathBuf};
 
-use baton_api::{Client, Code, Volume};
+use baton_api::{Client, Code, Meant, Volume};
 use baton_proto::limits::BLOCK_BYTES;
 use indicatif::ProgressBar;
-use serde::Deserialize;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
+use crate::chain::{Chain, Format};
+use crate::draft::Draft;
 use crate::error::Error;
 use crate::output::{BYTES, Output};
+use crate::size;
 use crate::tool::{Interruptions, QEMU_IMG, check_in_reach};
-use crate::{backup, size};
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -24,8 +24,8 @@ pub struct Import {
     /// The host agent that runs on this machine
     #[arg(long)]
     host: String,
-    /// Name it for an image that you don't trust, since a raw one can pose as qcow2 [default: as
-    /// its contents suggest]
+    /// It is never guessed from the contents [default: qcow2 if the image's name ends in .qcow2,
+    /// and otherwise raw]
     #[arg(long)]
     format: Option<Format>,
     /// The volume's size [default: the image's]
@@ -46,57 +46,32 @@ pub struct Export {
     format: Option<Format>,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Format {
-    Raw,
-    Qcow2,
-}
-
-impl Format {
-    fn name(self) -> &'static str {
-        match self {
-            Self::Raw => "raw",
-            Self::Qcow2 => "qcow2",
-        }
-    }
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct ImageInfo {
-    format: Format,
-    virtual_size: u64,
-}
-
 impl Import {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
-        // qemu-img takes what comes before a colon in a relative path for a protocol.
-        let image = path::absolute(&self.image).map_err(Error::file(&self.image))?;
-        let ImageInfo { format, virtual_size } = inspect(&image, self.format).await?;
-        if let Format::Qcow2 = format {
-            backup::check_chain(&image).await?;
+        let image = Chain::open(&self.image, self.format.or(Format::named_by(&self.image)))?;
+        let needed = image.size_bytes();
+        let size = self.size.unwrap_or(needed.next_multiple_of(BLOCK_BYTES as u64));
+        if size < needed {
+            return Err(Error::Usage(format!("the image needs {}", size::show(needed))));
         }
-        let size = self.size.unwrap_or(virtual_size.next_multiple_of(BLOCK_BYTES as u64));
-        if size < virtual_size {
-            return Err(Error::Usage(format!("the image needs {}", size::show(virtual_size))));
-        }
+        let mut interruptions = Interruptions::catch()?;
         // Only a new volume is known to be all zeros, and is ours to delete if the copy fails.
-        match api.volume(&self.name).await {
-            Err(error) if error.code() == Some(Code::NotFound) => {}
-            Err(error) => return Err(error.into()),
-            Ok(Volume { name, .. }) => {
-                return Err(Error::Conflict(format!("{name} exists; import to a new name")));
+        let run = unique("unfinished-import");
+        let volume = match api.create_new_volume(&self.name, size, &run).await {
+            Err(error) if error.code().map(Code::status) == Some(409) => {
+                return Err(Error::Conflict(format!("{} exists; import to a new name", self.name)));
             }
-        }
-        let volume = api.create_volume(&self.name, size).await?;
-        let bar = out.progress(format!("importing {}", self.name), virtual_size, BYTES);
-        let copy = async |uri: &str| {
-            let options = ["-n", "--target-is-zero", "-W", "-f", format.name(), "-O", "raw"];
-            convert(&options, image.as_os_str(), uri.as_ref(), &bar).await
+            volume => volume?,
         };
-        if let Err(error) = while_attached(api, &volume, &self.host, copy).await {
-            if let Err(left) = api.delete_volume(&self.name).await {
+        let bar = out.progress(format!("importing {}", self.name), needed, BYTES);
+        let copy = async |uri: &str| {
+            let options = ["-n", "--target-is-zero", "-W", "-f", image.format.name(), "-O", "raw"];
+            let source = image.source()?;
+            interruptions.cut_short(convert(&options, source.as_ref(), uri.as_ref(), &bar)).await?;
+            image.check_unchanged()
+        };
+        if let Err(error) = while_attached(api, &run, &volume, &self.host, copy).await {
+            if let Err(left) = api.meaning(Meant::id(volume.id)).delete_volume(&self.name).await {
                 eprintln!("{} is incomplete, and could not be deleted: {left}", self.name);
             }
             return Err(error);
@@ -108,52 +83,50 @@ impl Import {
 impl Export {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let image = path::absolute(&self.image).map_err(Error::file(&self.image))?;
-        if image.exists() {
+        if image.symlink_metadata().is_ok() {
             let image = image.display();
             return Err(Error::Conflict(format!("{image} exists; export to a new file")));
         }
-        let named_qcow2 = image.extension().is_some_and(|extension| extension == "qcow2");
-        let format = self.format.unwrap_or(if named_qcow2 { Format::Qcow2 } else { Format::Raw });
+        let format = self.format.or(Format::named_by(&image)).unwrap_or(Format::Raw);
         let volume = api.volume(&self.name).await?;
         let bar = out.progress(format!("exporting {}", self.name), volume.size_bytes, BYTES);
-        // Half an image must never pass for a backup.
-        let draft = image.with_added_extension("partial");
+        let mut interruptions = Interruptions::catch()?;
+        let draft = Draft::create(&image)?;
         let copy = async |uri: &str| {
             let options = ["-t", "writeback", "-f", "raw", "-O", format.name()];
-            convert(&options, uri.as_ref(), draft.as_os_str(), &bar).await
+            let target = draft.target()?;
+            interruptions.cut_short(convert(&options, uri.as_ref(), target.as_ref(), &bar)).await
         };
-        let copied = while_attached(api, &volume, &self.host, copy).await;
-        copied.inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        fs::rename(&draft, &image).map_err(Error::file(&image))?;
+        while_attached(api, &unique("unfinished-export"), &volume, &self.host, copy).await?;
+        draft.publish()?;
         out.done(format!("{} is exported to {}", self.name, self.image.display()))
     }
 }
 
-/// Detaches the volume again whatever becomes of the copy, an interruption included.
+fn unique(name: &str) -> String {
+    format!("{name}-{:016x}", rand::random::<u64>())
+}
+
+/// Detaches the volume again whatever becomes of the copy.
 async fn while_attached(
     api: &Client,
+    name: &str,
     volume: &Volume,
     host: &str,
     copy: impl AsyncFnOnce(&str) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let interruptions = Interruptions::catch()?;
-    let name = format!("qemu-img-{}-v{}", std::process::id(), volume.id);
-    let attachment = api.attach(&name, host, &[&volume.name]).await?;
-    let uri = &attachment.exports[&volume.name];
-    let copied = match check_in_reach(uri, host) {
-        Ok(()) => interruptions.cut_short(copy(uri)).await,
-        unreachable => unreachable,
+    let copied = async {
+        let uri = &api.attach(name, host, &[&volume.name]).await?.exports[&volume.name];
+        if api.volume(&volume.name).await?.id != volume.id {
+            return Err(Error::Conflict(format!("{} is another volume now", volume.name)));
+        }
+        check_in_reach(uri, host)?;
+        copy(uri).await
     };
-    let detached = api.detach(&name).await;
+    let copied = copied.await;
+    // Even a call that failed may have attached it. No other attachment ever has this name.
+    let detached = api.detach(name).await;
     copied.and(detached.map_err(Error::from))
-}
-
-async fn inspect(image: &Path, format: Option<Format>) -> Result<ImageInfo, Error> {
-    let format = format.into_iter().flat_map(|format| ["-f", format.name()]);
-    let info =
-        QEMU_IMG.run(|it| it.args(["info", "--output=json"]).args(format).arg(image)).await?;
-    serde_json::from_slice(&info)
-        .map_err(|_| Error::Usage(format!("{} is neither raw nor qcow2", image.display())))
 }
 
 async fn convert(

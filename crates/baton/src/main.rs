@@ -6,6 +6,8 @@ mod backup;
 mod bench;
 mod catalog;
 mod cert;
+mod chain;
+mod draft;
 mod drive;
 mod error;
 mod host;

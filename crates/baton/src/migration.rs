@@ -80,8 +80,8 @@ impl Verb {
             Self::Show { id, only: None } => out.show(&api.migration(&id).await?, describe),
             Self::Show { id, only: Some(dialect) } => {
                 let migration = api.migration(&id).await?;
-                let volumes = api.attachment(&migration.attachment).await?.volumes;
-                out.show(&migration, |it| dialect.spell(&hypervisor::disks(&volumes, &it.exports)))
+                let vm = api.attachment(&migration.attachment).await?;
+                out.show(&migration, |it| dialect.spell(&hypervisor::disks(&vm, &it.exports)))
             }
             Self::Switch { id } => out.one(meaning(&id).await?.switch_migration(&id).await?),
             Self::Finish { id } => out.one(meaning(&id).await?.finish_migration(&id).await?),

@@ -1,7 +1,9 @@
 //! The stock programs that copy and map disks for us: qemu-img, qemu-io and nbdinfo.
 
-use std::io::ErrorKind;
-use std::path::Path;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use baton_api::socket_of;
@@ -59,25 +61,46 @@ impl Tool {
     }
 }
 
-/// Catches SIGINT and SIGTERM from now on, so that a command can close the exports that it opened.
-pub struct Interruptions([Signal; 2]);
+/// Catches SIGINT, SIGTERM and SIGHUP from now on, so that a command can undo what it has begun.
+pub struct Interruptions {
+    interrupt: Signal,
+    terminate: Signal,
+    hangup: Option<Signal>,
+}
 
 impl Interruptions {
     pub fn catch() -> Result<Self, Error> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+        Ok(Self {
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+            hangup: (!is_under_nohup()).then(|| signal(SignalKind::hangup())).transpose()?,
+        })
     }
 
-    pub async fn cut_short(
-        self,
-        work: impl Future<Output = Result<(), Error>>,
-    ) -> Result<(), Error> {
-        let Self([mut interrupt, mut terminate]) = self;
+    pub async fn cut_short<T>(
+        &mut self,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let hangup = async { self.hangup.as_mut()?.recv().await };
         tokio::select! {
             done = work => done,
-            _ = interrupt.recv() => Err(Error::Interrupted),
-            _ = terminate.recv() => Err(Error::Interrupted),
+            _ = self.interrupt.recv() => Err(Error::Interrupted),
+            _ = self.terminate.recv() => Err(Error::Interrupted),
+            Some(()) = hangup => Err(Error::Interrupted),
         }
     }
+}
+
+fn is_under_nohup() -> bool {
+    const SIGHUP: u64 = 1;
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    ignored.is_some_and(|it| u64::from_str_radix(it.trim(), 16).is_ok_and(|it| it & SIGHUP != 0))
+}
+
+/// A path by which a tool reaches this very file, whatever becomes of its name.
+pub fn path_of(file: &File) -> io::Result<PathBuf> {
+    Ok(fs::canonicalize("/proc/self/fd")?.join(file.as_raw_fd().to_string()))
 }
 
 /// An export is a socket on its host's own machine.

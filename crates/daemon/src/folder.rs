@@ -105,7 +105,7 @@ impl Label {
 }
 
 fn lock(path: &Path) -> Result<File, Problem> {
-    DirBuilder::new().recursive(true).mode(0o755).create(path)?;
+    create_with_mode(path, 0o755)?;
     let folder = File::open(path)?;
     let start = Instant::now();
     loop {
@@ -139,6 +139,18 @@ fn check_label(folder: &Path, ours: Label) -> Result<Label, Problem> {
         return Err(Problem::OtherMember { found: found.member, ours: ours.member });
     }
     Ok(found)
+}
+
+/// Makes a folder and those above it, so that they outlast a power loss.
+pub fn create_folder(path: impl AsRef<Path>) -> io::Result<()> {
+    create_with_mode(path.as_ref(), 0o777)
+}
+
+fn create_with_mode(path: &Path, mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|it| !it.exists()).count();
+    DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 /// Replaces a file durably: after a power loss it has the old contents or the new, and once this

@@ -5,7 +5,7 @@ mod folder;
 mod monitor;
 mod version;
 
-pub use folder::{DataFolder, FolderError, Problem, write_atomically, write_secret};
+pub use folder::{DataFolder, FolderError, Problem, create_folder, write_atomically, write_secret};
 pub use monitor::{Monitor, Response};
 pub use version::ClusterVersion;
 

@@ -288,7 +288,7 @@ fn failure(error: io::Error) -> CommandError {
 /// A folder elsewhere that is missing is most likely on a file system that is not mounted.
 fn open_device(path: &Path, data: &Path) -> io::Result<FileDevice> {
     if path.starts_with(data) && !path.exists() {
-        fs::create_dir_all(path)?;
+        baton_daemon::create_folder(path)?;
     }
     FileDevice::open(path)
 }

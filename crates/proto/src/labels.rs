@@ -51,6 +51,8 @@ pub struct GrantLabel {
     pub attachment: String,
     /// This volume's place in the attachment. The lead volume's is 0.
     pub position: u8,
+    /// Where the guest finds it. Unlike the position, it stays when other disks leave.
+    pub slot: u8,
     pub migration: Option<MigrationLabel>,
 }
 

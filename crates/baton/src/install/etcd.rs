@@ -109,7 +109,7 @@ impl<'a> Etcd<'a> {
             .replace("@DATA@", &paths.at(DATA).to_string_lossy())
             .replace("@CREDENTIALS@", &paths.at(CREDENTIALS).to_string_lossy());
         let (path, folder) = (paths.at(SETTINGS), paths.at("/etc/default"));
-        fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
+        baton_daemon::create_folder(&folder).map_err(Error::file(&folder))?;
         baton_daemon::write_atomically(&path, settings.as_bytes()).map_err(Error::file(&path))?;
         self.0.start_unit("etcd")
     }

@@ -190,7 +190,7 @@ impl Machine {
         let text =
             format!("# /usr/share/doc/baton/examples/{role}.toml explains each key.\n\n{config}");
         let (path, folder) = (self.paths().config(role), self.paths().at("/etc/baton"));
-        fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
+        baton_daemon::create_folder(&folder).map_err(Error::file(&folder))?;
         baton_daemon::write_secret(&path, text.as_bytes()).map_err(Error::file(&path))
     }
 

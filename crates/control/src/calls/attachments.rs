@@ -181,9 +181,12 @@ impl Controller {
             volume.revise(None);
             transaction.put(&volume);
             let Volume { name, id, owner_changes, .. } = volume;
+            let is_free = |slot: &u8| attachment.disks.iter().all(|disk| disk.slot != *slot);
+            let slot = (0..=u8::MAX).find(is_free).expect("there are more slots than disks");
             attachment.disks.push(Disk {
                 name,
                 id,
+                slot,
                 generation,
                 stage: DiskStage::Joining,
                 owner_changes,
@@ -228,9 +231,10 @@ impl Controller {
         let Attachment { name, host, disks, .. } = attachment;
         let volumes = volumes_of(transaction, disks).await?;
         let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
-        let claim = |(position, &Disk { generation, .. }): (u8, _)| {
+        let claim = |(position, &Disk { generation, slot, .. }): (u8, _)| {
             let (host, attachment) = (host.clone(), name.clone());
-            let label = GrantLabel { generation, host, attachment, position, migration: None };
+            let label =
+                GrantLabel { generation, host, attachment, position, slot, migration: None };
             self.offer_and_claim(&volumes[usize::from(position)], label)
         };
         let claims: Vec<_> = joining.map(claim).collect();
@@ -356,6 +360,16 @@ fn shown(attachment: Attachment) -> api::Attachment {
         _ => None,
     });
     let Attachment { name, host, disks, highest, migration, connections, .. } = attachment;
+    let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
     let volumes = disks.into_iter().map(|disk| disk.name).collect();
-    api::Attachment { name, generation: highest.0, host, volumes, exports, migration, connections }
+    api::Attachment {
+        name,
+        generation: highest.0,
+        host,
+        volumes,
+        slots,
+        exports,
+        migration,
+        connections,
+    }
 }

@@ -348,6 +348,7 @@ impl Handoff<'_> {
             host: to.clone(),
             attachment: attachment.clone(),
             position: index as u8,
+            slot: disks[index].slot,
             migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source }),
         }))
     }

@@ -28,14 +28,16 @@ const SETTLING_LOOKS: u32 = 8;
 
 impl Controller {
     pub async fn create_volume(&self, new: &api::NewVolume) -> Result<api::Volume> {
-        check_name(&new.name)?;
+        new.creator.iter().chain([&new.name]).try_for_each(|name| check_name(name))?;
         let size_blocks = new.size_bytes.map(blocks).transpose()?;
         if size_blocks.is_none() && new.from.is_none() {
             return Err(Failure::Malformed("give `size_bytes`, or `from` for a clone".into()));
         }
         let mut transaction = self.catalog.transaction();
         let is_same = |old: &Volume| {
-            old.from == new.from && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
+            (new.creator.is_none() || old.creator == new.creator)
+                && old.from == new.from
+                && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
         };
         let volume = match transaction.get::<Volume>(&new.name).await? {
             Some(volume) if is_same(&volume) => volume,
@@ -56,7 +58,7 @@ impl Controller {
     async fn record_volume(
         &self,
         transaction: &mut Transaction,
-        api::NewVolume { name, from, .. }: &api::NewVolume,
+        api::NewVolume { name, from, creator, .. }: &api::NewVolume,
         size_blocks: Option<u64>,
     ) -> Result<Volume> {
         let (source, size_blocks) = match from {
@@ -94,6 +96,7 @@ impl Controller {
             has_had_snapshots: false,
             from: from.clone(),
             source,
+            creator: creator.clone(),
             created_ms: now_ms(),
         };
         volume.source.iter().for_each(|source| Clones::begin(transaction, id, source));

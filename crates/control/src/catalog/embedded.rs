@@ -1,10 +1,12 @@
 //! The catalog in a local file, on redb, for a cluster with one controller.
 
+use std::fs::{self, File};
 use std::ops::Range;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tokio::sync::mpsc;
 
@@ -19,28 +21,37 @@ const BATCH_MAX: usize = 1024;
 /// them.
 const REST_RATIO: u32 = 4;
 const REST_MAX: Duration = Duration::from_millis(30);
+const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Embedded {
-    database: Arc<Database>,
+    file: Arc<Reopening>,
     swaps: mpsc::Sender<Queued<Swap, bool>>,
 }
 
+/// redb refuses everything after one I/O error, as from a full disk, until it is opened again.
+struct Reopening {
+    path: PathBuf,
+    /// Or why it is closed.
+    database: Mutex<Result<Arc<Database>, CatalogError>>,
+    guard: OnceLock<Arc<Guard>>,
+}
+
 impl Embedded {
-    pub fn open(file: &Path) -> Result<Self, CatalogError> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(file);
-        let database = Arc::new(database.map_err(CatalogError::unavailable)?);
-        commit(&database, &[], None).map_err(CatalogError::unavailable)?;
-        Self::start(database, None)
+    pub fn open(path: &Path) -> Result<Self, CatalogError> {
+        let path = std::path::absolute(path).map_err(CatalogError::unavailable)?;
+        let database = create(&path).and_then(|()| open(&path));
+        let database = Mutex::new(Ok(database.map_err(CatalogError::unavailable)?));
+        Self::start(Arc::new(Reopening { path, database, guard: OnceLock::new() }), None)
     }
 
-    fn start(database: Arc<Database>, guard: Option<Arc<Guard>>) -> Result<Self, CatalogError> {
+    fn start(file: Arc<Reopening>, guard: Option<Arc<Guard>>) -> Result<Self, CatalogError> {
         let (swaps, queue) = mpsc::channel(BATCH_MAX);
-        let writer = database.clone();
+        let writer = file.clone();
         std::thread::Builder::new()
             .name("catalog".into())
             .spawn(move || commit_in_groups(&writer, guard.as_deref(), queue))
             .map_err(CatalogError::unavailable)?;
-        Ok(Self { database, swaps })
+        Ok(Self { file, swaps })
     }
 
     /// Reads come from memory, and are too short to be worth another thread.
@@ -50,10 +61,63 @@ impl Embedded {
             redb::ReadOnlyTable<&'static str, &'static [u8]>,
         ) -> Result<T, redb::StorageError>,
     ) -> Result<T, CatalogError> {
-        let snapshot = self.database.begin_read().map_err(CatalogError::unavailable)?;
-        let table = snapshot.open_table(ROWS).map_err(CatalogError::unavailable)?;
-        read(table).map_err(CatalogError::unavailable)
+        self.file.with(|database| Ok(read(database.begin_read()?.open_table(ROWS)?)?))
     }
+}
+
+impl Reopening {
+    fn with<T>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Database) -> Result<T, redb::Error>,
+    ) -> Result<T, CatalogError> {
+        let database = self.database.lock().clone()?;
+        work(&database).map_err(CatalogError::unavailable).inspect_err(|error| {
+            let mut current = self.database.lock();
+            if current.as_ref().is_ok_and(|it| Arc::ptr_eq(it, &database)) {
+                let file = Arc::downgrade(self);
+                // With no thread to spare, the next error tries again.
+                if std::thread::Builder::new().spawn(move || Self::reopen(&file)).is_ok() {
+                    tracing::error!(%error, "the catalog's file has failed, and will be opened again");
+                    *current = Err(error.clone());
+                }
+            }
+        })
+    }
+
+    fn reopen(file: &Weak<Self>) {
+        loop {
+            std::thread::sleep(REOPEN_PAUSE);
+            let Some(file) = file.upgrade() else { return };
+            let Ok(database) = open(&file.path) else { continue };
+            // It may have gone back while it was closed, so it is judged as after a start.
+            if let Some(guard) = file.guard.get()
+                && let Ok(pass) = guard.pass()
+            {
+                guard.trip(pass.run);
+            }
+            *file.database.lock() = Ok(database);
+            return;
+        }
+    }
+}
+
+/// A new file gets its name once it is whole, since redb refuses one whose creation was cut short.
+fn create(path: &Path) -> Result<(), redb::Error> {
+    if !path.try_exists()? || path.metadata()?.len() == 0 {
+        let draft = path.with_added_extension("new");
+        fs::remove_file(&draft).ok();
+        Database::create(&draft)?.close()?;
+        fs::rename(&draft, path)?;
+    }
+    // Even if it exists: an earlier process may have died just before this.
+    Ok(File::open(path.with_file_name(""))?.sync_all()?)
+}
+
+/// Its commit makes durable whatever a failed one has left visible.
+fn open(path: &Path) -> Result<Arc<Database>, redb::Error> {
+    let database = Database::builder().set_cache_size(CACHE_BYTES).open(path)?;
+    commit(&database, &[], None)?;
+    Ok(Arc::new(database))
 }
 
 #[async_trait::async_trait]
@@ -73,9 +137,10 @@ impl Backend for Embedded {
         enqueue(&self.swaps, swap).await
     }
 
-    /// The file can't change under a running process, so there is only the counting to do.
+    /// The file can't change while it is open, so there is only the counting to do.
     fn guarded(&self, guard: Arc<Guard>) -> Result<Arc<dyn Backend>, CatalogError> {
-        Ok(Arc::new(Self::start(self.database.clone(), Some(guard))?))
+        self.file.guard.get_or_init(|| guard.clone());
+        Ok(Arc::new(Self::start(self.file.clone(), Some(guard))?))
     }
 
     async fn count(&self, key: String) -> Result<u64, CatalogError> {
@@ -84,7 +149,7 @@ impl Backend for Embedded {
 }
 
 fn commit_in_groups(
-    database: &Database,
+    file: &Arc<Reopening>,
     guard: Option<&Guard>,
     mut queue: mpsc::Receiver<Queued<Swap, bool>>,
 ) {
@@ -93,8 +158,7 @@ fn commit_in_groups(
         let start = Instant::now();
         let outcomes = guard.map(Guard::pass).transpose().and_then(|pass| {
             let run = pass.map(|pass| pass.run);
-            let (outcomes, commits) =
-                commit(database, &batch, run).map_err(CatalogError::unavailable)?;
+            let (outcomes, commits) = file.with(|database| commit(database, &batch, run))?;
             guard.zip(run).into_iter().for_each(|(guard, run)| guard.note(run, commits));
             Ok(outcomes)
         });

@@ -44,6 +44,7 @@ impl Guard {
     pub fn new(path: &Path) -> io::Result<Self> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
         let mut words = [[0; 8]; 3];
         let mark = file.read_exact_at(words.as_flattened_mut(), 0).ok().map(|()| {
             let [era, run, commits] = words.map(u64::from_le_bytes);

@@ -109,6 +109,8 @@ pub struct Volume {
     pub from: Option<Origin>,
     /// Kept until the clone is full.
     pub source: Option<Source>,
+    /// As its creation gave it. A rebuild of the catalog forgets it.
+    pub creator: Option<String>,
     pub created_ms: u64,
 }
 
@@ -269,6 +271,8 @@ impl Attachment {
 pub struct Disk {
     pub name: String,
     pub id: VolumeId,
+    /// Where the guest finds it, for as long as it is attached. A later disk may be given it again.
+    pub slot: u8,
     pub generation: Generation,
     pub stage: DiskStage,
     pub owner_changes: u64,

@@ -52,6 +52,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             has_had_snapshots: false,
             from: None,
             source: None,
+            creator: None,
             created_ms: 0,
             leaving: Default::default(),
         };
@@ -67,7 +68,8 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             ));
         }
         let stage = DiskStage::Exported { socket: format!("/run/baton/{generation}.sock") };
-        disks.push(Disk { name: volume.name, id, generation, stage, owner_changes: 1 });
+        let slot = disks.len() as u8;
+        disks.push(Disk { name: volume.name, id, slot, generation, stage, owner_changes: 1 });
     }
     let grant = Grant { generation, host: HostId::named(&host) };
     transaction.put(&Exported { grant, attachment: name.clone() });

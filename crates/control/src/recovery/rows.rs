@@ -112,6 +112,7 @@ impl Tables {
         let disk = |disk: &plan::Disk| Disk {
             name: contents.volumes[&disk.volume].name.clone(),
             id: disk.volume,
+            slot: disk.slot,
             generation: disk.generation,
             stage: match disk.is_claimed {
                 true => DiskStage::Exported { socket: path(&disk.socket).unwrap_or_default() },
@@ -240,6 +241,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         has_had_snapshots: !state.snapshots.kept().is_empty(),
         from: label.from.clone().map(|(snapshot, volume)| api::Origin { snapshot, volume }),
         source,
+        creator: None,
         created_ms: label.created_ms,
     }
 }

@@ -74,8 +74,8 @@ fn write_with(
     file: &str,
     text: &str,
 ) -> Result<(), PkiError> {
-    let written =
-        fs::create_dir_all(folder).and_then(|()| write(folder.join(file), text.as_bytes()));
+    let written = baton_daemon::create_folder(folder)
+        .and_then(|()| write(folder.join(file), text.as_bytes()));
     written.map_err(|error| PkiError::Write { path: folder.join(file), error })
 }
 

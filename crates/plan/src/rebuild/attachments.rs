@@ -20,6 +20,7 @@ pub struct Attachment {
 #[derive(Debug, PartialEq)]
 pub struct Disk {
     pub volume: VolumeId,
+    pub slot: u8,
     pub generation: Generation,
     pub socket: Socket,
     /// If not, its attaching was cut short before any VM could have it.
@@ -155,7 +156,14 @@ fn assemble(
             let is_destination = under_way.is_some_and(|it| it.host == connection.host);
             connection.is_closed |= connection.host != host && !is_destination;
         }
-        Disk { volume: part.id, generation, socket, is_claimed, connections }
+        Disk {
+            volume: part.id,
+            slot: part.holder.slot,
+            generation,
+            socket,
+            is_claimed,
+            connections,
+        }
     };
     let disks: Vec<_> = parts.iter().map(disk).collect();
     if disks.iter().any(|disk| !disk.is_claimed) {

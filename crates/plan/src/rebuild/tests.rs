@@ -64,7 +64,14 @@ fn grant(generation: u64, host: &str, position: u8, source: Option<u64>) -> Gran
         source: Generation(it),
     });
     let generation = Generation(generation);
-    GrantLabel { generation, host: host.into(), attachment: "vm".into(), position, migration }
+    GrantLabel {
+        generation,
+        host: host.into(),
+        attachment: "vm".into(),
+        position,
+        slot: position,
+        migration,
+    }
 }
 
 fn own(label: GrantLabel) -> Vec<Record> {

@@ -1,0 +1,245 @@
+//! The files that an image consists of.
+//!
+//! A qcow2 header can name any file or address as its backing file or data file, and qemu-img opens
+//! what it names. An image may be a tenant's, so its header is read here before qemu-img sees it. The
+//! only other file that it may lead to is the backup that its label names, in its own folder.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use baton_proto::is_valid_name;
+use rustix::fs::OFlags;
+
+use crate::error::Error;
+use crate::tool::path_of;
+
+/// A backup's labels: each of these, followed by `VOLUME@SNAPSHOT of TIME`.
+pub const HOLDS: &str = "baton holds ";
+pub const BUILDS_ON: &str = "baton builds on ";
+
+const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
+/// How files of some formats begin: qcow2, VMDK in two ways, VHDX, VHD, VDI and QED.
+const MAGICS: [&[u8]; 7] =
+    [QCOW2_MAGIC, b"KDMV", b"# Disk DescriptorFile", b"vhdxfile", b"conectix", b"<<< ", b"QED\0"];
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    Raw,
+    Qcow2,
+}
+
+impl Format {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Raw => "raw",
+            Self::Qcow2 => "qcow2",
+        }
+    }
+
+    /// The one that a file's name ends in.
+    pub fn named_by(path: &Path) -> Option<Self> {
+        let extension = path.extension()?;
+        [Self::Raw, Self::Qcow2].into_iter().find(|format| extension == format.name())
+    }
+}
+
+/// An image that leads to nothing but its own earlier backups.
+pub struct Chain {
+    pub format: Format,
+    /// Held open, so that no other folder can take its place.
+    folder: File,
+    path: PathBuf,
+    /// The first is the image itself.
+    layers: Vec<Layer>,
+}
+
+#[derive(Default, PartialEq)]
+struct Layer {
+    /// The inode, and when it last changed.
+    stamp: (u64, i64, i64),
+    size_bytes: u64,
+    backing: Option<String>,
+    backing_format: Option<String>,
+    has_data_file: bool,
+    bitmaps: Vec<String>,
+}
+
+impl Chain {
+    /// With no format it is raw. A guest chooses how its disk begins, so that never picks a format.
+    pub fn open(path: &Path, format: Option<Format>) -> Result<Self, Error> {
+        let path = fs::canonicalize(path).map_err(Error::file(path))?;
+        let folder = path.parent().ok_or_else(|| refuse(&path, "is not a file"))?;
+        let folder = open(folder, OFlags::PATH).map_err(Error::file(folder))?;
+        let mut chain =
+            Self { format: format.unwrap_or(Format::Raw), folder, path, layers: Vec::new() };
+        chain.layers = chain.read()?;
+        if format.is_none() {
+            let mut start = [0; 32];
+            let read = chain.file(&chain.path).and_then(|file| file.read_at(&mut start, 0));
+            read.map_err(Error::file(&chain.path))?;
+            if MAGICS.iter().any(|magic| start.starts_with(magic)) {
+                let why =
+                    "may not be raw: give --format, or convert it if it is neither raw nor qcow2";
+                return Err(refuse(&chain.path, why));
+            }
+        }
+        Ok(chain)
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.layers[0].size_bytes
+    }
+
+    /// The snapshot that it holds, if it is a backup.
+    pub fn holds(&self) -> Option<&str> {
+        self.layers[0].label(HOLDS)
+    }
+
+    /// The path by which qemu-img is to open it.
+    pub fn source(&self) -> io::Result<PathBuf> {
+        self.in_folder(&self.path)
+    }
+
+    /// Whether qemu-img has seen the files that were checked.
+    pub fn check_unchanged(&self) -> Result<(), Error> {
+        match self.read()? == self.layers {
+            true => Ok(()),
+            false => Err(Error::Conflict(format!("{} changed meanwhile", self.path.display()))),
+        }
+    }
+
+    fn read(&self) -> Result<Vec<Layer>, Error> {
+        let layer = |path: &Path| {
+            let layer = self.file(path).and_then(|file| Layer::read(&file, self.format));
+            match layer {
+                Ok(layer) if layer.has_data_file => {
+                    Err(refuse(path, "has its data in another file"))
+                }
+                Err(error) if error.kind() == ErrorKind::InvalidData => Err(refuse(path, error)),
+                layer => layer.map_err(Error::file(path)),
+            }
+        };
+        let (mut path, mut layers) = (self.path.clone(), vec![layer(&self.path)?]);
+        while let Some(upper @ Layer { backing: Some(name), .. }) = layers.last() {
+            let wanted = upper.label(BUILDS_ON).filter(|it| file_of(it).as_ref() == Some(name));
+            let Some(wanted) = wanted.filter(|_| upper.backing_format.as_deref() == Some("qcow2"))
+            else {
+                let why = format!(
+                    "has the backing file {name:?}, which is not an earlier backup in its folder. \
+                     If you trust it, flatten it with `qemu-img convert`"
+                );
+                return Err(refuse(&path, why));
+            };
+            let below = path.with_file_name(name);
+            let lower = layer(&below)?;
+            if lower.label(HOLDS) != Some(wanted) || layers.contains(&lower) {
+                let why =
+                    format!("{path:?} builds on {wanted:?}, but {below:?} holds something else");
+                return Err(Error::Conflict(why));
+            }
+            path = below;
+            layers.push(lower);
+        }
+        Ok(layers)
+    }
+
+    fn in_folder(&self, path: &Path) -> io::Result<PathBuf> {
+        Ok(path_of(&self.folder)?.join(path.file_name().unwrap_or_default()))
+    }
+
+    /// Only the image itself may be a device, and none may be a link.
+    fn file(&self, path: &Path) -> io::Result<File> {
+        let pinned = self.in_folder(path)?;
+        let kind = fs::symlink_metadata(&pinned)?.file_type();
+        match kind.is_file() || (kind.is_block_device() && path == self.path) {
+            true => open(&pinned, OFlags::NOFOLLOW | OFlags::NONBLOCK),
+            false => Err(io::Error::new(ErrorKind::InvalidData, "is not a plain file")),
+        }
+    }
+}
+
+impl Layer {
+    fn read(mut file: &File, format: Format) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        let stamp = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+        let layer = match format {
+            Format::Raw => Self { size_bytes: file.seek(SeekFrom::End(0))?, ..Self::default() },
+            Format::Qcow2 => Self::parse(file)
+                .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "can't be read as qcow2"))?,
+        };
+        Ok(Self { stamp, ..layer })
+    }
+
+    /// The offsets are those of QEMU's docs/interop/qcow2.txt.
+    fn parse(file: &File) -> Option<Self> {
+        const EXTERNAL_DATA: u64 = 1 << 2;
+        const BACKING_FORMAT: u64 = 0xe279_2aca;
+        const BITMAPS: u64 = 0x2385_2875;
+        const BITMAPS_MAX: u64 = 65_535;
+        const TEXT_BYTES_MAX: u64 = 1023;
+
+        let bytes = |at: u64, length: u64| {
+            let mut bytes = vec![0; Some(length).filter(|it| *it <= TEXT_BYTES_MAX)? as usize];
+            file.read_exact_at(&mut bytes, at).ok().map(|()| bytes)
+        };
+        let number = |at, length| {
+            Some(bytes(at, length)?.into_iter().fold(0, |sum, byte| sum << 8 | u64::from(byte)))
+        };
+        let text = |at, length| Some(String::from_utf8_lossy(&bytes(at, length)?).into_owned());
+
+        let (version, backing_at, cluster_bits) = (number(4, 4)?, number(8, 8)?, number(20, 4)?);
+        if bytes(0, 4)? != QCOW2_MAGIC || !matches!((version, cluster_bits), (2..=3, 9..=21)) {
+            return None;
+        }
+        let size_bytes = number(24, 8).filter(|size| i64::try_from(*size).is_ok())?;
+        let mut layer = Self { size_bytes, ..Self::default() };
+        let mut end = 1 << cluster_bits;
+        if backing_at != 0 {
+            layer.backing = Some(text(backing_at, number(16, 4)?)?).filter(|it| !it.is_empty());
+            end = backing_at.min(end);
+        }
+        let mut at = 72;
+        if version == 3 {
+            layer.has_data_file = number(72, 8)? & EXTERNAL_DATA != 0;
+            at = number(100, 4)?;
+        }
+        let mut directory = None;
+        while at < end {
+            let length = number(at + 4, 4)?;
+            match number(at, 4)? {
+                0 => break,
+                BACKING_FORMAT => layer.backing_format = Some(text(at + 8, length)?),
+                BITMAPS => directory = Some((number(at + 8, 4)?, number(at + 24, 8)?)),
+                _ => {}
+            }
+            at += 8 + length.next_multiple_of(8);
+        }
+        let (count, mut at) = directory.unwrap_or_default();
+        for _ in 0..count.min(BITMAPS_MAX) {
+            let (name_bytes, extra_bytes) = (number(at.checked_add(18)?, 2)?, number(at + 20, 4)?);
+            layer.bitmaps.push(text(at + 24 + extra_bytes, name_bytes)?);
+            at += (24 + extra_bytes + name_bytes).next_multiple_of(8);
+        }
+        Some(layer)
+    }
+
+    fn label(&self, kind: &str) -> Option<&str> {
+        self.bitmaps.iter().find_map(|name| name.strip_prefix(kind))
+    }
+}
+
+/// The name of the backup that a label speaks of.
+fn file_of(label: &str) -> Option<String> {
+    let (volume, snapshot) = label.split_once(" of ")?.0.split_once('@')?;
+    (is_valid_name(volume) && is_valid_name(snapshot)).then(|| format!("{volume}@{snapshot}.qcow2"))
+}
+
+fn open(path: &Path, flags: OFlags) -> io::Result<File> {
+    File::options().read(true).custom_flags(flags.bits() as i32).open(path)
+}
+
+fn refuse(path: &Path, why: impl std::fmt::Display) -> Error {
+    Error::Usage(format!("{} {why}", path.display()))
+}
