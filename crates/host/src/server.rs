@@ -164,6 +164,7 @@ impl Server {
         while let Some(output) = self.agent.poll_output() {
             self.endpoint.handle_output(output);
         }
+        self.endpoint.drop_stale_requests(|| self.agent.awaited_tags().collect());
         self.frontend.send();
         if let Some(latencies) = self.frontend.poll_latencies(now) {
             let controllers = self.endpoint.parties().filter(|it| matches!(it, Party::Control(_)));

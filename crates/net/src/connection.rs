@@ -170,6 +170,10 @@ impl Connection {
         self.framer.push(version, message)
     }
 
+    pub fn retain(&mut self, keep: impl Fn(&Message) -> bool) {
+        self.framer.retain(keep);
+    }
+
     /// Writes until all is sent or the socket is full, and returns how many bytes.
     pub fn write(&mut self, scratch: &mut Scratch) -> Result<usize, Fault> {
         let mut total = 0;

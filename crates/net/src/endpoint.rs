@@ -7,6 +7,7 @@
 //! ```
 
 mod admit;
+mod pushback;
 mod renew;
 mod version;
 mod watch;
@@ -40,7 +41,8 @@ const MEMBER_READS_PER_TURN: usize = 4;
 const HOST_BYTES_PER_TURN: usize = 2 * BATCH_BYTES;
 /// What a read costs besides its bytes, so that many small ones use up a turn too.
 const READ_COST_BYTES: usize = 4 * 1024;
-/// A connection with more than this waiting to be sent is closed.
+/// A connection with more than this waiting to be sent is closed, unless it is a host's to a shard.
+/// Load alone never takes one there: see `pushback`.
 const BACKLOG_BYTES_MAX: usize = 96 << 20;
 
 /// Where an endpoint is.
@@ -96,6 +98,7 @@ struct Line {
     /// it waited for us must not count against it, or in a storm no handshake would ever end.
     since: Time,
     watch: watch::Watch,
+    pushback: pushback::Pushback,
     /// Whether it is in a queue to be read, and in the one to be written.
     to_read: bool,
     to_write: bool,
@@ -151,6 +154,9 @@ pub struct Endpoint {
     watched: Vec<Token>,
     sweep_at: Time,
     hosts_paused: bool,
+    hosts: pushback::Hosts,
+    /// On a host, the lines whose backlog is due to be pruned.
+    overfull: Vec<Token>,
 
     /// The time that the caller gave last.
     now: Time,
@@ -191,6 +197,8 @@ impl Endpoint {
             watched: Vec::new(),
             sweep_at: NEVER,
             hosts_paused: false,
+            hosts: pushback::Hosts::default(),
+            overfull: Vec::new(),
             now: Time(0),
             scratch: Scratch::new(),
             events: VecDeque::new(),
@@ -233,7 +241,8 @@ impl Endpoint {
             && strangers.is_empty()
             && (hosts.is_empty() || self.hosts_paused)
             && self.writable.is_empty()
-            && self.events.is_empty();
+            && self.events.is_empty()
+            && !self.has_host_message();
         let timers = self.dials.poll_timeout().min(self.renewal.poll_timeout());
         match is_idle {
             true => timers.min(self.gateways.poll_timeout()).min(self.sweep_at).min(self.accept_at),
@@ -267,6 +276,7 @@ impl Endpoint {
                 self.read(token);
             }
         }
+        self.note_held();
         let mut budget =
             if self.hosts_paused { 0 } else { HOST_BYTES_PER_TURN * self.turn_length() };
         while budget > 0
@@ -282,8 +292,9 @@ impl Endpoint {
     }
 
     /// All messages from a connection come after its [`Link::Up`] and before its [`Link::Down`].
+    /// A shard gets those of hosts last, and none once it has [paused](Self::pause_hosts) them.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        self.events.pop_front().or_else(|| self.poll_host_message())
     }
 
     pub fn handle_output(&mut self, output: Output) {
@@ -297,14 +308,9 @@ impl Endpoint {
     /// Queues a message for the next [`flush`](Self::flush), or drops it if the link is down.
     pub fn send(&mut self, party: Party, message: Message) {
         let Some(&token) = self.parties.get(&party) else { return };
-        let line = self.lines.get_mut(&token).expect("a party has a line");
         self.stats.messages_sent += 1;
-        match line.connection.enqueue(self.version.spoken(), message) {
-            Err(fault) => self.close(token, fault),
-            Ok(()) if line.connection.backlog_bytes() > BACKLOG_BYTES_MAX => {
-                self.close(token, Fault::Overflow);
-            }
-            Ok(()) => line.schedule(token, &mut self.readable, &mut self.writable),
+        if let Err(fault) = self.enqueue(token, message) {
+            self.close(token, fault);
         }
     }
 
@@ -320,6 +326,7 @@ impl Endpoint {
                     if count > 0 && line.party().is_none() {
                         line.since = now;
                     }
+                    self.hosts.count(now, line);
                     self.stats.bytes_sent += count as u64;
                     self.stats.batches_sent += u64::from(count > 0);
                     self.watch(token);
@@ -330,7 +337,7 @@ impl Endpoint {
         self.writable = writable;
     }
 
-    /// While paused, hosts' connections aren't read, and hosts that are kept waiting get `Pong`s.
+    /// While paused, hosts' messages aren't read or handed out, and hosts that are kept waiting get `Pong`s.
     pub fn pause_hosts(&mut self, paused: bool) {
         self.hosts_paused = paused;
     }
@@ -419,6 +426,9 @@ impl Endpoint {
     fn read(&mut self, token: Token) -> usize {
         let Some(line) = self.lines.get_mut(&token) else { return 0 };
         line.to_read = false;
+        if line.pushback.is_held {
+            return 0;
+        }
         let result = line.connection.read(&mut self.scratch);
         let result = result.and_then(|count| self.take_in(token).map(|()| count));
         self.scratch.greeting = None;
@@ -473,6 +483,9 @@ impl Endpoint {
             (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Heartbeat), _) => {}
             // It may just have revoked itself.
             (Party::Control(_), ..) if !self.is_up(from) => {}
+            (Party::Host(_), message, _) if matches!(self.me, Party::Shard(_)) => {
+                self.hold(from, message);
+            }
             (_, message, _) => self.events.push_back(Event::Message(from, message)),
         }
     }
@@ -495,7 +508,8 @@ impl Line {
 
     /// Joins the queues for which it has work, unless it is in them already.
     fn schedule(&mut self, token: Token, readable: &mut Readable, writable: &mut Vec<Token>) {
-        if self.connection.can_read() && !mem::replace(&mut self.to_read, true) {
+        let can_read = self.connection.can_read() && !self.pushback.is_held;
+        if can_read && !mem::replace(&mut self.to_read, true) {
             match self.party() {
                 None if self.urgent => readable.strangers.push_front(token),
                 None => readable.strangers.push_back(token),

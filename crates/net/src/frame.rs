@@ -61,6 +61,24 @@ impl Framer {
         Ok(())
     }
 
+    /// Drops the other messages, with their bulk. The first stays, since it may be partly sent.
+    pub fn retain(&mut self, keep: impl Fn(&Message) -> bool) {
+        let (mut kept, mut bulk_bytes) = (0, 0);
+        for queued in mem::take(&mut self.queue) {
+            match &queued {
+                Queued::Message(version, message) if kept > 0 && !keep(message) => {
+                    let length = size_of::<Version>() + version.coding(|| message.encoded_len());
+                    self.queued_bytes -= length + mem::take(&mut bulk_bytes);
+                    self.queue.truncate(kept);
+                    continue;
+                }
+                Queued::Message(..) => (kept, bulk_bytes) = (self.queue.len() + 1, 0),
+                Queued::Bulk(bulk) | Queued::RestOfBulk(bulk) => bulk_bytes += bulk.len(),
+            }
+            self.queue.push_back(queued);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }

@@ -150,8 +150,18 @@ impl Driver {
                 Event::Link(Party::Control(_), _) | Event::Message(Party::Control(_), _) => {}
                 event => self.handle(shard, now, event),
             }
+            // One read can bring thousands of requests, and each must find room for its answer.
+            self.take_outputs(shard);
         }
         shard.turn(now);
+        self.take_outputs(shard);
+        for (controller, answer) in self.answers.1.try_iter() {
+            self.uplink.send(controller, Message::Admin(answer));
+        }
+        self.endpoint.flush(now);
+    }
+
+    fn take_outputs(&mut self, shard: &mut Shard) {
         while let Some(output) = shard.poll_output() {
             match output {
                 Output::Send(controller @ Party::Control(_), mut message) => {
@@ -172,10 +182,6 @@ impl Driver {
                 output => self.endpoint.handle_output(output),
             }
         }
-        for (controller, answer) in self.answers.1.try_iter() {
-            self.uplink.send(controller, Message::Admin(answer));
-        }
-        self.endpoint.flush(now);
         self.endpoint.pause_hosts(!shard.accepts_host_input());
     }
 

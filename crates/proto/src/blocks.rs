@@ -40,6 +40,11 @@ impl Blocks {
     pub fn bytes(self) -> usize {
         self.count as usize * BLOCK_BYTES
     }
+
+    /// The most that a list of runs within these can take: one for every other block.
+    pub fn runs_bytes_max(self) -> usize {
+        self.count.div_ceil(2) as usize * size_of::<Self>()
+    }
 }
 
 /// The same numbers, as sorted spans that neither overlap nor touch.

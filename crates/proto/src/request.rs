@@ -57,6 +57,21 @@ pub enum Op {
     Inquire,
 }
 
+impl Op {
+    /// The most data that a host's request, or its answer, can carry.
+    pub fn data_bytes_max(&self) -> usize {
+        match self {
+            Self::Commit(Record::Write { blocks, .. }) | Self::Read { blocks, .. } => {
+                blocks.bytes()
+            }
+            Self::Allocation { blocks, .. } | Self::Changes { blocks, .. } => {
+                blocks.runs_bytes_max()
+            }
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     pub tag: u64,

@@ -242,6 +242,13 @@ impl Agent {
         self.cx.paths.poll_output()
     }
 
+    /// The tags of the requests that must still be sent, if they have not been. Any other message
+    /// to a shard may be dropped.
+    pub fn awaited_tags(&self) -> impl Iterator<Item = u64> {
+        let disks = self.attachments.values().flat_map(|attachment| &attachment.disks);
+        disks.flat_map(|disk| disk.queue.tags())
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.cx.events.pop_front()
     }

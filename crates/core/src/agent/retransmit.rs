@@ -112,6 +112,11 @@ impl<T> RetransmitQueue<T> {
         self.flights.iter()
     }
 
+    /// Those of the present round. A copy with any other is not needed.
+    pub fn tags(&self) -> impl Iterator<Item = u64> {
+        self.flights.iter().map(|flight| self.tag(flight.number))
+    }
+
     pub fn post(&mut self, op: Op, errand: T) {
         self.flight_bytes += weight(&op);
         let (number, sent_at) = (self.next_number, Time(0));
@@ -253,12 +258,16 @@ impl<T> RetransmitQueue<T> {
     }
 
     fn send(&self, cx: &mut Context, leg: Leg, number: u64, op: Op) {
-        let (tag, volume) = (number << ROUND_BITS | u64::from(self.round), self.route.volume);
+        let (tag, volume) = (self.tag(number), self.route.volume);
         let relay = leg.relay.is_some();
         let backlog_ms =
             (cx.now - self.backlogged_since).as_millis().try_into().unwrap_or(u16::MAX);
         let request = Request { tag, volume, seen: self.seen, relay, backlog_ms, op };
         cx.paths.send(leg.shard, Message::Request(request));
+    }
+
+    fn tag(&self, number: u64) -> u64 {
+        number << ROUND_BITS | u64::from(self.round)
     }
 
     fn position(&self, reply: &Reply) -> Option<usize> {

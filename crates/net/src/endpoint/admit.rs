@@ -127,6 +127,7 @@ impl Endpoint {
             stage: Stage::Securing,
             since: self.now,
             watch: Watch::default(),
+            pushback: Default::default(),
             to_read: false,
             to_write: false,
         });
@@ -239,6 +240,7 @@ impl Endpoint {
     pub(super) fn close(&mut self, token: Token, fault: Fault) {
         let Some(mut line) = self.lines.remove(&token) else { return };
         self.report(&line, &fault);
+        self.hosts.forget(&line);
         let party = line.party();
         match party {
             Some(party) => {
@@ -291,7 +293,7 @@ impl Endpoint {
         }
     }
 
-    fn line(&mut self, token: Token) -> &mut Line {
+    pub(super) fn line(&mut self, token: Token) -> &mut Line {
         self.lines.get_mut(&token).expect("the line is being read")
     }
 }

@@ -23,7 +23,7 @@ pub(super) const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// When the places for handshakes are all taken, perhaps by strangers who say nothing.
 const CROWDED_HANDSHAKE_PATIENCE: Duration = Duration::from_millis(500);
-/// Of all lines together. Over this, the one with the most is closed.
+/// Of all of a shard's or a controller's lines together. Over this, the one with the most is closed.
 const TOTAL_BACKLOG_BYTES_MAX: usize = 2 * BACKLOG_BYTES_MAX;
 
 #[derive(Default)]
@@ -46,9 +46,10 @@ impl Endpoint {
             self.sweep_at = NEVER;
             self.inspect_watched();
             self.shed_backlog();
+            self.shed_stopped_hosts();
             self.reassure_hosts();
         }
-        if !self.readable.hosts.is_empty() {
+        if self.hosts_kept_waiting().next().is_some() {
             self.sweep_at = self.sweep_at.min(self.now + SWEEP_INTERVAL);
         }
     }
@@ -76,7 +77,8 @@ impl Endpoint {
 
     fn shed_backlog(&mut self) {
         let backlog = |token: &Token| self.lines[token].connection.backlog_bytes();
-        if self.watched.iter().map(backlog).sum::<usize>() > TOTAL_BACKLOG_BYTES_MAX
+        if !matches!(self.me, Party::Host(_))
+            && self.watched.iter().map(backlog).sum::<usize>() > TOTAL_BACKLOG_BYTES_MAX
             && let Some(worst) = self.watched.iter().copied().max_by_key(backlog)
         {
             self.close(worst, Fault::Overflow);
@@ -89,9 +91,11 @@ impl Endpoint {
         if !matches!(self.me, Party::Shard(_)) {
             return;
         }
-        let waiting = self.readable.hosts.iter().filter_map(|token| self.lines.get(token)?.party());
-        for host in waiting.collect::<Vec<_>>() {
-            self.send(host, Message::Pong);
+        for token in self.hosts_kept_waiting().copied().collect::<Vec<_>>() {
+            let idle = self.lines.get(&token).filter(|line| line.connection.backlog_bytes() == 0);
+            if let Some(host) = idle.and_then(|line| line.party()) {
+                self.send(host, Message::Pong);
+            }
         }
     }
 }

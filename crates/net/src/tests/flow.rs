@@ -1,3 +1,4 @@
+use baton_proto::{Blocks, Generation, Grant, HostId, Op, Record, Request, SessionId, Writer};
 use rustls::{CipherSuiteCommon, SupportedCipherSuite, Tls13CipherSuite};
 
 use super::*;
@@ -90,6 +91,123 @@ fn tiny_messages_count_for_the_memory_that_they_take_in_the_queue() {
     (0..(120 << 20) / size_of::<Message>())
         .for_each(|_| node.endpoint.send(host.party, Message::Pong));
     assert_eq!(node.endpoint.stats().overflowed, 1);
+}
+
+const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
+const LONGEST: Blocks = Blocks { first: 0, count: 64 };
+
+fn request(tag: u64, relay: bool, op: Op) -> Message {
+    let (volume, seen) = (VolumeId(1), Default::default());
+    Message::Request(Request { tag, volume, seen, relay, backlog_ms: 0, op })
+}
+
+fn read(tag: u64, relay: bool) -> Message {
+    request(tag, relay, Op::Read { grant: GRANT, blocks: LONGEST })
+}
+
+fn write(tag: u64, payload: &Payload) -> Message {
+    let writer = Writer { grant: GRANT, session: SessionId(1), sequence: tag };
+    let write = Record::Write { writer, blocks: LONGEST, payload: payload.clone(), is_edge: false };
+    request(tag, false, Op::Commit(write))
+}
+
+/// A turn in which each request is answered at once. Returns how many were.
+fn serve(node: &mut Member, answer: &Message) -> usize {
+    node.poll();
+    node.endpoint.receive(now());
+    let mut served = 0;
+    while let Some(event) = node.endpoint.poll_event() {
+        if let Event::Message(host, Message::Request(_)) = event {
+            node.endpoint.send(host, answer.clone());
+            served += 1;
+        }
+    }
+    node.endpoint.flush(now());
+    served
+}
+
+#[test]
+fn a_host_that_asks_for_more_than_a_backlog_may_hold_waits_alone_and_gets_it_all() {
+    let cluster = Cluster::new();
+    let (mut greedy, mut node) = host_and_node(&cluster);
+    let (mut host, answer) = (cluster.start(Role::Host, "h2"), data(0, 64));
+    connect(&mut host, &mut node);
+    (0..1000).for_each(|tag| greedy.endpoint.send(node.party, read(tag, false)));
+    greedy.turn();
+    let served: usize = (0..100).map(|_| serve(&mut node, &answer)).sum();
+    assert!((1..200).contains(&served), "{served} were served");
+
+    host.endpoint.send(node.party, read(0, false));
+    run_until([&mut host], |[host]| {
+        serve(&mut node, &answer);
+        host.messages.contains(&answer)
+    });
+    run_until([&mut greedy], |[greedy]| {
+        serve(&mut node, &answer);
+        greedy.messages.iter().filter(|it| **it != Message::Pong).count() == 1000
+    });
+    assert_eq!(greedy.links, [Link::Up]);
+}
+
+#[test]
+fn hosts_that_have_stopped_do_not_keep_the_room_that_another_needs() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    let mut stopped = ["h2", "h3"].map(|name| cluster.start(Role::Host, name));
+    stopped.iter_mut().for_each(|it| connect(it, &mut node));
+    let answer = data(0, 256);
+    for it in &stopped {
+        (0..70).for_each(|_| node.endpoint.send(it.party, answer.clone()));
+    }
+    host.endpoint.send(node.party, Message::Ping);
+    run_until([&mut host, &mut node], |[_, node]| node.messages == [Message::Ping]);
+    assert!(node.endpoint.stats().overflowed > 0);
+    assert_eq!(host.links, [Link::Up]);
+}
+
+#[test]
+fn requests_to_be_relayed_wait_for_the_answers_to_earlier_ones_but_not_for_ever() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    (0..100).for_each(|tag| host.endpoint.send(node.party, read(tag, true)));
+    run_until([&mut host, &mut node], |[_, node]| !node.messages.is_empty());
+    assert_eq!(node.messages.len(), 32);
+    node.endpoint.send(host.party, data(0, 1));
+    assert_eq!(node.endpoint.poll_event(), Some(Event::Message(host.party, read(32, true))));
+    assert_eq!(node.endpoint.poll_event(), None);
+    run_until([&mut host, &mut node], |[_, node]| node.messages.len() == 99);
+}
+
+#[test]
+fn relayed_answers_never_close_a_connection_between_shards() {
+    let cluster = Cluster::new();
+    let [mut node, mut peer] = ["n1", "n2"].map(|name| cluster.start(Role::Node, name));
+    connect(&mut node, &mut peer);
+    let (origin, Message::Reply(reply)) = (Party::Host(GRANT.host), data(0, 64)) else { panic!() };
+    let relayed = Message::Peer(baton_proto::peer::PeerMessage::Relayed { origin, reply });
+    (0..1000).for_each(|_| node.endpoint.send(peer.party, relayed.clone()));
+    node.endpoint.send(peer.party, Message::Pong);
+    run_until([&mut node, &mut peer], |[_, peer]| peer.messages.last() == Some(&Message::Pong));
+    assert_eq!(node.links, [Link::Up]);
+}
+
+#[test]
+fn a_hosts_long_backlog_loses_its_stale_copies_and_nothing_else() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    let payload = Payload::new(vec![7; LONGEST.bytes()].into());
+    (0..1500).for_each(|tag| host.endpoint.send(node.party, write(tag, &payload)));
+    host.turn();
+    let awaited = || (200..1500).step_by(3);
+    host.endpoint.drop_stale_requests(|| awaited().collect());
+    let last = write(awaited().last().unwrap(), &payload);
+    run_until([&mut host, &mut node], |[_, node]| node.messages.last() == Some(&last));
+
+    let sent_already = (node.messages.len() - awaited().count()) as u64;
+    assert!(sent_already < 200);
+    let expected = (0..sent_already).chain(awaited()).map(|tag| write(tag, &payload));
+    assert!(expected.eq(node.messages));
+    assert_eq!(host.links, [Link::Up]);
 }
 
 #[test]

@@ -84,7 +84,14 @@ pub struct Queries {
 
 impl Question {
     fn weight(self) -> usize {
-        size_of::<Query>() + if let Self::Read { blocks, .. } = self { blocks.bytes() } else { 0 }
+        let answer_bytes_max = match self {
+            Self::Read { blocks, .. } => blocks.bytes(),
+            Self::Allocation { blocks, .. } | Self::Changes { blocks, .. } => {
+                blocks.runs_bytes_max()
+            }
+            _ => 0,
+        };
+        size_of::<Query>() + answer_bytes_max
     }
 
     fn extent(self) -> Option<Extent> {

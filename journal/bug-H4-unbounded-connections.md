@@ -1,0 +1,33 @@
+# H4: with over 96 MiB in flight, a connection is closed and refilled for ever
+
+## How it showed
+
+600 disks of one host that each read 1 MiB were never answered, with no fault at all. Nor were 336 long writes after a glitch, or 250 questions about the block status of a scattered GiB.
+
+## Cause
+
+A connection was closed once 96 MiB waited on it, and the agent then sent everything again. Nothing kept a backlog below that.
+A shard looked at its budget only between turns, though one read of a socket brings thousands of requests. Unsent answers and block status counted for nothing, and nor did what a follower relayed.
+
+## Fix
+
+Each direction now has a bound of its own (`net/src/endpoint/pushback.rs`).
+
+- **Shard to host.** A shard takes hosts' messages one at a time and in rotation, while its budget has room. A host with 8 MiB of answers unsent waits, and holds up no other. All wait at 96 MiB in total. Block status weighs as much as its longest answer.
+- **Host to shard.** That connection is never closed for its backlog, whose data the agent holds anyway. Each time that it has grown by 96 MiB, the copies from earlier rounds and those already answered are dropped from it.
+- **Through a follower.** A host has at most 8 MiB under way through each. If many hosts together fill a connection between shards by half, relayed messages are dropped, and their hosts ask again.
+
+A host's connection is still closed if it takes no byte for 3 s while the shard has 48 MiB unsent. That host is stopped, not busy, and its answers would keep the room from the others.
+
+## Tests
+
+`one_long_read_on_each_of_many_disks…`, `one_long_write_on_each_of_many_disks…` and `many_questions_about_the_status…` on real processes.
+In `net`: `a_host_that_asks_for_more_than_a_backlog_may_hold…`, `hosts_that_have_stopped…`, `requests_to_be_relayed_wait…`, `relayed_answers_never_close…` and `a_hosts_long_backlog_loses_its_stale_copies…`.
+
+## Cost
+
+While a host waits at a shard, all of its requests to that shard do, whichever volume they are for. A shard works on at most 32 questions about a whole GiB at once. The speed was not measured.
+
+## Review
+
+Not yet reviewed.
