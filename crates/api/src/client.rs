@@ -138,6 +138,14 @@ impl Client {
         Self { patience, ..self }
     }
 
+    /// The same client, for after a replacement of the authority.
+    pub fn under_authority(&self, ca_pem: &[u8]) -> Result<Self, Error> {
+        Ok(Self {
+            http: Self::with_authority(&self.apis, &self.token, ca_pem)?.http,
+            ..self.clone()
+        })
+    }
+
     /// For one call that destroys or fences: `client.meaning(volume.meant()).delete_volume(name)`.
     /// No try at that call can then act on anything else, however late it runs.
     #[must_use]

@@ -42,7 +42,7 @@ enum Verb {
     /// Make a new authority, certify every member anew, and retire the old one
     ///
     /// The old one is accepted until the last member has been certified. If a replacement is under
-    /// way, this waits for that one.
+    /// way, this waits for that one. With --force it ends that one, and then makes another.
     ReplaceAuthority {
         /// Retire the old one at the timeout, and so shut out the members that are away
         #[arg(long)]
@@ -110,8 +110,43 @@ impl Certs {
 }
 
 async fn replace(api: &Client, out: Output, force: bool, timeout: Duration) -> Result<(), Error> {
-    let present = api.authority().await?;
-    let old = present.replacing.unwrap_or(present.number);
+    let (mut api, present) = (api.clone(), api.authority().await?);
+    let (mut old, mut away) = (present.replacing.unwrap_or(present.number), None);
+    if force && present.replacing.is_some() {
+        // The key that has leaked may be that of the replacement which is under way.
+        away = Some(replace_one(&api, out, old, force, timeout, None).await?);
+        // The chain of the next but one does not lead to the authority that this client began with.
+        (api, old) = (api.under_authority(present.pem.as_bytes())?, present.number);
+    }
+    let away = replace_one(&api, out, old, force, timeout, away.as_deref()).await?;
+    let (now, mut notes) = (wait_for_members(&api, &away).await?, String::new());
+    if !away.is_empty() {
+        notes += "\nThese were behind, and may need `baton invite --again`: ";
+        notes += &away.join(", ");
+    }
+    let lagging: Vec<_> = now.behind.iter().filter(|it| !away.contains(it)).cloned().collect();
+    if !lagging.is_empty() {
+        notes += "\nThese accept the old one until they reach a controller: ";
+        notes += &lagging.join(", ");
+    }
+    out.show(&now, |Authority { number, .. }| {
+        format!(
+            "Authority {number} has replaced authority {old}. Give the API's clients the new ca.pem, \
+             from `baton cert authority`.{notes}"
+        )
+    })
+}
+
+/// Returns the members that it has left behind. If those that are `away` are known, a short
+/// timeout cuts off no other.
+async fn replace_one(
+    api: &Client,
+    out: Output,
+    old: u32,
+    force: bool,
+    timeout: Duration,
+    away: Option<&[String]>,
+) -> Result<Vec<String>, Error> {
     let mut now = api.replace_authority(old).await?;
     let progress = out.progress(
         format!("replacing authority {old}"),
@@ -119,31 +154,42 @@ async fn replace(api: &Client, out: Output, force: bool, timeout: Duration) -> R
         "{pos}/{len} members",
     );
     let start = Instant::now();
-    while now.replacing == Some(old) && start.elapsed() < timeout {
+    while now.replacing == Some(old)
+        && (start.elapsed() < timeout || away.is_some_and(|away| awaits_others(&now, away, start)))
+    {
         progress
             .set_position(progress.length().unwrap_or(0).saturating_sub(now.behind.len() as u64));
         tokio::time::sleep(POLL_INTERVAL).await;
         now = api.authority().await?;
     }
     progress.finish_and_clear();
-    let mut shut_out = String::new();
-    if now.replacing == Some(old) {
-        let behind = now.behind.join(", ");
-        if !force {
-            return Err(Error::Unfinished(format!(
-                "authority {old} is still accepted, for the sake of {behind}. Start or revoke them, \
-                 or shut them out with --force"
-            )));
-        }
-        now = api.retire_authority(old).await?;
-        shut_out = format!("\nThese were behind, and may need `baton invite --again`: {behind}");
+    if now.replacing != Some(old) {
+        return Ok(Vec::new());
+    } else if !force {
+        return Err(Error::Unfinished(format!(
+            "authority {old} is still accepted, for the sake of {}. Start or revoke them, \
+             or shut them out with --force",
+            now.behind.join(", ")
+        )));
     }
-    out.show(&now, |Authority { number, .. }| {
-        format!(
-            "Authority {number} has replaced authority {old}. Give the API's clients the new ca.pem, \
-             from `baton cert authority`.{shut_out}"
-        )
-    })
+    api.retire_authority(old).await?;
+    Ok(now.behind)
+}
+
+/// Each member accepts a retired authority until it has been told.
+async fn wait_for_members(api: &Client, away: &[String]) -> Result<Authority, Error> {
+    let start = Instant::now();
+    loop {
+        let now = api.authority().await?;
+        if !awaits_others(&now, away, start) {
+            return Ok(now);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn awaits_others(now: &Authority, away: &[String], since: Instant) -> bool {
+    since.elapsed().as_secs() < FORCE_AFTER_S && now.behind.iter().any(|it| !away.contains(it))
 }
 
 impl Row for Certificate {

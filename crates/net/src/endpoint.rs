@@ -460,9 +460,18 @@ impl Endpoint {
         Ok(())
     }
 
+    /// Whoever has a leaked key can dial anyone as a controller, but is not at the address of one.
+    /// A controller has no gateway: it signs for itself, and reads the rest in the catalog.
+    fn is_gateway(&self, party: Party) -> bool {
+        let goal = self.parties.get(&party).and_then(|token| self.lines[token].goal);
+        matches!(goal, Some(Goal::Controller(_))) && !matches!(self.me, Party::Control(_))
+    }
+
     fn deliver(&mut self, from: Party, message: Message) {
         use AdminMessage::{Certify, Directory, Heartbeat, Revoked};
         match (from, message, &self.directory) {
+            (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_)), _)
+                if !self.is_gateway(from) => {}
             (Party::Control(_), Message::Admin(Directory(listings)), Some(directory)) => {
                 directory.list(listings);
                 self.dials.wake();
@@ -477,7 +486,7 @@ impl Endpoint {
                     self.gateways.handle_heartbeat(self.now, address);
                 }
             }
-            (Party::Control(_), Message::Admin(Certify(certificates)), _) if self.is_up(from) => {
+            (Party::Control(_), Message::Admin(Certify(certificates)), _) => {
                 self.take_certificates(certificates);
             }
             (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Heartbeat), _) => {}

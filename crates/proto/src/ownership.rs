@@ -173,6 +173,12 @@ impl Ownership {
         Outcome::Applied
     }
 
+    pub(crate) fn release_former_but(&mut self, spared: Option<Generation>) {
+        for holder in &mut self.former {
+            holder.released |= Some(holder.grant.generation) != spared;
+        }
+    }
+
     /// Whether the host is the owner, or may make itself the owner.
     pub fn is_open_to(&self, host: HostId) -> bool {
         self.owner.iter().chain(&self.offered).any(|holder| holder.grant.host == host)

@@ -130,7 +130,7 @@ impl State {
                 self.ownership.open(*grant, *previous, *session)
             }
             Record::Offer(grant) => self.ownership.offer(*grant),
-            Record::Claim(grant) => self.ownership.claim(*grant),
+            Record::Claim(grant) => self.claim(*grant),
             Record::Withdraw(generation) => self.ownership.withdraw(*generation),
             Record::Release(generation) => self.ownership.release(*generation),
             Record::Grow { blocks } => {
@@ -204,6 +204,16 @@ impl State {
 
     fn write(&mut self, writer: Writer, blocks: Blocks) -> Outcome {
         if self.contains(blocks) { self.ownership.write(writer) } else { Outcome::OutOfRange }
+    }
+
+    /// Only the source of its own migration may read what a new owner writes. Any other former
+    /// owner is released here, in case no controller knew to.
+    fn claim(&mut self, grant: Grant) -> Outcome {
+        let outcome = self.ownership.claim(grant);
+        if let (Outcome::Applied, Some(label)) = (outcome, self.labels.grant(grant.generation)) {
+            self.ownership.release_former_but(label.migration.as_ref().map(|it| it.source));
+        }
+        outcome
     }
 
     fn revert(&mut self, snapshot: SnapshotId, generation: Generation) -> Outcome {

@@ -182,3 +182,26 @@ fn no_number_of_aborted_moves_makes_a_volume_forget_its_owners_writes() {
     }
     assert_eq!(volume.write(write(owner, 0)), Repeated);
 }
+
+#[test]
+fn a_new_owners_data_is_read_by_the_source_of_its_migration_and_no_other_former_owner() {
+    use baton_proto::*;
+
+    let founder = |node| (ShardId { node: NodeId(node), index: 0 }, RackId(node), DiskId(node));
+    let mut state = State::new(1, [1, 2, 3].map(founder));
+    let mut readers_after = |generation, source: Option<u64>| {
+        let [id, from, host, attachment] = ["move", "a", "a", "vm"].map(String::from);
+        let migration = source.map(|it| MigrationLabel { id, from, source: Generation(it) });
+        let generation = Generation(generation);
+        let label = GrantLabel { generation, host, attachment, position: 0, migration };
+        for record in [Record::LabelledOffer(label.clone().into()), Record::Claim(label.grant())] {
+            let stamp = Stamp { epoch: Epoch(1), index: state.applied.index + 1 };
+            assert_eq!(state.apply(&Entry { stamp, record }), Applied);
+        }
+        (1..=4).filter(|&it| state.access(grant("a", it)).is_some()).collect::<Vec<_>>()
+    };
+    assert_eq!(readers_after(1, None), [1]);
+    assert_eq!(readers_after(2, Some(1)), [1, 2]);
+    assert_eq!(readers_after(3, Some(2)), [2, 3]);
+    assert_eq!(readers_after(4, None), [4]);
+}

@@ -309,7 +309,21 @@ impl Handoff<'_> {
         }
         let withdrawals =
             targets.commit_on_each(others, Record::Withdraw(self.migration.generation));
-        tokio::join!(withdrawals, self.controller.unexport(self.destination())).0?;
+        let outcomes = tokio::join!(withdrawals, self.controller.unexport(self.destination())).0?;
+        // Only a hostile destination claims another disk without the lead. The source has then lost
+        // that disk, and the destination must not keep it.
+        for (volume, _) in others.iter().zip(outcomes).filter(|(_, it)| *it == Outcome::TooLate) {
+            targets.commit(volume, Record::Release(self.migration.generation)).await?;
+            let Migration { id, to, .. } = &self.migration;
+            let reason = format!("host {to} took it in migration {id}, which was aborted");
+            tracing::error!(
+                volume = volume.name,
+                "{reason}: revoke that host, and attach it again"
+            );
+            for disk in self.attachment.disks.iter_mut().filter(|disk| disk.id == volume.id) {
+                record_owner(&mut self.transaction, disk, None, &reason);
+            }
+        }
         self.record_end(State::Aborted, &[self.destination()]);
         Ok(())
     }

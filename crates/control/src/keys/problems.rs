@@ -66,6 +66,16 @@ pub fn problems<'a>(
              `baton cert replace-authority --force` shuts them out at once.",
         );
     }
+    let is_lagging =
+        |it: &Holding| it.authority >= trust.oldest() && it.trust != trust.fingerprint();
+    if trust.oldest() == number
+        && let Some(who) = name_some(&members, is_lagging)
+    {
+        warn(
+            format!("{who} still accept another authority than {number}"),
+            "They stop once they reach a controller. Revoke those that are gone for good.",
+        );
+    }
     // They would refuse the controllers' certificates as stale.
     if let Some(who) = name_some(&members, |it| it.trust_version > trust.version()) {
         warn(
@@ -95,6 +105,21 @@ mod tests {
     use baton_net::{Authority, Fingerprint, unix_s};
 
     use super::*;
+
+    #[test]
+    fn a_member_that_has_missed_the_retirement_of_an_authority_is_named() {
+        let trust = Authority::generate().unwrap().successor().unwrap().trust();
+        let holding = Holding {
+            member: Identity::new(Role::Node, "n1"),
+            key: Fingerprint::of(b""),
+            authority: 2,
+            trust: Fingerprint::of(b"both"),
+            trust_version: 3,
+            expires_s: u64::MAX,
+        };
+        let found = problems(&trust, [&holding].into_iter(), &[].into(), [].into_iter(), unix_s());
+        assert!(found[0].message.ends_with("(node n1) still accept another authority than 2"));
+    }
 
     #[test]
     fn warnings_begin_a_month_before_a_member_or_the_authority_expires() {

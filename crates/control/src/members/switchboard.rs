@@ -344,7 +344,7 @@ impl Switchboard {
                 let Forwarded { member, message } = *forwarded;
                 if message == ControlMessage::Pong || answered_tag(&message).is_some() {
                     self.take_answer(member, message);
-                } else if self.is_gateway_of(member) {
+                } else if self.is_gateway_of(member) && is_call(&message) {
                     self.send(member, message);
                 }
             }
@@ -448,6 +448,18 @@ impl Route {
 
 fn gossip_to(peer: ControlId, gossip: Gossip) -> Action {
     Action::Send(Party::Control(peer), Message::Gossip(Box::new(gossip)))
+}
+
+/// Whether a peer may send it by way of this gateway. A host believes what its gateway says about
+/// certificates and members, and can't tell who said it first.
+fn is_call(message: &ControlMessage) -> bool {
+    use AdminMessage::{Command, Witness};
+    matches!(
+        message,
+        ControlMessage::Request(_)
+            | ControlMessage::Ping
+            | ControlMessage::Admin(Command { .. } | Witness { .. })
+    )
 }
 
 /// The tag of the call that the message answers, if it is an answer.

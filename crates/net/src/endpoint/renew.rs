@@ -14,26 +14,29 @@ use tracing::{info, warn};
 
 use super::Endpoint;
 use crate::fault::Fault;
-use crate::{Credentials, NEVER};
+use crate::{Credentials, NEVER, Trust};
 
 /// The pause between closing one outdated line and the next, so that they don't all redial at once.
 /// It is also how often a save is checked for its end.
 const STEP: Duration = Duration::from_millis(10);
+/// All are closed within this many steps, or a thief could buy time by opening more.
+const STEPS_MAX: usize = 500;
 
 pub(super) struct Renewal {
-    /// The credentials' count of renewals, and their oldest authority, when they were last looked at.
+    /// The credentials' count of renewals, and their trust, when they were last looked at.
     renewals: u64,
-    oldest: u32,
+    trust: Trust,
     saving: Option<JoinHandle<()>>,
     /// The lines that were opened before an authority was retired.
     outdated: Vec<Token>,
+    closed_per_step: usize,
     step_at: Time,
 }
 
 impl Renewal {
     pub fn new(credentials: &Credentials) -> Self {
-        let (renewals, oldest) = (credentials.renewals(), credentials.trust().oldest());
-        Self { renewals, oldest, saving: None, outdated: Vec::new(), step_at: NEVER }
+        let (renewals, trust, outdated) = (credentials.renewals(), credentials.trust(), Vec::new());
+        Self { renewals, trust, saving: None, outdated, closed_per_step: 0, step_at: NEVER }
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -68,18 +71,22 @@ impl Endpoint {
         self.renewal.saving.take_if(|saving| saving.is_finished());
         let renewals = self.credentials.renewals();
         if renewals != self.renewal.renewals {
-            let oldest = self.credentials.trust().oldest();
-            if oldest != self.renewal.oldest {
+            let trust = self.credentials.trust();
+            if !trust.includes(&self.renewal.trust) {
                 self.renewal.outdated = self.lines.keys().copied().collect();
+                self.renewal.closed_per_step = self.lines.len().div_ceil(STEPS_MAX);
             }
             let renewal = &mut self.renewal;
-            (renewal.renewals, renewal.oldest, renewal.step_at) = (renewals, oldest, self.now);
+            (renewal.renewals, renewal.trust, renewal.step_at) = (renewals, trust, self.now);
             for party in self.parties().collect::<Vec<_>>() {
                 self.show_certificates(party);
             }
         }
         if self.now >= self.renewal.step_at {
-            if let Some(token) = self.renewal.outdated.pop() {
+            // A turn that is late makes up for the steps that it has missed.
+            let steps = 1 + (self.now - self.renewal.step_at).div_duration_f32(STEP) as usize;
+            for _ in 0..steps * self.renewal.closed_per_step {
+                let Some(token) = self.renewal.outdated.pop() else { break };
                 self.close(token, Fault::Outdated);
             }
             let is_done = self.renewal.saving.is_none() && self.renewal.outdated.is_empty();

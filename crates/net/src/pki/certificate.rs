@@ -166,6 +166,22 @@ impl Trust {
         u64::from(self.oldest()) + u64::from(self.newest())
     }
 
+    /// Whether it accepts all that `other` does. That goes by keys, since anyone can claim a number.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.roots.roots.iter().all(|root| self.roots.roots.contains(root))
+    }
+
+    /// Whether it is one authority, or one and its predecessor, as a controller's always is.
+    pub(super) fn is_regular(&self) -> bool {
+        let span = self.newest().checked_sub(self.oldest()).filter(|span| *span <= 1);
+        span.is_some_and(|span| self.roots.len() == span as usize + 1)
+    }
+
+    pub(super) fn newest_alone(&self) -> Self {
+        let roots = Arc::new(RootCertStore { roots: self.roots.roots[..1].to_vec() });
+        Self { roots, oldest: self.newest, ..self.clone() }
+    }
+
     /// When the newest authority expires.
     pub fn expires_s(&self) -> u64 {
         self.expires_s

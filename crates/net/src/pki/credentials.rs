@@ -113,7 +113,13 @@ impl Credentials {
             return Err(PkiError::Stale);
         }
         let checked = Checked::new(certificates.chain.clone(), trust.clone(), key, provider)?;
-        self.check_identity(&old.verify(&certificates.chain)?.identity, identity)?;
+        // An authority that is being replaced may have leaked, and can't vouch for a third.
+        let voucher = if trust.newest() > old.newest() { old.newest_alone() } else { old.clone() };
+        self.check_identity(&voucher.verify(&certificates.chain)?.identity, identity)?;
+        let is_vouched = trust.is_regular() && checked.certificate.authority == trust.newest();
+        if !is_vouched && trust.pem() != old.pem() {
+            return Err(PkiError::Malformed("a chain from the newer of one or two authorities"));
+        }
         Self::save(folder, certificates)?;
 
         *held.0.lock() = checked;

@@ -103,6 +103,34 @@ fn a_renewal_that_would_do_harm_changes_nothing() {
 }
 
 #[test]
+fn an_authority_that_is_being_replaced_cannot_plant_another_beside_its_successor() {
+    let cluster = Cluster::new();
+    let (old, node) = (&cluster.authority, cluster.credentials(Role::Node, "n1"));
+    let (real, forged) = (&old.successor().unwrap(), &old.successor().unwrap());
+    let good = certificates(&node, real, &[real, old]);
+    node.renew(&good).unwrap();
+    let third = &forged.successor().unwrap();
+    for planted in [&[real, forged][..], &[real, forged, old], &[third, real]] {
+        assert!(node.renew(&certificates(&node, real, planted)).is_err());
+    }
+    assert_eq!(node.certificates(), good);
+}
+
+#[test]
+fn connections_end_with_any_authority_that_leaves_the_trust_whatever_its_number() {
+    let cluster = Cluster::new();
+    let old = &cluster.authority;
+    let (real, forged) = (&old.successor().unwrap(), &old.successor().unwrap());
+    let (of_node, mut node) = start_overdue(&cluster, Role::Node, "n1");
+    let mut host = cluster.start(Role::Host, "h1");
+    of_node.renew(&certificates(&of_node, forged, &[forged, old])).unwrap();
+    connect(&mut host, &mut node);
+    of_node.renew(&certificates(&of_node, real, &[real, old])).unwrap();
+    host.endpoint.send(node.party, Message::Ping);
+    run_until([&mut host, &mut node], |[_, node]| node.links.contains(&Link::Down));
+}
+
+#[test]
 fn credentials_load_after_a_crash_between_their_two_files() {
     let cluster = Cluster::new();
     let (node, new) =

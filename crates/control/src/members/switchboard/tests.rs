@@ -186,3 +186,14 @@ fn machines_get_heartbeats_only_while_the_controller_is_fit() {
     mesh.run(4 * GATEWAY_SILENCE);
     assert_eq!(mesh.sent[0], vec![Message::Admin(AdminMessage::Heartbeat); 3]);
 }
+
+#[test]
+fn a_gateway_passes_on_no_peers_word_about_certificates_or_members() {
+    let mut mesh = Mesh::new();
+    mesh.connect(HOST, 0);
+    let certificates = baton_proto::admin::Certificates { chain: "".into(), trusted: "".into() };
+    let lies = [AdminMessage::Certify(certificates), AdminMessage::Revoked(Vec::new())];
+    lies.into_iter().for_each(|lie| mesh.boards[1].send(HOST, ControlMessage::Admin(lie)));
+    mesh.run(Duration::ZERO);
+    assert_eq!(mesh.sent[0], []);
+}
