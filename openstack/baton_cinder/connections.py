@@ -5,6 +5,7 @@ migration. What is left to do here is to name the VM, and to clear away leftover
 connector only once the driver has answered. So it never asks to undo a call that was cut short.
 """
 
+import contextlib
 import uuid
 
 from cinder import context, objects
@@ -32,16 +33,21 @@ class Connections:
         vm = next((it.instance_uuid for it in ours if it.instance_uuid), volume.name)
         self._clear_leftovers(volume, host, vm)
 
+        # Always under a new name, since a call to delete an older one may still be on its way.
         _, existing = self._of(volume)
-        names = [it["name"] for it in existing if it["host"] == host and not it["is_closed"]]
-        new = {"name": names[0] if names else uuid.uuid4().hex, "volume": volume.name}
+        new = {"name": uuid.uuid4().hex, "volume": volume.name}
         body = {"name": new["name"], "attachment": vm, "host": host, "device": self._wants_devices}
         try:
-            return self._client.call("POST", f"volumes/{volume.name}/connections", body)
+            connected = self._client.call("POST", f"volumes/{volume.name}/connections", body)
         except BatonError:
             with excutils.save_and_reraise_exception():
-                if not any(_host(it) == host for it in records):
-                    self._delete(new)
+                self._delete(new)
+        # The new one has the same export. Any that stay go with it, when the host is disconnected.
+        with contextlib.suppress(BatonError):
+            for older in existing:
+                if older["host"] == host:
+                    self._delete(older)
+        return connected
 
     def disconnect(self, volume, host):
         # Cinder's record of this attachment is still there. A second one keeps the connection.

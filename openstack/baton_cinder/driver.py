@@ -1,11 +1,13 @@
 """Cinder's calls, each as one or a few of Baton's. Volumes and snapshots keep Cinder's names."""
 
+import time
+
 from cinder import exception, interface
 from cinder.volume import configuration, driver, volume_utils
 from oslo_config import cfg
 from oslo_utils import units
 
-from baton_cinder.client import Client
+from baton_cinder.client import PAUSE_S, BatonError, Client
 from baton_cinder.connections import Connections
 
 REPLICAS = 3
@@ -73,18 +75,24 @@ class BatonDriver(driver.VolumeDriver):
         self._client.call("POST", "volumes", _described(volume))
 
     def delete_volume(self, volume):
-        self._connections.disconnect_everywhere(volume)
-        self._client.call("DELETE", f"snapshots/{_origin(volume)}")
-        self._client.call("DELETE", f"volumes/{volume.name}")
+        if not volume.host:
+            # Cinder is clearing up after a creation that it has already scheduled again, perhaps here.
+            return
+        found = self._client.find(f"volumes/{volume.name}")
+        self._delete_snapshot(_origin(volume))
+        if found:
+            self._client.call("DELETE", f"volumes/{volume.name}?{self._release(volume, found)}")
 
     def extend_volume(self, volume, new_size):
-        self._client.call("PATCH", f"volumes/{volume.name}", {"size_bytes": new_size * units.Gi})
+        path, size_bytes = f"volumes/{volume.name}", new_size * units.Gi
+        id = self._client.call("GET", path)["id"]
+        self._client.call("PATCH", f"{path}?if_id={id}", {"size_bytes": size_bytes})
 
     def create_snapshot(self, snapshot):
         self._take_snapshot(snapshot.name, snapshot.volume)
 
     def delete_snapshot(self, snapshot):
-        self._client.call("DELETE", f"snapshots/{snapshot.name}")
+        self._delete_snapshot(snapshot.name)
 
     def create_volume_from_snapshot(self, volume, snapshot):
         self._clone(volume, snapshot.name, snapshot.volume)
@@ -93,13 +101,19 @@ class BatonDriver(driver.VolumeDriver):
         try:
             self._take_snapshot(_origin(volume), src_vref)
             self._clone(volume, _origin(volume), src_vref)
+        except BatonError as error:
+            # An earlier attempt may have made it, from a snapshot that has been taken anew since.
+            if error.reason != "exists" or not self._is_cloned(volume, src_vref):
+                raise
         finally:
-            self._client.call("DELETE", f"snapshots/{_origin(volume)}")
+            self._delete_snapshot(_origin(volume))
 
     def revert_to_snapshot(self, context, volume, snapshot):
         # Cinder reverts only a volume that it holds to be detached.
-        self._connections.disconnect_everywhere(volume)
-        self._client.call("POST", f"volumes/{volume.name}/revert", {"snapshot": snapshot.name})
+        path = f"volumes/{volume.name}"
+        id = self._client.call("GET", f"snapshots/{snapshot.name}")["id"]
+        meant = self._release(volume, self._client.call("GET", path))
+        self._client.call("POST", f"{path}/revert?{meant}&if_snapshot={id}", {"snapshot": snapshot.name})
 
     def snapshot_revert_use_temp_snapshot(self):
         """A revert is one record in the volume's log, and so can't stop half-way."""
@@ -131,6 +145,31 @@ class BatonDriver(driver.VolumeDriver):
 
     def remove_export(self, context, volume):
         """See create_export."""
+
+    def _release(self, volume, found):
+        """Disconnects the volume. Returns the query by which a call means it as it is then."""
+        self._connections.disconnect_everywhere(volume)
+        found_now = self._client.find(f"volumes/{volume.name}") or found
+        return f"if_id={found['id']}&if_revision={found_now['revision']}"
+
+    def _delete_snapshot(self, name):
+        deadline = time.monotonic() + self.configuration.baton_patience_s
+        while True:
+            # One that is half taken is not shown. No snapshot has id 0, so that only asks for it.
+            found = self._client.find(f"snapshots/{name}")
+            try:
+                self._client.call("DELETE", f"snapshots/{name}?if_id={found['id'] if found else 0}")
+                return
+            except BatonError as error:
+                if found or error.reason != "changed" or time.monotonic() >= deadline:
+                    raise
+            time.sleep(PAUSE_S)
+
+    def _is_cloned(self, volume, source):
+        """Once it has a target, it no longer needs its snapshot's name."""
+        found = self._client.find(f"volumes/{volume.name}")
+        wanted = {**_described(volume), "from": {"snapshot": _origin(volume), "volume": source.name}}
+        return found and found["target"] and all(found[key] == it for key, it in wanted.items())
 
     def _take_snapshot(self, name, volume):
         self._client.call("POST", "snapshots", {"name": name, "volumes": [volume.name]})
