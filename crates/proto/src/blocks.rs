@@ -61,7 +61,8 @@ pub fn union(mut spans: Vec<Range<u64>>) -> Vec<Range<u64>> {
     spans
 }
 
-/// CRC-32C, the checksum of each block from the agent to the disk and back.
+/// CRC-32C, with which each block travels between agents and stores. It finds damage, and does not
+/// tell one block from another: whole families of real blocks have the same. A store has sums for that.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_proto::{Index, Time, VolumeId, checksum};
+use baton_proto::{Index, Time, VolumeId};
 
 use crate::bits::Bits;
 use crate::drive::{Buffer, Queue};
@@ -246,7 +246,7 @@ impl Draft {
             .iter()
             .for_each(|(block, slot)| slots[usize::from(*block)] = (slot.version, slot.sum));
         let page = Page::new(slots.into_iter());
-        let pointer = engine.take_page(key, checksum(page.bytes()))?;
+        let pointer = engine.take_page(key, engine.sum_key().sum(page.bytes()))?;
         Some(Self { key, base, deltas, page, pointer, is_lost: false, is_orphan: false })
     }
 

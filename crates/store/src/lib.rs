@@ -20,6 +20,7 @@
 //! | Module | What it owns |
 //! | --- | --- |
 //! | `layout` | Addresses, and the fixed blocks at the start of a drive. |
+//! | `sums` | The keyed checksums of blocks, pages and frames. |
 //! | `drive` | The traits for a drive and its queue, and the real ones. |
 //! | `io` | A shard's operations in flight, and its counts of them. |
 //! | `space` | The pool: the drives, their free space, and how full the node is. |
@@ -51,6 +52,7 @@ mod sink;
 mod space;
 mod stats;
 mod store;
+mod sums;
 mod writeback;
 
 pub use config::Config;
@@ -61,3 +63,4 @@ pub use space::{
 };
 pub use stats::{DriveCounts, Stats};
 pub use store::ShardStore;
+pub use sums::SumKey;

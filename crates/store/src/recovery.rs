@@ -25,6 +25,7 @@ use crate::layout::{
 use crate::log::{ColdLog, Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
+use crate::sums::SumKey;
 use crate::{Config, Pool, ShardStore};
 
 /// What opening a store found.
@@ -268,6 +269,7 @@ impl<D: Device> Replayed<D> {
         let mut segments = Segments::new(self.lease.geometry());
         self.slabs.iter().for_each(|(from, slab)| segments.insert(*from, *slab));
         let (lease, loss, damaged) = (&self.lease, &self.loss, &mut self.recovery.damaged_entries);
+        let key = SumKey::new(self.root.salt);
         self.index.load_entries(|logged: &Logged| {
             let mut data = Vec::new();
             for (block, place) in logged.places() {
@@ -290,7 +292,7 @@ impl<D: Device> Replayed<D> {
             }
             let data = Bytes::from(data);
             let is_intact =
-                Logged { data: data.clone(), ..logged.clone() }.whole().record.is_well_formed();
+                Logged { data: data.clone(), ..logged.clone() }.whole(key).record.is_well_formed();
             *damaged += u64::from(logged.blocks().is_some() && !is_intact);
             Ok(data)
         })

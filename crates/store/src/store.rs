@@ -16,7 +16,7 @@ use crate::checkpoint::Checkpointer;
 use crate::drive::Queue;
 use crate::engine::Engine;
 use crate::fold::Fold;
-use crate::index::{Change, Logged, Loss, Volume};
+use crate::index::{Change, Loss, Volume};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
 use crate::layout::{BOTTOM, ExtentKey, RowId, UNIT_BYTES, bytes};
@@ -117,7 +117,9 @@ impl<Q: Queue> ShardStore<Q> {
             Purpose::Provision => engine.lease_mut().finish_provision(&done),
             Purpose::Prezero => self.prezero.finish(engine, &done),
             Purpose::Job(number) => self.jobs.finish(engine, number, done),
-            Purpose::WriteBack(number) => self.write_back.finish(number, done),
+            Purpose::WriteBack(number) => {
+                self.write_back.finish(self.engine.sum_key(), number, done)
+            }
             Purpose::Fold(number) => self.fold.finish(number, &done),
             Purpose::Probe => self.probes.finish(engine, &done),
         }
@@ -236,7 +238,8 @@ impl<Q: Queue> Store for ShardStore<Q> {
     }
 
     fn unapplied(&self, volume: VolumeId) -> Vec<Entry> {
-        self.volume(volume).replica().unapplied.iter().map(Logged::whole).collect()
+        let key = self.engine.sum_key();
+        self.volume(volume).replica().unapplied.iter().map(|it| it.whole(key)).collect()
     }
 
     fn append(&mut self, volume: VolumeId, entry: Entry) -> Position {

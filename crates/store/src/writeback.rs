@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::planted::Bug;
-use baton_proto::{Position, Time, checksum};
+use baton_proto::{Position, Time};
 use bytes::Bytes;
 
 use crate::drive::{Buffer, Queue};
@@ -27,6 +27,7 @@ use crate::index::{Change, Place, Slot, unit_of};
 use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
 use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, bytes};
+use crate::sums::SumKey;
 
 /// Operations in flight while the log is at its target length, and when it is at its limit.
 const DEPTH: Range<u64> = 2..64;
@@ -137,8 +138,8 @@ impl WriteBack {
         self.stuck.values().copied().chain([self.rest_until]).filter(|at| *at > now).min()
     }
 
-    pub fn finish(&mut self, number: usize, done: Finished) {
-        self.batch.as_mut().expect("an operation belongs to a batch").finish(number, done);
+    pub fn finish(&mut self, key: SumKey, number: usize, done: Finished) {
+        self.batch.as_mut().expect("an operation belongs to a batch").finish(key, number, done);
     }
 
     fn is_idle(&self, now: Time) -> bool {
@@ -396,7 +397,7 @@ impl Batch {
     fn start_read<Q: Queue>(&mut self, engine: &mut Engine<Q>, which: Range<usize>) -> usize {
         let rest = &self.survivors[which.clone()];
         if let Some(data) = engine.log().cache().block(rest[0].address) {
-            self.survivors[which.start].take(data);
+            self.survivors[which.start].take(engine.sum_key(), data);
             return 1;
         }
         let locations = rest.iter().map_while(|survivor| engine.locate(survivor.address));
@@ -431,7 +432,7 @@ impl Batch {
         self.next += count.max(1);
     }
 
-    fn finish(&mut self, number: usize, done: Finished) {
+    fn finish(&mut self, key: SumKey, number: usize, done: Finished) {
         let survivors =
             &mut self.survivors[self.operations.get(number).cloned().unwrap_or_default()];
         if self.stage == Stage::Writing {
@@ -447,14 +448,14 @@ impl Batch {
         let first = survivors[0].address;
         for survivor in survivors {
             let start = bytes(survivor.address - first) as usize;
-            survivor.take(data.slice(start..start + BLOCK_BYTES));
+            survivor.take(key, data.slice(start..start + BLOCK_BYTES));
         }
     }
 }
 
 impl Survivor {
-    fn take(&mut self, data: Bytes) {
-        self.data = Some(data).filter(|data| checksum(data) == self.slot.sum);
+    fn take(&mut self, key: SumKey, data: Bytes) {
+        self.data = Some(data).filter(|data| key.verify(data, self.slot.sum).is_some());
     }
 
     fn shares_unit(&self, other: &Self) -> bool {

@@ -27,6 +27,7 @@ use crate::layout::{
 use crate::layout::{COLD_START, Geometry, blocks, bytes};
 use crate::log::{ColdLog, DirectWrite, Log, Segments};
 use crate::space::{Demand, LOG_FLOOR_SLABS, Lease};
+use crate::sums::SumKey;
 use crate::{Config, Stats};
 
 /// A checkpoint is due once the log since the last is this many times its size.
@@ -142,6 +143,10 @@ impl<Q: Queue> Engine<Q> {
         &self.log
     }
 
+    pub fn sum_key(&self) -> SumKey {
+        SumKey::new(self.log.root().salt)
+    }
+
     pub fn log_mut(&mut self) -> &mut Log {
         &mut self.log
     }
@@ -195,6 +200,7 @@ impl<Q: Queue> Engine<Q> {
             self.record(Change::Append { volume, entry, units: Vec::new(), data: Bytes::new() });
             return;
         };
+        self.sum_key().convert_all(payload);
         let (blocks, data) = (*blocks, std::mem::take(&mut payload.data));
         self.stats.appended_blocks += u64::from(blocks.count);
         let key = (volume, self.index.volume(volume).row_for(blocks.extent(), EntryIndex::MAX));

@@ -1,11 +1,12 @@
 //! A page: the version and checksum of each block of one extent, in one block of the drive.
 
+use baton_proto::Index;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Index, checksum};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{Location, Unit};
+use crate::sums::SumKey;
 
 const SLOT_BYTES: usize = 16;
 
@@ -39,8 +40,8 @@ impl Page {
     }
 
     /// `None` unless it is the page pointed to. It is copied, since a read's buffer is larger.
-    pub fn verify(pointer: PagePointer, bytes: &[u8]) -> Option<Self> {
-        (checksum(bytes) == pointer.sum).then(|| Self(Bytes::copy_from_slice(bytes)))
+    pub fn verify(key: SumKey, pointer: PagePointer, bytes: &[u8]) -> Option<Self> {
+        (key.sum(bytes) == pointer.sum).then(|| Self(Bytes::copy_from_slice(bytes)))
     }
 
     pub fn bytes(&self) -> &[u8] {

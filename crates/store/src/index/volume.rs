@@ -25,6 +25,7 @@ use super::map::{Chunk, ExtentMut, ExtentRef, Map, Place, Slot, Tally};
 use super::page::{Page, PagePointer};
 use crate::bits::Bits;
 use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
+use crate::sums::SumKey;
 
 pub const ALL_VERSIONS: Range<Index> = 0..Index::MAX;
 const ALL_EXTENTS: Range<Extent> = 0..Extent::MAX;
@@ -616,10 +617,12 @@ impl Volume {
 }
 
 impl Logged {
-    pub fn whole(&self) -> Entry {
+    /// The entry as it was appended: with its data, and with CRCs in place of the stored sums.
+    pub fn whole(&self, key: SumKey) -> Entry {
         let mut entry = self.entry.clone();
         if let Record::Write { payload, .. } = &mut entry.record {
             payload.data = self.data.clone();
+            key.convert_all(payload);
         }
         entry
     }

@@ -36,6 +36,7 @@ use crate::engine::{Engine, Source};
 use crate::index::{ALL_VERSIONS, Change, Page, PagePointer, Place, Slot, Volume, unit_of, within};
 use crate::io::{Finished, Purpose, run_length};
 use crate::layout::{ExtentKey, Location, RowId, Unit};
+use crate::sums::SumKey;
 
 /// A large store keeps the pages of one extent in this many in memory.
 const ROWS_PER_CACHED_PAGE: u64 = 96;
@@ -91,6 +92,8 @@ struct Block {
     source: Source,
     /// If it has any, and that is intact.
     data: Option<Bytes>,
+    /// Of that data.
+    crc: u32,
     is_unreadable: bool,
     is_read_again: bool,
 }
@@ -261,7 +264,7 @@ impl Jobs {
         data: Option<Bytes>,
         is_read_again: bool,
     ) {
-        let page = data.as_ref().and_then(|data| Page::verify(pointer, data));
+        let page = data.as_ref().and_then(|data| Page::verify(engine.sum_key(), pointer, data));
         if page.is_none() && !is_read_again {
             return self.read_page(engine, pointer, true);
         }
@@ -449,7 +452,13 @@ impl Jobs {
             job.blocks.extend(numbers.iter().map(|number| {
                 let slot = view.slot(number);
                 let slot = if slot.version < past_gaps { slot.at(Place::Damaged) } else { slot };
-                Block::new(row, number, slot, engine.source(&view, number, slot.place))
+                Block::new(
+                    engine.sum_key(),
+                    row,
+                    number,
+                    slot,
+                    engine.source(&view, number, slot.place),
+                )
             }));
         }
         if let Task::Read(ticket, ..) = job.task
@@ -513,7 +522,7 @@ impl Jobs {
             data.iter().flat_map(|data| data.chunks(BLOCK_BYTES).map(|it| data.slice_ref(it)));
         for at in which {
             let block = &mut job.blocks[at];
-            block.data = chunks.next().filter(|data| checksum(data) == block.slot.sum);
+            block.take(engine.sum_key(), chunks.next());
             block.is_unreadable = data.is_none();
             // One bad sector fails a whole read, and bits can flip on their way from the drive.
             if block.data.is_none() && !std::mem::replace(&mut block.is_read_again, true) {
@@ -562,7 +571,7 @@ impl Jobs {
                 }
                 patch.blocks = blocks
                     .into_iter()
-                    .map(|it| patch::to_patch(it.number, it.slot, it.data))
+                    .map(|it| patch::to_patch(it.number, it.slot, it.data, it.crc))
                     .collect();
                 self.events.push_back(StoreEvent::Gathered { ticket, volume, patch });
             }
@@ -635,12 +644,18 @@ impl Job {
 }
 
 impl Block {
-    fn new(row: RowId, number: u8, slot: Slot, source: Source) -> Self {
-        let data = match &source {
-            Source::Memory(data) if checksum(data) == slot.sum => Some(data.clone()),
-            _ => None,
-        };
-        Self { row, number, slot, source, data, is_unreadable: false, is_read_again: false }
+    fn new(key: SumKey, row: RowId, number: u8, slot: Slot, source: Source) -> Self {
+        let found = if let Source::Memory(data) = &source { Some(data.clone()) } else { None };
+        let (data, crc, is_unreadable, is_read_again) = Default::default();
+        let mut block = Self { row, number, slot, source, data, crc, is_unreadable, is_read_again };
+        block.take(key, found);
+        block
+    }
+
+    /// Keeps what was found only if it is what was stored.
+    fn take(&mut self, key: SumKey, found: Option<Bytes>) {
+        let crc = found.as_ref().and_then(|data| key.verify(data, self.slot.sum));
+        (self.data, self.crc) = (crc.and(found), crc.unwrap_or_default());
     }
 
     /// Spares the drive a read of what the log still has in memory. It is copied, since a reply that
@@ -648,10 +663,10 @@ impl Block {
     fn look_in_cache<Q: Queue>(&mut self, engine: &Engine<Q>) {
         if let (Place::Log(address), Source::Drive(_)) = (self.slot.place, &self.source)
             && let Some(data) = engine.log().cache().block(address)
-            && checksum(&data) == self.slot.sum
+            && let Some(crc) = engine.sum_key().verify(&data, self.slot.sum)
         {
             let data = Bytes::copy_from_slice(&data);
-            (self.source, self.data) = (Source::Memory(data.clone()), Some(data));
+            (self.source, self.data, self.crc) = (Source::Memory(data.clone()), Some(data), crc);
         }
     }
 
@@ -709,10 +724,8 @@ fn vacate<Q: Queue>(
 
 fn join(mut blocks: Vec<Block>) -> Payload {
     blocks.sort_by_key(|block| block.number);
-    let sums = blocks
-        .iter()
-        .map(|it| if it.data.is_some() { it.slot.sum } else { checksum(&ZEROS) })
-        .collect();
+    let sums =
+        blocks.iter().map(|it| if it.data.is_some() { it.crc } else { checksum(&ZEROS) }).collect();
     if let [Block { data: Some(data), .. }] = &blocks[..] {
         return Payload { data: data.clone(), sums };
     }

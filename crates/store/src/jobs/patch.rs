@@ -53,10 +53,10 @@ pub fn rows(volume: &Volume, patch: &Patch) -> Vec<RowId> {
     rows
 }
 
-pub fn to_patch(block: u8, slot: Slot, data: Option<Bytes>) -> PatchBlock {
+pub fn to_patch(block: u8, slot: Slot, data: Option<Bytes>, crc: u32) -> PatchBlock {
     let content = match (slot.place, data) {
         (Place::Zeros, _) => Content::Zeros,
-        (_, Some(data)) => Content::Data(Payload { data, sums: vec![slot.sum] }),
+        (_, Some(data)) => Content::Data(Payload { data, sums: vec![crc] }),
         (_, None) => Content::Damaged,
     };
     PatchBlock { block, version: slot.version, content }
@@ -130,6 +130,9 @@ fn merge_row<Q: Queue>(
     let mut better: Vec<_> = blocks_for(volume, row, patch).filter(is_better).collect();
     better.sort_by_key(|(block, slot, _)| (*block, !slot.version));
     better.dedup_by_key(|(block, ..)| *block);
+    for (_, slot, data) in better.iter_mut().filter(|(.., data)| !data.is_empty()) {
+        slot.sum = engine.sum_key().convert(data, slot.sum);
+    }
     // A copy that goes to a fresh home has the very slot of the one that it replaces.
     better.iter().for_each(|(block, ..)| unreadable.remove_block(key, *block));
 
@@ -171,7 +174,7 @@ fn spoken_for(patch: &Patch) -> Gaps {
     difference(patch.want.gaps.clone(), &unspoken)
 }
 
-/// The bytes are empty unless it has data.
+/// The bytes are empty unless it has data. The slot has their CRC, and not yet their stored sum.
 fn from_patch(&PatchBlock { block, version, ref content }: &PatchBlock) -> (u8, Slot, Bytes) {
     match content {
         Content::Data(payload) if payload.blocks() == 1 && payload.is_intact() => (

@@ -4,13 +4,14 @@
 //! payload or direct writes lies whole in its frame. The header's size is fixed, so that a
 //! payload's address is known at once: an entry may be applied before this replica has flushed it.
 
+use baton_proto::Position;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Position, checksum};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::drive::{Aligned, Buffer};
 use crate::layout::{Address, Slab, UNIT_BYTES, Unit, blocks, bytes, seal};
+use crate::sums::SumKey;
 
 /// What a header block has left after its checksum and the largest [`Header`] with no unit.
 const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
@@ -29,9 +30,16 @@ pub struct Header {
     pub ends_segment: bool,
     pub record_bytes: u16,
     pub payload_blocks: u32,
+    /// See [`contents_sum`].
     pub payload_sum: u32,
     /// The units that were written directly, along with this frame, and their checksums.
     pub units: Vec<(Unit, u32)>,
+}
+
+/// The sum of a frame's payload, and of all that may lie beyond its header's first sector. A torn
+/// write can leave a tenant's old bytes in either, and the header's own CRC can be aimed at.
+pub fn contents_sum(key: SumKey, payload: &[u8], units: &[(Unit, u32)], records: &[u8]) -> u32 {
+    key.sum_parts(&[payload, &postcard::to_stdvec(units).expect("they are plain data"), records])
 }
 
 /// What all the headers of a commit have in common.
@@ -135,6 +143,8 @@ impl Frame {
         buffer.resize(start + BLOCK_BYTES);
         self.payloads.iter().for_each(|payload| buffer.extend(payload));
         let (block, payload) = buffer[start..].split_at_mut(BLOCK_BYTES);
+        let key = SumKey::new(stamp.salt);
+        let units: Vec<_> = self.direct.iter().map(|it| (it.unit, key.sum(&it.data()))).collect();
         let header = Header {
             stamp,
             address: self.address,
@@ -143,8 +153,8 @@ impl Frame {
             ends_segment: self.ends_segment,
             record_bytes: self.records.len() as u16,
             payload_blocks: self.payload_blocks as u32,
-            payload_sum: checksum(payload),
-            units: self.direct.iter().map(|write| (write.unit, checksum(&write.data()))).collect(),
+            payload_sum: contents_sum(key, payload, &units, &self.records),
+            units,
         };
         seal(block, &header, &self.records);
     }

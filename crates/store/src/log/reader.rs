@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 
+use baton_proto::Position;
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
-use baton_proto::{Position, checksum};
 
-use super::frame::{Header, Prefix};
+use super::frame::{Header, Prefix, contents_sum};
 use super::root::{Checkpoint, Root};
 use crate::drive::{Buffer, Device, read_now};
 use crate::layout::{Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, blocks, bytes, unseal};
 use crate::space::Lease;
+use crate::sums::SumKey;
 
 /// Where the log ends, and how.
 pub struct Tail {
@@ -123,7 +124,8 @@ impl<'a, D: Device> Reader<'a, D> {
             }
         }
         let Some(frame) = self.unconfirmed.pop_front() else { return Ok(None) };
-        Ok((frame.0.address <= self.attested.0 || self.is_whole(&frame.0, sink)?).then_some(frame))
+        Ok((frame.0.address <= self.attested.0 || self.is_whole(&frame.0, &frame.1, sink)?)
+            .then_some(frame))
     }
 
     fn after(&self, header: &Header) -> Address {
@@ -151,19 +153,19 @@ impl<'a, D: Device> Reader<'a, D> {
     }
 
     /// A direct write to a drive that is lost can't be checked. It counts as lost with the drive.
-    fn is_whole(&mut self, header: &Header, sink: &impl Sink) -> io::Result<bool> {
-        let mut payload = Vec::new();
+    fn is_whole(&mut self, header: &Header, records: &[u8], sink: &impl Sink) -> io::Result<bool> {
+        let (key, mut payload) = (SumKey::new(self.root.salt), Vec::new());
         for address in (header.address + 1..).take(header.payload_blocks as usize) {
             payload.extend_from_slice(self.block(address)?.unwrap_or_default());
         }
         for &(unit, sum) in &header.units {
             if let Some(drive) = self.lease.drive(unit.drive).filter(|_| !sink.is_lost(unit.drive))
-                && checksum(&read_now(&drive.device, unit.start().block, UNIT_BLOCKS)?) != sum
+                && key.sum(&read_now(&drive.device, unit.start().block, UNIT_BLOCKS)?) != sum
             {
                 return Ok(false);
             }
         }
-        Ok(checksum(&payload) == header.payload_sum)
+        Ok(contents_sum(key, &payload, &header.units, records) == header.payload_sum)
     }
 
     fn frame_at(&mut self, address: Address) -> io::Result<Option<(Header, Vec<u8>)>> {

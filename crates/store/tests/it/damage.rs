@@ -62,7 +62,11 @@ pub fn pass_a_checkpoint(rig: &mut Rig) {
 
 /// The pages, old and current, of the extent that starts with this block.
 fn pages(disk: &Drive, fill: u64) -> Vec<u64> {
-    let sum = payload(fill, 1).sums[0].to_le_bytes();
+    // The first shard's root follows the label. After its CRC come its head and the salt.
+    let (_, salt): ((u64, u64, bool), u64) =
+        postcard::from_bytes(&disk.platter.blocks[&1][4..]).unwrap();
+    let Payload { data, sums } = payload(fill, 1);
+    let sum = baton_store::SumKey::new(salt).convert(&data, sums[0]).to_le_bytes();
     let pages = disk.platter.blocks.range(HOMES).filter(|(_, block)| block[8..12] == sum);
     pages.map(|(number, _)| *number).collect()
 }
