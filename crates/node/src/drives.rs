@@ -60,7 +60,9 @@ impl Drives {
         let roster = read_roster(&file).map_err(|error| Error::File { path: file, error })?;
         loop {
             let specs: Vec<_> = list.entries.iter().filter_map(|entry| list.spec(entry)).collect();
-            if let Some(absent) = absent.clone().filter(|_| specs.iter().all(DriveSpec::is_blank)) {
+            if let Some(absent) =
+                absent.clone().filter(|_| specs.iter().all(DriveSpec::holds_nothing))
+            {
                 return Err(PoolError::MayHoldPool(absent).into());
             }
             let has_another = specs.len() > 1;
@@ -141,6 +143,12 @@ impl Drives {
             None if path.is_absolute() => false,
             None => return Err(refusal(format!("{} is not an absolute path", path.display()))),
         };
+        if let Some(other) = self.list.entries.iter().find(|it| are_nested(&it.path, path)) {
+            return Err(refusal(format!(
+                "one drive can't be inside another, and {} is one",
+                other.name()
+            )));
+        }
         // It is on the list before it holds anything, or a restart would lose that.
         self.list.set(path, Err("it is being added".into()));
         let added = self.list.save().map_err(failure).and_then(|()| self.admit(path));
@@ -283,6 +291,16 @@ fn refusal(why: impl ToString) -> CommandError {
 
 fn failure(error: io::Error) -> CommandError {
     CommandError::Failed(format!("{CHANGES_FILE} can't be saved: {error}"))
+}
+
+/// Whoever emptied or replaced the outer would take the inner with it. Either may have yet to be made.
+fn are_nested(a: &Path, b: &Path) -> bool {
+    let resolve = |path: &Path| {
+        let real = |it: &Path| Some(it.canonicalize().ok()?.join(path.strip_prefix(it).ok()?));
+        path.ancestors().find_map(real).unwrap_or_else(|| path.into())
+    };
+    let (a, b) = (resolve(a), resolve(b));
+    a != b && (a.starts_with(&b) || b.starts_with(&a))
 }
 
 /// A folder elsewhere that is missing is most likely on a file system that is not mounted.

@@ -61,6 +61,8 @@ pub struct Node {
     roster: Roster,
     /// The drives that have been written off, as the operator remembers them.
     written_off: BTreeSet<Bay>,
+    /// The roster and each shard's count of checkpoints, as this run's latest write-off found them.
+    before_write_off: Option<(Roster, Vec<u64>)>,
     next_bay: Bay,
     /// How far each shard had flushed when the process last stopped, and what its runs have done.
     flushed: Vec<Position>,
@@ -111,6 +113,7 @@ impl Node {
             model,
             roster: Roster::default(),
             written_off: BTreeSet::new(),
+            before_write_off: None,
             next_bay: drives.count,
             flushed: Vec::new(),
             work: Work::default(),
@@ -208,11 +211,20 @@ impl Node {
         drives: &BTreeMap<Bay, SimDisk>,
         seed: u64,
     ) -> Result<Pool<SimDisk>, PoolError> {
+        self.open_pool_with(&self.roster, drives, seed)
+    }
+
+    fn open_pool_with(
+        &self,
+        roster: &Roster,
+        drives: &BTreeMap<Bay, SimDisk>,
+        seed: u64,
+    ) -> Result<Pool<SimDisk>, PoolError> {
         let mut drives = drives.clone();
         loop {
             let specs = drives.iter().map(|(bay, disk)| spec(*bay, disk)).collect();
             let config = self.config.clone();
-            match Pool::open(specs, &self.roster, self.id.0, self.shard_count, config, seed) {
+            match Pool::open(specs, roster, self.id.0, self.shard_count, config, seed) {
                 Err(PoolError::Former(name)) => drives.retain(|bay, _| bay.to_string() != name),
                 opened => return opened,
             }
@@ -230,7 +242,7 @@ impl Node {
             drive.advance(now);
             if loses_power { drive.lose_power() } else { drive.abandon() }
         }
-        self.pool = None;
+        (self.pool, self.before_write_off) = (None, None);
         std::mem::take(&mut self.shards)
     }
 
@@ -274,8 +286,20 @@ impl Node {
             let copy =
                 |disk: &SimDisk| SimDisk::new(Dice::new(0), self.model, disk.device().image());
             let copies = self.drives.iter().map(|(bay, disk)| (*bay, copy(disk))).collect();
-            let pool = self.open_pool(&copies, 0).expect("sound drives open");
-            let replayed = Replayed::new(&pool, index).expect("a sound log replays");
+            let replay = |pool: Pool<_>| Replayed::new(&pool, index).expect("a sound log replays");
+            let mut replayed = replay(self.open_pool(&copies, 0).expect("sound drives open"));
+            // A log rests on a drive that has just been written off until it has a checkpoint
+            // elsewhere, and a start would ask before it gave that up. So that drive counts till then.
+            if replayed.lacks().is_some()
+                && let Some((roster, checkpoints)) = &self.before_write_off
+                && let Some(shard) = self.shard(index)
+                && shard.store().inner.stats().checkpoints < checkpoints[usize::from(index)] + 2
+            {
+                let kept = |(bay, disk): (&Bay, &SimDisk)| (*bay, copy(disk));
+                let copies = self.drives.iter().map(kept).collect();
+                replayed =
+                    replay(self.open_pool_with(roster, &copies, 0).expect("sound drives open"));
+            }
             Replayed::open_all(vec![(replayed, SimQueue::new(index))]).expect("it opens").remove(0)
         })
     }
@@ -409,6 +433,8 @@ impl Node {
 
     pub fn write_off(&mut self) {
         let pool = self.pool.as_ref().expect("it runs");
+        let checkpoints = self.shards.iter().map(|it| it.store().inner.stats().checkpoints);
+        self.before_write_off = Some((self.roster.clone(), checkpoints.collect()));
         pool.write_off(pool.wanted_write_off().expect("it wants one").id);
         self.save_roster();
         self.note_write_offs(1);

@@ -453,6 +453,18 @@ fn drives_that_cannot_be_opened_are_shown_and_stop_no_node_that_has_another() {
     tenants.assert_all_on_n1();
 }
 
+#[test]
+fn a_folder_inside_another_drive_is_refused() {
+    let cluster = cluster_with(1, 1);
+    let (inner, link) = (folder(&cluster, 0).join("inner"), folder(&cluster, 7));
+    std::os::unix::fs::symlink(folder(&cluster, 0), &link).unwrap();
+    for path in [&inner, &link.join("inner")] {
+        ask(&cluster, "", path).refused(409, "inside another");
+    }
+    assert!(!inner.exists());
+    assert_eq!(states(&cluster), [DriveState::Active]);
+}
+
 /// Restarts all three nodes at once, and does something to each one's second drive meanwhile.
 fn restart_all(cluster: &TestCluster, meanwhile: impl Fn(&Path)) {
     NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());

@@ -117,7 +117,7 @@ impl FileDevice {
     /// Opens a block device, or a folder that exists. It fails with
     ///
     /// - [`ErrorKind::WouldBlock`] or [`ErrorKind::ResourceBusy`] if it is in use or mounted;
-    /// - [`ErrorKind::DirectoryNotEmpty`] if a folder holds files of someone else's;
+    /// - [`ErrorKind::DirectoryNotEmpty`] if a folder holds files of someone else's, and no drive;
     /// - [`ErrorKind::NotFound`] if it is not there, or has lost a file.
     pub fn open(path: &Path) -> io::Result<Self> {
         let (files, size_bytes) = match fs::metadata(path)?.file_type().is_block_device() {
@@ -284,16 +284,17 @@ fn open_folder(folder: &Path) -> io::Result<Vec<File>> {
     let half =
         |name| (0..FILES_PER_HALF).map(move |number| folder.join(format!("{name}-{number}")));
     let paths: Vec<_> = half("homes").chain(half("logs")).collect();
-    for entry in fs::read_dir(folder)? {
+    // All of them are made before any is written to. One made later would read as zeros, which in a
+    // log look like its end.
+    let is_new = paths.iter().all(|path| !fs::metadata(path).is_ok_and(|file| file.len() > 0));
+    // A drive in use is not given up for what someone has since put beside its files.
+    for entry in fs::read_dir(folder)?.filter(|_| is_new) {
         let path = entry?.path();
         if !paths.contains(&path) && !path.ends_with("lost+found") {
             let message = format!("it holds {}, which is not Baton's", path.display());
             return Err(io::Error::new(ErrorKind::DirectoryNotEmpty, message));
         }
     }
-    // All of them are made before any is written to. One made later would read as zeros, which in a
-    // log look like its end.
-    let is_new = paths.iter().all(|path| !fs::metadata(path).is_ok_and(|file| file.len() > 0));
     let flags = if is_new { OFlags::CREATE } else { OFlags::empty() };
     let files = paths.iter().map(|path| open_locked(path, flags)).collect::<io::Result<_>>()?;
     for folder in fs::canonicalize(folder)?.ancestors().take(2) {

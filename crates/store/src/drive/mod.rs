@@ -114,8 +114,20 @@ pub struct Completion {
 }
 
 /// Reads, and waits for it.
+///
+/// What a start finds damaged it gives up, and bits can flip on their way from the drive. So this reads
+/// twice, and if the two differ a third read decides each bit.
 pub(crate) fn read_now(device: &impl Device, block: u64, blocks: u64) -> io::Result<Buffer> {
-    let mut read = Operation::read(block, blocks);
-    device.run(&mut read)?;
-    Ok(read.into_buffer().expect("a read has a buffer"))
+    let once = || -> io::Result<Buffer> {
+        let mut read = Operation::read(block, blocks);
+        device.run(&mut read)?;
+        Ok(read.into_buffer().expect("a read has a buffer"))
+    };
+    let (mut first, second) = (once()?, once()?);
+    if first[..] != second[..] {
+        for ((a, b), c) in first.iter_mut().zip(&second[..]).zip(&once()?[..]) {
+            *a = *a & b | *a & c | b & c;
+        }
+    }
+    Ok(first)
 }

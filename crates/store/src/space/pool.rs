@@ -1,7 +1,7 @@
 //! The pool as a node sees it: opening its drives, and adding, draining and removing one.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -52,10 +52,12 @@ pub enum PoolError {
     Former(String),
     #[error("drive {0} is in the pool already, or is a copy of one that is")]
     Duplicate(String),
+    #[error("drive {0} was left untouched: another took its place in the pool while it was away")]
+    NumberTaken(String),
     #[error("none of the node's drives works")]
     NoDrive,
     #[error(
-        "drive {0} can't be read, and the others are blank, so it may hold all of this node's data; bring it back, or take it off the list of drives"
+        "drive {0} can't be read, and the others hold nothing, so it may hold all of this node's data; bring it back, or take it off the list of drives"
     )]
     MayHoldPool(String),
     #[error("a node can have at most 255 drives")]
@@ -113,8 +115,10 @@ pub struct Pool<D> {
 
 struct Admin {
     random: Pcg64,
-    /// The drives that failed before their labels were read.
+    /// The drives that were left out at the start.
     unopened: Vec<String>,
+    /// More than any label that the start read, though its drive may have been left out.
+    least_joins: u64,
 }
 
 impl<D: Device> Pool<D> {
@@ -132,7 +136,8 @@ impl<D: Device> Pool<D> {
         seed: u64,
     ) -> Result<Self, PoolError> {
         assert!((1..=header::SHARDS_MAX).contains(&shards.into()));
-        let mut admin = Admin { random: Pcg64::seed_from_u64(seed), unopened: Vec::new() };
+        let random = Pcg64::seed_from_u64(seed);
+        let mut admin = Admin { random, unopened: Vec::new(), least_joins: 0 };
         let mut found = Vec::new();
         for spec in drives {
             match read_label(&spec, owner) {
@@ -143,12 +148,12 @@ impl<D: Device> Pool<D> {
                 label => found.push((label?, spec)),
             }
         }
-        found.sort_by_key(|(label, _)| Reverse(label.map(|label| label.joins)));
-        let identity = found.first().ok_or(PoolError::NoDrive)?.0.map(|label| label.pool);
-        if let Some(name) = admin.unopened.first().filter(|_| identity.is_none()) {
-            return Err(PoolError::MayHoldPool(name.clone()));
-        }
-        let identity = identity.unwrap_or_else(|| {
+        found.sort_by_key(|(label, _)| {
+            Reverse(label.map(|it| (it.joins, roster.is_current(it.id))))
+        });
+        let latest = found.first().ok_or(PoolError::NoDrive)?.0;
+        admin.least_joins = latest.map_or(0, |label| label.joins + 1);
+        let identity = latest.map(|label| label.pool).unwrap_or_else(|| {
             let capacity: u64 = found.iter().map(|(_, spec)| spec.size_bytes()).sum();
             let geometry = Geometry::at_most(config.slab_bytes.min(capacity / SLABS_MIN));
             PoolIdentity { owner, id: admin.random.random(), geometry }
@@ -161,22 +166,47 @@ impl<D: Device> Pool<D> {
         let shards = shards.max(shards_in_use(labelled.map(|(_, spec)| &spec.device)));
         let ledger = Arc::new(Mutex::new(Ledger::new(identity.geometry, shards)));
         let boot = Pcg64::seed_from_u64(!seed).random();
+        let mut may_hold_pool = admin.unopened.first().cloned();
         let (roster, admin) = (roster.clone(), Arc::new(Mutex::new(admin)));
         let versions = found.iter().filter_map(|(label, _)| Some(label.as_ref()?.format.version));
         let version = Arc::new(versions.fold(Version::OLDEST, Ord::max).0.into());
         let pool = Self { config, identity, boot, version, roster, ledger, admin };
-        // Those that keep their numbers go first, or another might take one.
-        let mut numbers = BTreeSet::new();
-        for (label, _) in &mut found {
-            label.take_if(|label| !numbers.insert(label.number));
-        }
-        found.sort_by_key(|(label, _)| label.is_none());
-        for (label, spec) in found {
+        // Returns whether the drive has joined.
+        let try_admit = |spec: DriveSpec<D>, label| {
             let (name, admin) = (spec.name.clone(), &mut *pool.admin.lock());
             match pool.admit(spec, label, admin) {
                 Err(error @ PoolError::Io(..)) => admin.leave_out(name, &error),
-                admitted => admitted?,
+                admitted => return admitted.map(|()| true),
             }
+            Ok(false)
+        };
+        // Those that keep their numbers go first, or another might take one.
+        let (mut holders, mut unlabelled, mut has_store) = (BTreeMap::new(), Vec::new(), false);
+        for (label, spec) in found {
+            let Some(label) = label else {
+                unlabelled.push(spec);
+                continue;
+            };
+            let holder: Label = *holders.entry(label.number).or_insert(label);
+            // Only a drive that has surely been replaced may be emptied.
+            if holder.joins > label.joins && !pool.roster.is_current(label.id) {
+                unlabelled.push(spec);
+                continue;
+            }
+            let (name, holds_store) = (spec.name.clone(), !spec.holds_nothing());
+            if holder.id != label.id {
+                pool.admin.lock().leave_out(name.clone(), &PoolError::NumberTaken(name.clone()));
+            } else if try_admit(spec, Some(label))? {
+                has_store |= holds_store;
+                continue;
+            }
+            may_hold_pool = may_hold_pool.or(holds_store.then_some(name));
+        }
+        if let Some(name) = may_hold_pool.filter(|_| !has_store) {
+            return Err(PoolError::MayHoldPool(name));
+        }
+        for spec in unlabelled {
+            try_admit(spec, None)?;
         }
         let draining: Vec<_> =
             pool.ledger.lock().drives().map(|drive| drive.label.number).collect();
@@ -365,7 +395,8 @@ impl<D: Device> Pool<D> {
             Some(label) => label,
             None => {
                 let mut ledger = self.ledger.lock();
-                let joins = ledger.drives().map(|drive| drive.label.joins + 1).max().unwrap_or(0);
+                let joins = ledger.drives().map(|drive| drive.label.joins + 1);
+                let joins = joins.fold(admin.least_joins, Ord::max);
                 let label = Label {
                     format: Format::of(self.version()),
                     pool: self.identity,
@@ -399,8 +430,13 @@ impl<D: Device> Pool<D> {
 }
 
 impl<D: Device> DriveSpec<D> {
-    pub fn is_blank(&self) -> bool {
-        matches!(examine(&self.device), Ok(Contents::Blank))
+    /// It is blank, or has a label and no store, as after a start that waited for a write-off.
+    pub fn holds_nothing(&self) -> bool {
+        match examine(&self.device) {
+            Ok(Contents::Blank) => true,
+            Ok(Contents::Labelled(_)) => shards_in_use([&self.device].into_iter()) == 0,
+            _ => false,
+        }
     }
 
     fn size_bytes(&self) -> u64 {

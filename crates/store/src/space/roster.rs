@@ -25,6 +25,10 @@ impl Roster {
         self.former.contains(&drive)
     }
 
+    pub fn is_current(&self, drive: DriveId) -> bool {
+        self.current.contains(&drive)
+    }
+
     /// These are the node's drives too, unless it has given them up.
     pub fn expect(&mut self, drives: impl IntoIterator<Item = DriveId>) {
         self.current.extend(drives.into_iter().filter(|id| !self.former.contains(id)));

@@ -63,6 +63,10 @@ pub struct Drive {
     pub loses_failed_writes: bool,
     /// The next read of this block has a bit wrong.
     pub misread: Option<u64>,
+    /// So many reads of it come first.
+    pub reads_before_misread: u32,
+    /// Every flush fails, also outside a queue.
+    pub fails_flushes: bool,
     /// It is a block device of its size, and not a file system.
     pub is_thick: bool,
     /// Writes of the label, the roots and the marks fail.
@@ -107,6 +111,8 @@ impl Drive {
             refuses_writes_from: None,
             loses_failed_writes: false,
             misread: None,
+            reads_before_misread: 0,
+            fails_flushes: false,
             is_thick: false,
             has_bad_header: false,
             is_dead: false,
@@ -185,6 +191,7 @@ impl Drive {
             return true;
         }
         let bad = match operation {
+            Operation::Flush if self.fails_flushes => return true,
             Operation::Read { .. } => self.unreadable,
             Operation::Write { .. } => self.unwritable,
             _ => None,
@@ -207,6 +214,10 @@ impl Drive {
             Operation::Read { buffer, .. } => {
                 for (number, chunk) in numbers.zip(buffer.chunks_mut(BLOCK_BYTES)) {
                     chunk.copy_from_slice(blocks.get(&number).map_or(&[0; BLOCK_BYTES], |b| &**b));
+                    if self.misread == Some(number) && self.reads_before_misread > 0 {
+                        self.reads_before_misread -= 1;
+                        continue;
+                    }
                     chunk[0] ^= u8::from(self.misread.take_if(|bad| *bad == number).is_some());
                 }
             }
