@@ -680,3 +680,8 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 | Test | Change | Review |
 | --- | --- | --- |
 | `a_guest_that_has_had_a_disk_replaced…` | Its guest removes the plain file that `dd` makes in `/dev` if a disk leaves at that moment ([L20](bug-L20-disks-swapped-after-a-replacement.md)). Its steps, limits and judgement are as before. | Not yet reviewed |
+## Keyed sums, and a checkpoint on a written-off drive (L7, L17)
+
+- The store's tests find a page by its first block's sum. They now work that out with the store's key. Not yet reviewed.
+- The simulator's sectors end with their own CRC, and `origin` compares every byte, as before. Not yet reviewed.
+- The simulator's judge of what is durable counts a drive that has just been written off, if a start without it would ask, and for two checkpoints at most (seed 31007157). Not yet reviewed.
