@@ -685,3 +685,11 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 - The store's tests find a page by its first block's sum. They now work that out with the store's key. Not yet reviewed.
 - The simulator's sectors end with their own CRC, and `origin` compares every byte, as before. Not yet reviewed.
 - The simulator's judge of what is durable counts a drive that has just been written off, if a start without it would ask, and for two checkpoints at most (seed 31007157). Not yet reviewed.
+
+## One meaning of "whole"
+
+| Test or judge | Why it changed | Now | Review |
+| --- | --- | --- | --- |
+| `a_clone_follows_a_source_that_moves_away_from_all_that_it_knew` | Two of the clone's members shared shards with the source, and the third now fills from them, so the clone was full before the source had moved. | Six nodes, and no member on a shard of the source. All three must follow it, where one had to. The fault and the limits are the same. | Not yet reviewed |
+| The simulator's judge of a replica's claim to be whole | That claim is now two: `repaired`, which is the old one, and `is_whole`. | `repaired` is judged as before, except while EIO is excused (next row): it may then have gaps that no source can read. `is_whole` has no excuse for that, for damage, a salvage or an origin. | Not yet reviewed |
+| The simulator's judge of EIO | Reads now fail for longer than a store's patience, and EIO is then the documented answer. | In those runs alone, EIO is excused from 6 s after the fault begins (30 s on the fastest clock) until 3 s after it ends, and only if several nodes are struck or one has been harmed. Every block must still be read back at the end. | Not yet reviewed |

@@ -234,6 +234,23 @@ impl Client {
         self.post(&copies_path(volume, "discard")?, which).await
     }
 
+    pub async fn plan_volume_write_off(
+        &self,
+        volume: &str,
+        fill: bool,
+    ) -> Result<WriteOffPlan, Error> {
+        let kind = WriteOffKind { fill };
+        self.answer(Method::GET, &copies_path(volume, "write-off")?, &|it| it.query(&kind)).await
+    }
+
+    pub async fn write_off_volume(
+        &self,
+        volume: &str,
+        call: &VolumeWriteOff,
+    ) -> Result<Volume, Error> {
+        self.post(&copies_path(volume, "write-off")?, call).await
+    }
+
     pub async fn history(&self, volume: &str) -> Result<History, Error> {
         self.call(Method::GET, &path!("volumes/{}/history", volume)).await
     }

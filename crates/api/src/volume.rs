@@ -131,6 +131,40 @@ pub struct Salvage {
     pub accept_part_built: bool,
 }
 
+/// Go on without data that no replica can supply now, though it may still exist elsewhere.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VolumeWriteOff {
+    /// Give up what a stalled fill has yet to copy from its snapshot. Otherwise, give up the old
+    /// replicas that a move has kept.
+    #[serde(default)]
+    pub fill: bool,
+    /// The `stake` of the plan that was accepted. The call is refused if that has changed.
+    pub stake: Option<String>,
+    /// Must be true: what is given up may be the last copy of some blocks.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
+/// Which of the two write-offs is meant.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct WriteOffKind {
+    /// That of a stalled fill.
+    #[serde(default)]
+    pub fill: bool,
+}
+
+/// What a volume's write-off would do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WriteOffPlan {
+    /// Names this volume, and what would be given up.
+    pub stake: String,
+    /// The same, in a sentence.
+    pub loss: String,
+}
+
 /// Some of a volume's copies. What is left out may be any.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema, IntoParams)]
 #[into_params(parameter_in = Query)]

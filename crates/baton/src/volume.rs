@@ -105,6 +105,19 @@ enum Verb {
         #[arg(long)]
         accept_part_built: bool,
     },
+    /// Give up the old replicas that a move has kept, since the new ones lack some blocks
+    ///
+    /// They may have the last copy of those blocks. It first says what would be lost. If their nodes
+    /// or drives can be brought back, do that instead.
+    WriteOff {
+        name: String,
+        /// Give up the rest of the snapshot that a stalled clone or revert fills from, instead
+        #[arg(long)]
+        fill: bool,
+        /// Confirm that those blocks may be lost for good
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// List what the nodes hold of a volume: its replicas, and copies that are set aside
     Copies { name: String },
     /// Erase a volume's copies that were set aside after a salvage
@@ -201,6 +214,18 @@ impl Verb {
                 let salvage = Salvage { node, copy, accept_data_loss, accept_part_built };
                 let api = api.meaning(Meant::revision(plan.revision));
                 out.show(&api.salvage(&name, &salvage).await?, describe)
+            }
+            Self::WriteOff { name, fill, accept_data_loss } => {
+                let plan = api.plan_volume_write_off(&name, fill).await?;
+                eprintln!("{}.", plan.loss);
+                if !accept_data_loss {
+                    return Err(Error::Usage(
+                        "to go ahead, repeat this with --accept-data-loss".into(),
+                    ));
+                }
+                let call =
+                    baton_api::VolumeWriteOff { fill, stake: Some(plan.stake), accept_data_loss };
+                out.show(&api.write_off_volume(&name, &call).await?, describe)
             }
             Self::Copies { name } => out.show(&api.copies(&name).await?, list_copies),
             Self::Discard { name, which } => {

@@ -104,6 +104,10 @@ pub enum Failure {
          back another replica, or set accept_part_built (--accept-part-built)"
     )]
     PartBuilt(String, u64),
+    #[error("volume {0} has nothing to write off: {1}")]
+    NoStake(String, &'static str),
+    #[error("{0}. To go ahead, set accept_data_loss (--accept-data-loss)")]
+    WriteOffNotAccepted(String),
     #[error(
         "volume {0} has no majority, so its copies that are set aside may be its last: salvage it \
          from one, or name the copy to discard"
@@ -255,6 +259,8 @@ impl Failure {
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
+            NoStake(..) => Code::Conflict,
+            WriteOffNotAccepted(_) => Code::Malformed,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
             Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {
                 Code::Conflict

@@ -115,6 +115,8 @@ pub trait Store {
     ///
     /// A revert takes only the blocks that have changed since its snapshot, so that every replica
     /// gives the same ones its version. With an earlier gap the store can't tell, and takes them all.
+    ///
+    /// An extent that is not unfilled takes good blocks alone, in place of those that it has lost.
     fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
     /// Whether any extent is unfilled, or has another gap.
     fn has_gaps(&self, volume: VolumeId) -> bool;
@@ -130,7 +132,9 @@ pub trait Store {
     fn is_verifying(&self, volume: VolumeId) -> bool;
     /// What the first flawed extent at or after `from` lacks.
     fn next_flaw(&self, volume: VolumeId, from: Extent) -> Option<Want>;
-    /// Whether the disk has failed to read some of the extent, so lately that it may still recover.
+    /// Whether the disk has failed to read some of the extent. That is no proof that it never will.
+    fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool;
+    /// Whether it has done so this lately that a read should wait for it.
     fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool;
     /// Gathers what this replica has of another's want. Ends in [`StoreEvent::Gathered`]. While it
     /// may yet read more, the patch's `applied` is 0, so that it closes no gap and proves no loss.
@@ -148,6 +152,17 @@ pub trait Store {
 
     fn is_unfilled(&self, volume: VolumeId, extent: Extent) -> bool {
         self.next_unfilled(volume, extent) == Some(extent)
+    }
+
+    /// What this extent lacks, if it is flawed.
+    fn flaw(&self, volume: VolumeId, extent: Extent) -> Option<Want> {
+        self.next_flaw(volume, extent).filter(|want| want.extent == extent)
+    }
+
+    /// Whether the extent may lack something of its origin, which has this version.
+    fn may_lack_origin(&self, volume: VolumeId, extent: Extent, version: Index) -> bool {
+        self.is_unfilled(volume, extent)
+            || self.flaw(volume, extent).is_some_and(|flaw| flaw.may_be_of(version))
     }
 
     fn is_sound(&self, volume: VolumeId) -> bool {

@@ -25,6 +25,7 @@ const WAITING_MAX: usize = 16 * 1024;
 const GATHERING_TIME: Duration = Duration::from_millis(20);
 
 /// What the uplink passes on to a shard.
+#[allow(clippy::large_enum_variant, reason = "nearly all news is an event")]
 pub enum News {
     Event(Event),
     /// There are new addresses or revocations.

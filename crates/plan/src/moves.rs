@@ -292,7 +292,8 @@ impl Planner {
         placement: &Placement,
         description: &Description,
     ) -> Decision {
-        if !self.cluster.is_calm() || !description.has_come_to(placement) {
+        if !self.cluster.is_calm() || !description.has_come_to(placement) || !description.is_whole()
+        {
             return Decision::Wait;
         }
         let (shards, bytes) = (placement.shards, description.used_bytes);
@@ -360,7 +361,7 @@ impl Planner {
             // Enough is leaving already, and then this one has room to catch up.
             Some(Cause::Starved) if !cluster.is_full(shard) => None,
             Some(cause) => Some(cause),
-            // The old replica stays until all the others are current, so nothing would be gained.
+            // The old replica stays until all the others are whole, so nothing would be gained.
             None if !description.is_whole() => None,
             None if cluster.is_full(shard) && description.used_bytes > 0 => Some(Cause::Full),
             None if !cluster.is_calm() || !cluster.load(shard).up => None,

@@ -162,7 +162,15 @@ mod tests {
         state.salvaged_from =
             Some(Box::new(Ancestor { shard: shard(1, 0), copy: ReplicaId(1), epoch_ends }));
         let replicas = state.members.iter().map(|member| (*member, Condition::Current)).collect();
-        Description { state, replicas, used_bytes: 0, unreadable_extents: 0, is_reshaped: true }
+        Description {
+            state,
+            replicas,
+            used_bytes: 0,
+            unreadable_extents: 0,
+            is_reshaped: true,
+            are_copies_whole: true,
+            is_fill_stalled: false,
+        }
     }
 
     #[test]
@@ -233,6 +241,7 @@ mod tests {
         }
         assert!(!is_redundant(&VolumeCopy { ahead_extents: 1, ..copy.clone() }, &healed()));
         assert!(!is_redundant(&copy, &Description { unreadable_extents: 1, ..healed() }));
+        assert!(!is_redundant(&copy, &Description { are_copies_whole: false, ..healed() }));
         let mut healing = healed();
         healing.replicas[2].1 = Condition::CatchingUp;
         assert!(!is_redundant(&copy, &healing));

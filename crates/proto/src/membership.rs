@@ -59,7 +59,7 @@ pub enum MemberRole {
     Voter,
     Outgoing,
     /// It counts toward no quorum, but may hold one of only two copies of a write that it once
-    /// acknowledged. So it is kept, and repairs draw on it, until the voters lack nothing.
+    /// acknowledged. So it is kept, and repairs draw on it, until the voters are whole.
     Demoted,
 }
 

@@ -34,6 +34,8 @@ pub enum PeerMessage {
     Lent {
         loan: Loan,
         blocks: Vec<Content>,
+        /// No replica will ever have those that are damaged. Otherwise some drive fails to read them.
+        is_final: bool,
     },
     /// The answer to a loan is on the borrower's disk, or was of no use. That returns its credit.
     Repaid(Loan),
@@ -195,8 +197,10 @@ pub struct Appended {
     /// If it did not: the last entry that might.
     pub mismatch: Option<Stamp>,
     pub applied: Index,
-    /// It has no extent left to fetch.
-    pub whole: bool,
+    /// It has nothing left to fetch that another member could give it now.
+    pub repaired: bool,
+    /// Its copy is [whole](crate::VolumeCopy::is_whole), and that is flushed.
+    pub is_whole: bool,
     /// As in a heartbeat, so that a witness's mark covers every answer that it has relied on.
     pub mark: Option<Mark>,
 }
@@ -215,7 +219,7 @@ pub struct CatchUp {
 pub struct VoteRequest {
     pub round: Round,
     pub last: Stamp,
-    pub whole: bool,
+    pub repaired: bool,
     pub healthy: bool,
     /// The last entry that it knows to be committed.
     pub committed: Stamp,
@@ -244,6 +248,13 @@ pub struct Want {
     pub from: Index,
 }
 
+impl Want {
+    /// Whether what it lacks may be of this version.
+    pub fn may_be_of(&self, version: Index) -> bool {
+        !self.damaged.is_empty() || self.gaps.iter().any(|gap| gap.contains(&version))
+    }
+}
+
 /// What another replica has of a [`Want`]. A block's version is the index of the entry that
 /// wrote it, and only committed entries give versions. So keeping the higher version of each
 /// block between one snapshot and the next is safe, whoever sent the patch and however late it comes.
@@ -260,6 +271,8 @@ pub struct Patch {
     /// and may lack those in its own gaps.
     pub gaps: Gaps,
     pub blocks: Vec<PatchBlock>,
+    /// Some of what it gives as damaged, or as a gap, its drive has only failed to read.
+    pub has_unread: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -274,6 +287,6 @@ pub enum Content {
     /// One block.
     Data(Payload),
     Zeros,
-    /// The sender's copy fails its checksum.
+    /// The sender's copy fails its checksum, or its drive has long failed to read it.
     Damaged,
 }

@@ -90,6 +90,15 @@ pub enum Record {
     /// An `Offer` that says what it is for, as controllers make it.
     LabelledOffer(Box<GrantLabel>),
     Label(Box<Label>),
+    /// An operator's word: the copies outside the placement of this version may be erased, though
+    /// those within it are not whole.
+    WriteOffLeftovers {
+        placement: u64,
+    },
+    /// An operator's word: the volume goes on without what it has yet to get from this origin.
+    WriteOffOrigin {
+        version: Index,
+    },
 }
 
 /// What applying a record did. It is a function of the log alone.

@@ -140,27 +140,41 @@ pub struct Description {
     /// A majority has the last change of members on disk. Until then, a power cut and a lost node
     /// could leave the others in need of a removed member's vote.
     pub is_reshaped: bool,
+    /// Each of the three members that are placed has a [whole](crate::VolumeCopy::is_whole) copy.
+    pub are_copies_whole: bool,
+    /// The target has long been unable to get the rest of its origin.
+    pub is_fill_stalled: bool,
 }
 
 impl Description {
-    /// Its members are just those that its placement names, and each is a current voter.
-    pub fn is_whole(&self) -> bool {
-        let is_settled = |(member, condition): &(Member, Condition)| {
+    /// Each member that its placement names is a current voter.
+    pub fn has_placed_voters(&self) -> bool {
+        let is_settled = |(member, condition): &&(Member, Condition)| {
             let is_placed = self.state.placement.shards.contains(&member.shard);
             member.role == MemberRole::Voter && is_placed && *condition == Condition::Current
         };
-        self.replicas.len() == REPLICAS && self.replicas.iter().all(is_settled)
+        self.replicas.iter().filter(is_settled).count() == REPLICAS
+    }
+
+    /// And it has no others. They may still lack what no member can give them.
+    pub fn is_settled(&self) -> bool {
+        self.replicas.len() == REPLICAS && self.has_placed_voters()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.is_settled() && self.are_copies_whole
     }
 
     /// Whether any replica outside this placement is a leftover, and may be erased.
     pub fn has_come_to(&self, placement: &Placement) -> bool {
-        self.state.placement == *placement && self.is_whole() && self.is_reshaped
+        let may_erase = self.are_copies_whole || self.state.are_leftovers_written_off();
+        self.state.placement == *placement && self.is_settled() && self.is_reshaped && may_erase
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
-    /// It follows the log, and lacks no data.
+    /// It follows the log, and lacks nothing that another member could give it now.
     Current,
     CatchingUp,
     Unreachable,

@@ -24,6 +24,8 @@ pub struct State {
     pub snapshots: Snapshots,
     pub labels: Labels,
     pub placement: Placement,
+    /// The version of the last placement whose leftovers an operator has given up.
+    pub written_off: Option<u64>,
     pub members: Vec<Member>,
     /// The highest id that any member has had.
     pub last_member: ReplicaId,
@@ -55,6 +57,7 @@ impl State {
             snapshots: Snapshots::default(),
             labels: Labels::default(),
             placement: Placement { version: 0, shards, racks },
+            written_off: None,
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),
             salvaged_at: 0,
@@ -98,6 +101,7 @@ impl State {
             snapshots: self.snapshots.clone(),
             labels: self.labels.clone(),
             placement: if is_later { &order.placement } else { &self.placement }.clone(),
+            written_off: None,
             members: vec![Member { id, shard, rack, disk, role }],
             last_member: id,
             salvaged_at: applied.index,
@@ -160,7 +164,14 @@ impl State {
             Record::Unpin(generation) => self.snapshots.unpin(*generation, index),
             Record::Revert { snapshot, generation } => self.revert(*snapshot, *generation),
             Record::Relocate(placement) => self.snapshots.relocate(placement),
-            Record::Filled { version } => self.snapshots.end_fill(*version, index),
+            Record::Filled { version } | Record::WriteOffOrigin { version } => {
+                self.snapshots.end_fill(*version, index)
+            }
+            Record::WriteOffLeftovers { placement } if *placement == self.placement.version => {
+                self.written_off = Some(*placement);
+                Outcome::Applied
+            }
+            Record::WriteOffLeftovers { .. } => Outcome::Fenced,
             Record::LabelledOffer(label) => {
                 let outcome = self.ownership.offer(label.grant());
                 if outcome == Outcome::Applied {
@@ -172,6 +183,11 @@ impl State {
         };
         self.labels.prune(&self.ownership, &self.snapshots);
         outcome
+    }
+
+    /// Whether an operator has given up whatever is outside the present placement.
+    pub fn are_leftovers_written_off(&self) -> bool {
+        self.written_off == Some(self.placement.version)
     }
 
     pub fn contains(&self, blocks: Blocks) -> bool {

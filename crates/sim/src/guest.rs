@@ -83,6 +83,8 @@ pub struct Logbook {
     pub refused_for_space: u64,
     /// Every copy of some block has been spoiled, so a request may be refused for that.
     pub data_was_lost: bool,
+    /// In these spans, drives have failed to read every copy of some block for longer than any wait.
+    pub unreadable: Vec<Range<Time>>,
     pub refused_for_damage: u64,
 }
 
@@ -210,7 +212,9 @@ impl Guest {
                 let needs_room =
                     verb == Verb::Write || (has_edge && logbook.had_snapshots) || must_fill;
                 let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;
-                let is_lost = *error == IoError::Damaged && logbook.data_was_lost;
+                let was_unreadable = |span: &Range<Time>| span.start <= now && issued_at < span.end;
+                let is_lost = *error == IoError::Damaged
+                    && (logbook.data_was_lost || logbook.unreadable.iter().any(was_unreadable));
                 let is_true = is_fenced || is_full || is_lost;
                 require!(TrueRefusals, is_true, "#{id}, {operation:?}: {error}");
                 logbook.refused_for_damage += u64::from(is_lost);

@@ -250,11 +250,11 @@ impl<Q: Queue> Store for ShardStore<Q> {
     }
 
     fn apply(&mut self, volume: VolumeId) -> Outcome {
-        let flawed = |store: &Self| store.volume(volume).replica().flaws.extents().len();
-        let was_unfilled = !self.volume(volume).replica().flaws.unfilled().is_empty();
-        let flawed_before = was_unfilled.then(|| flawed(self));
+        let is_unfilled = |store: &Self| store.next_unfilled(volume, 0).is_some();
+        let was_unfilled = is_unfilled(self);
         let outcome = self.engine.apply(volume);
-        if flawed_before.is_some_and(|before| flawed(self) > before) {
+        // Its origin is gone, and has left gaps.
+        if was_unfilled && !is_unfilled(self) {
             self.jobs.report_damage(volume);
         }
         outcome
@@ -325,11 +325,22 @@ impl<Q: Queue> Store for ShardStore<Q> {
 
     fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
         let (version, needed) = self.volume(volume).needed_of_origin(extent);
-        let blocks = (0..=u8::MAX).zip(blocks).filter(|(block, _)| needed.contains(*block));
-        let blocks =
-            blocks.map(|(block, content)| PatchBlock { block, version, content }).collect();
-        let want =
-            Want { extent, gaps: Vec::from_iter(Some(version..version + 1)), ..Want::default() };
+        let flaw = self.jobs.want(&self.engine, volume, extent);
+        let mut blocks: Vec<_> = (0..=u8::MAX)
+            .zip(blocks)
+            .filter(|(block, _)| needed.contains(*block))
+            .map(|(block, content)| PatchBlock { block, version, content })
+            .collect();
+        // Only an unfilled extent is sure to have this version on the other replicas. In another, a
+        // damaged block of it could outrank their good one.
+        let is_good = |it: &PatchBlock| it.content != Content::Damaged;
+        let closes_gap = self.is_unfilled(volume, extent)
+            || (flaw.gaps.iter().any(|gap| gap.contains(&version)) && blocks.iter().all(is_good));
+        if !closes_gap {
+            blocks.retain(|it| is_good(it) && flaw.damaged.contains(&it.block));
+        }
+        let gaps = Vec::from_iter(closes_gap.then_some(version..version + 1));
+        let want = Want { extent, gaps, ..Want::default() };
         self.merge(ticket, volume, Patch { want, applied: version, blocks, ..Patch::default() });
     }
 
@@ -359,6 +370,10 @@ impl<Q: Queue> Store for ShardStore<Q> {
         let flawed = self.volume(volume).replica().flaws.extents().range(from..).take(1);
         let extent = flawed.chain(self.jobs.unreadable_extents(volume, from).take(1)).min()?;
         Some(self.jobs.want(&self.engine, volume, extent))
+    }
+
+    fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.jobs.has_unread(volume, extent)
     }
 
     fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {

@@ -9,6 +9,7 @@ mod connections;
 mod drives;
 mod exports;
 mod keys;
+mod last_copies;
 mod migrations;
 mod nodes;
 mod salvage;

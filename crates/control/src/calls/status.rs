@@ -32,6 +32,12 @@ pub struct Tally {
     first: BTreeSet<VolumeId>,
 }
 
+impl Tally {
+    pub fn first(&self) -> impl Iterator<Item = VolumeId> {
+        self.first.iter().copied().take(LISTED_MAX)
+    }
+}
+
 impl Controller {
     pub async fn status(&self) -> Result<api::Status> {
         let roster = self.fleet.roster();
@@ -77,6 +83,7 @@ impl Controller {
         if status.catalog != CatalogState::Old {
             problems.extend(self.volume_problems(&status));
             problems.extend(remedies);
+            problems.extend(self.last_copy_problems().await);
             problems.extend(self.node_problems(&status.nodes));
             problems.extend(self.control_problems());
             problems.extend(self.keys.issuer.problems(&roster.revoked));
@@ -139,7 +146,7 @@ impl Controller {
         absent.map(|(_, name)| name.clone()).collect()
     }
 
-    async fn named(&self, tally: Tally) -> api::Sample {
+    pub(super) async fn named(&self, tally: Tally) -> api::Sample {
         let name = async |id: VolumeId| {
             let row = or_else(
                 async { self.catalog.get::<VolumeName>(&id.to_string()).await.ok()? },
@@ -210,8 +217,9 @@ impl Controller {
             let (count, names) = (unreadable.count, list(&unreadable.first));
             problems.push(critical(
                 format!("{count} volumes have unreadable blocks, with no good copy: {names}"),
-                "If `baton volume copies` shows a whole copy that is set aside, salvage from that. \
-                 Otherwise write or trim those blocks again, as by restoring a backup.",
+                "If drives are failing, bring them back. If `baton volume copies` shows a whole copy \
+                 that is set aside, salvage from that. Otherwise write or trim those blocks again, as \
+                 by restoring a backup. Until then no old replica is erased, but by `baton volume write-off`.",
             ));
         }
         if set_aside.count > 0 {

@@ -130,7 +130,7 @@ impl Controller {
         let mut described = self.targets.describe(&volume).await?;
         let all_created = answers.iter().all(|answer| matches!(answer, Some(Ok(_))));
         for look in 1..=SETTLING_LOOKS {
-            if !all_created || described.description.is_whole() {
+            if !all_created || described.description.is_settled() {
                 break;
             }
             tokio::time::sleep(look * SETTLING_PAUSE).await;
@@ -209,7 +209,14 @@ impl Controller {
         let replicas: Vec<_> = description.replicas.iter().map(replica).collect();
         let current = replicas.iter().filter(|r| r.state == ReplicaState::Current).count();
         let unreadable_bytes = extent_bytes(description.unreadable_extents);
+        let is_filling = description.state.snapshots.origin().is_some();
         let reason = match unreadable_bytes >> 20 {
+            0 if description.is_fill_stalled => {
+                Some("it can't get the rest of the snapshot that it fills from".into())
+            }
+            0 if current >= REPLICAS && !description.are_copies_whole && !is_filling => {
+                Some("its replicas lack blocks that none in reach can give them".into())
+            }
             0 => (current < REPLICAS).then(|| {
                 let remedy =
                     self.remedy(description).map(|it| format!(": {it}")).unwrap_or_default();
@@ -228,7 +235,7 @@ impl Controller {
             replicas,
             health: if reason.is_some() { VolumeHealth::Degraded } else { VolumeHealth::Healthy },
             reason,
-            filling: description.state.snapshots.origin().is_some(),
+            filling: is_filling,
             ..as_catalogued(volume)
         }
     }

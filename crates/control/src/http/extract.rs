@@ -76,9 +76,9 @@ impl<S: Send + Sync> FromRequestParts<S> for Paged {
     }
 }
 
-pub struct Filtered(pub CopyFilter);
+pub struct Filtered<T = CopyFilter>(pub T);
 
-impl<S: Send + Sync> FromRequestParts<S> for Filtered {
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Filtered<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {

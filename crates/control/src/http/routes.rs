@@ -39,6 +39,7 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(salvage, plan_salvage))
             .routes(routes!(copies))
             .routes(routes!(discard))
+            .routes(routes!(plan_volume_write_off, write_off_volume))
             .routes(routes!(history))
             .routes(routes!(revert))
             .routes(routes!(take_snapshot, snapshots))
@@ -175,6 +176,28 @@ async fn discard(
 ) -> Result<Json<Copies>> {
     let intent = intent.taking(OF_VOLUME)?;
     repeat(|| control.discard(&name, &body, &intent)).await.map(Json)
+}
+
+/// Says what a write-off of this volume would give up. It changes nothing.
+#[utoipa::path(get, path = "/v1/volumes/{name}/write-off",
+    params(("name" = String, Path), WriteOffKind), responses((status = OK, body = WriteOffPlan)))]
+async fn plan_volume_write_off(
+    State(control): Control,
+    Label(name): Label,
+    Filtered(kind): Filtered<WriteOffKind>,
+) -> Result<Json<WriteOffPlan>> {
+    repeat(|| control.plan_volume_write_off(&name, kind.fill)).await.map(Json)
+}
+
+/// Gives up the old replicas that a move has kept, or the rest of a stalled fill.
+#[utoipa::path(post, path = "/v1/volumes/{name}/write-off", params(("name" = String, Path)),
+    request_body = VolumeWriteOff, responses((status = OK, body = Volume)))]
+async fn write_off_volume(
+    State(control): Control,
+    Label(name): Label,
+    Body(body): Body<VolumeWriteOff>,
+) -> Result<Json<Volume>> {
+    control.write_off_volume(&name, &body).await.map(Json)
 }
 
 /// Says which copy a salvage would take, and what would be lost. It changes nothing.

@@ -65,9 +65,7 @@ async fn leftover_as_of(
         return Ok(None);
     }
     let as_of = (description.state.salvages(), volume.placement.version);
-    // It may have the last good copy of a block.
-    let is_readable = description.unreadable_extents == 0;
-    Ok((is_readable && description.has_come_to(&volume.placement)).then_some(as_of))
+    Ok(description.has_come_to(&volume.placement).then_some(as_of))
 }
 
 pub async fn list(controller: &Controller, shard: ShardId) -> Result<Vec<VolumeId>> {

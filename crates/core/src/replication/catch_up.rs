@@ -90,7 +90,8 @@ pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot:
         let vote = cx.store.vote(group.volume);
         group.logged_at = cx.store.install(group.volume, vote, *state, &changed);
         group.applied = up_to;
-        group.whole = cx.store.is_sound(group.volume);
+        group.repaired = cx.store.is_sound(group.volume);
+        group.review_copy(cx);
         group.fate = Fate::Reload;
         cx.stats.snapshots_installed += 1;
     }

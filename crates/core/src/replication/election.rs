@@ -35,17 +35,17 @@ pub struct Followed {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     last: Stamp,
-    whole: bool,
+    repaired: bool,
     healthy: bool,
     /// Spreads a lost shard's volumes over the survivors. A new volume goes to its first member.
     lot: u64,
 }
 
 impl Rank {
-    fn new(volume: VolumeId, id: ReplicaId, last: Stamp, whole: bool, healthy: bool) -> Self {
+    fn new(volume: VolumeId, id: ReplicaId, last: Stamp, repaired: bool, healthy: bool) -> Self {
         let is_new = last.index == 0;
         let lot = if is_new { !id.0 } else { FxBuildHasher.hash_one((volume, last.epoch, id)) };
-        Self { last, whole, healthy, lot }
+        Self { last, repaired, healthy, lot }
     }
 }
 
@@ -249,9 +249,10 @@ impl Election {
         // Both survivors notice at about the same time. If each backed the other they would split
         // the vote, so the better placed one answers by standing itself.
         let is_healthy = cx.verdict() == Verdict::Healthy;
-        let ours = Rank::new(group.volume, group.me, group.log().last(), group.whole, is_healthy);
+        let ours =
+            Rank::new(group.volume, group.me, group.log().last(), group.repaired, is_healthy);
         let theirs =
-            Rank::new(group.volume, envelope.from, request.last, request.whole, request.healthy);
+            Rank::new(group.volume, envelope.from, request.last, request.repaired, request.healthy);
         if ours > theirs && self.should_stand(cx, group) && cx.now >= self.patient_until {
             self.stand(cx, group);
             return false;
@@ -286,7 +287,7 @@ impl Election {
     fn should_stand(&self, cx: &Context, group: &Group) -> bool {
         // A replica with data still to fetch would be no better than a target that is only sick.
         let may_stand =
-            self.target(cx, group).is_none() || (group.whole && self.wants_target(cx, group));
+            self.target(cx, group).is_none() || (group.repaired && self.wants_target(cx, group));
         !group.leads()
             && may_stand
             && group.raft.promotable()

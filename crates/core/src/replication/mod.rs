@@ -26,7 +26,8 @@ use baton_proto::{DiskId, Extent, Index, ReplicaId, Request, ShardId, Stamp, Tim
 pub use self::catch_up::join;
 use self::election::Election;
 use self::group::Group;
-use self::repair::{Repair, Verdict};
+use self::repair::Repair;
+pub use self::repair::Verdict;
 use self::source::Source;
 use self::target::Target;
 use crate::context::{Caller, Context};
@@ -150,9 +151,9 @@ impl Replica {
             StoreEvent::Merged { ticket, .. } => self.repairing(cx, |repair, cx, group| {
                 repair.handle_merged(cx, group, ticket);
             }),
-            StoreEvent::Damaged { .. } if is_active => repair.handle_damage(cx, group),
+            StoreEvent::Damaged { .. } if is_active => self.repairing(cx, Repair::handle_damage),
             // Repair begins once the disk is vouched for.
-            StoreEvent::Damaged { .. } => group.whole = false,
+            StoreEvent::Damaged { .. } => (group.repaired, group.is_whole) = (false, false),
         }
         self.settle(cx);
     }
@@ -202,37 +203,56 @@ impl Replica {
         }
     }
 
-    /// A fill waits for what this extent held before the entry at `index`. Returns whether there is
-    /// still hope of getting all of that.
-    pub fn mend(&mut self, cx: &mut Context, extent: Extent, index: Index) -> bool {
-        let (volume, origin) = (self.group.volume, self.group.state(cx).snapshots.origin());
-        if origin.is_some_and(|it| it.version < index) && cx.store.is_unfilled(volume, extent) {
+    /// A fill waits for what this extent held before the entry at `index`. Returns what repair has
+    /// found of that so far.
+    pub fn mend(&mut self, cx: &mut Context, extent: Extent, index: Index) -> Verdict {
+        let volume = self.group.volume;
+        let is_inherited = self.group.origin_version(cx).is_some_and(|version| version < index);
+        if is_inherited && cx.store.is_unfilled(volume, extent) {
             cx.want_fill(volume, Some(extent));
-            return true;
+            return Verdict::Postponed;
         }
-        let is_hopeless = self.repair.is_hopeless(extent);
+        let verdict = self.repair.finding(cx, &self.group, extent, is_inherited);
         if self.is_active() {
-            self.repairing(cx, |repair, cx, group| repair.fetch_now(cx, group, extent));
+            self.repairing(cx, |repair, cx, group| match is_inherited {
+                true => repair.fetch_now(cx, group, extent),
+                false => repair.fetch_from_members(cx, group, extent),
+            });
             self.settle(cx);
         }
-        !is_hopeless
+        verdict
     }
 
-    /// An attempt to fill this extent from the origin has ended.
-    pub fn handle_borrowed(&mut self, cx: &mut Context, extent: Extent, is_filled: bool) {
-        let verdict = if is_filled { Verdict::Sound } else { Verdict::Postponed };
-        if let Some(target) = &mut self.target {
-            target.handle_repaired(cx, &mut self.group, extent, verdict);
+    /// An attempt to get this extent from the origin has ended. `verdict` is on what it still lacks.
+    pub fn handle_borrowed(
+        &mut self,
+        cx: &mut Context,
+        extent: Extent,
+        verdict: Verdict,
+        is_awaited: bool,
+    ) {
+        if self.is_active() {
+            self.repairing(cx, |repair, cx, group| {
+                repair.handle_borrowed(cx, group, extent, verdict, is_awaited);
+            });
+            self.settle(cx);
         }
-        // The origin may have had no good copy of some block.
-        if is_filled && self.is_active() && !cx.store.is_sound(self.group.volume) {
-            self.repair.look_for_flaws(cx, &mut self.group);
-        }
-        self.settle(cx);
     }
 
+    pub fn is_fill_stalled(&self, cx: &Context) -> bool {
+        self.group.is_fill_stalled(cx)
+    }
+
+    pub fn lack_room_to_fill(&mut self, cx: &mut Context) {
+        self.group.note_fill_in_vain(cx);
+    }
+
+    /// Tells the target, if the origin has nothing more that this copy could use.
     pub fn report_filled(&mut self, cx: &mut Context, version: Index) {
         let is_active = self.is_active();
+        if !self.repair.is_done_with_origin(cx, &self.group) {
+            return;
+        }
         let Self { group, election, target, .. } = self;
         if let Some(target) = target {
             target.handle_filled(cx, group, group.me, version);
@@ -289,8 +309,11 @@ impl Replica {
         if self.is_at_rest {
             return;
         }
-        if !group.whole {
+        if !group.repaired {
             report.flawed_extents += cx.store.flawed_extents(group.volume);
+        }
+        if group.is_fill_stalled(cx) {
+            report.stalled_fills.add(group.volume);
         }
         let applied =
             group.applied.saturating_sub(std::mem::replace(&mut self.reported, group.applied));
@@ -298,7 +321,7 @@ impl Replica {
             volume: group.volume,
             requests: self.target.as_ref().map_or(0, |target| target.requests()),
             // One that is catching up has skipped most of them.
-            writes: if group.whole { applied.try_into().unwrap_or(u32::MAX) } else { 0 },
+            writes: if group.repaired { applied.try_into().unwrap_or(u32::MAX) } else { 0 },
         });
         // Every creation and target transfer leaves a moment with no target, which is no cause for alarm.
         let is_leaderless = self.target.is_none() && self.election.target(cx, group).is_none();
@@ -316,7 +339,7 @@ impl Replica {
         if is_calm && self.target.is_none() {
             group.free_buffers();
         }
-        self.is_at_rest = is_calm && group.whole;
+        self.is_at_rest = is_calm && group.is_whole;
     }
 
     /// An inactive replica ignores messages and alarms. So it must run no repair, which would never
@@ -329,24 +352,33 @@ impl Replica {
         if cx.identity.is_vouched_for(self.group.other_voters().map(|peer| peer.disk), caller) {
             self.vouched_for = true;
             self.election.plan(cx, &mut self.group);
-            if !self.group.whole {
+            if !self.group.is_whole {
+                self.group.review_copy(cx);
+            }
+            if !self.group.repaired {
                 self.repair.look_for_flaws(cx, &mut self.group);
             }
         }
     }
 
-    /// Takes a step of repair, and tells the target if that has made us whole.
+    /// Takes a step of repair, and tells the target if that has changed our condition.
     fn repairing(
         &mut self,
         cx: &mut Context,
         step: impl FnOnce(&mut Repair, &mut Context, &mut Group),
     ) {
-        let Self { group, repair, election, .. } = self;
-        let was_whole = group.whole;
+        let Self { group, repair, election, target, .. } = self;
+        let before = (group.repaired, group.is_whole);
         step(repair, cx, group);
-        if group.whole != was_whole
-            && let Some(target) = election.target(cx, group)
-        {
+        if !(group.repaired && group.is_whole) {
+            group.review_copy(cx);
+        }
+        if (group.repaired, group.is_whole) == before {
+            return;
+        }
+        if let Some(target) = target {
+            target.handle_own_condition();
+        } else if let Some(target) = election.target(cx, group) {
             group.tell(cx, target.id, group.appended(group.committed(), None));
         }
     }

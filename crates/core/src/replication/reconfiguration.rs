@@ -24,16 +24,22 @@ pub struct Configuration<'a> {
     placement: &'a Placement,
     members: Vec<Member>,
     conditions: Vec<Condition>,
+    /// Those that are current, and whose copies may stand in for one that is erased.
+    whole: Vec<ReplicaId>,
 }
 
 impl<'a> Configuration<'a> {
-    pub fn new(placement: &'a Placement, seen: impl Iterator<Item = (Member, Condition)>) -> Self {
+    pub fn new(
+        placement: &'a Placement,
+        seen: impl Iterator<Item = (Member, Condition)>,
+        whole: Vec<ReplicaId>,
+    ) -> Self {
         let (mut members, conditions): (Vec<_>, _) = seen.unzip();
         // A node may have been carried to another rack since its replica was added.
         for (shard, rack) in placement.shards.iter().zip(placement.racks) {
             members.iter_mut().filter(|m| m.shard.node == shard.node).for_each(|m| m.rack = rack);
         }
-        Self { placement, members, conditions }
+        Self { placement, members, conditions, whole }
     }
 
     /// A member that is added gets `new_id`. `disk_of` knows the disks of the shards in touch.
@@ -77,7 +83,10 @@ impl<'a> Configuration<'a> {
     fn is_useless(&self, member: &Member) -> bool {
         let is_lost = self.condition(member) == Condition::Lost;
         match member.role {
-            Learner => is_lost || !self.is_placed(member),
+            // It may have been given what the voters have lost since.
+            Learner => {
+                is_lost || (!self.is_placed(member) && self.voters().any(|it| self.is_whole(it)))
+            }
             Demoted => is_lost,
             _ => is_lost && self.voters().count() >= REPLICAS,
         }
@@ -120,11 +129,22 @@ impl<'a> Configuration<'a> {
         })
     }
 
-    /// A replica that has voted is removed only once the three that are placed lack nothing.
+    /// A replica that has voted is removed only once the three that are placed are whole.
     fn retirement(&self) -> Option<Change> {
-        let settled = self.voters().filter(|voter| self.is_placed(voter) && self.is_current(voter));
+        let settled = self.voters().filter(|voter| self.is_placed(voter) && self.is_whole(voter));
         let spare = self.members.iter().find(|member| !self.is_placed(member))?;
         (settled.count() == REPLICAS).then_some(Change::Remove(spare.id))
+    }
+
+    /// Whether this member is kept only because those three are not whole.
+    pub fn is_kept(&self, id: ReplicaId) -> bool {
+        let settled = self.voters().filter(|voter| self.is_placed(voter) && self.is_current(voter));
+        settled.count() == REPLICAS
+            && self.members.iter().any(|member| member.id == id && !self.is_placed(member))
+    }
+
+    fn is_whole(&self, member: &Member) -> bool {
+        self.whole.contains(&member.id)
     }
 
     fn voters(&self) -> impl Iterator<Item = &Member> {
@@ -170,14 +190,31 @@ mod tests {
 
     /// Makes the next change, and returns whether there was one.
     fn step(state: &mut State, conditions: impl Iterator<Item = Condition>) -> bool {
-        let seen = state.members.iter().copied().zip(conditions);
-        let configuration = Configuration::new(&state.placement, seen);
+        let seen: Vec<_> = state.members.iter().copied().zip(conditions).collect();
+        let whole = seen.iter().filter(|it| it.1 == Condition::Current).map(|it| it.0.id).collect();
+        let configuration = Configuration::new(&state.placement, seen.into_iter(), whole);
         state.last_member.0 += 1;
         let Some(change) = configuration.next_change(state.last_member, |_| Some(DiskId(0))) else {
             return false;
         };
         state.members = configuration.into_members_after(change);
         true
+    }
+
+    #[test]
+    fn a_member_outside_the_placement_is_kept_until_whole_copies_stand_in_for_it() {
+        for (role, needed) in [(Demoted, 3), (Learner, 1)] {
+            let mut state = State::new(1, [0, 4, 8].map(site));
+            let ((shard, rack, disk), id) = (site(12), ReplicaId(4));
+            state.members.push(Member { id, shard, rack, disk, role });
+            for count in 0..=3 {
+                let seen = state.members.iter().map(|member| (*member, Condition::Current));
+                let whole = (1..=count).map(ReplicaId).collect();
+                let change = Configuration::new(&state.placement, seen, whole)
+                    .next_change(ReplicaId(5), |_| None);
+                assert_eq!(change, (count >= needed).then_some(Change::Remove(id)), "{role:?}");
+            }
+        }
     }
 
     proptest! {

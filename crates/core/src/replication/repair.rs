@@ -1,28 +1,57 @@
 //! Fetching what a replica lacks from the others: the gaps that a snapshot left, and damage.
 //!
 //! A background pass goes over the flawed extents in order, a few at a time, and its sources set the
-//! pace. A read that meets a flaw has its extent fetched at once. Either way each voter is asked in
-//! turn, until the extent is sound or nobody has any more to give.
+//! pace. A read that meets a flaw has its extent fetched at once. Either way each member is asked in
+//! turn, and then the origin if there is one, until the extent is sound or nobody has any more to give.
 
 use baton_proto::peer::{Body, Content, Patch, Space, Want};
 use baton_proto::planted::Bug;
-use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, ShardId, Time};
+use baton_proto::{Extent, Index, Member, MemberRole, ReplicaId, ShardId, Time, VolumeCopy};
 use roaring::RoaringBitmap;
 
 use super::group::Group;
 use crate::context::Context;
 use crate::flow::FETCHES_PER_VOLUME;
 use crate::store::Ticket;
-use crate::tuning::{FETCH_TIME, RETRY_HOPELESS_AFTER};
+use crate::tuning::{AWAY_FOR_GOOD, FETCH_TIME, RECENT, RETRY_HOPELESS_AFTER};
 
-/// How the repair of an extent ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How the repair of an extent ended. Of two sources' verdicts, the earlier here stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
     Sound,
-    /// A voter that might help can't be asked now, or some disk may yet read its copy.
+    /// A member that might help can't be asked now, or some disk may yet read its copy.
     Postponed,
-    /// Every voter has answered, and some of it is still lacking.
-    Hopeless,
+    /// Only a learner, the origin or a member that is being replaced might help. Reads wait for that
+    /// one, but the volume's rebuild does not.
+    Away,
+    /// All have answered, and some drive has long failed to read its copy. Reads are refused, but the
+    /// block is not lost, and nothing that may hold it is given up.
+    Unreadable,
+    /// All have answered, and none has it.
+    Lost,
+}
+
+impl Verdict {
+    /// Whether it is of no use to wait.
+    pub fn is_hopeless(self) -> bool {
+        self >= Self::Unreadable
+    }
+}
+
+/// The extents whose last repair was hopeless, as far as some sources go.
+#[derive(Default)]
+struct Findings {
+    unreadable: RoaringBitmap,
+    lost: RoaringBitmap,
+}
+
+/// What is known of one origin.
+#[derive(Default)]
+struct OriginNotes {
+    version: Option<Index>,
+    findings: Findings,
+    /// Since when it has lent nothing that was asked of it.
+    silent_since: Option<Time>,
 }
 
 struct Job {
@@ -30,7 +59,13 @@ struct Job {
     /// An answer from a replica that has applied less than this proves nothing.
     applied: Index,
     asked: Vec<ReplicaId>,
-    answered: usize,
+    answered: Vec<ReplicaId>,
+    /// One of them has a copy that its drive fails to read.
+    has_met_unread: bool,
+    /// The origin's verdict, once it has been asked or if it is not to be.
+    borrowed: Option<Verdict>,
+    /// It is also for the origin's blocks in an unfilled extent, since the origin has not lent them.
+    fills: bool,
     step: Step,
     /// The source of the patch in hand has more versions, from this one on.
     more: Option<(ReplicaId, Index)>,
@@ -44,8 +79,16 @@ struct Job {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
-    Fetching { from: ReplicaId, until: Time },
-    Merging { from: ReplicaId, ticket: Ticket },
+    Fetching {
+        from: ReplicaId,
+        until: Time,
+    },
+    Merging {
+        from: ReplicaId,
+        ticket: Ticket,
+    },
+    /// From the origin. The shard's fills see to that.
+    Borrowing,
 }
 
 #[derive(Default)]
@@ -67,8 +110,13 @@ pub struct Repair {
     pass: Pass,
     /// This pass has left something that another might mend.
     postponed: bool,
-    /// The extents whose last repair was hopeless.
-    hopeless: RoaringBitmap,
+    /// Or something that is only out of reach or unreadable.
+    is_unsure: bool,
+    /// When a gap was first left open for a source that is away.
+    away_since: Option<Time>,
+    /// By the members' answers.
+    findings: Findings,
+    origin: OriginNotes,
     /// Ended jobs, for the reads that wait on them.
     pub verdicts: Vec<(Extent, Verdict)>,
 }
@@ -79,7 +127,7 @@ impl Repair {
         match self.pass {
             Pass::At(_) | Pass::Full(_) | Pass::Ending => self.postponed = true,
             Pass::None | Pass::Due(_) => {
-                (self.pass, self.postponed) = (Pass::At(0), false);
+                (self.pass, self.postponed, self.is_unsure) = (Pass::At(0), false, false);
                 enqueue(cx, group, false);
             }
         }
@@ -112,23 +160,97 @@ impl Repair {
 
     /// The new damage may lie in an extent that was hopeless, and yet be curable.
     pub fn handle_damage(&mut self, cx: &mut Context, group: &mut Group) {
-        self.hopeless.clear();
+        group.repaired &= cx.store.is_sound(group.volume);
+        (self.findings, self.origin.findings) = Default::default();
+        for job in &mut self.jobs {
+            job.borrowed.take_if(|verdict| verdict.is_hopeless());
+        }
         self.look_for_flaws(cx, group);
     }
 
-    pub fn is_hopeless(&self, extent: Extent) -> bool {
-        self.hopeless.contains(extent)
+    /// What the extent's last repair found among the members, and perhaps at the origin too.
+    pub fn finding(
+        &mut self,
+        cx: &Context,
+        group: &Group,
+        extent: Extent,
+        with_origin: bool,
+    ) -> Verdict {
+        let needs_origin = with_origin && may_need_origin(cx, group, extent);
+        let at_origin = needs_origin.then(|| self.origin.of(cx, group).findings.get(extent));
+        self.findings.get(extent).min(at_origin.unwrap_or(Verdict::Lost))
+    }
+
+    /// Whether the copy is whole but for what its origin can never give it.
+    pub fn is_done_with_origin(&mut self, cx: &Context, group: &Group) -> bool {
+        let Some(version) = group.origin_version(cx) else { return true };
+        let (volume, findings) = (group.volume, &self.origin.of(cx, group).findings);
+        let next_flaw = |from| cx.store.next_flaw(volume, from);
+        let mut flaws = std::iter::successors(next_flaw(0), |it| next_flaw(it.extent + 1));
+        let is_beyond_help =
+            |flaw: Want| !flaw.may_be_of(version) || findings.get(flaw.extent) == Verdict::Lost;
+        VolumeCopy { flawed_extents: 0, ..cx.store.outline(volume) }.is_whole()
+            && flaws.all(is_beyond_help)
+    }
+
+    /// The origin has been asked for this extent, for a job or for a fill.
+    pub fn handle_borrowed(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        extent: Extent,
+        verdict: Verdict,
+        is_awaited: bool,
+    ) {
+        let (volume, origin) = (group.volume, self.origin.of(cx, group));
+        let (is_lent, is_unfilled) = (verdict.is_hopeless(), cx.store.is_unfilled(volume, extent));
+        let is_flawed = cx.store.flaw(volume, extent).is_some();
+        origin.findings.set(extent, if is_flawed { verdict } else { Verdict::Sound });
+        origin.silent_since = (!is_lent).then(|| origin.silent_since.unwrap_or(cx.now));
+        let is_long_silent = origin.silent_since.is_some_and(|since| cx.now - since >= RECENT);
+        match verdict {
+            Verdict::Lost => group.fill_stalled_since = None,
+            _ if is_unfilled || is_flawed => group.note_fill_in_vain(cx),
+            _ => {}
+        }
+        // The other members may have filled it already.
+        let fills = is_unfilled && cx.health().space < Space::Scarce;
+        let job = self.jobs.iter().position(|job| job.want.extent == extent);
+        match job.map(|at| (at, self.jobs[at].step)) {
+            Some((at, Step::Borrowing)) => {
+                let job = Job { borrowed: Some(verdict), ..self.jobs.swap_remove(at) };
+                return self.proceed(cx, group, job);
+            }
+            Some((at, _)) if fills && is_awaited => {
+                let job = &mut self.jobs[at];
+                (job.borrowed, job.fills) = (Some(verdict), true);
+                return self.fetch_now(cx, group, extent);
+            }
+            None if fills && (is_awaited || is_long_silent) => {
+                let job = Job { borrowed: Some(verdict), fills, is_awaited, ..Job::new(extent) };
+                return self.proceed(cx, group, job);
+            }
+            _ => {}
+        }
+        self.verdicts.push((extent, if is_unfilled { Verdict::Postponed } else { Verdict::Sound }));
+        if is_lent && is_flawed {
+            // The origin had no good copy of some block, and a member may.
+            self.findings.set(extent, Verdict::Sound);
+            group.repaired = false;
+            self.look_for_flaws(cx, group);
+        }
     }
 
     /// The shard has room for one more background job, and it is this volume's turn.
     pub fn next(&mut self, cx: &mut Context, group: &mut Group) {
         let Pass::At(from) = self.pass else { return };
-        let can_fetch = cx.health().space == Space::Ample
-            && sources(group).any(|peer| cx.peers.reach(peer).is_some());
+        let has_source = sources(group).any(|peer| cx.peers.reach(peer).is_some())
+            || group.origin_version(cx).is_some();
+        let can_fetch = cx.health().space == Space::Ample && has_source;
         match cx.store.next_flaw(group.volume, from) {
             Some(want) if can_fetch => {
                 self.pass = Pass::Full(want.extent + 1);
-                self.start(cx, group, want.extent, true);
+                self.start(cx, group, Job { paced: true, ..Job::new(want.extent) });
                 self.resume_pass(cx, group);
             }
             left => {
@@ -141,7 +263,7 @@ impl Repair {
 
     /// A read waits for this extent, so it is fetched at once.
     pub fn fetch_now(&mut self, cx: &mut Context, group: &mut Group, extent: Extent) {
-        self.start(cx, group, extent, false);
+        self.start(cx, group, Job { is_awaited: true, ..Job::new(extent) });
         // The background pass may have asked for it already, and be waiting in a queue.
         let is_queued = |job: &&mut Job| job.want.extent == extent && !job.is_awaited;
         if let Some(job) = self.jobs.iter_mut().find(is_queued) {
@@ -149,6 +271,16 @@ impl Repair {
             if let Step::Fetching { from, .. } = job.step {
                 job.ask(cx, group, from);
             }
+        }
+    }
+
+    /// The same, for what is older than the origin. A fill waits for it, and so can't be waited for.
+    pub fn fetch_from_members(&mut self, cx: &mut Context, group: &mut Group, extent: Extent) {
+        let borrowed = Some(Verdict::Away);
+        let job = Job { is_awaited: true, borrowed, ..Job::new(extent) };
+        match self.jobs.iter().any(|job| job.want.extent == extent) {
+            true => self.fetch_now(cx, group, extent),
+            false => self.proceed(cx, group, job),
         }
     }
 
@@ -181,9 +313,10 @@ impl Repair {
         job.more = patch.more_from.map(|version| (from, version));
         let was_asked = matches!(job.step, Step::Fetching { from: asked, .. } if asked == from);
         // A slow answer from an earlier source is as good, or none might ever be in time.
-        job.answered += usize::from(
-            was_asked && patch.applied >= job.applied && job.learns_nothing_more(&patch),
-        );
+        if was_asked && patch.applied >= job.applied && job.learns_nothing_more(&patch) {
+            job.answered.push(from);
+        }
+        job.has_met_unread |= patch.has_unread;
         let data = patch.blocks.iter().filter(|block| matches!(block.content, Content::Data(_)));
         cx.stats.repaired_blocks += data.count() as u64;
         let ticket = cx.ticket();
@@ -194,7 +327,7 @@ impl Repair {
     pub fn handle_merged(&mut self, cx: &mut Context, group: &mut Group, ticket: Ticket) {
         // A full disk takes nothing from a patch, which is no sign that the patch had nothing.
         if cx.store.health(cx.now).space == Space::Exhausted {
-            self.jobs.iter_mut().for_each(|job| job.answered = 0);
+            self.jobs.iter_mut().for_each(|job| job.answered.clear());
         }
         let merged = self.jobs.iter().enumerate().find_map(|(at, job)| match job.step {
             Step::Merging { from, ticket: its } if its == ticket => Some((at, from)),
@@ -234,26 +367,15 @@ impl Repair {
         cx.repairs_mut().note_ended(self.jobs.iter().filter(|job| job.paced).count());
     }
 
-    fn start(&mut self, cx: &mut Context, group: &mut Group, extent: Extent, paced: bool) {
-        if self.jobs.iter().all(|job| job.want.extent != extent) {
-            let want = Want { extent, ..Want::default() };
-            let step = Step::Merging { from: group.me, ticket: 0 };
-            if paced {
+    fn start(&mut self, cx: &mut Context, group: &mut Group, job: Job) {
+        if self.jobs.iter().all(|other| other.want.extent != job.want.extent) {
+            if job.paced {
                 cx.repairs_mut().note_started();
             }
-            let (asked, lost, is_awaited) = (Vec::new(), Vec::new(), !paced);
-            let job = Job {
-                want,
-                applied: 0,
-                asked,
-                answered: 0,
-                step,
-                more: None,
-                lost,
-                paced,
-                is_awaited,
-            };
             self.proceed(cx, group, job);
+        } else if job.paced {
+            // The one that is under way may leave the origin out.
+            self.is_unsure = true;
         }
     }
 
@@ -266,11 +388,14 @@ impl Repair {
         }
     }
 
-    /// Asks the next voter for what the job's extent still lacks, or ends the job.
+    /// Asks the next source for what the job's extent still lacks, or ends the job.
     fn proceed(&mut self, cx: &mut Context, group: &mut Group, mut job: Job) {
         let extent = job.want.extent;
-        let Some(want) = cx.store.next_flaw(group.volume, extent).filter(|w| w.extent == extent)
-        else {
+        let unfilled = group
+            .origin_version(cx)
+            .filter(|_| job.fills && cx.store.is_unfilled(group.volume, extent))
+            .map(|it| Want { extent, gaps: Vec::from_iter(Some(it..it + 1)), ..Want::default() });
+        let Some(want) = cx.store.flaw(group.volume, extent).or(unfilled) else {
             return self.end(cx, group, &job, Verdict::Sound);
         };
         if let Some((source, version)) = job.more.take() {
@@ -281,43 +406,94 @@ impl Repair {
         job.want.from = 0;
         job.lost.clear();
         if want != job.want {
-            job = Job { want, applied: group.applied, asked: Vec::new(), answered: 0, ..job };
+            let (asked, answered, has_met_unread) = Default::default();
+            job = Job { want, applied: group.applied, asked, answered, has_met_unread, ..job };
         }
         let unasked = sources(group).filter(|peer| !job.asked.contains(&peer.id));
-        let unasked = unasked.filter_map(|peer| Some((peer.id, cx.peers.reach(peer)?)));
+        let unasked = unasked.filter_map(|peer| Some((peer, cx.peers.reach(peer)?)));
         // Of the healthy shards, the target's is the surest to have applied all that we lack.
-        let best = unasked
-            .min_by_key(|(id, peer)| (peer.verdict().is_slow(), id.0 != group.raft.leader_id));
-        match best {
-            Some((from, _)) => {
-                job.asked.push(from);
-                job.ask(cx, group, from);
-                self.jobs.push(job);
+        let best = unasked.min_by_key(|(member, peer)| {
+            (is_learner(member), peer.verdict().is_slow(), member.id.0 != group.raft.leader_id)
+        });
+        if let Some(from) = best.map(|(member, _)| member.id) {
+            job.asked.push(from);
+            job.ask(cx, group, from);
+            return self.jobs.push(job);
+        }
+
+        let mut verdict = self.judge_members(cx, group, &job);
+        if cx.store.flaw(group.volume, extent).is_some() {
+            self.findings.set(extent, verdict);
+        }
+        if may_need_origin(cx, group, extent) {
+            let known = self.origin.of(cx, group).findings.get(extent);
+            let is_unfilled = cx.store.is_unfilled(group.volume, extent);
+            let borrowed =
+                job.borrowed.or((known == Verdict::Lost && !is_unfilled).then_some(known));
+            // A wider gap is the members' to close, for as long as they may.
+            let is_due = verdict.is_hopeless() || !job.want.damaged.is_empty();
+            if borrowed.is_none() && is_due {
+                cx.want_fill(group.volume, Some(extent));
+                return self.jobs.push(Job { step: Step::Borrowing, ..job });
             }
-            None if job.answered == sources(group).count()
-                && !cx.store.may_yet_read(group.volume, extent) =>
-            {
-                tracing::error!(volume = %group.volume, extent, "no replica has a good copy");
-                self.end(cx, group, &job, Verdict::Hopeless);
+            verdict = verdict.min(borrowed.unwrap_or(Verdict::Away));
+        }
+        self.end(cx, group, &job, verdict);
+    }
+
+    /// Every member in reach has been asked.
+    fn judge_members(&self, cx: &Context, group: &Group, job: &Job) -> Verdict {
+        let (volume, extent) = (group.volume, job.want.extent);
+        let silent = || sources(group).filter(|member| !job.answered.contains(&member.id));
+        let is_away = |member: &Member| cx.peers.reach(member).is_none();
+        let is_outside =
+            |it: &Member| is_learner(it) || is_away(it) && !group.placed.contains(&it.shard);
+        let has_unread = job.has_met_unread || cx.store.has_unread(volume, extent);
+        // Those that are away had their say the last time.
+        let was_lost = !has_unread && self.findings.get(extent) == Verdict::Lost;
+        match () {
+            () if cx.store.may_yet_read(volume, extent) => Verdict::Postponed,
+            () if was_lost && silent().all(is_away) => Verdict::Lost,
+            () if !silent().all(is_outside) => Verdict::Postponed,
+            () if silent().next().is_some() => Verdict::Away,
+            () if has_unread => Verdict::Unreadable,
+            () => {
+                if cx.store.flaw(volume, extent).is_some() {
+                    tracing::error!(%volume, extent, "no replica has a good copy");
+                }
+                Verdict::Lost
             }
-            None => self.end(cx, group, &job, Verdict::Postponed),
         }
     }
 
     fn end(&mut self, cx: &mut Context, group: &mut Group, job: &Job, verdict: Verdict) {
+        let extent = job.want.extent;
         cx.repairs_mut().note_ended(job.paced.into());
         self.resume_pass(cx, group);
         if verdict == Verdict::Sound {
             cx.repairs_mut().note_repaired();
+            self.findings.set(extent, verdict);
+            self.origin.findings.set(extent, verdict);
         }
-        self.postponed |= verdict == Verdict::Postponed;
-        group.has_lost_blocks |= verdict == Verdict::Hopeless;
-        match verdict {
-            Verdict::Hopeless => _ = self.hopeless.insert(job.want.extent),
-            Verdict::Sound => _ = self.hopeless.remove(job.want.extent),
-            Verdict::Postponed => {}
+        if job.fills && !cx.store.is_unfilled(group.volume, extent) {
+            group.fill_stalled_since = None;
+            cx.want_fill(group.volume, None);
         }
-        self.verdicts.push((job.want.extent, verdict));
+        if verdict != Verdict::Sound && cx.store.flaw(group.volume, extent).is_some() {
+            // A replica that lacks whole writes is no stand-in for one that is only restarting.
+            let is_awaited = verdict == Verdict::Away
+                && !job.want.gaps.is_empty()
+                && cx.now - *self.away_since.get_or_insert(cx.now) < AWAY_FOR_GOOD;
+            self.postponed |= verdict == Verdict::Postponed || is_awaited;
+            self.is_unsure |= verdict != Verdict::Lost;
+            group.has_lost_blocks |= verdict.is_hopeless();
+            // A fill has brought damage, and no pass would come to it.
+            if matches!(self.pass, Pass::None) {
+                group.repaired = false;
+                self.look_for_flaws(cx, group);
+            }
+        }
+        self.verdicts.push((extent, verdict));
         self.maybe_end_pass(cx, group);
     }
 
@@ -327,23 +503,78 @@ impl Repair {
         }
         let is_sound = cx.store.is_sound(group.volume);
         self.postponed |= cx.store.is_verifying(group.volume);
-        // What nobody has must not keep a rebuilt replica from ever taking its place.
-        let whole = is_sound || !self.postponed;
-        if whole && !group.whole && !Bug::WholeBeforeDurable.is_planted() {
+        // What nobody can give must not keep a rebuilt replica from ever taking its place.
+        let repaired = is_sound || !self.postponed;
+        if repaired && !group.repaired && !Bug::WholeBeforeDurable.is_planted() {
             group.logged_at = cx.store.sync();
         }
-        group.whole = whole;
+        group.repaired = repaired;
         group.has_lost_blocks &= !is_sound;
+        self.away_since.take_if(|_| is_sound);
         self.pass = Pass::None;
         if !is_sound {
-            let at = cx.now + if whole { RETRY_HOPELESS_AFTER } else { FETCH_TIME / 4 };
+            let at = cx.now
+                + match repaired {
+                    false => FETCH_TIME / 4,
+                    true if self.is_unsure => FETCH_TIME,
+                    true => RETRY_HOPELESS_AFTER,
+                };
             self.pass = Pass::Due(at);
             group.wake_by(cx, at);
         }
     }
 }
 
+impl Findings {
+    fn get(&self, extent: Extent) -> Verdict {
+        match () {
+            () if self.lost.contains(extent) => Verdict::Lost,
+            () if self.unreadable.contains(extent) => Verdict::Unreadable,
+            () => Verdict::Postponed,
+        }
+    }
+
+    /// What is lost stays so, though a source can't be asked again.
+    fn set(&mut self, extent: Extent, verdict: Verdict) {
+        self.unreadable.remove(extent);
+        match verdict {
+            Verdict::Sound => _ = self.lost.remove(extent),
+            Verdict::Postponed | Verdict::Away => {}
+            Verdict::Unreadable => _ = (self.lost.remove(extent), self.unreadable.insert(extent)),
+            Verdict::Lost => _ = self.lost.insert(extent),
+        }
+    }
+}
+
+impl OriginNotes {
+    /// Those of an earlier origin are dropped.
+    fn of(&mut self, cx: &Context, group: &Group) -> &mut Self {
+        let version = group.origin_version(cx);
+        if self.version != version {
+            *self = Self { version, ..Self::default() };
+        }
+        self
+    }
+}
+
 impl Job {
+    fn new(extent: Extent) -> Self {
+        Self {
+            want: Want { extent, ..Want::default() },
+            applied: 0,
+            asked: Vec::new(),
+            answered: Vec::new(),
+            has_met_unread: false,
+            borrowed: None,
+            fills: false,
+            step: Step::Borrowing,
+            more: None,
+            lost: Vec::new(),
+            paced: false,
+            is_awaited: false,
+        }
+    }
+
     /// Whether this is the source's last patch, and it has none of the blocks that we found damaged.
     /// If it has one that we still lack afterwards, our disk is failing, and the block is not lost.
     fn learns_nothing_more(&mut self, patch: &Patch) -> bool {
@@ -354,8 +585,8 @@ impl Job {
     }
 
     fn ask(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
-        // A target that is not whole holds up its volume, and is not a matter for the background.
-        let is_awaited = self.is_awaited || (group.leads() && !group.whole);
+        // A target that lacks data holds up its volume, and is not a matter for the background.
+        let is_awaited = self.is_awaited || (group.leads() && !group.repaired);
         let until = cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
         self.step = Step::Fetching { from, until };
         group.tell(cx, from, Body::Fetch { want: self.want.clone(), is_awaited });
@@ -363,13 +594,23 @@ impl Job {
     }
 }
 
-/// The other members that may hold one of the two copies of an acknowledged write.
+/// Any other member may hold the last good copy of a block.
 fn sources(group: &Group) -> impl Iterator<Item = &Member> {
-    group.members.iter().filter(|m| m.id != group.me && m.role != MemberRole::Learner)
+    group.members.iter().filter(|member| member.id != group.me)
+}
+
+fn is_learner(member: &Member) -> bool {
+    member.role == MemberRole::Learner
+}
+
+/// Whether the volume's origin may have some of what the extent lacks.
+fn may_need_origin(cx: &Context, group: &Group, extent: Extent) -> bool {
+    group.origin_version(cx).is_some_and(|it| cx.store.may_lack_origin(group.volume, extent, it))
 }
 
 /// Volumes with the fewest copies are repaired first.
 fn enqueue(cx: &mut Context, group: &Group, has_begun: bool) {
-    let copies = sources(group).filter(|source| cx.peers.reach(source).is_some()).count();
+    let is_copy = |source: &&Member| !is_learner(source) && cx.peers.reach(source).is_some();
+    let copies = sources(group).filter(is_copy).count();
     cx.repairs_mut().push(group.volume, copies, has_begun);
 }

@@ -4,6 +4,9 @@
 //! of its replicas borrows those extents from any replica of the origin, and merges them as it
 //! would a patch. Whatever has been written or trimmed since has a higher version, and so stays.
 //!
+//! Until the origin is let go it is also repair's last source, and the other members stand in for an
+//! origin that lends nothing.
+//!
 //! ```text
 //!  unfilled ──(in the background, or at once for a read)──▶ filled ──(all members are)──▶ `Filled`
 //! ```
@@ -17,6 +20,7 @@ use baton_proto::{Extent, Index, Origin, Position, ShardId, Time, VolumeId};
 
 use super::Shard;
 use crate::peers::Touch;
+use crate::replication::Verdict;
 use crate::store::{Store, Ticket};
 use crate::tuning::{FETCH_TIME, REPLICAS_PER_TURN};
 
@@ -28,6 +32,8 @@ pub struct Fills {
     /// The volumes that have an origin, by when each is next due.
     due: BTreeSet<(Time, VolumeId)>,
     due_at: BTreeMap<VolumeId, Time>,
+    /// Where each that has stalled goes on from, so that an extent that can't be had holds up no other.
+    next: BTreeMap<VolumeId, Extent>,
     borrowing: BTreeMap<(VolumeId, Extent), Borrowing>,
     /// Loans that have been merged. Each is repaid, and gives up its place, once it is on the disk.
     flushing: Vec<(Position, ShardId, Loan)>,
@@ -52,6 +58,7 @@ enum Step {
         lender: ShardId,
         loan: Loan,
         ticket: Ticket,
+        is_final: bool,
     },
 }
 
@@ -64,6 +71,7 @@ impl Fills {
     /// The volume's replica is gone, and the store may never end what it had begun for it.
     pub fn forget(&mut self, volume: VolumeId) {
         self.unschedule(volume);
+        self.next.remove(&volume);
         self.borrowing.retain(|(borrower, _), _| *borrower != volume);
     }
 
@@ -71,9 +79,11 @@ impl Fills {
         self.merging(ticket).is_some()
     }
 
-    fn merging(&self, wanted: Ticket) -> Option<(ShardId, Loan)> {
+    fn merging(&self, wanted: Ticket) -> Option<(ShardId, Loan, bool)> {
         self.borrowing.values().find_map(|it| match it.step {
-            Step::Merging { lender, loan, ticket } if ticket == wanted => Some((lender, loan)),
+            Step::Merging { lender, loan, ticket, is_final } if ticket == wanted => {
+                Some((lender, loan, is_final))
+            }
             _ => None,
         })
     }
@@ -130,12 +140,21 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    pub(super) fn handle_lent(&mut self, lender: ShardId, loan: Loan, blocks: Vec<Content>) {
+    pub(super) fn handle_lent(
+        &mut self,
+        lender: ShardId,
+        loan: Loan,
+        blocks: Vec<Content>,
+        is_final: bool,
+    ) {
         let Loan { borrower: volume, version, extent, .. } = loan;
         let borrowing = self.fills.borrowing.get(&(volume, extent)).copied();
+        let is_awaited = borrowing.is_some_and(|it| it.is_awaited);
         // An answer that comes after its time is as good, or none might ever be in time.
         let is_wanted = self.origin(volume).is_some_and(|origin| origin.version == version)
             && borrowing.is_none_or(|it| it.deadline().is_some())
+            // What the origin only fails to read is left unfilled, unless a read needs the rest.
+            && (is_final || is_awaited)
             && self.may_fill(volume, extent, version);
         if !is_wanted || blocks.len() != EXTENT_BLOCKS as usize {
             self.repay(lender, loan);
@@ -147,17 +166,27 @@ impl<S: Store + 'static> Shard<S> {
             }
             return;
         }
-        let (ticket, is_awaited) = (self.cx().ticket(), borrowing.is_some_and(|it| it.is_awaited));
-        let step = Step::Merging { lender, loan, ticket };
+        let ticket = self.cx().ticket();
+        let step = Step::Merging { lender, loan, ticket, is_final };
         self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
         self.cx.store.fill(ticket, volume, extent, blocks);
     }
 
     pub(super) fn handle_loan_merged(&mut self, ticket: Ticket) {
-        if let Some((lender, loan)) = self.fills.merging(ticket) {
+        if let Some((lender, loan, is_final)) = self.fills.merging(ticket) {
             self.cx.stats.filled_extents += 1;
             self.fills.flushing.push((self.cx.store.sync(), lender, loan));
-            self.end_borrowing(loan.borrower, loan.extent);
+            let (Loan { borrower: volume, extent, .. }, store) = (loan, &self.cx.store);
+            // A disk that is full or failing may have taken nothing.
+            let is_taken = !store.is_unfilled(volume, extent)
+                && store.health(self.cx.now).space != Space::Exhausted;
+            let verdict = match is_taken {
+                false => Verdict::Away,
+                true if is_final && !store.has_unread(volume, extent) => Verdict::Lost,
+                true => Verdict::Unreadable,
+            };
+            let is_awaited = self.fills.borrowing[&(volume, extent)].is_awaited;
+            self.end_borrowing(volume, extent, verdict, is_awaited);
         }
     }
 
@@ -169,28 +198,36 @@ impl<S: Store + 'static> Shard<S> {
     /// A revert must know what has changed before it, so repair goes first unless that is hopeless.
     fn may_fill(&mut self, volume: VolumeId, extent: Extent, version: Index) -> bool {
         let store = &self.cx.store;
-        if !store.is_unfilled(volume, extent) || store.health(self.cx.now).space >= Space::Scarce {
+        if !store.may_lack_origin(volume, extent, version)
+            || store.health(self.cx.now).space >= Space::Scarce
+        {
             return false;
         }
-        let flaw = store.next_flaw(volume, extent).filter(|flaw| flaw.extent == extent);
+        let flaw = store.flaw(volume, extent);
         let mut must_wait =
             flaw.is_some_and(|flaw| flaw.gaps.iter().any(|gap| gap.start < version));
         if must_wait {
-            self.with(volume, |replica, cx| must_wait = replica.mend(cx, extent, version));
+            self.with(volume, |replica, cx| {
+                must_wait = !replica.mend(cx, extent, version).is_hopeless()
+            });
         }
         !must_wait
     }
 
     fn fill_next(&mut self, volume: VolumeId) {
-        let Some(origin) = self.origin(volume) else { return self.fills.unschedule(volume) };
+        let Some(origin) = self.origin(volume) else {
+            self.fills.next.remove(&volume);
+            return self.fills.unschedule(volume);
+        };
         self.fills.schedule(volume, self.cx.now + HICCUP);
-        match self.cx.store.next_unfilled(volume, 0) {
+        let (store, from) = (&self.cx.store, self.fills.next.get(&volume).copied().unwrap_or(0));
+        match store.next_unfilled(volume, from).or_else(|| store.next_unfilled(volume, 0)) {
             Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
             Some(extent) if self.cx.health().space == Space::Ample => {
                 self.borrow(volume, extent, 0, false)
             }
-            _ if self.cx.store.has_gaps(volume) => {}
-            _ => self.with(volume, |replica, cx| replica.report_filled(cx, origin.version)),
+            Some(_) => self.with(volume, |replica, cx| replica.lack_room_to_fill(cx)),
+            None => self.with(volume, |replica, cx| replica.report_filled(cx, origin.version)),
         }
     }
 
@@ -209,13 +246,13 @@ impl<S: Store + 'static> Shard<S> {
     fn borrow(&mut self, volume: VolumeId, extent: Extent, turn: usize, is_awaited: bool) {
         let origin = self.origin(volume).filter(|it| self.may_fill(volume, extent, it.version));
         let Some(origin) = origin else {
-            return self.end_borrowing(volume, extent);
+            return self.end_borrowing(volume, extent, Verdict::Away, is_awaited);
         };
         let lenders = self.lenders(volume, &origin);
         lenders.iter().for_each(|lender| self.cx().need_peer(*lender));
         let is_in_touch = |it: ShardId| it == self.cx.id || self.cx.peers.touch(it) > Touch::Lost;
         let Some(turn) = (turn..REPLICAS).find(|turn| is_in_touch(lenders[*turn])) else {
-            return self.end_borrowing(volume, extent);
+            return self.end_borrowing(volume, extent, Verdict::Away, is_awaited);
         };
         let until = self.cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
         let step = Step::Asking { lender: lenders[turn], turn, until };
@@ -245,15 +282,22 @@ impl<S: Store + 'static> Shard<S> {
         }
     }
 
-    fn end_borrowing(&mut self, volume: VolumeId, extent: Extent) {
+    /// `verdict` is on whatever the extent still lacks.
+    fn end_borrowing(
+        &mut self,
+        volume: VolumeId,
+        extent: Extent,
+        verdict: Verdict,
+        is_awaited: bool,
+    ) {
         self.fills.borrowing.remove(&(volume, extent));
-        if !self.replicas.contains_key(&volume) {
-            return;
-        }
-        let is_filled = !self.cx.store.is_unfilled(volume, extent);
-        if is_filled {
+        let Some(replica) = self.replicas.get(&volume) else { return };
+        let is_stalled = replica.is_fill_stalled(&self.cx);
+        if !self.cx.store.is_unfilled(volume, extent) {
             self.fills.schedule(volume, self.cx.now);
+        } else if !is_awaited && (is_stalled || self.fills.next.contains_key(&volume)) {
+            self.fills.next.insert(volume, extent + 1);
         }
-        self.with(volume, |replica, cx| replica.handle_borrowed(cx, extent, is_filled));
+        self.with(volume, |replica, cx| replica.handle_borrowed(cx, extent, verdict, is_awaited));
     }
 }

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES};
 use baton_proto::peer::{Content, Loan, Patch, PeerMessage};
-use baton_proto::{ShardId, Time, VolumeId};
+use baton_proto::{ShardId, Snapshot, Time, VolumeId};
 
 use super::Shard;
 use crate::flow::{Call, Class, Demand, FETCHES_PER_SHARD, Sender};
-use crate::store::{Store, Ticket};
+use crate::replication::Verdict;
+use crate::store::{DELETED_TOMBSTONE, Store, Ticket};
 use crate::tuning::FETCH_TIME;
 
 #[derive(Default)]
@@ -71,18 +72,19 @@ impl<S: Store + 'static> Shard<S> {
         true
     }
 
-    /// A block is lent as damaged only once repair has found that no replica has it.
+    /// A block is lent as damaged only once repair has found that no replica can give it. Unless
+    /// it is lost, the borrower asks again, and keeps its pin.
     pub(super) fn handle_loan_gathered(&mut self, ticket: Ticket, patch: Patch) {
         let Some((borrower, loan)) = self.loans.gathering.remove(&ticket) else { return };
         let mut blocks = lost();
         patch.blocks.into_iter().for_each(|it| blocks[usize::from(it.block)] = it.content);
-        let mut must_wait = blocks.contains(&Content::Damaged);
-        if must_wait {
-            self.with(loan.source, |replica, cx| {
-                must_wait = replica.mend(cx, loan.extent, loan.index)
-            });
+        if !blocks.contains(&Content::Damaged) {
+            return self.answer_loan(borrower, loan, blocks, true);
         }
-        self.answer_loan(borrower, loan, if must_wait { Vec::new() } else { blocks });
+        let mut verdict = Verdict::Postponed;
+        self.with(loan.source, |replica, cx| verdict = replica.mend(cx, loan.extent, loan.index));
+        let blocks = if verdict.is_hopeless() { blocks } else { Vec::new() };
+        self.answer_loan(borrower, loan, blocks, verdict == Verdict::Lost && !patch.has_unread);
     }
 
     pub(super) fn handle_repaid(&mut self, borrower: ShardId, loan: Loan) {
@@ -104,8 +106,10 @@ impl<S: Store + 'static> Shard<S> {
         }
         let may_lend = self.replicas.get(&loan.source).is_some_and(|replica| replica.is_active())
             && self.loans.gathering.len() < FETCHES_PER_SHARD;
+        // After a salvage, the same id may name other contents.
+        let is_same = |snapshot: &Snapshot| snapshot.index == loan.index;
         match self.cx.store.state(loan.source).filter(|_| may_lend) {
-            Some(state) if state.snapshots.get_kept(loan.snapshot).is_some() => {
+            Some(state) if state.snapshots.get_kept(loan.snapshot).is_some_and(is_same) => {
                 let ticket = self.cx().ticket();
                 self.loans.gathering.insert(ticket, (borrower, loan));
                 self.cx.store.gather_snapshot(ticket, loan.source, loan.snapshot, loan.extent);
@@ -113,21 +117,24 @@ impl<S: Store + 'static> Shard<S> {
             // The pin has ended, or was lost in a salvage. The borrower's peers may have the blocks.
             // A revert that is over needs no such answer: its borrower will read that in its log.
             Some(state) if state.applied.index >= loan.index && loan.source != loan.borrower => {
-                self.answer_loan(borrower, loan, lost())
+                self.answer_loan(borrower, loan, lost(), true)
             }
-            _ => self.answer_loan(borrower, loan, Vec::new()),
+            None if self.cx.store.tombstone(loan.source) == DELETED_TOMBSTONE => {
+                self.answer_loan(borrower, loan, lost(), true)
+            }
+            _ => self.answer_loan(borrower, loan, Vec::new(), false),
         }
     }
 
-    fn answer_loan(&mut self, borrower: ShardId, loan: Loan, blocks: Vec<Content>) {
+    fn answer_loan(&mut self, borrower: ShardId, loan: Loan, blocks: Vec<Content>, is_final: bool) {
         if borrower == self.cx.id {
-            return self.handle_lent(borrower, loan, blocks);
+            return self.handle_lent(borrower, loan, blocks, is_final);
         }
         let data = blocks.iter().filter(|block| matches!(block, Content::Data(_)));
         let (scheduler, bytes) = (self.cx.scheduler_mut(), data.count().max(1) * BLOCK_BYTES);
         let path = scheduler.path_to(borrower);
         scheduler.handle_gathered(path, loan.borrower, loan.extent, bytes);
-        self.cx().send_peer(borrower, PeerMessage::Lent { loan, blocks });
+        self.cx().send_peer(borrower, PeerMessage::Lent { loan, blocks, is_final });
     }
 }
 

@@ -270,7 +270,9 @@ impl<S: Store + 'static> Shard<S> {
                 self.handle_borrow(sender, loan, is_awaited)
             }
             PeerMessage::Repaid(loan) => self.handle_repaid(sender, loan),
-            PeerMessage::Lent { loan, blocks } => self.handle_lent(sender, loan, blocks),
+            PeerMessage::Lent { loan, blocks, is_final } => {
+                self.handle_lent(sender, loan, blocks, is_final)
+            }
             PeerMessage::Relayed { origin, reply } => self.cx().send(origin, Message::Reply(reply)),
         }
     }

@@ -343,6 +343,8 @@ impl Model {
             replicas,
             used_bytes: volume.bytes,
             unreadable_extents: 0,
+            are_copies_whole: true,
+            is_fill_stalled: false,
             is_reshaped: true,
         };
         (current >= 2 && !volume.is_silent).then_some(description)

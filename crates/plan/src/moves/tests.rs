@@ -314,3 +314,28 @@ fn one_seed_gives_one_history() {
     let [a, b] = [7, 7].map(troubled_fleet);
     assert!(!a.started.is_empty() && a.started == b.started);
 }
+
+#[test]
+fn a_move_is_finished_only_once_the_new_copies_are_whole_or_the_old_are_written_off() {
+    use baton_proto::{DiskId, State};
+    let state = State::new(1, FIRST_THREE.map(|it| (shard(it), RackId(it), DiskId(it))));
+    let replicas = state.members.iter().map(|member| (*member, Condition::Current)).collect();
+    let mut volume = Description {
+        state,
+        replicas,
+        used_bytes: 0,
+        unreadable_extents: 1,
+        is_reshaped: true,
+        are_copies_whole: false,
+        is_fill_stalled: false,
+    };
+    let moving = Move { from: vec![shard(3)], to: vec![shard(2)] };
+    let decide = |it: &Description| {
+        Planner::new(POLICY).decide(VolumeId(1), &it.state.placement, Some(&moving), it)
+    };
+    let finish = Decision::Finish { leftovers: vec![shard(3)] };
+    assert_eq!(decide(&volume), Decision::Wait);
+    assert_eq!(decide(&Description { are_copies_whole: true, ..volume.clone() }), finish);
+    volume.state.written_off = Some(volume.state.placement.version);
+    assert_eq!(decide(&volume), finish);
+}

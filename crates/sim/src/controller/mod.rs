@@ -180,6 +180,10 @@ impl Controller {
         Ok(())
     }
 
+    pub fn excuse_refusals(&mut self, span: std::ops::Range<Time>) {
+        self.desk.borrow_mut().catalog.snapshots.unreadable.push(span);
+    }
+
     pub fn discard_redundant(&mut self, id: VolumeId, copies: Vec<salvage::Found>) {
         self.run(|script| script.discard_redundant(id, copies));
     }

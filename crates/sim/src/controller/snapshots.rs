@@ -20,6 +20,8 @@ const CLONE_IDS: u64 = 1000;
 #[derive(Default)]
 pub struct Snapshots {
     pub rows: BTreeMap<SnapshotId, Row>,
+    /// As in the guests' logbook.
+    pub unreadable: Vec<std::ops::Range<baton_proto::Time>>,
     /// Each with its volume.
     pub pins: BTreeMap<Generation, VolumeId>,
     /// Clones that have their pins, and wait for a moment at which they can be founded.
@@ -194,7 +196,13 @@ impl Script {
     /// A snapshot of a clone that has yet to be filled needs room to be read.
     async fn read(&self, volume: VolumeId, grant: Grant, blocks: Blocks) -> Verdict<Bytes> {
         loop {
-            match self.ask(volume, Op::Read { grant, blocks }).await {
+            let asked_at = self.0.borrow().now;
+            let answer = self.ask(volume, Op::Read { grant, blocks }).await;
+            let now = self.0.borrow().now;
+            let spans = self.catalog().snapshots.unreadable.clone();
+            let was_unreadable = spans.iter().any(|span| span.start <= now && asked_at < span.end);
+            match answer {
+                Answer::Refused(Refusal::Damaged) if was_unreadable => self.sleep(10 * POLL).await,
                 Answer::Data(payload) => return Ok(payload.data),
                 Answer::Refused(Refusal::NoSpace) => self.sleep(POLL).await,
                 other => require!(TrueSnapshots, false, "{grant:?} was answered with {other:?}"),

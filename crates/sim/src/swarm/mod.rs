@@ -4,6 +4,7 @@
 
 mod acts;
 mod drives;
+mod last_copies;
 mod snapshots;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,6 +19,7 @@ use strum::VariantArray;
 
 use self::acts::Act;
 use self::drives::DriveActs;
+use self::last_copies::LastCopyActs;
 use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
@@ -105,6 +107,7 @@ struct Swarm {
     acts: Vec<Act>,
     drive_acts: DriveActs,
     snapshot_acts: SnapshotActs,
+    last_copy_acts: LastCopyActs,
     backups: Vec<Backup>,
     /// The longest that a fault lasts.
     longest: Duration,
@@ -151,6 +154,7 @@ impl Swarm {
             acts,
             drive_acts,
             snapshot_acts: SnapshotActs::new(seed, clusters == Clusters::Any),
+            last_copy_acts: LastCopyActs::new(seed, clusters == Clusters::Any),
             backups: Vec::new(),
             longest,
         })
@@ -166,8 +170,11 @@ impl Swarm {
         // A few runs are long enough to overflow the lists of past runs, epochs and owners.
         let length =
             if self.dice.percent(2) { ms(90_000) } else { self.dice.span(ms(2000), ms(10_000)) };
-        let (mut acts, end) = (0, self.world.now() + length);
+        let (mut acts, mut end) = (0, self.world.now() + length);
         while self.world.now() < end {
+            let began = self.world.now();
+            self.last_copy_acts.maybe_act(&mut self.world, self.load)?;
+            end = end + (self.world.now() - began);
             let sighted = if self.dice.percent(ambush_percent) {
                 self.world.run_until_sent(gap, self.dice.pick(&AMBUSHES))?
             } else {

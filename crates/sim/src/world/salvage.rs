@@ -205,6 +205,11 @@ impl World {
             is_reported == is_unreadable,
             "{volume} is unreadable: {is_unreadable}, and reported as that: {is_reported}"
         );
+        self.audit_copies(volume)
+    }
+
+    /// Erases those that are set aside and of no more use, as a controller's audit does.
+    pub fn audit_copies(&mut self, volume: VolumeId) -> Verdict {
         self.controller.discard_redundant(volume, self.copies_of(volume));
         self.wake_all();
         self.run_for(ms(500))

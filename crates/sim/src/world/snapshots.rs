@@ -105,9 +105,13 @@ impl World {
         self.logbook.filling_at = filling_at;
     }
 
-    pub(super) fn is_withheld(&self, message: &Message) -> bool {
+    pub(super) fn is_withheld(&self, from: Pid, message: &Message) -> bool {
         let Message::Peer(PeerMessage::Borrow { loan, .. }) = message else { return false };
-        self.faults.iter().any(|(_, it)| matches!(it, Fault::Withhold(of) if *of == loan.borrower))
+        self.faults.iter().any(|(_, it)| match *it {
+            Fault::Withhold(of) => of == loan.borrower,
+            Fault::WithholdFrom(of, shard) => (of, shard) == (loan.borrower, from),
+            _ => false,
+        })
     }
 
     pub(super) fn judge(&mut self, finding: Finding) -> Verdict {

@@ -130,12 +130,13 @@ fn a_clone_is_healthy_and_can_be_snapshotted_and_cloned_before_it_is_filled() {
 
 #[test]
 fn a_clone_follows_a_source_that_moves_away_from_all_that_it_knew() {
-    let shape = baton_sim::Shape { shards: 2, ..super::shape() };
+    let shape = baton_sim::Shape { nodes: 6, racks: 6, shards: 2, ..super::shape() };
     super::tell_in(&shape, |world| {
         let snapshot = take(world, LEAD)?;
-        let clone = clone(world, LEAD, snapshot, CLONE_SHARDS)?;
+        // No member shares a shard with the source, or the others could fill from that one.
+        let clone = clone(world, LEAD, snapshot, [3, 4, 5])?;
         world.inflict(Fault::Withhold(clone), ms(4000));
-        world.place(LEAD, [4, 5, 6]);
+        world.place(LEAD, [6, 7, 8]);
         world.run_for(ms(3500))?;
         assert!((0..3).all(|pid| world.store(pid).unwrap().state(LEAD).is_none()));
         assert!(!is_filled(world, clone));

@@ -211,6 +211,10 @@ impl Jobs {
         self.unreadable.extents(volume, from)
     }
 
+    pub fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.unreadable_extents(volume, extent).next() == Some(extent)
+    }
+
     pub fn may_yet_read(&self, volume: VolumeId, extent: Extent) -> bool {
         self.unreadable.may_yet_read(volume, extent, self.uptime)
     }
@@ -298,7 +302,9 @@ impl Jobs {
         let nothing = |want| {
             let is_final = !self.may_yet_read(volume, extent);
             let applied = if is_final { engine.index().volume(volume).applied() } else { 0 };
-            Patch { want, applied, gaps: Vec::from_iter(Some(1..Index::MAX)), ..Patch::default() }
+            let (gaps, has_unread) =
+                (Vec::from_iter(Some(1..Index::MAX)), self.has_unread(volume, extent));
+            Patch { want, applied, gaps, has_unread, ..Patch::default() }
         };
         let event = match job.task {
             Task::Read(ticket, ..) => StoreEvent::Read { ticket, volume, result: Err(Flawed) },
@@ -406,7 +412,7 @@ impl Jobs {
             snapshots_changed_at: volume.replica().state.snapshots.changed_at(),
             applied: volume.applied(),
             gaps: gaps.clone(),
-            blocks: Vec::new(),
+            ..Patch::default()
         };
         let versions = match job.task {
             Task::Read(_, snapshot, _) => volume.versions_of(snapshot),
@@ -565,6 +571,7 @@ impl Jobs {
             Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, _) => {
                 let (mut patch, mut blocks) =
                     (job.outline.expect("its blocks were chosen"), job.blocks);
+                patch.has_unread = !is_all_read;
                 if !is_all_read && self.may_yet_read(volume, row.extent()) {
                     blocks.retain(|block| !block.is_unreadable);
                     patch.applied = 0;

@@ -168,7 +168,7 @@ impl Group {
             Body::VoteRequest(VoteRequest {
                 round,
                 last: stamp(message.index),
-                whole: self.whole,
+                repaired: self.repaired,
                 healthy: cx.verdict() == Verdict::Healthy,
                 committed,
             })

@@ -22,7 +22,7 @@ use super::log::{Log, outline};
 use crate::context::{Context, Held};
 use crate::peers::Peer;
 use crate::store::Vote;
-use crate::tuning::on_the_heartbeat;
+use crate::tuning::{RECENT, on_the_heartbeat};
 
 pub struct Group {
     pub volume: VolumeId,
@@ -34,10 +34,14 @@ pub struct Group {
     pub applied: Index,
     /// Entries up to here are on every replica that the target waits for.
     pub floor: Index,
-    /// It lacks no data that another replica could give it.
-    pub whole: bool,
+    /// It lacks no data that another member could give it now. That makes it fit to vote and serve.
+    pub repaired: bool,
+    /// It lacks none at all. Only that lets another copy be erased.
+    pub is_whole: bool,
     /// Since it was last sound, repair has found a block that no replica can give it.
     pub has_lost_blocks: bool,
+    /// Since when it has got no further with the origin of this version.
+    pub fill_stalled_since: Option<(Index, Time)>,
     pub fate: Fate,
     /// The sender of the message in hand, who may be a member too new for us to know.
     pub sender: Option<(ReplicaId, ShardId)>,
@@ -70,8 +74,10 @@ impl Group {
             placed,
             applied,
             floor: 0,
-            whole: cx.store.is_sound(volume),
+            repaired: cx.store.is_sound(volume),
+            is_whole: cx.store.outline(volume).is_whole(),
             has_lost_blocks: false,
+            fill_stalled_since: None,
             fate: Fate::Lives,
             sender: None,
             logged_at: flushed_at,
@@ -113,6 +119,33 @@ impl Group {
             true => cx.store.flawed_extents(self.volume),
             false => 0,
         }
+    }
+
+    /// Notes whether the copy is whole. Blocks that are ahead of its log don't count against a
+    /// member, which stands in for another only while it follows that log.
+    pub fn review_copy(&mut self, cx: &mut Context) {
+        let is_whole = self.repaired && cx.store.outline(self.volume).is_whole();
+        if is_whole && !self.is_whole && !Bug::WholeBeforeDurable.is_planted() {
+            self.logged_at = cx.store.sync();
+        }
+        self.is_whole = is_whole;
+    }
+
+    /// The version of its origin's blocks, if it has one.
+    pub fn origin_version(&self, cx: &Context) -> Option<Index> {
+        self.state(cx).snapshots.origin().map(|origin| origin.version)
+    }
+
+    pub fn note_fill_in_vain(&mut self, cx: &Context) {
+        let version = self.origin_version(cx);
+        if self.fill_stalled_since.map(|(of, _)| of) != version {
+            self.fill_stalled_since = version.map(|version| (version, cx.now));
+        }
+    }
+
+    pub fn is_fill_stalled(&self, cx: &Context) -> bool {
+        let is_long = |(of, since)| Some(of) == self.origin_version(cx) && cx.now - since >= RECENT;
+        !self.is_whole && self.fill_stalled_since.is_some_and(is_long)
     }
 
     pub fn member(&self, id: ReplicaId) -> Option<&Member> {
@@ -202,6 +235,7 @@ impl Group {
             return None;
         }
         self.applied += 1;
+        let was_unfilled = !self.is_whole && cx.store.next_unfilled(self.volume, 0).is_some();
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),
@@ -216,6 +250,11 @@ impl Group {
             Some(&Record::Revert { generation, .. }) => {
                 cx.note_generation(generation);
                 cx.want_fill(self.volume, None);
+                self.review_copy(cx);
+            }
+            // What was unfilled is now a gap like any other.
+            Some(Record::Filled { .. } | Record::WriteOffOrigin { .. }) if was_unfilled => {
+                self.repaired &= cx.store.is_sound(self.volume);
             }
             Some(Record::Place(_)) => {
                 self.placed = self.state(cx).placement.shards;

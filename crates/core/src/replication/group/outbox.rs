@@ -35,8 +35,8 @@ impl Group {
     }
 
     pub fn appended(&self, index: Index, mismatch: Option<Stamp>) -> Body {
-        let (applied, whole) = (self.applied, self.whole);
-        Body::Appended(Appended { index, mismatch, applied, whole, mark: None })
+        let (applied, repaired, is_whole) = (self.applied, self.repaired, self.is_whole);
+        Body::Appended(Appended { index, mismatch, applied, repaired, is_whole, mark: None })
     }
 
     /// Answers as the target.

@@ -40,6 +40,11 @@ impl Target {
         }
     }
 
+    /// Our own copy has become whole, or ceased to be.
+    pub fn handle_own_condition(&mut self) {
+        self.reshaping.due = true;
+    }
+
     pub(super) fn handle_new_members(&mut self, cx: &mut Context, group: &mut Group) {
         tracing::info!(volume = %group.volume, members = ?group.members, "the members changed");
         self.reshaping.removed.extend(self.followers.match_members(cx, group));
@@ -68,15 +73,22 @@ impl Target {
         }
         self.reshaping.due = false;
         let state = group.state(cx);
+        let whole = match state.are_leftovers_written_off() {
+            true => self.followers.current(cx, group).map(|member| member.id).collect(),
+            false => self.followers.whole(cx, group).map(|member| member.id).collect(),
+        };
         let configuration =
-            Configuration::new(&state.placement, self.followers.conditions(cx, group));
+            Configuration::new(&state.placement, self.followers.conditions(cx, group), whole);
         let disk_of = |shard| {
             cx.peers
                 .life(shard)
                 .filter(|_| cx.peers.touch(shard) > Touch::Lost)
                 .map(|life| life.disk)
         };
-        let members = match configuration.next_change(ReplicaId(state.last_member.0 + 1), disk_of) {
+        let change = configuration.next_change(ReplicaId(state.last_member.0 + 1), disk_of);
+        // A target that is kept for its data alone hands over as if it were to be removed.
+        let own_removal = configuration.is_kept(group.me).then_some(Change::Remove(group.me));
+        let members = match change.or(own_removal) {
             None => return,
             Some(Change::Remove(id)) if id == group.me => {
                 self.begin_transfer(cx, group, None, |_, _| true);

@@ -265,17 +265,21 @@ impl Target {
             self.proposed.shrink_to_fit();
         }
         let current_voters = self.followers.current(cx, group).filter(Member::is_new_voter);
-        let is_whole = current_voters.count() >= REPLICAS;
+        let are_current = current_voters.count() >= REPLICAS;
+        let is_whole = self.followers.are_placed_whole(cx, group);
+        let is_only_filling = group.origin_version(cx).is_some() && cx.store.is_sound(group.volume);
         if !self.working {
             report.leaderless.add(group.volume);
-        } else if !is_whole {
+        } else if !are_current {
             report.degraded.add(group.volume);
+        } else if !is_whole && !is_only_filling {
+            report.lacking.add(group.volume);
         }
         let is_readable = group.unreadable_extents(cx) == 0;
         if self.working && !is_readable {
             report.unreadable.add(group.volume);
         }
-        is_idle && self.working && is_whole && is_readable && !self.has_work(group)
+        is_idle && self.working && are_current && is_whole && is_readable && !self.has_work(group)
     }
 
     /// Those that it has served since the last report.

@@ -168,9 +168,7 @@ impl Target {
                 Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
                 _ => None,
             })?;
-        // While a volume is filling, a replica that lacks the block may yet get it from the origin.
-        let is_filling = group.state(cx).snapshots.origin().is_some();
-        let is_unfilled = |extent| is_filling || cx.store.is_unfilled(group.volume, extent);
+        let is_unfilled = |extent| cx.store.is_unfilled(group.volume, extent);
         query.work = match result {
             Ok(payload) => Work::Done(Answer::Data(payload)),
             Err(Flawed) if last_try && !query.question.extent().is_some_and(is_unfilled) => {
@@ -192,22 +190,23 @@ impl Target {
         // A read of a clone needs room for the extent. Until it gives up, a transfer may find some.
         let lacks_room =
             cx.health().space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
+        let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away);
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
                 continue;
             };
             if blocks.extent() == extent {
-                query.work = match verdict {
-                    Verdict::Postponed if lacks_room && cx.now - query.asked_at >= STUCK_AFTER => {
+                query.work = match () {
+                    () if !must_wait => read(cx, group, grant, blocks, verdict.is_hopeless()),
+                    () if lacks_room && cx.now - query.asked_at >= STUCK_AFTER => {
                         Work::Done(Answer::Refused(Refusal::NoSpace))
                     }
-                    Verdict::Postponed => Work::Postponed,
-                    _ => read(cx, group, grant, blocks, verdict == Verdict::Hopeless),
+                    () => Work::Postponed,
                 };
             }
         }
-        if verdict == Verdict::Postponed {
+        if must_wait {
             // A follower may have the block, and not know yet that it is committed.
             self.followers.remind(cx, group, None);
         }
@@ -337,6 +336,8 @@ impl Target {
                 used_bytes: cx.store.used_bytes(group.volume),
                 unreadable_extents: group.unreadable_extents(cx),
                 is_reshaped: self.is_reshaped(cx, group),
+                are_copies_whole: self.followers.are_placed_whole(cx, group),
+                is_fill_stalled: group.is_fill_stalled(cx),
             })),
             Question::Refuse(refusal) => Answer::Refused(refusal),
         })

@@ -23,7 +23,8 @@ pub struct Follower {
     /// The highest round of confirmation that it has answered.
     pub confirmed: u64,
     applied: Index,
-    whole: bool,
+    repaired: bool,
+    is_whole: bool,
     /// It has erased its replica.
     gone: bool,
     /// Which run of its shard last answered. After a restart it must be told who the target is.
@@ -87,12 +88,12 @@ impl Followers {
         cx: &'a Context,
         group: &'a Group,
     ) -> impl Iterator<Item = (Member, Condition)> + 'a {
-        let own = if group.whole { Condition::Current } else { Condition::CatchingUp };
+        let own = if group.repaired { Condition::Current } else { Condition::CatchingUp };
         let condition = move |id| self.get(id).map_or(own, |f| f.condition(cx, group));
         group.members.iter().map(move |member| (*member, condition(member.id)))
     }
 
-    /// The members that follow the log and lack no data.
+    /// The members that follow the log, and lack nothing that another could give them.
     pub fn current<'a>(
         &'a self,
         cx: &'a Context,
@@ -100,6 +101,18 @@ impl Followers {
     ) -> impl Iterator<Item = Member> {
         let is_current = |(_, condition): &(Member, Condition)| *condition == Condition::Current;
         self.conditions(cx, group).filter(is_current).map(|(member, _)| member)
+    }
+
+    /// Those of them whose copies are whole.
+    pub fn whole<'a>(&'a self, cx: &'a Context, group: &'a Group) -> impl Iterator<Item = Member> {
+        let is_whole = |it: &Member| self.get(it.id).map_or(group.is_whole, |it| it.is_whole);
+        self.current(cx, group).filter(is_whole)
+    }
+
+    /// Whether the three that are placed are among those.
+    pub fn are_placed_whole(&self, cx: &Context, group: &Group) -> bool {
+        let placed = self.whole(cx, group).filter(|member| group.placed.contains(&member.shard));
+        placed.count() >= group.placed.len()
     }
 
     pub fn set_backlogged_since(&mut self, since: Time) {
@@ -170,7 +183,7 @@ impl Followers {
         let (before, path) = (follower.progress(group).state, follower.sender.path());
         match &envelope.body {
             Body::Appended(answer) if answer.index <= group.log().last().index => {
-                let was = (follower.whole, follower.life, follower.lag.is_long(cx.now));
+                let was = (follower.repaired, follower.life, follower.lag.is_long(cx.now));
                 if let Some(mark) = answer.mark {
                     cx.identity.witness(follower.member.disk, mark);
                 }
@@ -181,7 +194,9 @@ impl Followers {
                     cx.scheduler_mut().handle_appended(path, group.volume, answer.index);
                 }
                 follower.applied = answer.applied;
-                follower.whole = answer.whole && answer.applied >= follower.snapshot_up_to;
+                follower.repaired = answer.repaired && answer.applied >= follower.snapshot_up_to;
+                let was_whole = follower.is_whole;
+                follower.is_whole = answer.is_whole && follower.repaired;
                 follower.life = cx.peers.life(follower.member.shard);
                 group.receive(cx, envelope);
                 follower.lag.note(
@@ -193,7 +208,8 @@ impl Followers {
                 if group.leads() {
                     follower.send_backlog(cx, group, sent_up_to);
                 }
-                was != (follower.whole, follower.life, follower.lag.is_long(cx.now))
+                was != (follower.repaired, follower.life, follower.lag.is_long(cx.now))
+                    || was_whole != follower.is_whole
                     || before != follower.progress(group).state
             }
             &Body::Absent { applied } => {
@@ -288,7 +304,8 @@ impl Follower {
             standing: Standing::Away,
             confirmed: 0,
             applied: 0,
-            whole: false,
+            repaired: false,
+            is_whole: false,
             gone: false,
             life: None,
             floor_told: 0,
@@ -318,7 +335,9 @@ impl Follower {
         match cx.peers.reach(&self.member) {
             _ if self.gone || cx.peers.has_lost_disk(&self.member) => Condition::Lost,
             None => Condition::Unreachable,
-            Some(peer) if self.whole && follows && self.life == peer.life() => Condition::Current,
+            Some(peer) if self.repaired && follows && self.life == peer.life() => {
+                Condition::Current
+            }
             Some(_) => Condition::CatchingUp,
         }
     }

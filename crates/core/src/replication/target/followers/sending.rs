@@ -23,7 +23,7 @@ impl Follower {
             // On a congested path, the wait is no sign of a loss.
             let tries = if cx.scheduler().is_congested(self.sender.path()) { u32::MAX } else { 0 };
             Some(again.max(self.waited_since + backoff(ANSWER_TIME, tries)))
-        } else if lacks_news || !self.whole {
+        } else if lacks_news || !self.is_whole {
             // Until the log has been idle for this long, the news rides on the next append for free.
             Some(again.max(sent_at + LASTING))
         } else {
@@ -124,7 +124,7 @@ impl Follower {
             changed.remove(flaw.extent);
         }
         (self.snapshot_since, self.snapshot_up_to) = (since, state.applied.index);
-        (self.whole, self.probed_at) = (false, cx.now);
+        (self.repaired, self.is_whole, self.probed_at) = (false, false, cx.now);
         self.progress_mut(group).become_snapshot(state.applied.index);
         group.tell(cx, self.member.id, Body::Snapshot(CatchUp { state, since, changed }));
         group.wake_after(cx, ANSWER_TIME);

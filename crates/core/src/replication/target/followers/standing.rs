@@ -99,7 +99,7 @@ impl Followers {
         // These are sent little, so a short round trip says little of them.
         // But on a well shard that is being repaired, the queue is the repair's own. To leave the
         // follower behind for that would give it more to repair, without end.
-        let is_repairing = !follower.whole && !peer.verdict().is_slow();
+        let is_repairing = !follower.repaired && !peer.verdict().is_slow();
         let is_known_to_lag = peer.verdict().is_sick()
             || (follower.standing.is_outside()
                 && cx.scheduler().is_backing_off(path)
