@@ -33,7 +33,7 @@ pub struct NewAttachment {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
     pub name: String,
-    /// It rises when a disk joins or a migration begins, and in a rebuild of the catalog.
+    /// The latest under which its host owns any of its volumes. No other attachment has the same.
     pub generation: u64,
     pub host: String,
     pub volumes: Vec<String>,

@@ -96,6 +96,11 @@ pub enum Failure {
     )]
     HasMajority(String),
     #[error(
+        "another salvage of volume {0} has been ordered: see what comes of that in GET \
+         /v1/volumes/{0}/copies"
+    )]
+    OtherSalvage(String),
+    #[error(
         "no such replica or copy of volume {0} is in reach: GET /v1/volumes/{0}/copies lists those that are"
     )]
     NoCopy(String),
@@ -247,6 +252,7 @@ impl Failure {
             }
             NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
             Changed(..) => Code::Changed,
+            OtherSalvage(_) => Code::Conflict,
             HungUp | Overtaken(..) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,

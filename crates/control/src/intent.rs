@@ -50,6 +50,12 @@ impl Intent {
         }
     }
 
+    /// Fixes the volume for a call that can [check](Self::check_volume) it only after long work.
+    pub fn begin_on(&self, volume: &Volume) {
+        self.fixed
+            .get_or_init(|| Meant { id: Some(volume.id.0), ..Meant::revision(volume.revision) });
+    }
+
     /// A call that would do what was last done to the volume undoes nothing. It may be a repeat, or
     /// have drawn the present revision itself, so any revision will do for it.
     pub fn check_volume(&self, volume: &Volume, deed: Option<Deed>) -> Result<()> {

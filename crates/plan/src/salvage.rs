@@ -109,6 +109,7 @@ impl Plan {
             size_blocks,
             placement: placement.clone(),
             highest: self.highest,
+            pins: Vec::new(),
         })
     }
 }

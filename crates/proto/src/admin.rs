@@ -3,6 +3,7 @@
 //! Commands are safe to repeat. [`gateway`](crate::gateway) says how they get there.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -201,6 +202,27 @@ pub struct Report {
     pub drives: Vec<DriveReport>,
 }
 
+/// A time by a shard's own clock, which means nothing in another boot.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Moment {
+    pub boot: BootId,
+    pub time: Time,
+}
+
+impl Moment {
+    const LIFE: Duration = Duration::from_secs(3);
+
+    pub fn is_stale_at(self, now: Self) -> bool {
+        self.boot != now.boot || now.time - self.time > Self::LIFE
+    }
+}
+
+impl Report {
+    pub fn moment(&self) -> Moment {
+        Moment { boot: self.boot, time: self.sent }
+    }
+}
+
 /// What a shard has done since its last report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
@@ -337,9 +359,9 @@ pub enum Command {
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },
     /// To a shard: go on from one copy alone, with no owner. Acknowledged writes may be lost.
-    /// It names the shard's latest report, and is refused long after that: the other replicas may
-    /// be back by then.
-    Salvage { volume: VolumeId, report_sent: Time, salvage: Salvage },
+    /// It names the shard's latest report, and is refused once that is stale: the other replicas
+    /// may be back by then.
+    Salvage { volume: VolumeId, report: Moment, salvage: Salvage },
     /// To a shard: describe what it holds of the volume.
     Copies { volume: VolumeId },
     /// To a shard: erase a copy that is set aside. A replica is never erased by this.

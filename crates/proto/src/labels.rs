@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::admin::Limits;
 use crate::{Generation, Grant, HostId, Outcome, Ownership, SnapshotId, Snapshots, is_valid_name};
 
+/// How many of an attachment's migrations outlast the catalog.
+const ENDED_MAX: usize = 8;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Label {
     Volume(VolumeLabel),
@@ -31,6 +34,8 @@ pub struct VolumeLabel {
     pub limits: Limits,
     /// The names of the snapshot and of the volume that it was cloned from.
     pub from: Option<(String, String)>,
+    /// That snapshot's id.
+    pub from_id: Option<SnapshotId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,11 +90,24 @@ pub struct Labels {
     pub is_deleted: bool,
     pub connections: ConnectionsLabel,
     grants: Vec<GrantLabel>,
+    /// Oldest first. They go with the release of the last owner.
+    ended: Vec<EndedMigration>,
     snapshots: Vec<SnapshotLabel>,
     readers: Vec<(Generation, String)>,
 }
 
+/// A migration whose grant is over. If it were forgotten, a repeat of its calls would begin it anew.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedMigration {
+    pub grant: GrantLabel,
+    pub has_switched: bool,
+}
+
 impl Labels {
+    pub fn ended_migrations(&self) -> &[EndedMigration] {
+        &self.ended
+    }
+
     /// `None` once the generation has been withdrawn or released.
     pub fn grant(&self, generation: Generation) -> Option<&GrantLabel> {
         self.grants.iter().find(|label| label.generation == generation)
@@ -130,8 +148,16 @@ impl Labels {
     /// Drops the labels whose subjects are over, or never began.
     pub(crate) fn prune(&mut self, ownership: &Ownership, snapshots: &Snapshots) {
         let is_over = |label: &mut GrantLabel| !ownership.may_read(label.grant());
-        if self.grants.extract_if(.., is_over).count() > 0 && self.grants.is_empty() {
+        let over: Vec<_> = self.grants.extract_if(.., is_over).collect();
+        if !over.is_empty() && self.grants.is_empty() {
             self.connections.connections.clear();
+            self.ended.clear();
+        } else {
+            for grant in over.into_iter().filter(|grant| grant.migration.is_some()) {
+                let has_switched = ownership.has_owned(grant.generation);
+                self.ended.push(EndedMigration { grant, has_switched });
+            }
+            self.ended.drain(..self.ended.len().saturating_sub(ENDED_MAX));
         }
         self.snapshots.retain(|label| snapshots.get_kept(label.id).is_some());
         if !self.readers.is_empty() {

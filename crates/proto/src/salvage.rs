@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Placement, ReplicaId, ShardId, Stamp, VolumeId};
+use crate::{Generation, Pin, Placement, ReplicaId, ShardId, Stamp, VolumeId};
 
 /// The part of a member's id above this counts the volume's salvages.
 const SALVAGES_SHIFT: u32 = 32;
@@ -31,6 +31,9 @@ pub struct Salvage {
     pub placement: Placement,
     /// No generation up to this one may own the volume again.
     pub highest: Generation,
+    /// Those of the clones that are filling from it. The new history begins with them, so that no
+    /// deletion of a snapshot can come first.
+    pub pins: Vec<Pin>,
 }
 
 /// News that a salvage has been carried out, and so that all earlier histories are over.

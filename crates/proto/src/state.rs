@@ -93,12 +93,15 @@ impl State {
         let (id, shard) = (self.last_member.after_salvages(leaps), from.shard);
         let rack = self.members.iter().find(|it| it.shard == shard).map(|it| it.rack);
         let (rack, role) = (rack.unwrap_or_default(), MemberRole::Voter);
+        let mut snapshots = self.snapshots.clone();
+        // One is refused if its snapshot is lost, and then nothing can be done.
+        order.pins.iter().for_each(|&pin| _ = snapshots.pin(pin));
         let is_later = order.placement.version > self.placement.version;
         Self {
             applied,
             size_blocks: self.size_blocks.max(order.size_blocks),
             ownership,
-            snapshots: self.snapshots.clone(),
+            snapshots,
             labels: self.labels.clone(),
             placement: if is_later { &order.placement } else { &self.placement }.clone(),
             written_off: None,

@@ -98,7 +98,9 @@ impl Controller {
         let mut attachment: Attachment = known(transaction.get(name).await?, "attachment", name)?;
         check_not_connected(&attachment)?;
         self.check_not_migrating(&attachment).await?;
-        check_meant(intent, &attachment)?;
+        if attachment.disks.iter().any(|disk| disk.name == volume) {
+            check_meant(intent, &attachment)?;
+        }
         // So that this call never leaves an attachment with no disks.
         if attachment.disks[0].name == volume {
             return Err(Failure::LeadDisk(volume.to_owned()));
@@ -335,7 +337,7 @@ pub fn record_owner(
 }
 
 pub fn check_meant(intent: &Intent, attachment: &Attachment) -> Result<()> {
-    intent.check("attachment", &attachment.name, Meant::generation(attachment.highest.0))
+    intent.check("attachment", &attachment.name, Meant::generation(attachment.generation().0))
 }
 
 fn check_not_connected(attachment: &Attachment) -> Result<()> {
@@ -359,17 +361,9 @@ fn shown(attachment: Attachment) -> api::Attachment {
         DiskStage::Exported { socket } => Some(socket),
         _ => None,
     });
-    let Attachment { name, host, disks, highest, migration, connections, .. } = attachment;
+    let Generation(generation) = attachment.generation();
+    let Attachment { name, host, disks, migration, connections, .. } = attachment;
     let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
     let volumes = disks.into_iter().map(|disk| disk.name).collect();
-    api::Attachment {
-        name,
-        generation: highest.0,
-        host,
-        volumes,
-        slots,
-        exports,
-        migration,
-        connections,
-    }
+    api::Attachment { name, generation, host, volumes, slots, exports, migration, connections }
 }

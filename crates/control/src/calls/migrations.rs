@@ -59,7 +59,13 @@ impl Controller {
         [&new.id, &new.attachment, &new.to].into_iter().try_for_each(|name| check_name(name))?;
         let mut transaction = self.catalog.transaction();
         let migration = match transaction.get::<Migration>(&new.id).await? {
-            Some(old) if old.attachment == new.attachment && old.to == new.to => old,
+            Some(old) if old.attachment == new.attachment && old.to == new.to => {
+                let named = self.catalog.get::<Attachment>(&new.attachment).await?;
+                if named.is_some_and(|named| named.id != old.attachment_id) {
+                    return Err(Failure::Exists("migration", old.id));
+                }
+                old
+            }
             Some(old) => return Err(Failure::Exists("migration", old.id)),
             None => {
                 let name = &new.attachment;
@@ -136,6 +142,7 @@ impl Controller {
         let migration = Migration {
             id: new.id.clone(),
             attachment: name.clone(),
+            attachment_id: attachment.id,
             from: attachment.host.clone(),
             to: new.to.clone(),
             generation,
@@ -229,7 +236,13 @@ impl Handoff<'_> {
         match wish {
             Wish::Look | Wish::Begin => self.look_at_lead().await,
             Wish::Switch | Wish::Finish => self.claim_lead().await.map(Some),
-            Wish::Abort => self.withdraw_lead().await.map(Some),
+            Wish::Abort => {
+                if self.migration.socket.is_none() {
+                    // The log remembers the migration by its offer, which may not have been made.
+                    self.controller.targets.commit(&self.volumes[0], self.offer(0)).await?;
+                }
+                self.withdraw_lead().await.map(Some)
+            }
         }
     }
 

@@ -19,6 +19,7 @@ mod volumes;
 
 use baton_api::{Page, Paging};
 
+pub use self::nodes::Stake;
 use crate::catalog::Row;
 use crate::controller::Controller;
 use crate::failure::{Result, known};

@@ -1,17 +1,18 @@
 //! Nodes and hosts, as an operator sees and steers them. The leader does the moving.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode, Page, Paging, Problem};
 use baton_proto::health::Verdict;
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
-use baton_proto::{Condition, Identity, Member, Party, Role, ShardId, is_quorum};
+use baton_proto::{Condition, Identity, Member, Party, Role, ShardId, VolumeId, is_quorum};
 use futures_util::future::try_join_all;
 
 use super::known;
 use super::status::{list, warning};
 use crate::catalog::rows::{Host, Node, Placed, RosterVersion, Volume};
+use crate::catalog::rows::{Left, Move, VolumeName};
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
@@ -22,6 +23,14 @@ const ASKED_AT_ONCE: usize = 256;
 /// A volume that is just being created, deleted or handed over has no current follower for a
 /// moment, which is no reason to refuse a drain.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+/// A volume that a node may have a copy of.
+pub struct Stake {
+    pub id: VolumeId,
+    pub name: String,
+    /// Where it is placed, where it is moving from, and where on that node it may have been left.
+    pub shards: BTreeSet<ShardId>,
+}
 
 impl Controller {
     pub async fn node(&self, name: &str) -> Result<api::Node> {
@@ -154,6 +163,30 @@ impl Controller {
 
     pub async fn placed_on(&self, node: &Node) -> Result<Vec<Placed>> {
         Ok(self.catalog.all(&format!("{}/", node.id())).await?)
+    }
+
+    /// A replica that is being moved is placed elsewhere already, but it votes until the move ends.
+    /// The tables are read in the order in which a copy passes through them, so none is missed.
+    pub async fn stakes(&self, node: &Node) -> Result<Vec<Stake>> {
+        let placed = self.placed_on(node).await?.into_iter();
+        let mut all: Vec<_> = placed.map(|it| (it.id, it.name, it.shards.to_vec())).collect();
+        let moves = self.catalog.all::<Move>("").await?.into_iter();
+        all.extend(moves.map(|it| (it.id, it.name, [it.from, it.to].concat())));
+        for Left { id, .. } in self.catalog.all(&format!("{}/", node.id())).await? {
+            let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
+            if let Some(VolumeName { name, deleted: false, .. }) = name {
+                let volume: Volume = self.catalog.get(&name).await?.ok_or(CONTENDED)?;
+                let shards = volume.placement.shards.into_iter().chain(volume.leaving);
+                all.push((id, name, shards.chain(node.running_shards()).collect()));
+            }
+        }
+        let mut stakes = BTreeMap::new();
+        for (id, name, shards) in all {
+            let stake = stakes.entry(id).or_insert(Stake { id, name, shards: BTreeSet::new() });
+            stake.shards.extend(shards);
+        }
+        let is_own = |stake: &Stake| stake.shards.iter().any(|shard| shard.node == node.id());
+        Ok(stakes.into_values().filter(is_own).collect())
     }
 
     /// The placer may have yet to hear of a removal, and nothing moves a replica off a node whose

@@ -1,21 +1,27 @@
 //! Salvage, and the copies that it sets aside. `baton_plan::salvage` makes the decisions.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use baton_api::{self as api, Change};
 use baton_plan::salvage::{self, Filter, Found, Plan, Refusal};
 use baton_proto::admin::{Command, Done};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
+use baton_proto::{Identity, Role};
 use baton_proto::{NodeId, Party, ReplicaId, Salvaged, ShardId, VolumeCopy, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
 use super::known;
-use crate::catalog::Row;
 use crate::catalog::rows::{Deed, Happening, Move, Superseded, Volume, VolumeName, event};
-use crate::controller::Controller;
+use crate::catalog::rows::{Left, Node, Salvaging, Work};
+use crate::catalog::{Row, Transaction};
+use crate::controller::{Controller, repeat};
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::intent::Intent;
 use crate::members::Described;
+
+const HISTORY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What the shards hold of a volume.
 struct Survey {
@@ -60,6 +66,9 @@ impl Controller {
         intent: &Intent,
     ) -> Result<api::Volume> {
         let mut volume: Volume = self.row("volume", name).await?;
+        intent.begin_on(&volume);
+        // This comes before the survey, which therefore shows what any other order has done.
+        let open = volume.salvaging.filter(|order| self.may_yet_be_obeyed(order));
         let filter = api::CopyFilter { node: call.node.clone(), copy: call.copy };
         let described = match (self.outlook(&volume, &filter).await, call.accept_data_loss) {
             (Ok(Outlook::Ready(_, losses)), false) => {
@@ -69,15 +78,98 @@ impl Controller {
                 return Err(Failure::LossNotAccepted("It goes on from one copy alone".into()));
             }
             (Ok(Outlook::Ready(plan, _)), true) => {
+                match open {
+                    Some(open) if open.shard != plan.from.0 => {
+                        return Err(Failure::OtherSalvage(volume.name));
+                    }
+                    // It has been carried out, and has no target yet.
+                    Some(open) if open.copy != plan.from.1.id => return Err(CONTENDED),
+                    _ => {}
+                }
                 volume = self.order_salvage(&volume, &plan, call.accept_part_built, intent).await?;
-                self.targets.describe(&volume).await?
+                self.describe_salvaged(&volume, plan.from.0).await?
             }
             (Ok(Outlook::Done(described)), true) => *described,
             (Err(failure), true) => return Err(failure),
         };
-        self.record_salvage(&volume, &described).await?;
-        self.snapshots().follow_salvage(&volume, &described.description.state).await?;
-        Ok(self.volume_as_described(volume, &described))
+        self.complete_salvage(&volume, &described).await?;
+        // The call has succeeded only if no later history has been ordered meanwhile.
+        let count = described.description.state.salvages();
+        loop {
+            let mut transaction = self.catalog.transaction();
+            let volume = transaction.get::<Volume>(name).await?.filter(|it| it.id == volume.id);
+            let mut volume = known(volume, "volume", name)?;
+            let recorded = transaction.get::<Salvaged>(&volume.id.to_string()).await?;
+            let ordered = volume.salvaging.map(|_| volume.salvages);
+            if ordered.max(recorded.map(|it| it.count)) > Some(count) {
+                return Err(Failure::OtherSalvage(volume.name));
+            }
+            match end_salvaging(transaction, &mut volume).await {
+                Err(CONTENDED) => {}
+                ended => return ended.map(|()| self.volume_as_described(volume, &described)),
+            }
+        }
+    }
+
+    /// Completes a salvage whose call did not, or finds that it will never be carried out.
+    pub async fn finish_salvage(&self, id: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let name = transaction.get::<VolumeName>(id).await?.filter(|row| !row.deleted);
+        let Some(name) = name else { return Ok(()) };
+        let mut volume: Volume = self.catalog.get(&name.name).await?.ok_or(CONTENDED)?;
+        let (Some(order), count) = (volume.salvaging, volume.salvages) else { return Ok(()) };
+        let is_open = self.may_yet_be_obeyed(&order);
+        self.targets.note(volume.id, order.shard);
+        let described = self.targets.describe(&volume).await.ok();
+        let history = described.as_ref().map_or(0, |it| it.description.state.salvages());
+        if history < count {
+            if is_open {
+                return Ok(());
+            }
+            let roster = self.fleet.roster();
+            let node = roster.node_name(order.shard);
+            let is_staying = roster.nodes.get(&order.shard.node).is_some_and(Node::is_staying)
+                && !roster.revoked.contains(&Identity::new(Role::Node, &node));
+            match self.copies_on(order.shard, volume.id).await {
+                Some(copies) if copies.iter().any(|copy| copy.id.salvages() >= count) => {
+                    return Err(Failure::NoTarget(volume.name));
+                }
+                None if is_staying => return Err(Failure::Silent(format!("node {node}"))),
+                _ => {}
+            }
+        }
+        if let Some(described) = described.filter(|_| history > 0) {
+            self.complete_salvage(&volume, &described).await?;
+        }
+        let is_same = |it: &Volume| (it.salvaging, it.salvages) == (Some(order), count);
+        volume = transaction.get(&name.name).await?.filter(is_same).ok_or(CONTENDED)?;
+        end_salvaging(transaction, &mut volume).await
+    }
+
+    /// A shard that is out of touch may obey too. But a salvage must be possible without it, and
+    /// the later history then wins.
+    fn may_yet_be_obeyed(&self, order: &Salvaging) -> bool {
+        let sighting = self.fleet.sighting(order.shard);
+        sighting.is_some_and(|it| it.up && !order.report.is_stale_at(it.report.moment()))
+    }
+
+    /// An earlier history may still have a target, until it hears of this one.
+    async fn describe_salvaged(&self, volume: &Volume, shard: ShardId) -> Result<Described> {
+        loop {
+            self.targets.note(volume.id, shard);
+            let described = self.targets.describe(volume).await?;
+            match described.description.state.salvages().cmp(&volume.salvages) {
+                Ordering::Less => tokio::time::sleep(HISTORY_PAUSE).await,
+                Ordering::Equal => return Ok(described),
+                Ordering::Greater => return Err(Failure::OtherSalvage(volume.name.clone())),
+            }
+        }
+    }
+
+    async fn complete_salvage(&self, volume: &Volume, described: &Described) -> Result<()> {
+        let (snapshots, state) = (self.snapshots(), &described.description.state);
+        repeat(|| self.record_salvage(volume, described)).await?;
+        repeat(|| snapshots.follow_salvage(volume, state)).await
     }
 
     /// Erases copies that are set aside, and returns what is left.
@@ -127,6 +219,20 @@ impl Controller {
                     transaction.commit().await?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Strikes off a copy that was left on a node, if that no longer holds it.
+    pub async fn forget_left(&self, left: &Left) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        transaction.get::<Left>(&left.key()).await?;
+        let roster = self.fleet.roster();
+        let shards = roster.nodes.get(&left.node).into_iter().flat_map(Node::running_shards);
+        let asked: Vec<_> = shards.map(|shard| self.copies_on(shard, left.id)).collect();
+        if join_all(asked).await.iter().all(|copies| copies.as_ref().is_some_and(Vec::is_empty)) {
+            transaction.delete(left);
+            transaction.commit().await?;
         }
         Ok(())
     }
@@ -259,7 +365,7 @@ impl Controller {
         losses
     }
 
-    /// It is counted before it is ordered, since an order may be carried out unanswered.
+    /// It is recorded before it is ordered, since an order may be carried out unanswered.
     async fn order_salvage(
         &self,
         seen: &Volume,
@@ -276,13 +382,31 @@ impl Controller {
             return Err(CONTENDED);
         }
         let deed = Some(Deed::Salvage(shard, plan.from.1.id));
-        intent.check_volume(seen, deed)?;
-        let salvage = plan
-            .order(part_built, volume.salvages, volume.size_blocks, &volume.placement)
+        intent.check_volume(seen, deed).map_err(|failure| match (failure, seen.last_deed) {
+            // A repeat would go back to the copy that the other has just set aside.
+            (Failure::Overtaken(_, name), Some(Deed::Salvage(..))) => Failure::OtherSalvage(name),
+            (failure, _) => failure,
+        })?;
+        // A repeat is the same salvage, and begins no further history.
+        let copy = plan.from.1.id;
+        let is_repeat = volume.salvaging.is_some_and(|it| (it.shard, it.copy) == (shard, copy));
+        let mut salvage = plan
+            .order(
+                part_built,
+                volume.salvages - u16::from(is_repeat),
+                volume.size_blocks,
+                &volume.placement,
+            )
             .map_err(|_| Failure::PartBuilt(from.node.clone(), from.unbuilt_bytes() >> 20))?;
+        salvage.pins = self.snapshots().pins_of_clones(volume.id).await?;
         let sighting = self.fleet.sighting(shard).filter(|sighting| sighting.up);
-        let report_sent =
-            sighting.ok_or(Failure::Silent(format!("node {}", from.node)))?.report.sent;
+        let report =
+            sighting.ok_or(Failure::Silent(format!("node {}", from.node)))?.report.moment();
+        volume.salvaging = Some(Salvaging { shard, copy, report });
+        transaction.put(&Work::Salvage.on(&volume.id.to_string()));
+        if !volume.placement.shards.contains(&shard) {
+            transaction.put(&Left { node: shard.node, id: volume.id });
+        }
         volume.salvages = salvage.count;
         volume.revise(deed);
         volume.leaving.extend(Some(shard).filter(|it| !volume.placement.shards.contains(it)));
@@ -296,8 +420,7 @@ impl Controller {
             });
         }
         transaction.commit().await?;
-        self.order(shard, Command::Salvage { volume: volume.id, report_sent, salvage }).await?;
-        self.targets.note(volume.id, shard);
+        self.order(shard, Command::Salvage { volume: volume.id, report, salvage }).await?;
         Ok(volume)
     }
 
@@ -306,7 +429,8 @@ impl Controller {
         let state = &described.description.state;
         let news = Salvaged { volume: volume.id, count: state.salvages() };
         let mut transaction = self.catalog.transaction();
-        known(transaction.get::<Volume>(&volume.name).await?, "volume", &volume.name)?;
+        let row = transaction.get::<Volume>(&volume.name).await?;
+        known(row.filter(|row| row.id == volume.id), "volume", &volume.name)?;
         let recorded = transaction.get::<Salvaged>(&volume.id.to_string()).await?;
         if recorded.is_some_and(|recorded| recorded.count >= news.count) {
             return Ok(());
@@ -341,4 +465,13 @@ impl Controller {
             ahead_bytes: extent_bytes(copy.ahead_extents),
         }
     }
+}
+
+async fn end_salvaging(mut transaction: Transaction, volume: &mut Volume) -> Result<()> {
+    if volume.salvaging.take().is_some() {
+        transaction.put(volume);
+        transaction.delete(&Work::Salvage.on(&volume.id.to_string()));
+        transaction.commit().await?;
+    }
+    Ok(())
 }

@@ -404,6 +404,7 @@ fn describe(work: Work) -> &'static str {
         Work::Fill => "the filling of the clone with id",
         Work::Release => "the end of the snapshot or export with id",
         Work::Erasure => "the erasure of volume",
+        Work::Salvage => "the salvage of the volume with id",
     }
 }
 

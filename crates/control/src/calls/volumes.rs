@@ -13,7 +13,9 @@ use futures_util::future::join_all;
 use super::known;
 use super::salvage::extent_bytes;
 use crate::catalog::rows::{Attachment, Deed, DiskStage, Happening, Move, Volume, VolumeName};
-use crate::catalog::rows::{Unfinished, Work, event, is_nameless, nameless, now_ms, unique_number};
+use crate::catalog::rows::{
+    Snapshot, Unfinished, Work, event, is_nameless, nameless, now_ms, unique_number,
+};
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
@@ -40,11 +42,18 @@ impl Controller {
                 && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
         };
         let volume = match transaction.get::<Volume>(&new.name).await? {
-            Some(volume) if is_same(&volume) => volume,
+            Some(volume) if is_same(&volume) && self.has_same_origin(&volume).await? => volume,
             Some(_) => return Err(Failure::Exists("volume", new.name.clone())),
             None => self.record_volume(&mut transaction, new, size_blocks).await?,
         };
         self.found(transaction, volume).await
+    }
+
+    /// Whether the name of a clone's snapshot has passed to no other.
+    async fn has_same_origin(&self, volume: &Volume) -> Result<bool> {
+        let Some(from) = &volume.from else { return Ok(true) };
+        let named = self.catalog.get::<Snapshot>(&from.snapshot).await?;
+        Ok(named.zip(volume.from_id).is_none_or(|(named, id)| named.id == id))
     }
 
     pub async fn finish_creation(&self, name: &str) -> Result<()> {
@@ -92,9 +101,11 @@ impl Controller {
             highest: Generation::default(),
             owner_changes: 0,
             salvages: 0,
+            salvaging: None,
             leaving: Default::default(),
             has_had_snapshots: false,
             from: from.clone(),
+            from_id: source.as_ref().map(|source| source.snapshot),
             source,
             creator: creator.clone(),
             created_ms: now_ms(),
@@ -392,6 +403,7 @@ impl Controller {
         }
         transaction.delete(&Salvaged { volume: volume.id, count: volume.salvages });
         transaction.delete(&Work::Creation.on(&volume.name));
+        transaction.delete(&Work::Salvage.on(&volume.id.to_string()));
         transaction.put(&VolumeName { id: volume.id, name: volume.name.clone(), deleted: true });
         transaction.commit().await?;
         self.targets.forget(volume.id);

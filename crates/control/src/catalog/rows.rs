@@ -6,13 +6,13 @@ use std::net::SocketAddr;
 pub use baton_api::Connection;
 use baton_api::{Change, Event, NodeMode, Origin};
 use baton_net::{Certificate, Fingerprint, Trust};
-use baton_proto::VolumeLabel;
 pub use baton_proto::admin::DELETED;
-use baton_proto::admin::{self, Limits, Listing, Site};
+use baton_proto::admin::{self, Limits, Listing, Moment, Site};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId, ReplicaId,
 };
+use baton_proto::{Pin, Reader, SnapshotLabel, VolumeLabel};
 use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,8 @@ tables! {
     Invitation: "invitations", |row| row.name.clone();
     Salvaged: "salvaged", |row| row.volume.to_string();
     Superseded: "superseded", |row| format!("{}/{}", row.node, row.id);
+    Left: "left", |row| format!("{}/{}", row.node, row.id);
+    Erased: "erased", |row| row.snapshot.to_string();
     RosterVersion: "roster", |_| String::new();
     Witnessed: "marks", |row| row.node.to_string();
     Presence: "controllers", |row| row.controller.clone();
@@ -102,16 +104,28 @@ pub struct Volume {
     /// How many have been ordered, whether or not they were carried out.
     #[serde(default)]
     pub salvages: u16,
+    /// The last of those, until it is known to be complete, or never to be carried out.
+    pub salvaging: Option<Salvaging>,
     /// If not, nothing can have a [`Hold`] on it.
     #[serde(default)]
     pub has_had_snapshots: bool,
     /// What it was cloned from.
     pub from: Option<Origin>,
+    /// That snapshot's id, since its name may pass to another.
+    pub from_id: Option<SnapshotId>,
     /// Kept until the clone is full.
     pub source: Option<Source>,
     /// As its creation gave it. A rebuild of the catalog forgets it.
     pub creator: Option<String>,
     pub created_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Salvaging {
+    pub shard: ShardId,
+    pub copy: ReplicaId,
+    /// The report that its latest order names.
+    pub report: Moment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +150,13 @@ pub struct Source {
     /// The entry that took it.
     pub index: baton_proto::Index,
     pub pin: Generation,
+}
+
+impl Source {
+    pub fn pin_for(&self, clone: VolumeId) -> Pin {
+        let reader = Reader::Clone(clone);
+        Pin { generation: self.pin, snapshot: self.snapshot, since: None, reader }
+    }
 }
 
 /// What stands for the name of a volume that is deleted but held. Only salvage and its like take
@@ -183,6 +204,7 @@ impl Volume {
             created_ms: self.created_ms,
             limits: self.limits,
             from: self.from.clone().map(|from| (from.snapshot, from.volume)),
+            from_id: self.from_id,
         }
     }
 
@@ -209,6 +231,21 @@ pub struct Superseded {
     pub id: VolumeId,
     /// The volume's count, with that salvage.
     pub salvages: u16,
+}
+
+/// A node that may hold a copy of a volume which is not placed there: one that a move has left
+/// behind, or that the volume was salvaged on. That may come to be the last copy.
+#[derive(Serialize, Deserialize)]
+pub struct Left {
+    pub node: NodeId,
+    pub id: VolumeId,
+}
+
+/// A snapshot from before the last rebuild that has been deleted. That the catalog lacks one of
+/// those proves nothing, since the rebuild saw only each volume's present history.
+#[derive(Serialize, Deserialize)]
+pub struct Erased {
+    pub snapshot: SnapshotId,
 }
 
 /// An event of a volume's history. Each overwrites the oldest of a few slots, so the history stays
@@ -239,6 +276,8 @@ pub fn now_ms() -> u64 {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attachment {
     pub name: String,
+    /// Tells it from an earlier one of that name.
+    pub id: u64,
     pub host: String,
     /// The first is the lead volume.
     pub disks: Vec<Disk>,
@@ -252,10 +291,16 @@ pub struct Attachment {
 }
 
 impl Attachment {
+    /// The latest of its disks', which no other attachment has had, and which a rebuild recovers.
+    pub fn generation(&self) -> Generation {
+        self.disks.iter().map(|disk| disk.generation).max().unwrap_or_default()
+    }
+
     /// It has no disks yet.
     pub fn new(name: &str, host: &str) -> Self {
         Self {
             name: name.to_owned(),
+            id: unique_number(),
             host: host.to_owned(),
             disks: Vec::new(),
             highest: Generation::default(),
@@ -300,6 +345,7 @@ pub struct Exported {
 pub struct Migration {
     pub id: String,
     pub attachment: String,
+    pub attachment_id: u64,
     pub from: String,
     pub to: String,
     /// The generation that is offered to the destination.
@@ -352,6 +398,13 @@ pub struct SnapshotExport {
 }
 
 impl Snapshot {
+    /// For the log of the volume at that position.
+    pub fn label(&self, position: usize) -> SnapshotLabel {
+        let (id, name, created_ms) = (self.id, self.name.clone(), self.created_ms);
+        let (position, count) = (position as u8, self.disks.len() as u8);
+        SnapshotLabel { id, name, created_ms, position, count }
+    }
+
     pub fn volume_ids(&self) -> impl Iterator<Item = VolumeId> {
         self.disks.iter().map(|disk| disk.id)
     }
@@ -418,6 +471,8 @@ pub enum Work {
     Release,
     /// A nameless volume may have lost its last hold.
     Erasure,
+    /// A volume, named by its id, has had a salvage ordered.
+    Salvage,
 }
 
 impl Work {
@@ -621,6 +676,8 @@ pub struct Rebuilt {
     pub report: baton_api::Rebuild,
     /// The nodes that were away from an incomplete one. The catalog is old again when any is back.
     pub awaited: BTreeSet<NodeId>,
+    /// The nodes that have yet to say which volumes they hold, such as those whose drives hung.
+    pub unlisted: BTreeSet<NodeId>,
 }
 
 /// The cluster's version. No row is of a later one.

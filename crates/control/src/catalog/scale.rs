@@ -35,6 +35,8 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
         let volume = Volume {
             revision: 1,
             last_deed: None,
+            salvaging: None,
+            from_id: None,
             name: format!("{name}-{}", number % DISKS),
             id,
             size_blocks: 100 << 18,

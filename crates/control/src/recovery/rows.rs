@@ -9,7 +9,7 @@ use baton_api::{self as api, MigrationState, NodeMode};
 use baton_plan::rebuild::{self as plan, Contents, Socket};
 use baton_proto::admin::{self, Listing};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{DiskId, Generation, Grant, HostId, Record, Salvaged, VolumeId};
+use baton_proto::{DiskId, EndedMigration, Generation, Grant, HostId, Record, Salvaged, VolumeId};
 
 use super::rewrite::Rewrite;
 use super::survey::Surveyed;
@@ -24,6 +24,7 @@ struct Tables {
     moves: Vec<Move>,
     salvaged: Vec<Salvaged>,
     superseded: Vec<Superseded>,
+    left: Vec<Left>,
     attachments: Vec<Attachment>,
     exported: Vec<Exported>,
     migrations: Vec<Migration>,
@@ -40,7 +41,13 @@ pub async fn write(
     report: &api::Rebuild,
 ) -> Result<()> {
     let (contents, mut tables) = (&surveyed.contents, Tables::default());
-    contents.attachments.iter().for_each(|it| tables.add_attachment(it, contents));
+    let old = rewrite.catalog().all::<Attachment>("").await?;
+    let lead = |it: &Attachment| Some(((it.disks.first()?.id, it.disks[0].generation), it.id));
+    let ids: HashMap<_, _> = old.iter().filter_map(lead).collect();
+    for found in &contents.attachments {
+        let id = ids.get(&(found.disks[0].volume, found.disks[0].generation));
+        tables.add_attachment(found, id.copied().unwrap_or_else(unique_number), contents);
+    }
     tables.add_snapshots(contents);
     tables.add_volumes(contents);
 
@@ -52,6 +59,9 @@ pub async fn write(
     rewrite.replace(&tables.moves).await?;
     rewrite.replace(&tables.salvaged).await?;
     rewrite.put(&tables.superseded).await?;
+    rewrite.put(&tables.left).await?;
+    let erased = surveyed.erased.iter().map(|&snapshot| Erased { snapshot });
+    rewrite.put(&erased.collect::<Vec<_>>()).await?;
     rewrite.replace(&tables.attachments).await?;
     rewrite.replace(&tables.exported).await?;
     rewrite.replace(&tables.snapshots).await?;
@@ -61,7 +71,8 @@ pub async fn write(
     rewrite.replace(&tables.unfinished).await?;
     let is_complete = contents.missing.is_empty();
     let awaited = if is_complete { BTreeSet::new() } else { surveyed.unheard.clone() };
-    rewrite.put(&[Rebuilt { report: report.clone(), awaited }]).await
+    let unlisted = surveyed.roster.absent().collect();
+    rewrite.put(&[Rebuilt { report: report.clone(), awaited, unlisted }]).await
 }
 
 impl Tables {
@@ -103,11 +114,14 @@ impl Tables {
                 id,
                 salvages,
             }));
+            let is_placed = |node| volume.placement.shards.iter().any(|shard| shard.node == node);
+            let left = found.holders.iter().filter(|&&node| !is_placed(node));
+            self.left.extend(left.map(|&node| Left { node, id }));
             self.volumes.push(volume);
         }
     }
 
-    fn add_attachment(&mut self, found: &plan::Attachment, contents: &Contents) {
+    fn add_attachment(&mut self, found: &plan::Attachment, id: u64, contents: &Contents) {
         let plan::Attachment { name, host, disks, migration } = found;
         let disk = |disk: &plan::Disk| Disk {
             name: contents.volumes[&disk.volume].name.clone(),
@@ -147,6 +161,7 @@ impl Tables {
         self.migrations.extend(migration.iter().map(|it| Migration {
             id: it.id.clone(),
             attachment: name.clone(),
+            attachment_id: id,
             from: it.from.clone(),
             to: it.to.clone(),
             generation: it.generation,
@@ -155,8 +170,32 @@ impl Tables {
             state: if it.is_finished { MigrationState::Finished } else { MigrationState::Open },
             begun_ms: now_ms(),
         }));
+        let labels = disks.iter().map(|disk| &contents.volumes[&disk.id].state.labels);
+        let ended = labels.flat_map(|labels| labels.ended_migrations());
+        let ended: BTreeMap<_, _> = ended.rev().map(|it| (it.grant.generation, it)).collect();
+        for EndedMigration { grant, has_switched } in ended.into_values() {
+            let is_listed = migration.as_ref().is_some_and(|it| it.generation == grant.generation);
+            let Some(label) = grant.migration.as_ref().filter(|_| !is_listed) else { continue };
+            self.migrations.push(Migration {
+                id: label.id.clone(),
+                attachment: name.clone(),
+                attachment_id: id,
+                from: label.from.clone(),
+                to: grant.host.clone(),
+                generation: grant.generation,
+                socket: None,
+                disks: disks.clone(),
+                state: if *has_switched {
+                    MigrationState::Finished
+                } else {
+                    MigrationState::Aborted
+                },
+                begun_ms: now_ms(),
+            });
+        }
         self.attachments.push(Attachment {
             name: name.clone(),
+            id,
             host: host.clone(),
             disks,
             highest: Generation(contents.era),
@@ -238,8 +277,10 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         highest: Generation(contents.era),
         owner_changes: 0,
         salvages: found.salvages,
+        salvaging: None,
         has_had_snapshots: !state.snapshots.kept().is_empty(),
         from: label.from.clone().map(|(snapshot, volume)| api::Origin { snapshot, volume }),
+        from_id: label.from_id,
         source,
         creator: None,
         created_ms: label.created_ms,
@@ -285,7 +326,16 @@ async fn write_migrations(
     // An id can be used again once it is forgotten, and then the later migration has it.
     let mut found = found;
     found.sort_by_key(|it| (it.state == MigrationState::Open, it.generation));
-    rows.extend(found.into_iter().map(|it| (it.id.clone(), it)));
+    for mut migration in found {
+        // The logs don't know the path that its calls were answered with.
+        if migration.state != MigrationState::Open && migration.socket.is_none() {
+            let old = catalog.get::<Migration>(&migration.id).await?;
+            if let Some(old) = old.filter(|old| old.generation == migration.generation) {
+                (migration.socket, migration.disks) = (old.socket, old.disks);
+            }
+        }
+        rows.insert(migration.id.clone(), migration);
+    }
     let rows: Vec<_> = rows.into_values().collect();
     let ended = rows.iter().filter(|it| it.state != MigrationState::Open);
     let ended = ended.map(|it| Ended { at_ms: now_ms(), migration: it.id.clone() });

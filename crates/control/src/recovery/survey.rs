@@ -7,12 +7,14 @@ use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Contents, Roster, Survey};
 use baton_proto::admin::{Command, Done, Recollection};
 use baton_proto::{DiskId, HostId, Identity, NodeId, Party, RackId, ShardId, State, VolumeId};
+use baton_proto::{Record, SnapshotId};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Node, Volume, VolumeName, is_nameless, name_before_deletion};
+use crate::catalog::rows::{Erased, Release};
 use crate::failure::Result;
 use crate::members::{Links, Targets};
 
@@ -27,6 +29,8 @@ pub struct Surveyed {
     pub contents: Contents,
     /// The nodes that were listed, and have not said even what they remember.
     pub unheard: BTreeSet<NodeId>,
+    /// The snapshots that the old catalog knows to be deleted.
+    pub erased: BTreeSet<SnapshotId>,
     silent_hosts: BTreeSet<String>,
 }
 
@@ -62,6 +66,14 @@ impl Surveyed {
 
         let names = catalog.all::<VolumeName>("").await?;
         survey.lock().add_deleted(names.iter().filter(|row| row.deleted).map(|row| row.id));
+        let mut erased: BTreeSet<_> =
+            catalog.all::<Erased>("").await?.iter().map(|it| it.snapshot).collect();
+        for release in catalog.all::<Release>("").await? {
+            if let Record::DeleteSnapshot(id) = release.record {
+                erased.insert(id);
+            }
+        }
+        survey.lock().add_deleted_snapshots(erased.iter().copied());
         for volume in catalog.all::<Volume>("").await? {
             survey.lock().add_remembered(volume.id, remembered(&volume));
         }
@@ -73,7 +85,7 @@ impl Surveyed {
         let contents = survey.into_inner().conclude(&roster, era);
         let mut silent_hosts = contents.hosts();
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
-        Ok(Self { roster, contents, unheard, silent_hosts })
+        Ok(Self { roster, contents, unheard, erased, silent_hosts })
     }
 
     pub fn report(&self) -> api::Rebuild {

@@ -5,7 +5,7 @@
 
 use baton_api as api;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Extents, Generation, Outcome, Pin, Reader, Record, VolumeId};
+use baton_proto::{Extents, Generation, Outcome, Record, VolumeId};
 
 use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
@@ -59,8 +59,7 @@ impl Clones<'_> {
     /// the pin was refused, so that the clone can never be founded.
     pub async fn pin(&self, clone: &Volume, source: &Source) -> Result<Result<Extents>> {
         let volume = self.0.volume(source.volume).await?.ok_or(CONTENDED)?;
-        let Source { snapshot, pin: generation, .. } = *source;
-        let pin = Pin { generation, snapshot, since: None, reader: Reader::Clone(clone.id) };
+        let (snapshot, pin) = (source.snapshot, source.pin_for(clone.id));
         Ok(match self.0.targets.commit(&volume, Record::Pin(pin)).await? {
             Outcome::Applied | Outcome::Repeated => {
                 Ok(self.0.targets.extents(&volume, snapshot).await?)

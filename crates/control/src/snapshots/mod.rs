@@ -22,17 +22,19 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::{self as api, Meant, Page, Paging};
+use baton_proto::Label;
 use baton_proto::admin::{Command, CommandError, Done};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::planted::Bug;
 use baton_proto::{Generation, HostId, Party, Record, SnapshotId, State, Take, VolumeId};
-use baton_proto::{Label, SnapshotLabel};
 use futures_util::future::{join_all, try_join_all};
 
 pub use self::clones::Clones;
 pub use self::exports::Exports;
 pub use self::holds::Holds;
-use crate::catalog::rows::{DISKS_MAX, Snapshot, SnapshotDisk, Volume, VolumeName, Work, now_ms};
+use crate::catalog::rows::{
+    DISKS_MAX, Erased, Snapshot, SnapshotDisk, Volume, VolumeName, Work, now_ms,
+};
 use crate::catalog::{Catalog, Counter, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
@@ -41,6 +43,7 @@ use crate::metrics::SnapshotMetrics;
 
 /// A host answers once its volumes have, which may have to wait for a failover.
 const HOST_TIMEOUT: Duration = Duration::from_secs(3);
+const RECOVERED_REPEAT_AGE_MAX: Duration = Duration::from_secs(30 * 60);
 
 /// The parts of a controller that snapshots use. All their state is in the catalog and the logs.
 #[derive(Clone, Copy)]
@@ -92,7 +95,10 @@ impl<'a> Snapshots<'a> {
         let mut transaction = self.0.catalog.transaction();
         let earlier = transaction.get::<Snapshot>(&new.name).await?;
         if let Some(taken) = earlier.as_ref().filter(|earlier| earlier.is_taken) {
-            let is_same = taken.disks.iter().map(|disk| &disk.volume).eq(&new.volumes);
+            let named = transaction.get_each::<Volume>(&new.volumes).await?;
+            let is_same = taken.disks.iter().map(|disk| &disk.volume).eq(&new.volumes)
+                && taken.volume_ids().zip(named).all(|(id, it)| it.is_none_or(|it| it.id == id))
+                && !self.may_be_back_from_deletion(taken).await?;
             let exists = || Failure::Exists("snapshot", new.name.clone());
             return is_same.then(|| shown(taken.clone(), &HashMap::new())).ok_or_else(exists);
         }
@@ -148,6 +154,13 @@ impl<'a> Snapshots<'a> {
             Some(snapshot) => self.resume(transaction, snapshot).await,
             None => Ok(()),
         }
+    }
+
+    /// A lost catalog takes with it a deletion that no log had yet. A call can't be told from a
+    /// repeat then, so it passes for one only while a repeat is the likelier.
+    async fn may_be_back_from_deletion(&self, snapshot: &Snapshot) -> Result<bool> {
+        let age = Duration::from_millis(now_ms().abs_diff(snapshot.created_ms));
+        Ok(age > RECOVERED_REPEAT_AGE_MAX && snapshot.id.0 <= self.0.catalog.era().await?)
     }
 
     /// It orders no marker, since the call whose instant that would have to be in is over.
@@ -242,12 +255,8 @@ impl<'a> Snapshots<'a> {
             self.0.metrics.undone.inc();
             return Ok(None);
         };
-        let label = |(position, volume)| {
-            let Snapshot { id, name, created_ms, .. } = snapshot.clone();
-            let label =
-                SnapshotLabel { id, name, created_ms, position, count: volumes.len() as u8 };
-            self.0.targets.label(volume, Label::Snapshot(label))
-        };
+        let label =
+            |(at, volume)| self.0.targets.label(volume, Label::Snapshot(snapshot.label(at)));
         try_join_all((0..).zip(volumes).map(label).collect::<Vec<_>>()).await?;
         snapshot.is_taken = true;
         for (disk, part) in snapshot.disks.iter_mut().zip(parts) {
@@ -263,6 +272,9 @@ impl<'a> Snapshots<'a> {
     async fn erase(&self, mut transaction: Transaction, snapshot: &Snapshot) -> Result<()> {
         transaction.delete(snapshot);
         transaction.delete(&Work::Snapshot.on(&snapshot.name));
+        if snapshot.id.0 <= self.0.catalog.era().await? {
+            transaction.put(&Erased { snapshot: snapshot.id });
+        }
         let record = Record::DeleteSnapshot(snapshot.id);
         Holds::end(&mut transaction, snapshot.id.0, record, snapshot.volume_ids().collect())
             .await?;

@@ -2,39 +2,52 @@
 //! The catalog still knows which should be there, so those records are committed again.
 //!
 //! A snapshot that the log lacks is lost. An export that it lacks is opened again by repeating its call.
+//! A snapshot that only the log has was missed by a rebuild, and is entered in the catalog.
 
-use baton_proto::{Grant, Pin, Reader, Record, State, VolumeId};
+use baton_proto::{Grant, Label, Pin, Reader, Record, SnapshotId, SnapshotLabel, State, VolumeId};
 
-use super::Snapshots;
+use super::{Holds, Snapshots};
 use crate::catalog::Row;
-use crate::catalog::rows::{Hold, Pinned, Unfinished, Volume, Work};
-use crate::failure::Result;
+use crate::catalog::rows::{Erased, Hold, Pinned, Snapshot, SnapshotDisk, Unfinished, Volume};
+use crate::catalog::rows::{VolumeName, Work, name_before_deletion};
+use crate::failure::{CONTENDED, Result};
 
 impl Snapshots<'_> {
     /// The catalog records each snapshot and pin before the log does. So one that is in `state`, and
-    /// is not in the catalog afterwards, has ended.
+    /// is not in the catalog afterwards, has ended, unless it is from before a rebuild.
     pub async fn follow_salvage(&self, volume: &Volume, state: &State) -> Result<()> {
-        if !volume.has_had_snapshots {
+        if !volume.has_had_snapshots && state.snapshots.kept().is_empty() {
             return Ok(());
         }
-        // These come first, since a clone's snapshot may have been deleted since it was pinned.
-        self.pin_for_clones(volume.id).await?;
-        let unknown = Hold { volume: volume.id, number: Hold::UNKNOWN };
-        if self.0.catalog.get::<Hold>(&unknown.key()).await?.is_some() {
-            return Ok(());
-        }
-        let mut records = Vec::new();
+        // The order had those that were known then. One is refused if its snapshot is lost.
+        let mut records: Vec<_> =
+            self.pins_of_clones(volume.id).await?.into_iter().map(Record::Pin).collect();
+        let mut unlabelled = Vec::new();
         for snapshot in state.snapshots.live() {
-            if self.has_ended(volume.id, snapshot.id.0).await? {
-                records.push(Record::DeleteSnapshot(snapshot.id));
+            let (id, label) = (snapshot.id, state.labels.snapshot(snapshot.id));
+            if self.is_held(volume.id, id.0).await? {
+                unlabelled.extend(label.is_none().then_some(id));
+            } else if self.0.generations.may_have_given(id.0).await?
+                || self.0.catalog.get::<Erased>(&id.to_string()).await?.is_some()
+            {
+                records.push(Record::DeleteSnapshot(id));
+            } else if let Some(label) = label {
+                self.enter(volume, label, snapshot.size_blocks).await?;
             }
         }
+        records.extend(self.labels(volume.id, &unlabelled).await?);
+        let is_unknown = self.is_held(volume.id, Hold::UNKNOWN).await?;
         for &Pin { generation, reader, .. } in state.snapshots.pins() {
             let has_ended = match reader {
-                Reader::Clone(_) => self.has_ended(volume.id, generation.0).await?,
+                Reader::Clone(clone) => {
+                    let name = self.0.catalog.get::<VolumeName>(&clone.to_string()).await?;
+                    name.is_some_and(|name| name.deleted)
+                        || (!self.is_held(volume.id, generation.0).await?
+                            && self.0.generations.may_have_given(generation.0).await?)
+                }
                 Reader::Host(host) => {
                     let row = Pinned { grant: Grant { generation, host }, snapshot: String::new() };
-                    self.0.catalog.get::<Pinned>(&row.key()).await?.is_none()
+                    !is_unknown && self.0.catalog.get::<Pinned>(&row.key()).await?.is_none()
                 }
             };
             records.extend(has_ended.then_some(Record::Unpin(generation)));
@@ -45,22 +58,66 @@ impl Snapshots<'_> {
         Ok(())
     }
 
-    async fn pin_for_clones(&self, source: VolumeId) -> Result<()> {
+    /// Of the clones that are still filling from this volume.
+    pub async fn pins_of_clones(&self, source: VolumeId) -> Result<Vec<Pin>> {
+        let mut pins = Vec::new();
         for fill in self.0.catalog.all::<Unfinished>(&Work::Fill.on("").key()).await? {
             let Ok(id) = fill.name.parse().map(VolumeId) else { continue };
-            if let Some(clone) = self.0.volume(id).await?
-                && let Some(source) = clone.source.as_ref().filter(|it| it.volume == source)
-            {
-                // It is refused if the snapshot is lost, and then nothing can be done.
-                drop(self.clones().pin(&clone, source).await?);
-            }
+            let from = self.0.volume(id).await?.and_then(|clone| clone.source);
+            pins.extend(from.filter(|it| it.volume == source).map(|it| it.pin_for(id)));
         }
-        Ok(())
+        Ok(pins)
     }
 
-    /// A number that this catalog never gave out is a host's invention.
-    async fn has_ended(&self, volume: VolumeId, number: u64) -> Result<bool> {
-        let hold = self.0.catalog.get::<Hold>(&Hold { volume, number }.key()).await?;
-        Ok(hold.is_none() && self.0.generations.may_have_given(number).await?)
+    async fn is_held(&self, volume: VolumeId, number: u64) -> Result<bool> {
+        Ok(self.0.catalog.get::<Hold>(&Hold { volume, number }.key()).await?.is_some())
+    }
+
+    /// Without its label, a rebuild would take a snapshot for one that was never whole.
+    async fn labels(&self, volume: VolumeId, ids: &[SnapshotId]) -> Result<Vec<Record>> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let rows = self.0.catalog.all::<Snapshot>("").await?;
+        let label = |row: &Snapshot| {
+            let position = row.volume_ids().position(|id| id == volume)?;
+            Some(Record::Label(Box::new(Label::Snapshot(row.label(position)))))
+        };
+        Ok(rows.iter().filter(|it| it.is_taken && ids.contains(&it.id)).filter_map(label).collect())
+    }
+
+    /// Adds the volume's part to the snapshot's row, or to a new one. If its name has passed to
+    /// another, it gets its id as a suffix.
+    async fn enter(&self, volume: &Volume, label: &SnapshotLabel, size_blocks: u64) -> Result<()> {
+        let SnapshotLabel { id, created_ms, position, .. } = *label;
+        let mut transaction = self.0.catalog.transaction();
+        let row = transaction.get::<Volume>(&volume.name).await?;
+        let mut volume = row.filter(|row| row.id == volume.id).ok_or(CONTENDED)?;
+        if transaction.get::<Erased>(&id.to_string()).await?.is_some() {
+            return Err(CONTENDED);
+        }
+        let (mut name, mut suffix) = (label.name.clone(), format!(".{id}"));
+        let mut snapshot = loop {
+            match transaction.get::<Snapshot>(&name).await? {
+                Some(row) if row.id == id => break row,
+                Some(_) => name = baton_plan::rebuild::with_suffix(&label.name, &suffix),
+                None => {
+                    let (disks, exports) = (Vec::new(), Vec::new());
+                    break Snapshot { name, id, disks, is_taken: true, created_ms, exports };
+                }
+            }
+            suffix.push('_');
+        };
+        if snapshot.volume_ids().all(|it| it != volume.id) {
+            let at = snapshot.disks.len().min(position.into());
+            let name = name_before_deletion(&volume.name).to_owned();
+            snapshot.disks.insert(at, SnapshotDisk { volume: name, id: volume.id, size_blocks });
+            snapshot.exports.iter_mut().for_each(|export| export.is_compared.insert(at, false));
+        }
+        volume.has_had_snapshots = true;
+        Holds::begin(&mut transaction, volume.id, id.0);
+        transaction.put(&volume);
+        transaction.put(&snapshot);
+        Ok(transaction.commit().await?)
     }
 }

@@ -30,6 +30,9 @@ const TROUBLED_PER_ROUND: usize = 32;
 const HOST_ROUNDS: u64 = 60;
 /// For this long, a repeat of a migration's calls gets the same answer.
 const MIGRATION_MEMORY: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Clocks may be wrong, so one is forgotten only once this leader has also known it for this long.
+const MIGRATION_MEMORY_MIN: Duration = Duration::from_secs(3600);
+const EXPIRED_MAX: usize = 20_000;
 
 struct Audited {
     at: Instant,
@@ -39,11 +42,13 @@ struct Audited {
 pub struct Auditor<'a> {
     controller: &'a Controller,
     audited: HashMap<ShardId, Audited>,
+    /// The migrations that were old by the clocks, and when they were found.
+    expired: (Vec<Ended>, Instant),
 }
 
 impl<'a> Auditor<'a> {
     pub fn new(controller: &'a Controller) -> Self {
-        Self { controller, audited: HashMap::new() }
+        Self { controller, audited: HashMap::new(), expired: (Vec::new(), Instant::now()) }
     }
 
     pub async fn run(mut self) {
@@ -63,7 +68,7 @@ impl<'a> Auditor<'a> {
     }
 
     async fn audit_shards(&mut self) {
-        let Self { controller, audited } = self;
+        let Self { controller, audited, .. } = self;
         let mut due = controller.fleet.sightings();
         due.retain(|(shard, sighting)| {
             audited
@@ -134,14 +139,19 @@ impl<'a> Auditor<'a> {
         }
     }
 
-    async fn forget_old_migrations(&self) -> Result<()> {
-        let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
-        let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
-        // Each has two rows, and perhaps a signpost.
-        let old = self.controller.catalog.before::<Ended>(&horizon, WRITES_MAX / 3).await?;
-        if old.is_empty() {
+    async fn forget_old_migrations(&mut self) -> Result<()> {
+        let (expired, found_at) = &mut self.expired;
+        if expired.is_empty() {
+            let horizon_ms = now_ms().saturating_sub(MIGRATION_MEMORY.as_millis() as u64);
+            let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
+            *expired = self.controller.catalog.before(&horizon, EXPIRED_MAX).await?;
+            *found_at = Instant::now();
+        }
+        if found_at.elapsed() < MIGRATION_MEMORY_MIN {
             return Ok(());
         }
+        // Each has two rows, and perhaps a signpost. What fails is found again.
+        let old = expired.split_off(expired.len().saturating_sub(WRITES_MAX / 3));
         let mut transaction = self.controller.catalog.transaction();
         let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
         let migrations = transaction.get_each::<Migration>(&ids).await?;

@@ -8,7 +8,7 @@ use baton_proto::{Identity, Party, Role, ShardId, VolumeId};
 use tokio::time::timeout;
 
 use super::moves::record_placement;
-use crate::catalog::rows::{DELETED, Placed, Volume, VolumeName};
+use crate::catalog::rows::{DELETED, Left, Placed, Volume, VolumeName};
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 
@@ -31,6 +31,9 @@ async fn try_to_clear(controller: &Controller, shard: ShardId) -> Result<bool> {
         } else {
             is_clean = false;
         }
+    }
+    for left in controller.catalog.all::<Left>(&format!("{}/", shard.node)).await? {
+        controller.forget_left(&left).await?;
     }
     Ok(is_clean)
 }

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use baton_api::Change;
 use baton_plan::cluster::Cause;
 use baton_plan::moves::{self as plan, Decision, Page, Planner};
-use baton_proto::{Op, Placement, Record, Time, VolumeId};
+use baton_proto::{Op, Placement, Record, ShardId, Time, VolumeId};
 use futures_util::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::catalog::Transaction;
-use crate::catalog::rows::{DELETED, Happening, Move, Placed, Volume, VolumeName};
+use crate::catalog::rows::{DELETED, Happening, Left, Move, Placed, Volume, VolumeName};
 use crate::catalog::rows::{Work, event};
 use crate::controller::Controller;
 use crate::failure::Result;
@@ -115,13 +115,20 @@ impl Mover {
                 // A host that was attaching as the move began has yet to be told of it.
                 volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
                 moving.iter().for_each(|moving| transaction.delete(moving));
-                volume.leaving.clear();
+                let left = |shard: &ShardId| Left { node: shard.node, id };
+                leftovers.iter().for_each(|shard| transaction.put(&left(shard)));
+                // A salvage may be about to make a target of one of them.
+                let salvaging = volume.salvaging.map(|order| order.shard);
+                volume.leaving.retain(|&shard| Some(shard) == salvaging);
                 transaction.put(&volume);
                 transaction.commit().await?;
                 let salvages = description.state.salvages();
                 self.controller
                     .remove_replicas(id, salvages, volume.placement.version, &leftovers)
                     .await;
+                for shard in &leftovers {
+                    self.controller.forget_left(&left(shard)).await?;
+                }
                 return Ok(());
             }
             Decision::Transfer { to } => {

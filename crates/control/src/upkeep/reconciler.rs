@@ -100,6 +100,7 @@ impl Reconciler {
             Work::Fill => controller.snapshots().clones().tend(name).await,
             Work::Release => controller.snapshots().holds().release(name).await,
             Work::Erasure => controller.erase_unless_held(name).await,
+            Work::Salvage => controller.finish_salvage(name).await,
         }
     }
 }

@@ -33,7 +33,11 @@ pub async fn run(controller: &Controller) {
 }
 
 async fn complete_removal(controller: &Controller, node: &Node) -> Result<()> {
-    if !is_vacated(controller, node).await? {
+    // The row is read first. Nothing can be placed on the node unless that changes, and then the
+    // commit fails, even if it has been changed back.
+    let mut transaction = controller.catalog.transaction();
+    let is_current = transaction.get::<Node>(&node.name).await?.as_ref() == Some(node);
+    if !is_current || !is_vacated(controller, node).await? {
         return Ok(());
     }
     // It may hold replicas that a catalog from a backup has yet to learn of.
@@ -44,8 +48,7 @@ async fn complete_removal(controller: &Controller, node: &Node) -> Result<()> {
     let needed_by = volumes_that_need(controller, node).await?;
     let mode = if needed_by.is_empty() { NodeMode::Removed } else { NodeMode::Removing };
     let next = Node { mode, needed_by, ..node.clone() };
-    let mut transaction = controller.catalog.transaction();
-    if next != *node && transaction.get::<Node>(&node.name).await?.as_ref() == Some(node) {
+    if next != *node {
         transaction.put(&next);
         controller.registrar.commit(transaction).await?;
         tracing::info!(node = node.name, %mode, needed_by = ?next.needed_by, "vacated");

@@ -1,28 +1,21 @@
 //! Approving the write-offs that lose nothing. `baton_plan::write_off` says why that is so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_plan::write_off::Bar;
-use baton_proto::{NodeId, ShardId, VolumeId};
+use baton_proto::NodeId;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use crate::catalog::rows::{Move, Node, Rebuilt, Superseded, Volume};
+use crate::calls::Stake;
+use crate::catalog::rows::{Node, Rebuilt, Superseded, Volume};
 use crate::controller::Controller;
 use crate::failure::Result;
 use crate::members::Wanted;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const VOLUMES_AT_ONCE: usize = 32;
-
-/// A volume that the node has a replica of.
-struct Stake {
-    id: VolumeId,
-    name: String,
-    /// Where it is placed, and where it is moving from.
-    shards: BTreeSet<ShardId>,
-}
 
 pub async fn run(controller: &Controller) {
     loop {
@@ -38,10 +31,10 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
     // Nor does one that was rebuilt without the node know all of them.
     let rebuilt = controller.catalog.get::<Rebuilt>("").await?;
-    if rebuilt.is_some_and(|rebuilt| rebuilt.awaited.contains(&node.id())) {
+    if rebuilt.is_some_and(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
         return Ok(());
     }
-    let stakes = stakes(controller, node).await?;
+    let stakes = controller.stakes(node).await?;
     let sharing: BTreeSet<_> = stakes.iter().flat_map(|it| &it.shards).map(|it| it.node).collect();
     let others =
         roster.nodes.values().filter(|it| sharing.contains(&it.id()) && it.id() != node.id());
@@ -60,21 +53,6 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     }
     tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
     controller.approve(node, &wanted).await.map(drop)
-}
-
-/// A replica that is being moved is placed elsewhere already, but it votes until the move ends.
-async fn stakes(controller: &Controller, node: &Node) -> Result<Vec<Stake>> {
-    let placed = controller.placed_on(node).await?.into_iter();
-    let moves = controller.catalog.all::<Move>("").await?.into_iter();
-    let placed = placed.map(|it| (it.id, it.name, it.shards.to_vec()));
-    let moving = moves.map(|it| (it.id, it.name, [it.from, it.to].concat()));
-    let mut stakes = BTreeMap::new();
-    for (id, name, shards) in placed.chain(moving) {
-        let stake = stakes.entry(id).or_insert(Stake { id, name, shards: BTreeSet::new() });
-        stake.shards.extend(shards);
-    }
-    let is_own = |stake: &Stake| stake.shards.iter().any(|shard| shard.node == node.id());
-    Ok(stakes.into_values().filter(is_own).collect())
 }
 
 /// No other copy stands in for one from before a salvage, so only an operator may give that up. The

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done, HeldCopy};
+use baton_proto::admin::{AdminMessage, Command, CommandError, DELETED, Done, HeldCopy, Moment};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{ControlId, ReplicaId, Salvaged, State, VolumeId};
 use roaring::RoaringBitmap;
@@ -12,7 +12,7 @@ use super::salvage::{is_reserved, volume_of};
 use crate::context::Held;
 use crate::identity::Witness;
 use crate::store::{DELETED_TOMBSTONE, Store, Vote};
-use crate::tuning::{LIST_MAX, STUCK_AFTER};
+use crate::tuning::LIST_MAX;
 
 /// About 200 volumes, so that a page holds up no I/O for long.
 const COPIES_PAGE_BYTES: usize = 64 * 1024;
@@ -68,10 +68,12 @@ impl<S: Store + 'static> Shard<S> {
             }
             Command::Copies { volume } => return Ok(Done::Copies(self.copies(volume))),
             Command::Discard { volume, copy } => self.discard(volume, copy),
-            Command::Salvage { report_sent, .. } if self.cx.now - report_sent > STUCK_AFTER => {
-                return Err(CommandError::Late);
+            Command::Salvage { volume, report, salvage } => {
+                if report.is_stale_at(Moment { boot: self.cx.identity.boot, time: self.cx.now }) {
+                    return Err(CommandError::Late);
+                }
+                self.salvage(volume, salvage)?
             }
-            Command::Salvage { volume, salvage, .. } => self.salvage(volume, salvage)?,
             Command::List { after } => {
                 let volumes =
                     BTreeSet::from_iter(self.cx.store.volumes().into_iter().map(volume_of));

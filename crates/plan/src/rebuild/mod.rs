@@ -23,7 +23,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::{HeldCopy, HeldExport};
-use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, State, VolumeId};
+use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, SnapshotId, State, VolumeId};
 
 pub use self::attachments::{Attachment, Disk, Migration};
 pub use self::roster::Roster;
@@ -42,6 +42,7 @@ pub struct Survey {
     /// As an old catalog has them.
     remembered: BTreeMap<VolumeId, State>,
     deleted: BTreeSet<VolumeId>,
+    deleted_snapshots: BTreeSet<SnapshotId>,
     /// Of the hosts that have answered.
     exports: BTreeMap<HostId, Vec<HeldExport>>,
     marks: BTreeMap<DiskId, Mark>,
@@ -119,6 +120,11 @@ impl Survey {
         self.deleted.extend(volumes);
     }
 
+    /// By an old catalog. Their volumes' logs may have yet to hear of it.
+    pub fn add_deleted_snapshots(&mut self, snapshots: impl IntoIterator<Item = SnapshotId>) {
+        self.deleted_snapshots.extend(snapshots);
+    }
+
     pub fn add_exports(&mut self, host: HostId, exports: Vec<HeldExport>) {
         self.exports.insert(host, exports);
     }
@@ -174,7 +180,13 @@ impl Survey {
         }
         let sockets = Sockets(&self.exports);
         let attachments = attachments::gather(&volumes, sockets, &mut notes);
-        let mut snapshots = snapshots::gather(&volumes, sockets, missing.is_empty(), &mut notes);
+        let mut snapshots = snapshots::gather(
+            &volumes,
+            &self.deleted_snapshots,
+            sockets,
+            missing.is_empty(),
+            &mut notes,
+        );
         // A host has made up any other, and its deletion would bar the numbers below it.
         snapshots.untaken.retain(|id, _| id.0 <= era);
         let mut marks = BTreeMap::<_, Vec<_>>::new();
@@ -287,6 +299,11 @@ impl Sockets<'_> {
     }
 }
 
+/// The name is cut short if there is no room for both.
+pub fn with_suffix(name: &str, suffix: &str) -> String {
+    format!("{name:.0$}{suffix}", NAME_BYTES_MAX.saturating_sub(suffix.len()))
+}
+
 /// Leaves each name to the latest that has it. An earlier one was deleted, but its nodes never heard
 /// so. It gets its id as a suffix, and is for the operator to delete.
 fn rename_duplicates<'a, Id: Copy + Ord + std::fmt::Display>(
@@ -301,7 +318,7 @@ fn rename_duplicates<'a, Id: Copy + Ord + std::fmt::Display>(
     for (_, id, name) in named.into_iter().filter(|(.., name)| !seen.insert(name.to_string())) {
         let mut suffix = format!(".{id}");
         let new = loop {
-            let new = format!("{name:.0$}{suffix}", NAME_BYTES_MAX.saturating_sub(suffix.len()));
+            let new = with_suffix(name, &suffix);
             if taken.insert(new.clone()) {
                 break new;
             }

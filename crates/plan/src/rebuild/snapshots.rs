@@ -41,6 +41,7 @@ type Part<'a> = (VolumeId, &'a Volume);
 /// `is_complete` says that there are no volumes but these.
 pub(super) fn gather(
     volumes: &Volumes,
+    deleted: &BTreeSet<SnapshotId>,
     sockets: Sockets,
     is_complete: bool,
     notes: &mut Vec<String>,
@@ -52,9 +53,10 @@ pub(super) fn gather(
         }
     }
     for (id, parts) in parts {
-        match assemble(id, &parts, sockets, notes) {
+        let is_deleted = deleted.contains(&id);
+        match (!is_deleted).then(|| assemble(id, &parts, sockets, notes)).flatten() {
             Some(snapshot) => all.taken.push(snapshot),
-            None if is_complete => {
+            None if is_complete || is_deleted => {
                 all.untaken.extend([(id, parts.iter().map(|it| it.0).collect())])
             }
             None => {}

@@ -168,7 +168,7 @@ impl Controller {
         id: VolumeId,
         plan: &salvage::Plan,
         accept_part_built: bool,
-        report_sent: Time,
+        report: baton_proto::admin::Moment,
     ) -> Result<(), salvage::Refusal> {
         let mut desk = self.desk.borrow_mut();
         let volume = desk.catalog.volumes.get_mut(&id).expect("the volume exists");
@@ -176,7 +176,7 @@ impl Controller {
             plan.order(accept_part_built, volume.salvages, volume.size_blocks, &volume.placement)?;
         volume.salvages = salvage.count;
         drop(desk);
-        self.tell(plan.from.0, Command::Salvage { volume: id, report_sent, salvage });
+        self.tell(plan.from.0, Command::Salvage { volume: id, report, salvage });
         Ok(())
     }
 

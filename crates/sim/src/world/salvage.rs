@@ -37,8 +37,8 @@ impl World {
     ) -> Result<Found, Refusal> {
         let plan = choose(&self.copies_of(volume), filter, None)?.expect("it is no repeat");
         let shard = self.shard(self.layout.pid_of(plan.from.0)).expect("it has a copy");
-        let report_sent = shard.report().sent;
-        self.controller.salvage(volume, &plan, accept_part_built, report_sent)?;
+        let report = shard.report().moment();
+        self.controller.salvage(volume, &plan, accept_part_built, report)?;
         self.trace.note(self.now, format_args!("ACT salvage {volume}: {plan:?}"));
         self.wake_all();
         Ok(plan.from)

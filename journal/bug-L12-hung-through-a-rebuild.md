@@ -1,0 +1,26 @@
+# L12: drives that hung through a rebuild were written off
+
+## How it showed
+
+The catalog was rebuilt while the drives of a volume's three nodes hung. They were restarted, each with a drive late, and all three write-offs were approved. If the drives just recovered, the catalog stayed current without the volume.
+
+## Cause
+
+Only nodes that answered nothing were awaited. These answered the one question that needs no disk. And an awaited node was found out only by its mark, as it connected.
+
+## Fix
+
+A rebuild records every node that has not listed its volumes, whether it was complete or not. The leader approves no write-off for one, and asks it each second (`upkeep/absentees.rs`).
+Once it answers, the catalog counts as old if the rebuild was incomplete, or if the node has a volume that the catalog lacks. Otherwise the node is struck off.
+
+## Tests
+
+The two `…whose_drives_hung_through_a_rebuild…`, and `a_rebuild_that_misses_a_volume_in_one_absent_rack…`.
+
+## Cost
+
+A node that missed a rebuild, and returns without a drive, needs an operator's word for the write-off. The rebuild's row has one more field.
+
+## Review
+
+Not yet reviewed.
