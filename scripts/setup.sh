@@ -18,6 +18,7 @@ test_packages=(
     etcd-client etcd-server                           # several controllers
     git                                               # the upgrade test's second build
     fuse3                                             # a disk that loses power
+    iproute2 nftables                                 # a port with the wrong MTU
     python3                                           # the independent check
 )
 openstack_packages=(python3 python3-dev python3-venv)
