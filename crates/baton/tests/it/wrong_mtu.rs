@@ -33,7 +33,7 @@ fn a_target_that_gets_no_large_packets_is_replaced_in_time() {
     let (cluster, names) = (TestCluster::start(), ["a", "b", "c", "d", "e", "f"]);
     let exports = cluster.api.vm("vm", "h1", &names, GIB).exports;
     for _ in 0..4 {
-        names.iter().for_each(|name| _ = cluster.api.wait_healthy(name));
+        names.iter().for_each(|name| cluster.api.wait_healthy(name));
         let loads = names.map(|name| Load::start(&exports[name]));
         let targets = names.map(|name| cluster.api.volume(name).target.unwrap());
         let count = |node: &&String| targets.iter().filter(|it| it == node).count();
@@ -41,7 +41,7 @@ fn a_target_that_gets_no_large_packets_is_replaced_in_time() {
         run(&format!("nft add rule ip port in ip daddr {address} meta length gt 1500 drop")).ok();
         thread::sleep(Duration::from_secs(14));
         run("nft flush chain ip port in").ok();
-        loads.into_iter().for_each(|load| drop(load.stop()));
+        loads.into_iter().for_each(|load| _ = load.stop());
         thread::sleep(Duration::from_secs(3));
     }
 }
