@@ -693,3 +693,16 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 | `a_clone_follows_a_source_that_moves_away_from_all_that_it_knew` | Two of the clone's members shared shards with the source, and the third now fills from them, so the clone was full before the source had moved. | Six nodes, and no member on a shard of the source. All three must follow it, where one had to. The fault and the limits are the same. | Not yet reviewed |
 | The simulator's judge of a replica's claim to be whole | That claim is now two: `repaired`, which is the old one, and `is_whole`. | `repaired` is judged as before, except while EIO is excused (next row): it may then have gaps that no source can read. `is_whole` has no excuse for that, for damage, a salvage or an origin. | Not yet reviewed |
 | The simulator's judge of EIO | Reads now fail for longer than a store's patience, and EIO is then the documented answer. | In those runs alone, EIO is excused from 6 s after the fault begins (30 s on the fastest clock) until 3 s after it ends, and only if several nodes are struck or one has been harmed. Every block must still be read back at the end. | Not yet reviewed |
+## The wait after a reboot
+
+A node that reboots while another is away [must wait](bug-L1-old-disks.md). These tests demanded progress in just that state. `wait_in_doubt` demands that a node reports the wait within 4 s,
+and that nothing is answered, with an error or otherwise, for a second more.
+
+| Test | Before | Now | Verdict |
+| --- | --- | --- | --- |
+| The simulator's progress with one node off | It healed all faults and switched a node off at the same instant. | If that demand fails while nodes that have rebooted report the wait, the node returns or the operator trusts the disks. The same demand is then made again, with its 10 s. | Not yet reviewed |
+| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down. It also demands that every doubt ends. | Not yet reviewed |
+| `a_node_that_missed_a_volumes_creation_makes_a_majority…`, `a_leftover_is_kept_while_a_power_cut…`, `a_salvage_that_reaches_its_node_after_the_others_are_back…`, `a_salvage_that_reaches_its_node_after_a_reboot…` | Two rebooted nodes served without the third. | `wait_in_doubt`, the operator's word, and then the same demand and limit. The first has a twin with no reboot, which needs no word. | Not yet reviewed |
+| `a_new_target_that_lacks_what_the_owner_has_seen…`, `one_that_has_begun_a_history_of_its_own…` | An old disk was elected, and the owner's word stopped it. | It is elected only after `wait_in_doubt` and the operator's word, so the target is off for 5 s more. The rest is as before. | Not yet reviewed |
+| `damage_that_is_found_before_the_disk_is_vouched_for…` | A restart kept the replica inactive for 15 s. Now it repairs itself meanwhile, so the test's premise failed. | A reboot keeps it inactive. | Not yet reviewed |
+| `acknowledged_writes_survive_power_loss…` | The machines' memory was not modelled. | Each power cut removes `runtime`. | Not yet reviewed |

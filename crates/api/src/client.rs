@@ -395,6 +395,16 @@ impl Client {
         Ok(self.call::<Page<_>>(Method::POST, &call).await?.items)
     }
 
+    pub async fn doubts(&self) -> Result<crate::Doubts, Error> {
+        self.call(Method::GET, "doubts").await
+    }
+
+    /// Lets the volumes that wait on these runs go on, whatever is lost by it.
+    pub async fn trust_disks(&self, boots: Vec<String>) -> Result<crate::Doubts, Error> {
+        let order = crate::TrustDisks { accept_data_loss: true, boots: Some(boots) };
+        self.post("doubts/trust-disks", &order).await
+    }
+
     async fn change_drive(&self, call: &str, path: &str) -> Result<Vec<Drive>, Error> {
         Ok(self.post::<Page<_>>(call, &DrivePath { path: path.to_owned() }).await?.items)
     }

@@ -102,6 +102,31 @@ words! {
     }
 }
 
+/// Volumes that wait because a node has rebooted while another is away. Only the absent node can tell
+/// whether the rebooted one's disks have lost acknowledged writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Doubts {
+    /// Those that have rebooted.
+    pub nodes: Vec<String>,
+    /// The present run of each of their shards that is in doubt.
+    pub boots: Vec<String>,
+    pub volumes: Sample,
+    /// What going on would risk, in words.
+    pub risk: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TrustDisks {
+    /// It must be true.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+    /// From [`Doubts`], so that a late call trusts no disk after a later reboot. The default is all
+    /// that are in doubt when the call begins.
+    #[serde(default)]
+    pub boots: Option<Vec<String>>,
+}
+
 /// Names one of a node's drives.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

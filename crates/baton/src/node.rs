@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{Client, Node, NodeMode};
+use baton_api::{Client, Doubts, Node, NodeMode};
 use baton_proto::Role;
 
 use crate::error::Error;
@@ -72,6 +72,15 @@ enum ClusterVerb {
         #[arg(long, value_name = "SECONDS")]
         timeout: Option<u64>,
     },
+    /// Let the volumes go on that wait because a node has rebooted while another is away
+    ///
+    /// Their VMs stay attached. If a rebooted node's disk has lost writes, acknowledged writes are
+    /// lost, so bring the absent node back if you can. Without the flag, this only says what it would do.
+    TrustDisks {
+        /// Go ahead
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// List, add, drain and remove a node's drives while it serves
     #[command(subcommand)]
     Drive(drive::Verb),
@@ -91,6 +100,7 @@ impl ClusterVerb {
         match self {
             Self::List => out.list(api.all::<Node>().await?),
             Self::Drive(verb) => verb.run(api, out).await,
+            Self::TrustDisks { accept_data_loss } => trust_disks(api, out, accept_data_loss).await,
             Self::Show { name } => out.one(api.node(&name).await?),
             Self::Drain { name, timeout } => {
                 let node = api.drain_node(&name).await?;
@@ -111,6 +121,32 @@ impl ClusterVerb {
                 wait.watch(api, out, node, left).await
             }
         }
+    }
+}
+
+async fn trust_disks(api: &Client, out: Output, accept_data_loss: bool) -> Result<(), Error> {
+    let doubts = api.doubts().await?;
+    if doubts.boots.is_empty() {
+        return out.one(doubts);
+    }
+    let (count, nodes) = (doubts.volumes.count, doubts.nodes.join(", "));
+    let risk = format!("{count} volumes wait since {nodes} rebooted. {}", doubts.risk);
+    if !accept_data_loss {
+        return Err(Error::Conflict(format!(
+            "{risk} To go on, repeat this with --accept-data-loss"
+        )));
+    }
+    if !out.json {
+        eprintln!("warning: {risk}");
+    }
+    out.one(api.trust_disks(doubts.boots).await?)
+}
+
+impl Row for Doubts {
+    const HEADER: &[&str] = &["TRUSTED", "VOLUMES"];
+
+    fn cells(&self) -> Vec<String> {
+        vec![self.nodes.join(","), self.volumes.count.to_string()]
     }
 }
 

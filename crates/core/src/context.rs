@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use crate::flow::{Budget, Memory, Repairs, Scheduler};
-use crate::identity::{Identity, Witness};
+use crate::identity::{Bookmark, Identity, Witness};
 use crate::peers::Peers;
 use crate::store::{Store, Ticket};
 use crate::tuning::{HISTORY_MAX, LIST_MAX};
@@ -100,9 +100,16 @@ pub struct Context<S: ?Sized = dyn Store> {
 }
 
 impl<S: Store> Context<S> {
-    pub fn new(id: ShardId, mut store: S, seed: u64, now: Time, memory: Memory) -> Self {
+    pub fn new(
+        id: ShardId,
+        (mut store, bookmark): (S, Option<Bookmark>),
+        seed: u64,
+        now: Time,
+        memory: Memory,
+    ) -> Self {
         let mut rng = Pcg64Mcg::seed_from_u64(seed);
-        let identity = Identity::start(&mut store, BootId(rng.random()), DiskId(rng.random()));
+        let (boot, spare) = (BootId(rng.random()), DiskId(rng.random()));
+        let identity = Identity::start(&mut store, boot, spare, bookmark);
         Self {
             id,
             now,

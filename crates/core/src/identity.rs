@@ -1,20 +1,25 @@
 //! How a shard finds out that its disk has gone back in time (P7).
 //!
 //! A disk that was restored from a backup, or that lied about a flush, looks sound from the inside.
-//! So others witness it: its peers and the catalog each remember the highest [`Mark`] that they
-//! have seen on it. After a restart the shard checks those marks against its own list of runs, and
-//! of how far each run got. If it has lost something that a witness saw, the disk takes a new
-//! identity. Its replicas then rejoin their volumes as new members, and nobody relies on their old
-//! votes or writes.
+//! So the shard keeps a [`Bookmark`] outside it, in its machine's memory, which is never behind
+//! anything that the shard has said. After a restart it checks that against its own list of runs, and
+//! of how far each run got. If the disk has lost something, it takes a new identity. Its replicas then
+//! rejoin their volumes as new members, and nobody relies on their old votes or writes.
+//!
+//! A reboot leaves no bookmark. The replicas are then in doubt, until `replication::doubt` ends that
+//! for each. The shard's peers and the catalog are witnesses too: each remembers the highest [`Mark`]
+//! that it has seen on the disk. Those may be stale, so they can condemn a disk, and clear none.
 //!
 //! The list has the end of every run, and not just the latest position. Otherwise an old disk could
 //! write its way past a mark before that witness had been heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_proto::{BootId, DiskId, Mark, Position};
+use baton_proto::planted::Bug;
+use baton_proto::{BootId, DiskId, Mark, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::shard::is_reserved;
 use crate::store::Store;
 
 /// How many runs are kept once the catalog and a peer have vouched for the disk. Only then are the
@@ -24,6 +29,14 @@ const RUNS_KEPT: usize = 64;
 /// of those is not borne, which errs on the safe side.
 const RUNS_MAX: usize = 1024;
 
+/// How far a shard has flushed. Its driver keeps the latest where that outlives the process, and not
+/// the machine's boot, before it sends anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bookmark {
+    pub disk: DiskId,
+    pub mark: Mark,
+}
+
 /// The part that is kept on the disk.
 #[derive(Default, Serialize, Deserialize)]
 struct Notes {
@@ -32,6 +45,12 @@ struct Notes {
     runs: Vec<Mark>,
     /// The highest mark that we have seen on each other disk.
     witnessed: BTreeMap<DiskId, Mark>,
+    /// The last run of this identity that began with no bookmark, or 0.
+    rebooted_in: u64,
+    /// The volumes whose replicas may have forgotten something from before that.
+    in_doubt: BTreeSet<VolumeId>,
+    /// An operator has since said to go on with whatever the disk has.
+    is_trusted: bool,
 }
 
 impl Notes {
@@ -69,19 +88,48 @@ pub struct Identity {
     fresh: bool,
     /// The witnesses whose marks the disk has been found to bear, in this run.
     vouchers: BTreeSet<Witness>,
+    /// Those that are not heard by now are not waited for.
+    is_done_waiting: bool,
+    /// The start found the disk to be behind its bookmark.
+    pub is_behind_bookmark: bool,
+    /// A doubt has ended, or been waived, since the notes were saved.
+    is_unsaved: bool,
 }
 
 impl Identity {
     /// Begins a run. `spare` becomes the identity of a disk that has none, or has lost writes.
-    pub fn start(store: &mut dyn Store, boot: BootId, spare: DiskId) -> Self {
+    pub fn start(
+        store: &mut dyn Store,
+        boot: BootId,
+        spare: DiskId,
+        bookmark: Option<Bookmark>,
+    ) -> Self {
         let found = postcard::from_bytes::<Notes>(store.notes()).ok();
         let fresh = found.is_none();
         let mut notes = found.unwrap_or(Notes { disk: spare, ..Notes::default() });
         notes.begin_run(boot, store.flushed());
-        let vouchers = BTreeSet::new();
-        let mut identity = Self { notes, boot, durable_at: Position(0), fresh, vouchers };
+        // One of another disk says nothing of this one, which may only have been out of its bay.
+        let bookmark =
+            bookmark.filter(|it| it.disk == notes.disk && it.mark.run >= notes.runs[0].run);
+        if bookmark.is_none() && !fresh && !Bug::RebootIsTrusted.is_planted() {
+            notes.rebooted_in = notes.runs.last().expect("one has just begun").run;
+            notes.is_trusted = false;
+            notes.in_doubt = store.volumes().into_iter().filter(|&id| !is_reserved(id)).collect();
+        }
+        let is_behind_bookmark = bookmark.is_some_and(|it| !notes.bears(it.mark))
+            && !Bug::BookmarkIsIgnored.is_planted();
+        let mut identity = Self {
+            notes,
+            boot,
+            durable_at: Position(0),
+            fresh,
+            vouchers: BTreeSet::new(),
+            is_done_waiting: false,
+            is_behind_bookmark,
+            is_unsaved: false,
+        };
         // One change does both, since the store reports its loss only until it has made one.
-        match store.has_lost_writes() {
+        match store.has_lost_writes() || is_behind_bookmark {
             true => identity.renew(store, spare),
             false => identity.durable_at = identity.save(store),
         }
@@ -91,14 +139,51 @@ impl Identity {
     pub fn renew(&mut self, store: &mut dyn Store, disk: DiskId) {
         self.notes.disk = disk;
         self.notes.runs.drain(..self.notes.runs.len() - 1);
+        (self.notes.rebooted_in, self.notes.in_doubt, self.notes.is_trusted) = Default::default();
         self.fresh = true;
         self.vouchers.clear();
         store.distrust();
         self.durable_at = self.save(store);
     }
 
-    pub fn save(&self, store: &mut dyn Store) -> Position {
+    pub fn save(&mut self, store: &mut dyn Store) -> Position {
+        self.is_unsaved = false;
         store.save_notes(postcard::to_stdvec(&self.notes).expect("notes are plain data"))
+    }
+
+    /// There is none until this run is durable, with the doubts that it began in.
+    pub fn bookmark(&self, flushed: Position) -> Option<Bookmark> {
+        let run = self.notes.runs.last().filter(|_| self.is_durable(flushed))?;
+        Some(Bookmark { disk: self.disk(), mark: Mark { position: flushed, ..*run } })
+    }
+
+    pub fn doubts(&self, volume: VolumeId) -> bool {
+        self.notes.in_doubt.contains(&volume)
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        !self.notes.in_doubt.is_empty()
+    }
+
+    /// To be called before a replica is installed. The disk may have had that very member before a
+    /// reboot, and lost it; unless the member is known to be no older than a run since then.
+    pub fn doubt_newcomer(&mut self, store: &mut dyn Store, volume: VolumeId, of: Option<BootId>) {
+        let Notes { runs, rebooted_in, in_doubt, .. } = &mut self.notes;
+        let is_later = runs.iter().any(|it| Some(it.boot) == of && it.run >= *rebooted_in);
+        if *rebooted_in > 0 && !is_later && in_doubt.insert(volume) {
+            self.save(store);
+        }
+    }
+
+    pub fn end_doubt(&mut self, volume: VolumeId) {
+        self.is_unsaved |= self.notes.in_doubt.remove(&volume);
+    }
+
+    /// Called at the end of each turn, so that no doubt which has ended returns with a mere restart.
+    pub fn save_ended_doubts(&mut self, store: &mut dyn Store) {
+        if self.is_unsaved {
+            self.save(store);
+        }
     }
 
     pub fn disk(&self) -> DiskId {
@@ -109,9 +194,15 @@ impl Identity {
         flushed >= self.durable_at
     }
 
-    /// Whether this disk still holds all that it held when it was marked.
+    /// Whether this disk still holds all that it held when it was marked, or need not.
     pub fn bears(&self, mark: Mark) -> bool {
-        self.notes.bears(mark)
+        self.notes.is_trusted || self.notes.bears(mark)
+    }
+
+    /// No witness condemns the disk until the next reboot. One that could has the writes that were
+    /// given up, and so is set aside itself: the volume can't lose both.
+    pub fn set_trusted(&mut self, is_trusted: bool) {
+        (self.notes.is_trusted, self.is_unsaved) = (is_trusted, true);
     }
 
     /// Records that the disk bears this witness's mark. Returns whether that is news.
@@ -123,9 +214,19 @@ impl Identity {
         is_news
     }
 
-    /// Whether a replica may vote and answer, given the disks of its volume's other voters. Either
-    /// all of those must have vouched for our disk, or one of them and the catalog. The sender of a
-    /// message, `caller`, counts as one of them: it may have become a voter while we were away.
+    pub fn is_vouched_for_by_catalog(&self) -> bool {
+        self.vouchers.contains(&Witness::Catalog)
+    }
+
+    /// Returns whether that is news.
+    pub fn stop_waiting(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_done_waiting, true)
+    }
+
+    /// Whether a replica that is not in doubt may vote and answer, given the disks of its volume's
+    /// other voters. Its disk needs no witness. But they bring the news of a salvage, so it waits for
+    /// a moment for all of those, or for one of them and the catalog. The sender of a message,
+    /// `caller`, counts as one of them: it may have become a voter while we were away.
     pub fn is_vouched_for(
         &self,
         peers: impl Iterator<Item = DiskId> + Clone,
@@ -133,6 +234,7 @@ impl Identity {
     ) -> bool {
         let vouched = |disk| self.vouchers.contains(&Witness::Peer(disk));
         self.fresh
+            || self.is_done_waiting
             || peers.clone().all(vouched)
             || (self.vouchers.contains(&Witness::Catalog) && peers.chain(caller).any(vouched))
     }

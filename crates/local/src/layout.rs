@@ -162,6 +162,7 @@ impl Layout {
             address: member.address,
             data: self.data(member),
             drives: self.drives(member),
+            runtime: self.runtime(member),
             metrics: format!("http://{}/metrics", self.metrics(member)),
             api: (member.role == Role::Control).then(|| self.api(member.address)),
             log: self.logs().join(format!("{}.log", member.name)),
@@ -189,6 +190,11 @@ impl Layout {
             (Role::Node, count) => (1..=count).map(|it| data.join(format!("drive-{it}"))).collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// Only a node has one, and makes it itself.
+    pub fn runtime(&self, member: &Member) -> Option<PathBuf> {
+        (member.role == Role::Node).then(|| self.dir.join("runtime").join(&member.name))
     }
 
     pub fn authority(&self) -> PathBuf {

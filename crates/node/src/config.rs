@@ -35,6 +35,10 @@ pub struct Config {
     pub credentials: PathBuf,
     /// The folder for the node's own few files.
     pub data: PathBuf,
+    /// A folder outside `data` that outlives the process, and not the machine's boot. With it a
+    /// restart can prove that the drives have lost nothing. Without it, each counts as a reboot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runtime: Option<PathBuf>,
     /// The folders or raw block devices that hold the replicas. The default is one folder in `data`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drives: Vec<PathBuf>,
@@ -65,6 +69,8 @@ pub enum ConfigError {
     NoController,
     #[error("`drives` names the same path twice")]
     Drives,
+    #[error("`runtime` must be outside `data` and `drives`, or it would go back in time with them")]
+    Runtime,
 }
 
 impl Config {
@@ -83,6 +89,9 @@ impl Config {
         require(is_free, ConfigError::MetricsPort)?;
         let drives: BTreeSet<_> = self.drives.iter().collect();
         require(drives.len() == self.drives.len(), ConfigError::Drives)?;
+        let is_stored =
+            |it: &PathBuf| self.drives.iter().chain([&self.data]).any(|on| it.starts_with(on));
+        require(!self.runtime.as_ref().is_some_and(is_stored), ConfigError::Runtime)?;
         require(!self.controllers.is_empty(), ConfigError::NoController)
     }
 

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use baton_core::shard::Departure;
+use baton_core::shard::{Departure, Memory};
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, Poller, entropy, now};
 use baton_proto::admin::{AdminMessage, Command};
@@ -17,6 +17,7 @@ use mio::{Events, Interest, Token};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{info, info_span};
 
+use crate::bookmark::BookmarkFile;
 use crate::keeper::{Answer, Keeper, Order};
 use crate::monitor::{Gauge, Reading};
 use crate::stop::Stop;
@@ -33,6 +34,7 @@ const EVENTS_PER_TURN: usize = 1024;
 pub struct Driver {
     id: ShardId,
     cpu: Option<usize>,
+    bookmark: Option<BookmarkFile>,
     poll: Poller,
     endpoint: Endpoint,
     uplink: Tap,
@@ -67,7 +69,9 @@ impl Driver {
             .map_err(|error| Error::Listen { address, error })?;
         endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &[]);
+        let bookmark = config.runtime.as_ref().map(|folder| BookmarkFile::open(folder, index));
         Ok(Self {
+            bookmark: bookmark.transpose()?,
             id: ShardId { node: NodeId::named(&config.name), index },
             cpu: config.cpus.get(usize::from(index % config.cores)).copied(),
             uplink: uplink.tap(poll.registry(), UPLINK)?,
@@ -100,7 +104,7 @@ impl Driver {
                 && departure
                     .get_or_insert_with(|| Departure::begin(&shard))
                     .step(start, &mut shard);
-            self.turn(&mut shard, start);
+            self.turn(&mut shard, start)?;
             stop.take_if(|_| is_ready_to_stop);
             self.publish(&shard, start);
         }
@@ -120,7 +124,8 @@ impl Driver {
         let queue = store.queue().as_raw_fd();
         self.poll.registry().register(&mut SourceFd(&queue), DISK, Interest::READABLE)?;
         info!(id = %self.id, recovery = ?store.recovery(), "opened the store");
-        Ok(Shard::new(self.id, store, entropy(), now()))
+        let bookmark = self.bookmark.as_ref().and_then(BookmarkFile::kept);
+        Ok(Shard::resume(self.id, store, bookmark, entropy(), now(), Memory::DEFAULT))
     }
 
     /// The disk's event needs no handling, since every turn takes in what the disk has finished.
@@ -136,7 +141,7 @@ impl Driver {
         Ok(())
     }
 
-    fn turn(&mut self, shard: &mut Shard, now: Time) {
+    fn turn(&mut self, shard: &mut Shard, now: Time) -> Result<(), Error> {
         self.endpoint.receive(now);
         for news in std::mem::take(&mut self.news) {
             match news {
@@ -151,17 +156,21 @@ impl Driver {
                 event => self.handle(shard, now, event),
             }
             // One read can bring thousands of requests, and each must find room for its answer.
-            self.take_outputs(shard);
+            self.take_outputs(shard)?;
         }
         shard.turn(now);
-        self.take_outputs(shard);
+        self.take_outputs(shard)?;
         for (controller, answer) in self.answers.1.try_iter() {
             self.uplink.send(controller, Message::Admin(answer));
         }
         self.endpoint.flush(now);
+        Ok(())
     }
 
-    fn take_outputs(&mut self, shard: &mut Shard) {
+    fn take_outputs(&mut self, shard: &mut Shard) -> Result<(), Error> {
+        if let Some((file, bookmark)) = self.bookmark.as_mut().zip(shard.bookmark()) {
+            file.keep(bookmark)?;
+        }
         while let Some(output) = shard.poll_output() {
             match output {
                 Output::Send(controller @ Party::Control(_), mut message) => {
@@ -183,6 +192,7 @@ impl Driver {
             }
         }
         self.endpoint.pause_hosts(!shard.accepts_host_input());
+        Ok(())
     }
 
     fn handle(&mut self, shard: &mut Shard, now: Time, event: Event) {

@@ -5,6 +5,7 @@
 //! share one `uplink` to the controllers.
 
 mod approval;
+mod bookmark;
 mod config;
 mod driver;
 mod drives;

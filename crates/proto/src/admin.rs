@@ -182,6 +182,9 @@ pub struct Report {
     pub degraded: Sample,
     /// Replicas here that know of no working target.
     pub leaderless: Sample,
+    /// Replicas here that may have lost writes in a reboot, and whose volumes wait for a member
+    /// that is away and could tell.
+    pub in_doubt: Sample,
     /// Data kept from a former identity of this disk, which no member uses now.
     pub quarantined: Sample,
     /// Targets here with blocks that no replica can read.
@@ -392,6 +395,9 @@ pub enum Command {
     HeldExports,
     /// To a host that presents block devices: the path of an exported volume's, once it is usable.
     Device { generation: Generation, volume: String },
+    /// To a shard, in this run alone: let the volumes that it reports as in doubt go on, without the
+    /// members that they wait for. It is answered with the first few.
+    TrustDisk { boot: BootId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

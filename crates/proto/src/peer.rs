@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::health::{Segments, Verdict};
-use crate::{Blocks, BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Party, Payload};
+use crate::{Blocks, BootId, DiskId, Entry, Epoch, Extent, Index, Mark, Member, Party, Payload};
 use crate::{ReplicaId, Reply, Request, Salvaged, SnapshotId, Stamp, State, Time, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -187,6 +187,45 @@ pub enum Body {
     Filled {
         version: Index,
     },
+    /// From a replica whose disk may have gone back, to whatever copy a shard has of the volume.
+    Recall(Recall),
+    Recalled(Box<Recalled>),
+    /// From the target: the receiver has applied entries that are not the volume's.
+    Diverged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recall {
+    /// It comes back in the answer, which is so known to be later than anything forgotten.
+    pub boot: BootId,
+    /// Where the sender's log ends.
+    pub last: Stamp,
+    /// The last entry that it knows any replica to have applied.
+    pub applied: Stamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recalled {
+    pub boot: BootId,
+    /// The sender's, and the highest id of the volume's replicas that it has erased.
+    pub disk: DiskId,
+    pub tombstone: ReplicaId,
+    pub copy: Option<Remembered>,
+}
+
+/// How far one copy of a volume has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Remembered {
+    pub id: ReplicaId,
+    pub epoch: Epoch,
+    pub applied: Stamp,
+    pub last: Stamp,
+    pub members: Vec<Member>,
+    /// The members that its unapplied entries name, and the last such entry.
+    pub pending: Vec<Member>,
+    pub pending_at: Index,
+    pub leads: bool,
+    pub is_in_doubt: bool,
 }
 
 /// A follower's answer to an append or a snapshot.
@@ -197,6 +236,8 @@ pub struct Appended {
     /// If it did not: the last entry that might.
     pub mismatch: Option<Stamp>,
     pub applied: Index,
+    /// That entry's epoch.
+    pub applied_in: Epoch,
     /// It has nothing left to fetch that another member could give it now.
     pub repaired: bool,
     /// Its copy is [whole](crate::VolumeCopy::is_whole), and that is flushed.

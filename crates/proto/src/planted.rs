@@ -27,6 +27,8 @@ pub enum Bug {
     PinKeepsNothing,
     PatchReachesFrozenLayer,
     TrimExposesOrigin,
+    RebootIsTrusted,
+    BookmarkIsIgnored,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

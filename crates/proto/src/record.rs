@@ -99,6 +99,11 @@ pub enum Record {
     WriteOffOrigin {
         version: Index,
     },
+    /// From the target alone: every member has all that came before this entry, so the epochs that
+    /// had ended by then need not be remembered.
+    ForgetEpochs {
+        before: Index,
+    },
 }
 
 /// What applying a record did. It is a function of the log alone.

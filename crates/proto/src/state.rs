@@ -4,13 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
 use crate::{
-    Ancestor, Blocks, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member, MemberRole,
-    Outcome, Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId, Snapshot,
-    SnapshotId, Snapshots, Stamp, VolumeId, Writer,
+    Ancestor, Blocks, BootId, DiskId, Entry, Epoch, Generation, Grant, Index, Labels, Member,
+    MemberRole, Outcome, Ownership, Placement, RackId, Record, ReplicaId, Salvage, ShardId,
+    Snapshot, SnapshotId, Snapshots, Stamp, VolumeId, Writer,
 };
 
-/// How many epochs' first entries are remembered.
-const EPOCHS_MAX: usize = 16;
+/// How many epochs' first entries are remembered even if no member needs them.
+const EPOCHS_KEPT: usize = 16;
+/// A state must fit in a frame, however long a member has been away.
+const EPOCHS_MAX: usize = 1 << 15;
 /// How far a salvage moves the epoch and the index on: more than a lost history can have reached.
 const EPOCH_LEAP: u64 = 1_000_000;
 const INDEX_LEAP: Index = 1 << 36;
@@ -29,11 +31,15 @@ pub struct State {
     pub members: Vec<Member>,
     /// The highest id that any member has had.
     pub last_member: ReplicaId,
+    /// A run of each founder's shard from before the volume was first used. A founder that has not
+    /// rebooted since can't have had its replica and lost it. Replicas may name different runs.
+    pub founded_in: [BootId; REPLICAS],
     /// The index at which the volume was last salvaged, or 0. A copy of the data from before that
     /// may hold writes that were given up, so no replica may catch up from it.
     pub salvaged_at: Index,
     pub salvaged_from: Option<Box<Ancestor>>,
-    /// The first entry of each recent epoch, oldest first.
+    /// The first entry of each recent epoch, oldest first. A member that returns needs all those
+    /// since it left, to tell which of its entries were committed.
     epochs: Vec<Stamp>,
 }
 
@@ -60,6 +66,7 @@ impl State {
             written_off: None,
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),
+            founded_in: Default::default(),
             salvaged_at: 0,
             salvaged_from: None,
             epochs: Vec::new(),
@@ -107,6 +114,7 @@ impl State {
             written_off: None,
             members: vec![Member { id, shard, rack, disk, role }],
             last_member: id,
+            founded_in: Default::default(),
             salvaged_at: applied.index,
             salvaged_from: Some(Box::new(from)),
             epochs: vec![applied],
@@ -183,6 +191,10 @@ impl State {
                 outcome
             }
             Record::Label(label) => self.labels.add(label),
+            &Record::ForgetEpochs { before } => {
+                self.epochs.drain(..self.epochs_to_forget(before));
+                Outcome::Applied
+            }
         };
         self.labels.prune(&self.ownership, &self.snapshots);
         outcome
@@ -215,10 +227,31 @@ impl State {
         self.members.iter().find(|member| member.id == id)
     }
 
+    /// A run of this member's shard from before it had promised anything, if it is a founder.
+    pub fn founding_run(&self, id: ReplicaId) -> Option<BootId> {
+        self.founded_in.get(usize::try_from(id.0.checked_sub(1)?).ok()?).copied()
+    }
+
     /// The epoch of the applied entry at `index`, unless that is too long ago.
     pub fn epoch_at(&self, index: Index) -> Option<Epoch> {
         let first = self.epochs.iter().rev().find(|first| first.index <= index)?;
         (index <= self.applied.index).then_some(first.epoch)
+    }
+
+    /// Whether enough epochs had ended before this entry to be worth a [`Record::ForgetEpochs`].
+    pub fn has_epochs_to_forget(&self, before: Index) -> bool {
+        self.epochs_to_forget(before) >= EPOCHS_KEPT
+    }
+
+    /// Whether the two have applied different entries under one index. That takes a lost majority.
+    pub fn has_diverged_from(&self, other: &Self) -> bool {
+        let index = self.applied.index.min(other.applied.index);
+        self.epoch_at(index).zip(other.epoch_at(index)).is_some_and(|(ours, its)| ours != its)
+    }
+
+    fn epochs_to_forget(&self, before: Index) -> usize {
+        let begun = self.epochs.partition_point(|first| first.index <= before);
+        begun.saturating_sub(1).min(self.epochs.len().saturating_sub(EPOCHS_KEPT))
     }
 
     fn write(&mut self, writer: Writer, blocks: Blocks) -> Outcome {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::io;
 
-use baton_core::shard::{Memory, Shard};
+use baton_core::shard::{Bookmark, Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
 use baton_proto::health::TcpSample;
 use baton_proto::{
@@ -67,6 +67,10 @@ pub struct Node {
     /// How far each shard had flushed when the process last stopped, and what its runs have done.
     flushed: Vec<Position>,
     work: Work,
+    /// Each shard's, for as long as the machine has power.
+    bookmarks: Vec<Option<Bookmark>>,
+    /// It has lost power at some time, so it is right if a replica here is in doubt.
+    pub has_rebooted: bool,
     /// These two are empty while the process is not running.
     pool: Option<Pool<SimDisk>>,
     shards: Vec<Shard<SimStore>>,
@@ -117,6 +121,8 @@ impl Node {
             next_bay: drives.count,
             flushed: Vec::new(),
             work: Work::default(),
+            bookmarks: vec![None; shards],
+            has_rebooted: false,
             pool: None,
             shards: Vec::new(),
             damaged: BTreeSet::new(),
@@ -151,7 +157,8 @@ impl Node {
                 let changes = entries.filter(|it| matches!(it.record, Record::Members(_))).count();
                 require!(OneTarget, changes < 2, "{id} is {changes} changes of members behind");
             }
-            self.shards.push(Shard::with_memory(id, store, dice.entropy(), local, self.memory));
+            let (bookmark, seed) = (self.bookmarks[usize::from(index)], dice.entropy());
+            self.shards.push(Shard::resume(id, store, bookmark, seed, local, self.memory));
             self.check(index)?;
         }
         Ok(Some(gone_back))
@@ -243,6 +250,11 @@ impl Node {
             if loses_power { drive.lose_power() } else { drive.abandon() }
         }
         (self.pool, self.before_write_off) = (None, None);
+        if loses_power {
+            self.bookmarks.fill(None);
+        }
+        // A process that is killed at once leaves no bookmark either.
+        self.has_rebooted |= self.bookmarks.contains(&None);
         std::mem::take(&mut self.shards)
     }
 
@@ -268,6 +280,8 @@ impl Node {
         };
         shard.store().inner.queue().advance(now);
         shard.turn(clock.read(now));
+        let kept = &mut self.bookmarks[usize::from(index)];
+        *kept = shard.bookmark().or(*kept);
         let outputs = std::iter::from_fn(|| shard.poll_output()).collect();
         let timeout = clock.reaches(shard.poll_timeout());
         let completion = shard.store().inner.queue().next_completion();
@@ -307,6 +321,10 @@ impl Node {
     /// What its stores have done, in all their runs.
     pub fn work(&self) -> Work {
         self.shards.iter().fold(self.work, |sum, shard| sum + shard.store().inner.stats().into())
+    }
+
+    pub fn bookmark(&self, index: u16) -> Option<Bookmark> {
+        self.bookmarks[usize::from(index)]
     }
 
     pub fn shard(&self, index: u16) -> Option<&Shard<SimStore>> {

@@ -166,3 +166,13 @@ fn a_pinned_snapshot_that_goes_is_caught() {
 fn a_trim_that_exposes_a_clones_origin_is_caught() {
     assert_caught(Bug::TrimExposesOrigin, Promise::FreshReads);
 }
+
+#[test]
+fn a_disk_that_is_trusted_after_a_reboot_is_caught() {
+    assert_caught(Bug::RebootIsTrusted, Promise::FreshReads);
+}
+
+#[test]
+fn a_disk_that_goes_on_behind_its_bookmark_is_caught() {
+    assert_caught(Bug::BookmarkIsIgnored, Promise::NoAmnesia);
+}

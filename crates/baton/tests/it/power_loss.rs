@@ -59,6 +59,7 @@ fn lose_power(backend: Backend, program: &Program, patience: Duration) -> Result
         cluster.disks.iter().for_each(VolatileFolder::cut_power);
         NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
         cluster.disks.iter_mut().for_each(VolatileFolder::restore_power);
+        NODES.iter().for_each(|node| cluster.forget_boot(node));
         NODES.iter().for_each(|node| cluster.process(node).start().unwrap());
 
         let (answer, answered) = mpsc::channel();

@@ -6,6 +6,7 @@
 
 mod attachments;
 mod connections;
+mod doubts;
 mod drives;
 mod exports;
 mod keys;

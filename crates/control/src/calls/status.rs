@@ -79,6 +79,7 @@ impl Controller {
             versions: self.versions.show(),
         };
         let mut problems = Vec::from_iter(or_else(self.catalog_problem(), || None).await);
+        problems.extend(self.doubt_problem().await);
         // An old roster would mislead.
         if status.catalog != CatalogState::Old {
             problems.extend(self.volume_problems(&status));
@@ -421,6 +422,6 @@ pub(super) fn warning(message: String, advice: impl Into<String>) -> Problem {
     Problem { severity: Severity::Warning, message, advice: advice.into() }
 }
 
-fn critical(message: String, advice: impl Into<String>) -> Problem {
+pub(super) fn critical(message: String, advice: impl Into<String>) -> Problem {
     Problem { severity: Severity::Critical, ..warning(message, advice) }
 }

@@ -166,6 +166,8 @@ impl Controller {
     ) -> Vec<Option<Result<(), CommandError>>> {
         let mut state = State::new(volume.size_blocks, founders);
         state.labels.volume = volume.label(0);
+        let boot = |shard| self.fleet.sighting(shard).map(|it| it.report.boot).unwrap_or_default();
+        state.founded_in = founders.map(|(shard, ..)| boot(shard));
         if let Some(source) = &volume.source {
             state = state.cloned_from(
                 source.volume,

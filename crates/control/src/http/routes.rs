@@ -66,6 +66,8 @@ pub fn calls() -> (Router<Arc<Controller>>, OpenApi) {
             .routes(routes!(undrain_drive))
             .routes(routes!(remove_drive))
             .routes(routes!(write_off))
+            .routes(routes!(doubts))
+            .routes(routes!(trust_disks))
             .routes(routes!(hosts))
             .routes(routes!(host))
             .routes(routes!(revoke, revocations))
@@ -546,6 +548,22 @@ async fn write_off(
 ) -> Result<Json<Page<Drive>>> {
     let intent = intent.taking(&["if_id"])?;
     repeat(|| control.write_off(&name, &intent)).await.map(Json)
+}
+
+/// Lists the volumes that wait because a node has rebooted while another is away.
+#[utoipa::path(get, path = "/v1/doubts", responses((status = OK, body = baton_api::Doubts)))]
+async fn doubts(State(control): Control) -> Json<baton_api::Doubts> {
+    Json(control.doubts().await)
+}
+
+/// Lets those volumes go on. **If a disk lost writes in its reboot, acknowledged writes are lost.**
+#[utoipa::path(post, path = "/v1/doubts/trust-disks", request_body = baton_api::TrustDisks,
+    responses((status = OK, body = baton_api::Doubts)))]
+async fn trust_disks(
+    State(control): Control,
+    Body(order): Body<baton_api::TrustDisks>,
+) -> Result<Json<baton_api::Doubts>> {
+    control.trust_disks(&order).await.map(Json)
 }
 
 /// Forgets a drive that is drained or has failed.

@@ -21,7 +21,7 @@ mod targets;
 mod versions;
 mod write_offs;
 
-pub use fleet::Fleet;
+pub use fleet::{Fleet, Sighting};
 pub use latency::Waits;
 pub use links::Links;
 pub use marks::Marks;

@@ -14,6 +14,17 @@ use super::group::Group;
 use crate::context::Context;
 use crate::store::Vote;
 
+/// Whether the message would have a new member begin from data here that is not the volume's.
+pub fn would_join_diverged(cx: &Context, envelope: &Envelope) -> bool {
+    let (Body::Snapshot(CatchUp { state, .. }), Some(ours)) =
+        (&envelope.body, cx.store.state(envelope.volume))
+    else {
+        return false;
+    };
+    // The later epoch is the one that the volume has gone on in.
+    state.applied.epoch > ours.applied.epoch && ours.has_diverged_from(state)
+}
+
 /// Handles a message for a replica that this shard doesn't have. Returns whether it does now.
 pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
     let &Envelope { volume, from, to: me, epoch, .. } = envelope;
@@ -41,13 +52,18 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
     // Whatever a former member applied here was committed, so it is a sound base, even on an old
     // disk. A copy of an earlier history has been set aside by now. Two salvages have the same
     // number only if the catalog forgot the first, and then neither gives way.
-    if cx.store.state(volume).is_some_and(|ours| ours.salvaged_at != state.salvaged_at) {
+    if cx
+        .store
+        .state(volume)
+        .is_some_and(|ours| ours.salvaged_at != state.salvaged_at || ours.has_diverged_from(state))
+    {
         return false;
     }
     if *since > applied {
         return answer(cx, Body::Absent { applied });
     }
     let vote = Vote { me, epoch, voted_for: Some(from) };
+    cx.identity.doubt_newcomer(&mut cx.store, volume, state.founding_run(me));
     cx.store.install(volume, vote, State::clone(state), changed);
     cx.stats.snapshots_installed += 1;
     true
@@ -56,8 +72,7 @@ pub fn join(cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
 /// Whether this may be a founder that has yet to be set up, and so has promised nothing.
 ///
 /// A disk that has lost the replica looks the same. But an empty one is not the disk that the
-/// members name, and an old one is caught by its witnesses, whom the new replica waits for like any
-/// other.
+/// members name, and on one that has rebooted since the creation the new replica begins in doubt.
 fn is_latecomer(cx: &Context, volume: VolumeId, me: ReplicaId) -> bool {
     me <= ReplicaId(REPLICAS as u64)
         && me > cx.store.tombstone(volume)
@@ -85,11 +100,12 @@ pub fn install(cx: &mut Context, group: &mut Group, target: ReplicaId, snapshot:
     }
     group.apply_up_to(cx, Index::MAX);
 
+    // The target learns from the answer that we have diverged.
     let up_to = state.applied.index;
-    if (since..up_to).contains(&group.applied) {
-        let vote = cx.store.vote(group.volume);
+    if (since..up_to).contains(&group.applied) && !group.state(cx).has_diverged_from(&state) {
+        let (vote, applied) = (cx.store.vote(group.volume), state.applied);
         group.logged_at = cx.store.install(group.volume, vote, *state, &changed);
-        group.applied = up_to;
+        (group.applied, group.applied_in) = (up_to, applied.epoch);
         group.repaired = cx.store.is_sound(group.volume);
         group.review_copy(cx);
         group.fate = Fate::Reload;

@@ -291,6 +291,7 @@ impl Election {
         !group.leads()
             && may_stand
             && group.raft.promotable()
+            && group.log().last() >= group.bar
             && group.reaches_majority(cx, |peer| self.can_elect_with(cx, group, peer))
     }
 

@@ -2,16 +2,21 @@
 //! election, repair, catch-up or the target.
 
 use baton_proto::limits::SILENCE;
-use baton_proto::peer::{Body, Envelope, Round, Space, VoteRequest};
-use baton_proto::{Entry, Record, ShardId};
+use baton_proto::peer::{Body, Envelope, Recalled, Round, Space, VoteRequest};
+use baton_proto::{Entry, Index, Member, MemberRole, Record, ReplicaId, ShardId, Stamp};
 use raft::StateRole;
 
+use super::doubt::{self, Doubt};
+use super::group::Group;
 use super::source::Source;
 use super::{Fate, Replica, catch_up};
 use crate::context::Context;
 
 impl Replica {
     pub fn handle_envelope(&mut self, cx: &mut Context, sender: ShardId, envelope: Envelope) {
+        if self.handle_doubts(cx, sender, &envelope) {
+            return;
+        }
         if !self.vouched_for {
             let caller = cx.peers.life(sender).map(|life| life.disk);
             self.check_vouchers(cx, caller);
@@ -25,6 +30,60 @@ impl Replica {
             }
             self.settle(cx);
             self.group.sender = None;
+        }
+    }
+
+    /// Returns whether the message was one of those that even an inactive replica takes.
+    fn handle_doubts(&mut self, cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
+        let Self { group, doubt, target, .. } = self;
+        match (&envelope.body, doubt) {
+            (&Body::Recall(recall), _) => {
+                group.sender = Some((envelope.from, sender));
+                if envelope.epoch > group.epoch() {
+                    group.follow(cx, envelope.epoch, ReplicaId(raft::INVALID_ID));
+                }
+                match target.as_mut().filter(|target| target.still_leads(group)) {
+                    Some(target) => target.handle_recall(cx, group, envelope.from, recall.last),
+                    None => self.learn_members(cx, recall.applied),
+                }
+                let group = &self.group;
+                let mut copy = group.remembered(cx);
+                if self.halted {
+                    // Nobody will get the rest from it.
+                    (copy.last, copy.leads) = (copy.applied, false);
+                }
+                let answer = doubt::answer(cx, group.volume, recall, Some(copy));
+                group.tell(cx, envelope.from, answer);
+                self.settle(cx);
+                self.group.sender = None;
+            }
+            (Body::Recalled(answer), Some(doubt)) if answer.boot == cx.identity.boot => {
+                doubt.handle_answer(cx, group, sender, Recalled::clone(answer));
+                let is_latecomer = |it: &&Member| it.shard == sender && it.id > answer.tombstone;
+                match (&answer.copy, group.members.iter().find(is_latecomer)) {
+                    (Some(copy), _) => self.learn_members(cx, copy.applied),
+                    (None, Some(member)) if member.disk == answer.disk && member.is_voter() => {
+                        catch_up::introduce(cx, group, member.id);
+                    }
+                    (None, _) => {}
+                }
+                self.review_doubt(cx, Doubt::weigh);
+            }
+            (Body::Recalled(_), _) => {}
+            (Body::Dismiss, Some(_)) => group.fate = Fate::Dismissed,
+            (_, Some(doubt)) => {
+                doubt.note_caller(cx, group, sender);
+                return false;
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Replicas in doubt ask for no votes, which is how others pass on a change of members.
+    fn learn_members(&mut self, cx: &mut Context, committed: Stamp) {
+        if self.target.is_none() && self.group.learn_members(cx, committed) {
+            self.group.apply_up_to(cx, Index::MAX);
         }
     }
 
@@ -49,6 +108,7 @@ impl Replica {
             }
             (Body::Filled { .. }, None) => {}
             (Body::Dismiss, _) => group.fate = Fate::Dismissed,
+            (Body::Diverged, None) if epoch == group.epoch() => group.fate = Fate::Diverged,
             (Body::Gone, None) => election.lose(from),
             (Body::Resigned, None) => election.hear_resignation(from, epoch),
             (Body::Absent { .. }, None) => catch_up::introduce(cx, group, from),
@@ -68,6 +128,7 @@ impl Replica {
                 election.hear_target(cx, group, from, sender);
                 catch_up::install(cx, group, from, snapshot);
             }
+            (Body::TakeOver, _) if group.log().last() < group.bar => {}
             (Body::TakeOver, None) if epoch == group.epoch() => {
                 // A pre-vote that nobody answers never ends, and the library takes this only from
                 // a follower.
@@ -95,6 +156,7 @@ impl Replica {
                 | Body::VoteReply { round: Round::PreVote, committed, .. },
                 None,
             ) if group.learn_members(cx, committed) => {}
+            (Body::VoteRequest(request), _) if !may_back(group, from, request) => {}
             (body @ Body::VoteRequest(request), _) => {
                 let envelope = Envelope { body, ..envelope };
                 if request.round == Round::Vote {
@@ -144,6 +206,14 @@ impl Replica {
             cx.send_once_flushed(has_room_at, sender, self.group.envelope(from, Body::Resend));
         }
     }
+}
+
+/// A candidate that has yet to hear of its demotion may hold a vote that a replica in doubt has
+/// forgotten. That one need not wait for it, since it gets none here.
+fn may_back(group: &Group, candidate: ReplicaId, request: VoteRequest) -> bool {
+    let is_demoted = group.member(candidate).is_some_and(|it| it.role == MemberRole::Demoted)
+        && request.committed.index <= group.applied;
+    request.last >= group.bar && !(is_demoted && request.round == Round::Vote)
 }
 
 fn has_room(cx: &Context) -> bool {

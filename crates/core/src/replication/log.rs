@@ -43,6 +43,11 @@ impl Log {
         self.slot(index).map(|(entry, _)| entry)
     }
 
+    pub fn stamp(&self, index: Index) -> Option<Stamp> {
+        let base = (index == self.base.index).then_some(self.base);
+        self.get(index).map(|entry| entry.stamp).or(base)
+    }
+
     pub fn is_write(&self, index: Index) -> bool {
         self.get(index).is_some_and(|entry| matches!(entry.record, Record::Write { .. }))
     }

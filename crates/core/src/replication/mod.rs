@@ -4,12 +4,13 @@
 //! what is committed, and sends what Raft has queued.
 //!
 //! ```text
-//!  unvouched ──▶ follower ◀──────▶ candidate ──▶ target ──▶ halted
-//!  (identity)       ▲    (election)                │    (an owner has seen more than it has)
+//!  inactive ───▶ follower ◀──────▶ candidate ──▶ target ──▶ halted
+//!  (doubt)          ▲    (election)                │    (an owner has seen more than it has)
 //!                   └──────── a later epoch ───────┘
 //! ```
 
 mod catch_up;
+mod doubt;
 mod election;
 mod group;
 mod inbox;
@@ -23,7 +24,9 @@ use baton_proto::admin::{Busy, Report, Takeover};
 use baton_proto::peer::{Body, PeerMessage};
 use baton_proto::{DiskId, Extent, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
-pub use self::catch_up::join;
+pub use self::catch_up::{join, would_join_diverged};
+use self::doubt::Doubt;
+pub use self::doubt::answer_without_replica;
 use self::election::Election;
 use self::group::Group;
 use self::repair::Repair;
@@ -42,6 +45,8 @@ pub enum Fate {
     Reload,
     /// It is no longer a member.
     Dismissed,
+    /// It has applied entries that the volume has gone on without. Set it aside.
+    Diverged,
 }
 
 pub struct Replica {
@@ -50,21 +55,40 @@ pub struct Replica {
     repair: Repair,
     source: Source,
     target: Option<Box<Target>>,
-    /// Enough witnesses agree that the disk is not old. Until then it neither votes nor answers.
+    /// It has heard enough of the others since the start. Until then it neither votes nor answers.
     vouched_for: bool,
+    /// It may have forgotten something in a reboot, and has yet to make that good.
+    doubt: Option<Box<Doubt>>,
     halted: bool,
     /// It knew of no target at the last report.
     was_leaderless: bool,
+    waited_in_doubt: bool,
     /// The entry that it had applied at the last report.
     reported: Index,
     /// All was well and idle at the last report, and nothing has happened since.
     pub is_at_rest: bool,
 }
 
+/// What a replica has heard since the start, which it keeps when it is loaded again.
+pub struct Heard {
+    id: ReplicaId,
+    vouched_for: bool,
+    doubt: Option<Box<Doubt>>,
+}
+
 impl Replica {
-    pub fn load(cx: &mut Context, volume: VolumeId) -> Option<Self> {
-        let group = Group::load(cx, volume)?;
+    /// `before` is the replica that this one takes the place of, if any.
+    pub fn load(cx: &mut Context, volume: VolumeId, before: Option<Heard>) -> Option<Self> {
+        let mut group = Group::load(cx, volume)?;
         group.need_peers(cx);
+        let before = before.filter(|it| it.id == group.me);
+        let vouched_for = before.as_ref().is_some_and(|it| it.vouched_for);
+        let mut doubt = before.and_then(|it| it.doubt);
+        if cx.identity.doubts(volume) {
+            let doubt = doubt.get_or_insert_default();
+            group.bar = doubt.bar().unwrap_or_default();
+            doubt.hurry(cx, &mut group);
+        }
         let mut replica = Self {
             election: Election::new(cx, &group),
             reported: group.applied,
@@ -73,12 +97,21 @@ impl Replica {
             source: Source::default(),
             target: None,
             vouched_for: false,
+            doubt,
             halted: false,
             was_leaderless: false,
+            waited_in_doubt: false,
             is_at_rest: false,
         };
-        replica.handle_voucher(cx);
+        match vouched_for {
+            true => replica.activate(cx),
+            false => replica.handle_voucher(cx),
+        }
         Some(replica)
+    }
+
+    pub fn take_heard(&mut self) -> Heard {
+        Heard { id: self.id(), vouched_for: self.vouched_for, doubt: self.doubt.take() }
     }
 
     pub fn retire(mut self, cx: &mut Context) {
@@ -159,7 +192,13 @@ impl Replica {
     }
 
     pub fn handle_alarm(&mut self, cx: &mut Context, time: Time) {
-        if self.group.take_alarm(time) && self.is_active() {
+        if !self.group.take_alarm(time) {
+            return;
+        }
+        if let Some(doubt) = &mut self.doubt {
+            doubt.handle_alarm(cx, &mut self.group);
+        }
+        if self.is_active() {
             match &mut self.target {
                 Some(target) => target.handle_alarm(cx, &mut self.group),
                 None => self.election.handle_alarm(cx, &mut self.group),
@@ -173,6 +212,11 @@ impl Replica {
     /// it for thousands of replicas at once.
     pub fn handle_peers_changed(&mut self, cx: &mut Context, changed: &[ShardId]) {
         self.is_at_rest = false;
+        if let Some(doubt) = &mut self.doubt
+            && self.group.involved().any(|shard| changed.contains(&shard))
+        {
+            doubt.hurry(cx, &mut self.group);
+        }
         if !self.is_active() {
             return;
         }
@@ -201,6 +245,17 @@ impl Replica {
         if !self.vouched_for {
             self.check_vouchers(cx, None);
         }
+    }
+
+    /// Whether its volume waits for a member that is away, only because this disk may be old.
+    pub fn waits_in_doubt(&self, cx: &Context) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.holds_up_volume(cx, &self.group))
+    }
+
+    /// On an operator's word, it goes on without the members that are away.
+    pub fn waive_doubt(&mut self, cx: &mut Context) {
+        tracing::warn!(volume = %self.group.volume, "going on without the members that are away");
+        self.review_doubt(cx, Doubt::waive);
     }
 
     /// A fill waits for what this extent held before the entry at `index`. Returns what repair has
@@ -333,13 +388,19 @@ impl Replica {
             }
             None => !is_leaderless && group.log().weight() == 0,
         };
+        // Members that return together are not heard at the same instant.
+        let waits = self.waits_in_doubt(cx);
+        if std::mem::replace(&mut self.waited_in_doubt, waits) && waits {
+            report.in_doubt.add(self.group.volume);
+        }
+        let group = &mut self.group;
         if is_leaderless && was_leaderless {
             report.leaderless.add(group.volume);
         }
         if is_calm && self.target.is_none() {
             group.free_buffers();
         }
-        self.is_at_rest = is_calm && group.is_whole;
+        self.is_at_rest = is_calm && group.is_whole && self.doubt.is_none();
     }
 
     /// An inactive replica ignores messages and alarms. So it must run no repair, which would never
@@ -349,16 +410,35 @@ impl Replica {
     }
 
     fn check_vouchers(&mut self, cx: &mut Context, caller: Option<DiskId>) {
-        if cx.identity.is_vouched_for(self.group.other_voters().map(|peer| peer.disk), caller) {
-            self.vouched_for = true;
-            self.election.plan(cx, &mut self.group);
-            if !self.group.is_whole {
-                self.group.review_copy(cx);
-            }
-            if !self.group.repaired {
-                self.repair.look_for_flaws(cx, &mut self.group);
-            }
+        let peers = self.group.other_voters().map(|peer| peer.disk);
+        if self.doubt.is_none() && cx.identity.is_vouched_for(peers, caller) {
+            self.activate(cx);
         }
+    }
+
+    fn activate(&mut self, cx: &mut Context) {
+        self.vouched_for = true;
+        self.election.plan(cx, &mut self.group);
+        if !self.group.is_whole {
+            self.group.review_copy(cx);
+        }
+        if !self.group.repaired {
+            self.repair.look_for_flaws(cx, &mut self.group);
+        }
+    }
+
+    fn review_doubt(&mut self, cx: &mut Context, step: fn(&mut Doubt, &mut Context, &mut Group)) {
+        let Self { doubt: Some(doubt), group, .. } = self else { return };
+        step(doubt, cx, group);
+        if doubt.is_informed() && !self.vouched_for {
+            if let Some(target) = doubt.target(cx, group) {
+                // It has had no answer so far, and may be slow to ask again.
+                group.tell(cx, target, group.appended(group.committed(), None));
+                group.tell(cx, target, Body::Resend);
+            }
+            self.activate(cx);
+        }
+        self.settle(cx);
     }
 
     /// Takes a step of repair, and tells the target if that has changed our condition.
@@ -386,6 +466,11 @@ impl Replica {
     fn settle(&mut self, cx: &mut Context) {
         if self.group.fate != Fate::Lives || !self.is_active() {
             return;
+        }
+        if self.doubt.is_some() && self.group.log().last() >= self.group.bar {
+            // The notes that say so reach the disk no sooner than the entries.
+            (self.doubt, self.group.bar) = (None, Stamp::default());
+            cx.identity.end_doubt(self.group.volume);
         }
         if self.target.as_ref().is_some_and(|target| !target.still_leads(&self.group)) {
             self.step_down(cx);
@@ -433,6 +518,8 @@ impl Replica {
         );
         cx.stats.halts += 1;
         self.halted = true;
+        // The volume can't go on without those writes after all, so whoever has them may say so.
+        cx.identity.set_trusted(false);
         std::mem::take(&mut self.repair).retire(cx);
         self.step_down(cx);
         self.group.route(cx, caller, None);

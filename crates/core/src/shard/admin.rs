@@ -11,6 +11,7 @@ use super::Shard;
 use super::salvage::{is_reserved, volume_of};
 use crate::context::Held;
 use crate::identity::Witness;
+use crate::replication::Replica;
 use crate::store::{DELETED_TOMBSTONE, Store, Vote};
 use crate::tuning::LIST_MAX;
 
@@ -50,11 +51,16 @@ impl<S: Store + 'static> Shard<S> {
             Command::Create { volume, state, unfilled } => {
                 self.create(volume, *state, &unfilled.0)?
             }
+            Command::TrustDisk { boot } if boot != self.cx.identity.boot => {
+                return Err(CommandError::Late);
+            }
+            Command::TrustDisk { .. } => return Ok(Done::Volumes(self.trust_disk())),
             Command::Remove { volume, as_of: DELETED, .. } => {
                 let members = self.cx.store.state(volume).into_iter().flat_map(|it| &it.members);
                 let shards = members.map(|member| member.shard).collect();
                 self.unload(volume);
                 self.cx.store.remove(volume, DELETED_TOMBSTONE);
+                self.cx.identity.end_doubt(volume);
                 self.discard_all(volume);
                 return Ok(Done::Deleted(shards));
             }
@@ -90,6 +96,16 @@ impl<S: Store + 'static> Shard<S> {
         Ok(Done::Ok)
     }
 
+    fn trust_disk(&mut self) -> Vec<VolumeId> {
+        let waiting = self.replicas.iter().filter(|(_, replica)| replica.waits_in_doubt(&self.cx));
+        let volumes = BTreeSet::from_iter(waiting.map(|(&volume, _)| volume));
+        for &volume in &volumes {
+            self.cx.identity.set_trusted(true);
+            self.with(volume, Replica::waive_doubt);
+        }
+        volumes.into_iter().take(LIST_MAX).collect()
+    }
+
     /// A page ends between two volumes.
     fn held_copies(&self, after: VolumeId) -> Vec<HeldCopy> {
         let mut ids = self.cx.store.volumes();
@@ -121,6 +137,7 @@ impl<S: Store + 'static> Shard<S> {
             return Err(CommandError::NoReplica);
         }
         if cx.store.state(volume).is_none() {
+            cx.identity.doubt_newcomer(&mut cx.store, volume, state.founding_run(me));
             cx.store.install(volume, Vote { me, ..Vote::default() }, state, unfilled);
             self.load(volume);
         }
@@ -136,5 +153,6 @@ impl<S: Store + 'static> Shard<S> {
             None => ReplicaId(REPLICAS as u64),
         };
         store.remove(volume, up_to);
+        self.cx.identity.end_doubt(volume);
     }
 }

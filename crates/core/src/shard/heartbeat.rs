@@ -36,6 +36,9 @@ impl<S: Store + 'static> Shard<S> {
             self.next_heartbeat = on_the_heartbeat(Time(now.0 + 1));
             self.check_health(lateness);
             self.cx.scheduler_mut().tick();
+            if now >= self.waits_for_witnesses_until && self.cx.identity.stop_waiting() {
+                self.replicas.values_mut().for_each(|replica| replica.handle_voucher(&mut self.cx));
+            }
             // Their pings are stuck behind their own writes. If they took us for lost, they would
             // send all of those again through a relay.
             for party in std::mem::take(&mut self.kept_waiting) {

@@ -18,7 +18,7 @@ use std::time::Duration;
 use baton_proto::admin::Report;
 use baton_proto::health::TcpSample;
 use baton_proto::limits::HICCUP;
-use baton_proto::peer::{Envelope, PeerMessage};
+use baton_proto::peer::{Body, Envelope, PeerMessage};
 use baton_proto::{Answer, ControlId, Epoch, Link, Message, Output, Party, Reply, Request};
 use baton_proto::{ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
@@ -32,9 +32,10 @@ pub use self::salvage::is_reserved;
 pub use crate::context::Stats;
 use crate::context::{Caller, Context, Held};
 pub use crate::flow::Memory;
+pub use crate::identity::Bookmark;
 use crate::replication::{self, Fate, Replica};
 use crate::store::{Store, StoreEvent};
-use crate::tuning::REPLICAS_PER_TURN;
+use crate::tuning::{REPLICAS_PER_TURN, STUCK_AFTER};
 
 pub struct Shard<S> {
     replicas: FxHashMap<VolumeId, Box<Replica>>,
@@ -50,16 +51,25 @@ pub struct Shard<S> {
     census: Option<Census>,
     next_heartbeat: Time,
     next_report: Time,
+    waits_for_witnesses_until: Time,
     cx: Context<S>,
 }
 
 impl<S: Store + 'static> Shard<S> {
-    /// `seed` must be fresh on each start, since ids are drawn from it.
+    /// As after a reboot. `seed` must be fresh on each start, since ids are drawn from it.
     pub fn new(id: ShardId, store: S, seed: u64, now: Time) -> Self {
-        Self::with_memory(id, store, seed, now, Memory::DEFAULT)
+        Self::resume(id, store, None, seed, now, Memory::DEFAULT)
     }
 
-    pub fn with_memory(id: ShardId, store: S, seed: u64, now: Time, memory: Memory) -> Self {
+    /// `bookmark` is the last that an earlier run gave, unless the machine has booted since.
+    pub fn resume(
+        id: ShardId,
+        store: S,
+        bookmark: Option<Bookmark>,
+        seed: u64,
+        now: Time,
+        memory: Memory,
+    ) -> Self {
         let mut shard = Self {
             replicas: FxHashMap::default(),
             quarantined: BTreeSet::new(),
@@ -72,9 +82,10 @@ impl<S: Store + 'static> Shard<S> {
             census: None,
             next_heartbeat: now,
             next_report: now,
-            cx: Context::new(id, store, seed, now, memory),
+            waits_for_witnesses_until: now + STUCK_AFTER,
+            cx: Context::new(id, (store, bookmark), seed, now, memory),
         };
-        if shard.cx.store.has_lost_writes() {
+        if shard.cx.store.has_lost_writes() || shard.cx.identity.is_behind_bookmark {
             shard.report_loss();
         }
         shard.load_all();
@@ -137,7 +148,18 @@ impl<S: Store + 'static> Shard<S> {
         while let Some(volume) = self.cx.pop_dirty() {
             self.with(volume, Replica::end_turn);
         }
+        self.cx.identity.save_ended_doubts(&mut self.cx.store);
         self.cx.store.submit(self.cx.now);
+    }
+
+    /// The driver must have kept this before it sends anything that [`Self::poll_output`] yields.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        self.cx.identity.bookmark(self.cx.store.flushed())
+    }
+
+    /// Whether some replica may have forgotten something in a reboot, and has yet to make that good.
+    pub fn has_doubts(&self) -> bool {
+        self.cx.identity.has_doubts()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -217,6 +239,7 @@ impl<S: Store + 'static> Shard<S> {
             Fate::Lives => {}
             Fate::Reload => self.load(volume),
             Fate::Dismissed => self.erase(volume),
+            Fate::Diverged => self.set_aside_diverged(volume),
         }
     }
 
@@ -228,10 +251,12 @@ impl<S: Store + 'static> Shard<S> {
 
     /// Starts the volume's replica afresh from the store.
     fn load(&mut self, volume: VolumeId) {
+        let heard = self.replicas.get_mut(&volume).map(|replica| replica.take_heard());
         self.unload(volume);
-        if let Some(replica) = Replica::load(&mut self.cx, volume) {
+        if let Some(replica) = Replica::load(&mut self.cx, volume, heard) {
             self.replicas.insert(volume, Box::new(replica));
         } else {
+            self.cx.identity.end_doubt(volume);
             self.quarantined.insert(volume);
         }
     }
@@ -283,10 +308,17 @@ impl<S: Store + 'static> Shard<S> {
         if is_reserved(volume) || !self.hear_history(sender, volume, envelope.to.salvages()) {
             return;
         }
-        match self.replicas.get(&volume).map(|replica| replica.id()) {
-            Some(id) if id == envelope.to => {}
+        let own = self.replicas.get(&volume).map(|replica| replica.id());
+        if let (&Body::Recall(recall), None) = (&envelope.body, own) {
+            return replication::answer_without_replica(&mut self.cx, sender, &envelope, recall);
+        }
+        match own {
+            Some(id) if id == envelope.to || matches!(envelope.body, Body::Recall(_)) => {}
             // It is meant for a member that this one has replaced.
             Some(id) if id > envelope.to => return,
+            _ if replication::would_join_diverged(&self.cx, &envelope) => {
+                return self.set_aside_diverged(volume);
+            }
             _ if !replication::join(&mut self.cx, sender, &envelope) => return,
             _ => self.load(volume),
         }

@@ -160,6 +160,13 @@ impl<S: Store + 'static> Shard<S> {
         self.set_aside(volume);
     }
 
+    /// The volume has gone on without some of this copy's writes, on an operator's word or because
+    /// two disks had lost them.
+    pub(super) fn set_aside_diverged(&mut self, volume: VolumeId) {
+        tracing::error!(%volume, "it has gone on without writes that this copy has, so that is set aside");
+        self.set_aside(volume);
+    }
+
     pub(super) fn salvage(&mut self, volume: VolumeId, order: Salvage) -> Result<(), CommandError> {
         let state = self.cx.store.state(volume);
         let ancestor = state.and_then(|state| state.salvaged_from.as_ref());
@@ -231,6 +238,7 @@ impl<S: Store + 'static> Shard<S> {
         self.cx().forget_farewells(volume);
         let id = self.histories.take_slot(volume);
         self.cx.store.rename(volume, id);
+        self.cx.identity.end_doubt(volume);
         self.apply_all(id);
         id
     }

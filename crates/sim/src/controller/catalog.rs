@@ -6,8 +6,10 @@ use std::time::Duration;
 use baton_plan::cluster::Cause;
 use baton_plan::moves;
 use baton_proto::admin::{Export, ExportedVolume, Limits};
+use baton_proto::limits::REPLICAS;
 use baton_proto::{
-    DiskId, Generation, Grant, Mark, NodeId, Placement, ShardId, SnapshotId, State, VolumeId,
+    BootId, DiskId, Generation, Grant, Mark, NodeId, Placement, ShardId, SnapshotId, State,
+    VolumeId,
 };
 
 use super::Upkeep;
@@ -18,6 +20,8 @@ pub struct Catalog {
     pub last_generation: Generation,
     /// Each shard's disk, as last reported.
     pub disks: BTreeMap<ShardId, DiskId>,
+    pub boots: BTreeMap<ShardId, BootId>,
+    pub founded_in: BTreeMap<VolumeId, [BootId; REPLICAS]>,
     pub marks: BTreeMap<DiskId, Mark>,
     pub volumes: BTreeMap<VolumeId, Volume>,
     pub vms: Vec<Vm>,

@@ -371,6 +371,7 @@ impl Controller {
         let catalog = &mut self.desk.borrow_mut().catalog;
         let Report { boot, disk, mark, .. } = *report;
         catalog.disks.insert(shard, disk);
+        catalog.boots.insert(shard, boot);
         let known = catalog.marks.get(&disk).copied();
         match mark {
             None => {

@@ -233,13 +233,15 @@ impl Script {
 
     fn founding(&self, id: VolumeId) -> Option<State> {
         let layout = self.0.borrow().layout;
-        let Catalog { volumes, disks, .. } = &mut *self.catalog();
+        let Catalog { volumes, disks, boots, founded_in, .. } = &mut *self.catalog();
         let volume = volumes.get_mut(&id)?;
         let [a, b, c] = volume
             .placement
             .shards
             .map(|shard| Some((shard, layout.rack_id(shard), *disks.get(&shard)?)));
         let mut state = State::new(volume.size_blocks, [a?, b?, c?]);
+        let latest = volume.placement.shards.map(|shard| boots[&shard]);
+        state.founded_in = *founded_in.entry(id).or_insert(latest);
         if let Some(Source { volume, snapshot, placement, .. }) = volume.source.clone() {
             state = state.cloned_from(volume, snapshot.id, snapshot.index, placement);
         }

@@ -5,6 +5,7 @@
 mod acts;
 mod drives;
 mod last_copies;
+mod old_disks;
 mod snapshots;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -20,6 +21,7 @@ use strum::VariantArray;
 use self::acts::Act;
 use self::drives::DriveActs;
 use self::last_copies::LastCopyActs;
+use self::old_disks::OldDiskActs;
 use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
@@ -108,6 +110,7 @@ struct Swarm {
     drive_acts: DriveActs,
     snapshot_acts: SnapshotActs,
     last_copy_acts: LastCopyActs,
+    old_disk_acts: OldDiskActs,
     backups: Vec<Backup>,
     /// The longest that a fault lasts.
     longest: Duration,
@@ -155,6 +158,7 @@ impl Swarm {
             drive_acts,
             snapshot_acts: SnapshotActs::new(seed, clusters == Clusters::Any),
             last_copy_acts: LastCopyActs::new(seed, clusters == Clusters::Any),
+            old_disk_acts: OldDiskActs::new(seed, clusters == Clusters::Any),
             backups: Vec::new(),
             longest,
         })
@@ -188,6 +192,7 @@ impl Swarm {
             let act = self.dice.pick(&self.acts);
             self.act(act, victim, other)?;
             self.drive_acts.maybe_act(&mut self.world, self.longest)?;
+            self.old_disk_acts.maybe_act(&mut self.world, self.longest)?;
             self.snapshot_acts.maybe_act(&mut self.world, self.load)?;
             self.world.run_for(self.dice.span(us(100), gap / 4))?;
             if self.world.vacated().is_some() {

@@ -24,7 +24,17 @@ impl World {
     pub fn finish(mut self) -> Verdict<Self> {
         self.breach.clone()?;
         self.heal()?;
-        self.demand_progress()?;
+        // A node that lacks a drive stays down until its volumes are served without it.
+        let is_any_down = |world: &Self| world.node_pids().any(|node| world.shard(node).is_none());
+        match self.demand_progress() {
+            Err(Violation { promise: Promise::Progress, .. })
+                if is_any_down(&self) && self.is_waiting_after_a_reboot() =>
+            {
+                self.trust_disks();
+                self.demand_progress()?;
+            }
+            verdict => verdict?,
+        }
         self.set_load(Load::IDLE);
         self.demand_repair()?;
         // The last checks need replicas that stay where they are.
@@ -62,6 +72,9 @@ impl World {
     /// rack goes, if every volume is in three. That is promised only if each volume has been
     /// created, and no disk has lost anything. A disk that is `filled` beforehand may have writes
     /// refused, but none held.
+    ///
+    /// A node that has just rebooted may have had no time to hear from that one. Then it must say so,
+    /// and all must go on once that node is back, or at an operator's word.
     pub fn demand_progress_without(&mut self, node: Pid, filled: Option<Pid>) -> Verdict {
         let are_created = self.controller.catalog().volumes.values().all(|v| v.is_created);
         if !are_created || self.nodes.iter().any(|node| node.has_forgotten) {
@@ -72,8 +85,24 @@ impl World {
             self.fill_up(filled)?;
         }
         let lost = if self.are_volumes_spread() { self.layout.rack(node) } else { vec![node] };
-        lost.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 2 * PROGRESS));
-        self.demand_progress()
+        lost.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 3 * PROGRESS));
+        match self.demand_progress() {
+            Err(Violation { promise: Promise::Progress, .. })
+                if self.is_waiting_after_a_reboot() =>
+            {
+                match self.dice.percent(70) {
+                    true => self.trust_disks(),
+                    false => self.heal()?,
+                }
+                self.demand_progress()
+            }
+            verdict => verdict,
+        }
+    }
+
+    fn is_waiting_after_a_reboot(&self) -> bool {
+        let waiting = self.waiting_in_doubt();
+        !waiting.is_empty() && waiting.into_iter().all(|pid| self.node(pid).has_rebooted)
     }
 
     /// A pool needs data before it takes a stock of slabs, and a moment to do so.
@@ -144,6 +173,10 @@ impl World {
             }
         }
         self.wake_all();
+        let is_sure = |w: &Self, node| w.shard(node).is_some_and(|s| !s.has_doubts());
+        self.demand(PROGRESS, "a doubt has not ended", |w| {
+            w.shard_pids().all(|it| is_sure(w, it))
+        })?;
         let is_empty = |w: &Self, node| w.shard(node).is_some_and(|s| s.buffered_bytes() == 0);
         let failure = "a shard that is at rest holds on to memory";
         let verdict =

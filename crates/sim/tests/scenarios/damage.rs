@@ -204,7 +204,7 @@ fn damage_that_is_found_before_the_disk_is_vouched_for_is_repaired_afterwards() 
         assert!(world.run_until(ms(5000), |world| flaws(world) == Some(0))?);
         world.partition(&[SPARE], &[TARGET, 2, CONTROLLER], FOREVER);
         world.run_for(ms(500))?;
-        world.inflict(Fault::Kill(SPARE), ms(1));
+        world.inflict(Fault::PowerOff(SPARE), ms(1));
         world.run_for(ms(100))?;
         world.flip_bits(SPARE, 40);
         world.run_for(ms(15_000))?;

@@ -10,13 +10,17 @@ const FELLOW: Pid = 1;
 
 /// Begins under steady load, with the latecomer still cut off from the other two.
 fn tell_of_a_latecomer(story: impl Fn(&mut World) -> Verdict) {
+    tell_of_one_that_met(Fault::PowerOff, story);
+}
+
+fn tell_of_one_that_met(fault: fn(Pid) -> Fault, story: impl Fn(&mut World) -> Verdict) {
     // Replicas are created last to first.
     let shape = Shape { vms: vec![vec![[TARGET, LATECOMER, FELLOW]]], ..shape() };
     for seed in 0..SEEDS {
         let told = World::new(Dice::new(seed), &shape, Trace::default()).and_then(|mut world| {
             world.run_until(FOREVER, |world| has_replica(world, FELLOW))?;
             world.partition(&[LATECOMER], &[TARGET, FELLOW], FOREVER);
-            world.inflict(Fault::PowerOff(LATECOMER), ms(1500));
+            world.inflict(fault(LATECOMER), ms(1500));
             world.wait_until_attached()?;
             world.set_load(Load::STEADY);
             world.run_for(ms(4000))?;
@@ -39,6 +43,21 @@ fn a_node_that_missed_a_volumes_creation_makes_a_majority_with_either_of_the_oth
     for lost in [TARGET, FELLOW] {
         tell_of_a_latecomer(|world| {
             world.node_pids().for_each(|node| world.inflict(Fault::PowerOff(node), FOREVER));
+            world.heal()?;
+            world.inflict(Fault::PowerOff(lost), FOREVER);
+            world.run_for(ms(100))?;
+            wait_in_doubt(world)?;
+            world.trust_disks();
+            drain(world, STALL_MAX)
+        });
+    }
+}
+
+#[test]
+fn one_that_has_not_rebooted_needs_no_operator_for_that() {
+    for lost in [TARGET, FELLOW] {
+        tell_of_one_that_met(Fault::Kill, |world| {
+            world.node_pids().for_each(|node| world.inflict(Fault::Kill(node), FOREVER));
             world.heal()?;
             world.inflict(Fault::PowerOff(lost), FOREVER);
             world.run_for(ms(100))?;

@@ -19,8 +19,8 @@ fn salvage_all(world: &mut World, survivor: Pid) -> Verdict {
     Ok(())
 }
 
-/// Node 1 forgets writes while every witness that could tell is away, and makes a majority with
-/// the laggard. The owner's next read comes after `idle_for`, and must not be answered.
+/// Node 1 forgets writes while every witness that could tell is away, and an operator lets it make a
+/// majority with the laggard. The owner's next read comes after `idle_for`, and must not be answered.
 fn forget_unnoticed(idle_for: Duration, once_the_target_is_back: impl Fn(&mut World) -> Verdict) {
     tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
         [2, CONTROLLER].into_iter().for_each(|pid| world.inflict(Fault::Kill(pid), ms(2000)));
@@ -29,8 +29,12 @@ fn forget_unnoticed(idle_for: Duration, once_the_target_is_back: impl Fn(&mut Wo
         world.run_for(ms(1000))?;
         world.set_load(Load::IDLE);
         world.run_for(ms(400))?;
-        world.inflict(Fault::PowerOff(TARGET), ms(6000));
+        world.inflict(Fault::PowerOff(TARGET), ms(11_000));
+        let given_at = world.now() + ms(5000);
         world.restore_unnoticed(&backup, ms(100));
+        wait_in_doubt(world)?;
+        world.run_for(given_at - world.now())?;
+        world.trust_disks();
         // Or a read at once would race the new target's first entry to the laggard.
         world.inflict(Fault::Lag { from: 2, to: 1, by: ms(10) }, ms(1500));
         world.run_for(idle_for)?;
@@ -121,9 +125,12 @@ fn a_salvage_that_reaches_its_node_after_the_others_are_back_is_refused() {
     tell(|world| {
         [0, 1].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(2000)));
         world.run_for(ms(1000))?;
+        let resumes_at = world.now() + ms(6000);
         world.inflict(Fault::Pause(2), ms(6000));
         world.salvage(LEAD, 2);
-        world.run_for(ms(5900))?;
+        wait_in_doubt(world)?;
+        world.trust_disks();
+        world.run_for(resumes_at - world.now() - ms(100))?;
         assert!(world.run_until_sent(ms(100), Kind::Committed)?.is_some(), "the two serve");
         world.run_for(ms(2000))?;
         let store = world.shard(2).expect("it runs").store();

@@ -97,6 +97,8 @@ fn a_leftover_is_kept_while_a_power_cut_could_make_its_vote_needed_again() {
         world.inflict(Fault::PowerOff(TARGET), FOREVER);
         [1, SPARE].into_iter().for_each(|node| world.inflict(Fault::PowerOff(node), ms(100)));
         world.request(Verb::Write, LEAD, 0..8);
+        wait_in_doubt(world)?;
+        world.trust_disks();
         drain(world, ms(10_000))
     });
 }

@@ -10,6 +10,7 @@ mod outbox;
 use std::time::Duration;
 
 use baton_proto::limits::REPLICAS;
+use baton_proto::peer::Appended;
 use baton_proto::planted::Bug;
 use baton_proto::{
     Entry, Epoch, Generation, Index, Member, Outcome, Position, Record, ReplicaId, ShardId,
@@ -32,6 +33,7 @@ pub struct Group {
     pub members: Vec<Member>,
     pub placed: [ShardId; REPLICAS],
     pub applied: Index,
+    pub applied_in: Epoch,
     /// Entries up to here are on every replica that the target waits for.
     pub floor: Index,
     /// It lacks no data that another member could give it now. That makes it fit to vote and serve.
@@ -43,6 +45,8 @@ pub struct Group {
     /// Since when it has got no further with the origin of this version.
     pub fill_stalled_since: Option<(Index, Time)>,
     pub fate: Fate,
+    /// While it is in doubt: the longest log that it may have acknowledged. It backs no shorter one.
+    pub bar: Stamp,
     /// The sender of the message in hand, who may be a member too new for us to know.
     pub sender: Option<(ReplicaId, ShardId)>,
     /// The position that an acknowledgement must wait for.
@@ -59,7 +63,7 @@ impl Group {
         state.member(vote.me).filter(|me| cx.is_home_of(me))?;
         let raft = library::start(cx, volume, state, vote)?;
         let (members, applied) = (state.members.clone(), state.applied.index);
-        let placed = state.placement.shards;
+        let (placed, applied_in) = (state.placement.shards, state.applied.epoch);
         let highest = state.ownership.highest.max(Generation(state.snapshots.highest_number()));
         if state.snapshots.origin().is_some() {
             cx.want_fill(volume, None);
@@ -73,12 +77,14 @@ impl Group {
             members,
             placed,
             applied,
+            applied_in,
             floor: 0,
             repaired: cx.store.is_sound(volume),
             is_whole: cx.store.outline(volume).is_whole(),
             has_lost_blocks: false,
             fill_stalled_since: None,
             fate: Fate::Lives,
+            bar: Stamp::default(),
             sender: None,
             logged_at: flushed_at,
             voted_at: flushed_at,
@@ -148,6 +154,17 @@ impl Group {
         !self.is_whole && self.fill_stalled_since.is_some_and(is_long)
     }
 
+    /// Unless the log ends sooner, or that entry is too long ago.
+    pub fn epoch_at(&self, cx: &Context, index: Index) -> Option<Epoch> {
+        self.log().stamp(index).map(|it| it.epoch).or_else(|| self.state(cx).epoch_at(index))
+    }
+
+    /// Whether a follower has applied an entry that this target's log lacks.
+    pub fn has_diverged_from(&self, cx: &Context, answer: &Appended) -> bool {
+        answer.applied > self.log().last().index
+            || self.epoch_at(cx, answer.applied).is_some_and(|it| it != answer.applied_in)
+    }
+
     pub fn member(&self, id: ReplicaId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
     }
@@ -205,6 +222,17 @@ impl Group {
         self.save_vote(cx);
     }
 
+    /// Moves on to this epoch, if it is later, and gives no vote in it that is not on record.
+    pub fn abstain(&mut self, cx: &mut Context, epoch: Epoch) {
+        if epoch > self.epoch() {
+            self.raft.become_follower(epoch.0, raft::INVALID_ID);
+        }
+        if self.raft.vote == raft::INVALID_ID && self.epoch() > Epoch(0) {
+            self.raft.vote = self.me.0;
+        }
+        self.save_vote(cx);
+    }
+
     /// Adds a record to the target's log. It goes to the followers at the end of the turn.
     pub fn propose(&mut self, cx: &mut Context, record: Record) -> Index {
         let stamp = Stamp { epoch: self.epoch(), index: self.log().last().index + 1 };
@@ -236,6 +264,7 @@ impl Group {
         }
         self.applied += 1;
         let was_unfilled = !self.is_whole && cx.store.next_unfilled(self.volume, 0).is_some();
+        self.applied_in = self.log().stamp(self.applied).expect("it is committed").epoch;
         let outcome = cx.store.apply(self.volume);
         match self.log().get(self.applied).map(|entry| &entry.record) {
             Some(Record::Members(members)) => self.change_members(cx, members.clone()),

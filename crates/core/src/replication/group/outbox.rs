@@ -24,6 +24,7 @@ impl Group {
             Body::VoteRequest(VoteRequest { round: Round::Vote, .. })
             | Body::VoteReply { round: Round::Vote, .. }
             | Body::Append { .. }
+            | Body::Recalled(_)
             | Body::Snapshot(_) => self.voted_at,
             _ => Position(0),
         };
@@ -36,7 +37,16 @@ impl Group {
 
     pub fn appended(&self, index: Index, mismatch: Option<Stamp>) -> Body {
         let (applied, repaired, is_whole) = (self.applied, self.repaired, self.is_whole);
-        Body::Appended(Appended { index, mismatch, applied, repaired, is_whole, mark: None })
+        let applied_in = self.applied_in;
+        Body::Appended(Appended {
+            index,
+            mismatch,
+            applied,
+            applied_in,
+            repaired,
+            is_whole,
+            mark: None,
+        })
     }
 
     /// Answers as the target.

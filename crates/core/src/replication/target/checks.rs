@@ -10,7 +10,9 @@ use crate::replication::group::Group;
 pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
     let (grant, is_well_formed) = match op {
         Op::Locate | Op::Inquire => return Ok(()),
-        Op::Commit(Record::Noop | Record::Members(_) | Record::Filled { .. }) => {
+        Op::Commit(
+            Record::Noop | Record::Members(_) | Record::Filled { .. } | Record::ForgetEpochs { .. },
+        ) => {
             return Err(Refusal::Denied);
         }
         Op::Commit(record) => (record.grant(), record.is_well_formed()),
@@ -39,10 +41,6 @@ pub fn has_seen(cx: &Context, group: &Group, request: &Request) -> bool {
     if seen.epoch >= last.epoch || seen.index > last.index {
         return seen.epoch == last.epoch && seen.index <= last.index;
     }
-    let epoch = match group.log().get(seen.index) {
-        Some(entry) => Some(entry.stamp.epoch),
-        None => group.state(cx).epoch_at(seen.index),
-    };
     // What was acknowledged before a salvage has been given up on purpose.
-    epoch.is_none_or(|epoch| epoch == seen.epoch)
+    group.epoch_at(cx, seen.index).is_none_or(|epoch| epoch == seen.epoch)
 }

@@ -4,7 +4,7 @@
 //! log. A replica on a lost disk is replaced in this way with no word from a controller.
 
 use baton_proto::peer::Body;
-use baton_proto::{Index, Member, Position, Record, ReplicaId};
+use baton_proto::{Index, Member, Position, Record, ReplicaId, Stamp};
 
 use super::{Target, announce};
 use crate::context::{Context, Held};
@@ -23,6 +23,8 @@ pub struct Reshaping {
     /// The last placement logged. No step is taken until that is applied either: one chosen for an
     /// earlier placement could put two voters in a rack after the log has said to use three.
     pub placement: Index,
+    /// The last entry that forgets old epochs.
+    forgetting: Index,
     /// Once the store has flushed this, no power cut can make us forget having applied it.
     applied_at: Position,
     /// Removed members. They are told once the rest know that their votes are no longer needed.
@@ -43,6 +45,20 @@ impl Target {
     /// Our own copy has become whole, or ceased to be.
     pub fn handle_own_condition(&mut self) {
         self.reshaping.due = true;
+    }
+
+    /// A replica in doubt has said where its log ends.
+    pub fn handle_recall(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        id: ReplicaId,
+        last: Stamp,
+    ) {
+        match group.member(id) {
+            Some(_) => self.followers.take_back_beyond(cx, group, id, last),
+            None => self.handle_stray(cx, group, id),
+        }
     }
 
     pub(super) fn handle_new_members(&mut self, cx: &mut Context, group: &mut Group) {
@@ -89,7 +105,7 @@ impl Target {
         // A target that is kept for its data alone hands over as if it were to be removed.
         let own_removal = configuration.is_kept(group.me).then_some(Change::Remove(group.me));
         let members = match change.or(own_removal) {
-            None => return,
+            None => return self.forget_epochs(cx, group),
             Some(Change::Remove(id)) if id == group.me => {
                 self.begin_transfer(cx, group, None, |_, _| true);
                 return group.wake_after(cx, ELECTION_TIME);
@@ -98,6 +114,17 @@ impl Target {
         };
         self.reshaping.last = group.propose(cx, Record::Members(members));
         self.mark_dirty(cx, group);
+    }
+
+    fn forget_epochs(&mut self, cx: &mut Context, group: &mut Group) {
+        let before = self.followers.iter().map(|it| it.applied()).fold(group.applied, Index::min);
+        if group.state(cx).has_epochs_to_forget(before)
+            && group.applied >= self.reshaping.forgetting
+            && self.followers.current(cx, group).count() == group.members.len()
+        {
+            self.reshaping.forgetting = group.propose(cx, Record::ForgetEpochs { before });
+            self.mark_dirty(cx, group);
+        }
     }
 
     /// We were elected with our own removal in the log, and have committed it. Like any other

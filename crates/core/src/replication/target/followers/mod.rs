@@ -5,7 +5,7 @@ mod sending;
 mod standing;
 
 use baton_proto::peer::{Body, Envelope};
-use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, Time};
+use baton_proto::{Blocks, Condition, Index, Member, ReplicaId, Stamp, Time};
 use raft::{Progress, ProgressState};
 
 use self::lag::Lag;
@@ -182,6 +182,12 @@ impl Followers {
         let Some(follower) = self.get_mut(envelope.from) else { return false };
         let (before, path) = (follower.progress(group).state, follower.sender.path());
         match &envelope.body {
+            // The library goes by indexes alone below what a follower has committed.
+            Body::Appended(answer) if group.has_diverged_from(cx, answer) => {
+                group.tell(cx, envelope.from, Body::Diverged);
+                follower.is_whole = false;
+                std::mem::take(&mut follower.repaired)
+            }
             Body::Appended(answer) if answer.index <= group.log().last().index => {
                 let was = (follower.repaired, follower.life, follower.lag.is_long(cx.now));
                 if let Some(mark) = answer.mark {
@@ -230,6 +236,27 @@ impl Followers {
         }
     }
 
+    /// Takes back what a follower has acknowledged and no longer has, so that no commit counts it.
+    pub fn take_back_beyond(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        id: ReplicaId,
+        last: Stamp,
+    ) {
+        let Some(follower) = self.get_mut(id) else { return };
+        let matched = follower.progress(group).matched;
+        let is_ours = group.epoch_at(cx, last.index) == Some(last.epoch);
+        if matched > 0 && (last.index < matched || !is_ours) {
+            let progress = follower.progress_mut(group);
+            progress.matched = 0;
+            progress.become_probe();
+            (follower.applied, follower.repaired, follower.is_whole) = (0, false, false);
+            cx.scheduler_mut().handle_refused(follower.sender.path(), group.volume);
+            group.wake_after(cx, ANSWER_TIME);
+        }
+    }
+
     pub fn handle_confirmed(&mut self, from: ReplicaId, round: u64) {
         if let Some(follower) = self.get_mut(from) {
             follower.confirmed = follower.confirmed.max(round);
@@ -272,6 +299,8 @@ impl Followers {
         self.review(cx, group);
         group.floor = self.floor(cx, group);
         for follower in &mut self.all {
+            // A probe that the review has queued will carry this floor, which may be lower.
+            follower.floor_told = follower.floor_told.min(group.floor);
             if follower.next_probe(cx, group, self.sent_at).is_some_and(|at| at <= cx.now) {
                 follower.probe(cx, group);
             }
@@ -323,6 +352,10 @@ impl Follower {
 
     pub fn progress<'a>(&self, group: &'a Group) -> &'a Progress {
         group.raft.prs().get(self.member.id.0).expect("each member has a progress")
+    }
+
+    pub fn applied(&self) -> Index {
+        self.applied
     }
 
     pub fn has_applied(&self, index: Index) -> bool {

@@ -64,6 +64,8 @@ impl Followers {
         for at in 0..self.all.len() {
             let standing = self.judge(cx, group, &self.all[at]);
             let follower = &mut self.all[at];
+            // The floor falls when a follower returns, and any append since has carried the lower one.
+            follower.floor_told = follower.floor_told.min(group.floor);
             let before = std::mem::replace(&mut follower.standing, standing);
             if before == standing || standing.class().is_none() {
                 continue;

@@ -1,0 +1,132 @@
+//! What a restart can prove of its disk, and what a reboot can't.
+
+use std::process::Command;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+use std::{fs, thread};
+
+use baton_api::{Doubts, Status};
+use baton_nbd_client::Client;
+use serde_json::json;
+
+use crate::harness::{GIB, PATIENCE, TestCluster, wait_until};
+
+/// P4's bound.
+const IN_TIME: Duration = Duration::from_secs(10);
+
+fn attach(cluster: &TestCluster) -> String {
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    write(&uri, 1);
+    cluster.api.wait_healthy("disk");
+    uri
+}
+
+fn write(uri: &str, byte: u8) {
+    Client::connect(uri).unwrap().write(0, &[byte; 4096]).unwrap();
+}
+
+/// The answer is the first byte.
+fn begin_read(uri: &str) -> Receiver<Option<u8>> {
+    let ((answer, answered), uri) = (mpsc::channel(), uri.to_owned());
+    thread::spawn(move || {
+        answer.send(Client::connect(&uri).unwrap().read(0, 4096).ok().map(|it| it[0]))
+    });
+    answered
+}
+
+fn kill(cluster: &TestCluster, names: &[&str]) {
+    names.iter().for_each(|name| cluster.process(name).kill().unwrap());
+}
+
+fn wait_until_status_says_why(cluster: &TestCluster) {
+    wait_until("the status says why the volume waits", || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| {
+            it.message.contains("n1 rebooted")
+                && it.message.ends_with(": disk")
+                && it.advice.contains("baton node trust-disks")
+        })
+    });
+}
+
+#[test]
+fn a_restart_beside_a_dead_node_needs_no_controller() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    kill(&cluster, &["n3", "c1", "n1"]);
+    cluster.process("n1").start().unwrap();
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(1)));
+}
+
+#[test]
+fn a_reboot_beside_a_dead_node_waits_for_an_operator_who_is_told_the_risk() {
+    let cluster = TestCluster::start();
+    let uri = attach(&cluster);
+    kill(&cluster, &["n3", "n1"]);
+    cluster.forget_boot("n1");
+    cluster.revive("n1");
+    let read = begin_read(&uri);
+    wait_until_status_says_why(&cluster);
+
+    let refusal = cluster.baton("node trust-disks");
+    assert!(
+        refusal.code != Some(0) && refusal.stderr.contains("loses acknowledged writes"),
+        "{refusal:?}"
+    );
+    cluster.api.post("doubts/trust-disks", json!({})).refused(400, "accept_data_loss");
+    // A word that was meant for an earlier run is of no effect.
+    let boots = cluster.api.get("doubts").ok::<Doubts>().boots;
+    kill(&cluster, &["n1"]);
+    cluster.revive("n1");
+    wait_until("the doubt has outlasted a restart", || {
+        let now = cluster.api.get("doubts").ok::<Doubts>().boots;
+        !now.is_empty() && now != boots
+    });
+    let late = json!({ "accept_data_loss": true, "boots": boots });
+    cluster.api.post("doubts/trust-disks", late).ok::<Doubts>();
+    assert!(read.recv_timeout(Duration::from_secs(2)).is_err());
+
+    cluster.baton("node trust-disks --accept-data-loss").ok();
+    assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(1)));
+    write(&uri, 2);
+}
+
+/// n1 forgets a write that n3 never had. No witness that could tell is left, and nor is the agent.
+fn go_back_beside_a_laggard(reboots: bool) {
+    let cluster = TestCluster::start();
+    let (uri, data) = (attach(&cluster), cluster.process("n1").entry().data);
+    let copy = data.with_extension("old");
+    kill(&cluster, &["c1", "n3", "n1"]);
+    let copied = Command::new("cp").args(["-a", "--sparse=always"]).args([&data, &copy]).status();
+    assert!(copied.unwrap().success());
+    cluster.process("n1").start().unwrap();
+    write(&uri, 2);
+    kill(&cluster, &["n2", "n1", "h1"]);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+    if reboots {
+        cluster.forget_boot("n1");
+    }
+    ["c1", "n1", "n3", "h1"].into_iter().for_each(|name| cluster.process(name).start().unwrap());
+    for name in ["c1", "n1", "n3", "h1"] {
+        cluster.process(name).wait_ready(PATIENCE).unwrap();
+    }
+
+    let read = begin_read(&uri);
+    if reboots {
+        wait_until_status_says_why(&cluster);
+    }
+    assert_eq!(read.recv_timeout(Duration::from_secs(4)).ok(), None, "it was answered too soon");
+    cluster.revive("n2");
+    assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(2)));
+    cluster.api.wait_healthy("disk");
+}
+
+#[test]
+fn a_disk_that_goes_back_in_a_restart_loses_nothing() {
+    go_back_beside_a_laggard(false);
+}
+
+#[test]
+fn a_disk_that_goes_back_in_a_reboot_loses_nothing() {
+    go_back_beside_a_laggard(true);
+}

@@ -1,0 +1,76 @@
+//! Volumes that wait because a node has rebooted while another is away, and the operator's word that
+//! lets them go on. It all comes from the shards' reports, and so needs no catalog.
+
+use baton_api::{self as api, Problem};
+use baton_proto::admin::{Command, CommandError};
+use baton_proto::{Party, ShardId};
+use futures_util::future::join_all;
+
+use super::status::{critical, list};
+use crate::controller::Controller;
+use crate::failure::{Failure, Result};
+use crate::members::Sighting;
+
+const RISK: &str = "If one of those disks lost its last writes in the reboot, as a drive that \
+    ignores flushes or a restored backup does, going on loses acknowledged writes, and may let a \
+    former owner write. A disk that lost nothing risks nothing, but only the absent node can tell.";
+
+impl Controller {
+    pub async fn doubts(&self) -> api::Doubts {
+        let (doubtful, roster) = (self.doubtful_shards(), self.fleet.roster());
+        let mut nodes: Vec<_> = doubtful.iter().map(|(it, _)| roster.node_name(*it)).collect();
+        nodes.sort();
+        nodes.dedup();
+        api::Doubts {
+            nodes,
+            boots: doubtful.iter().map(|(_, it)| it.report.boot.to_string()).collect(),
+            volumes: self.named(self.tally(|report| &report.in_doubt)).await,
+            risk: RISK.into(),
+        }
+    }
+
+    /// Returns what was in doubt before.
+    pub async fn trust_disks(&self, order: &api::TrustDisks) -> Result<api::Doubts> {
+        if !order.accept_data_loss {
+            return Err(Failure::Malformed(format!("{RISK} To go on, set `accept_data_loss`")));
+        }
+        let mut doubtful = self.doubtful_shards();
+        let doubts = self.doubts().await;
+        if let Some(boots) = &order.boots {
+            doubtful.retain(|(_, it)| boots.contains(&it.report.boot.to_string()));
+        }
+        let trust = async |(shard, sighting): &(ShardId, Sighting)| {
+            let command = Command::TrustDisk { boot: sighting.report.boot };
+            let node = format!("node {}", self.fleet.roster().node_name(*shard));
+            match self.links.command_if_alive(Party::Shard(*shard), command).await {
+                Some(Ok(_)) => Ok(()),
+                Some(Err(CommandError::Late)) | None => Err(Failure::Silent(node)),
+                Some(Err(error)) => Err(Failure::Command(node, error)),
+            }
+        };
+        join_all(doubtful.iter().map(trust)).await.into_iter().collect::<Result<()>>()?;
+        Ok(doubts)
+    }
+
+    pub(super) async fn doubt_problem(&self) -> Option<Problem> {
+        let api::Doubts { nodes, volumes, .. } = self.doubts().await;
+        let (count, nodes, names) = (volumes.count, list(&nodes), list(&volumes.first));
+        (count > 0).then(|| {
+            critical(
+                format!(
+                    "{count} volumes wait, with their I/O held, since {nodes} rebooted and may have \
+                     lost writes that only an absent node has: {names}"
+                ),
+                "Bring back the absent node, and they go on by themselves. If it is gone, \
+                 `baton node trust-disks` says what it risks, and lets them go on with their VMs \
+                 attached.",
+            )
+        })
+    }
+
+    fn doubtful_shards(&self) -> Vec<(ShardId, Sighting)> {
+        let mut sightings = self.fleet.sightings();
+        sightings.retain(|(_, it)| it.report.in_doubt.count > 0);
+        sightings
+    }
+}

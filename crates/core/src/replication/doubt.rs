@@ -1,0 +1,290 @@
+//! How a replica makes good the promises that it may have forgotten (P7).
+//!
+//! After a reboot, nothing shows that a disk still has the last things that it had flushed. Its
+//! replicas are then in doubt. Each vote or acknowledgement of theirs went to another member, so the
+//! others know between them how far those can have gone. A replica in doubt asks them all.
+//!
+//! ```text
+//!  asking ── every other voter has answered, ──▶ informed ── its log is no ──▶ out of doubt
+//!     │      or an operator's word                  │        shorter than any
+//!     │                                             └ it follows, and backs no shorter log
+//!     └ it neither votes, follows nor confirms
+//! ```
+//!
+//! Answers only ever hold a replica back, so one from a member that is in doubt itself, or whose
+//! disk is known to be old, is as welcome as any. `journal/bug-L1-old-disks.md` has the argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_proto::peer::{Body, Envelope, Recall, Recalled, Remembered};
+use baton_proto::{Entry, Epoch, Member, MemberRole, Record, ShardId, Stamp, State, Time};
+use baton_proto::{ReplicaId, VolumeId, is_quorum};
+
+use super::group::Group;
+use crate::context::Context;
+use crate::peers::Touch;
+use crate::store::Vote;
+use crate::tuning::{ANSWER_TIME, backoff};
+
+#[derive(Default)]
+pub struct Doubt {
+    /// The latest from each shard, all given since this run began.
+    answers: BTreeMap<ShardId, Recalled>,
+    /// Shards that have spoken to us, and may have members too new for us to know.
+    callers: BTreeSet<ShardId>,
+    /// Once informed: the longest log that we may have acknowledged.
+    bar: Option<Stamp>,
+    /// A demoted member that does not answer may be the target of this epoch, or an earlier one.
+    suspect_epoch: Option<Epoch>,
+    ask_at: Time,
+    tries: u32,
+}
+
+/// What the answers add up to.
+struct Survey<'a> {
+    /// The latest that any replica has applied, and those that may have been committed since.
+    members: &'a [Member],
+    pending: Vec<Member>,
+    applied: Stamp,
+    epoch: Epoch,
+    /// The target of that epoch, if it has answered.
+    target: Option<&'a Remembered>,
+}
+
+impl Doubt {
+    pub fn is_informed(&self) -> bool {
+        self.bar.is_some()
+    }
+
+    pub fn bar(&self) -> Option<Stamp> {
+        self.bar
+    }
+
+    pub fn note_caller(&mut self, cx: &mut Context, group: &mut Group, shard: ShardId) {
+        if self.callers.insert(shard) && !self.answers.contains_key(&shard) {
+            self.hurry(cx, group);
+        }
+    }
+
+    pub fn hurry(&mut self, cx: &mut Context, group: &mut Group) {
+        (self.ask_at, self.tries) = (cx.now, 0);
+        group.wake_now(cx);
+    }
+
+    /// Asks all who are in touch. It asks again until the doubt is over, since members change, and
+    /// the longest log may end in entries that are never committed.
+    pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
+        if self.ask_at <= cx.now {
+            self.ask_at = cx.now + backoff(ANSWER_TIME, self.tries);
+            self.tries += 1;
+            let own = group.remembered(cx);
+            let survey = self.survey(&own);
+            let recall = Recall { boot: cx.identity.boot, last: own.last, applied: survey.applied };
+            let members = survey.members.iter().chain(&survey.pending).map(|it| it.shard);
+            let shards = members.chain(group.placed).chain(self.callers.iter().copied());
+            for shard in BTreeSet::from_iter(shards) {
+                cx.need_peer(shard);
+                // A peer that is in touch has had its chance to condemn the disk.
+                if cx.peers.touch(shard) > Touch::Lost {
+                    cx.send_envelope(shard, group.envelope(group.me, Body::Recall(recall)));
+                }
+            }
+        }
+        group.wake_by(cx, self.ask_at);
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        from: ShardId,
+        answer: Recalled,
+    ) {
+        let voters = |it: &Recalled| it.copy.clone().map(|it| (it.members, it.pending));
+        let has_others = voters(&answer).is_some_and(|(members, pending)| {
+            members.iter().chain(&pending).any(|it| group.member(it.id).is_none())
+        });
+        let is_news = self.answers.get(&from).is_none_or(|old| voters(old) != voters(&answer));
+        self.answers.insert(from, answer);
+        if has_others && is_news {
+            self.hurry(cx, group);
+        }
+    }
+
+    /// Becomes informed, if the answers allow it.
+    pub fn weigh(&mut self, cx: &mut Context, group: &mut Group) {
+        let own = group.remembered(cx);
+        let survey = self.survey(&own);
+        if !self.have_voters_answered(cx, group, &survey) {
+            return;
+        }
+        // A demoted member may lead on, or stand for want of the news. If it is dead it is never
+        // heard, so it is enough that the voters will have nothing more to do with it.
+        let is_silent = |it: &Member| {
+            it.role == MemberRole::Demoted && it.id != group.me && !self.has_answered(it)
+        };
+        if !self.is_informed() && survey.members.iter().any(is_silent) {
+            let voters = || survey.members.iter().filter_map(|it| self.copy_of_voter(it));
+            if voters().any(|it| it.members != survey.members) {
+                return;
+            }
+            let (highest, lowest) = (survey.epoch, voters().map(|it| it.epoch).min());
+            if survey.target.is_none() {
+                let suspect = *self.suspect_epoch.get_or_insert(highest);
+                if group.epoch() <= suspect {
+                    group.abstain(cx, Epoch(suspect.0 + 1));
+                    self.hurry(cx, group);
+                }
+                if lowest.is_some_and(|lowest| lowest <= suspect) {
+                    return;
+                }
+            }
+        }
+        self.inform(cx, group, &own);
+    }
+
+    /// Whether only an operator's word, or a member that is away, could let the volume go on.
+    pub fn holds_up_volume(&self, cx: &Context, group: &Group) -> bool {
+        let own = group.remembered(cx);
+        let survey = self.survey(&own);
+        let is_here = |it: &Member| {
+            it.id == group.me || (cx.peers.reach(it).is_some() && self.has_answered(it))
+        };
+        let is_sure = |it: &Member| {
+            is_here(it) && self.copy_of_voter(it).is_some_and(|copy| !copy.is_in_doubt)
+        };
+        is_quorum(survey.members, is_here)
+            && !is_quorum(survey.members, is_sure)
+            && survey.members.iter().any(|it| it.id == group.me && it.is_voter())
+            && (!self.is_informed() || !survey.members.iter().all(is_here))
+    }
+
+    /// Takes an operator's word that the members who are away know of nothing more.
+    pub fn waive(&mut self, cx: &mut Context, group: &mut Group) {
+        self.answers.retain(|&shard, _| cx.peers.touch(shard) > Touch::Lost);
+        let own = group.remembered(cx);
+        self.inform(cx, group, &own);
+    }
+
+    /// The target, if it has answered.
+    pub fn target(&self, cx: &Context, group: &Group) -> Option<ReplicaId> {
+        self.survey(&group.remembered(cx)).target.map(|it| it.id)
+    }
+
+    fn inform(&mut self, cx: &mut Context, group: &mut Group, own: &Remembered) {
+        let survey = self.survey(own);
+        let voters = survey.members.iter().filter_map(|it| self.copy_of_voter(it));
+        let bar = voters.chain(survey.target).map(|it| it.last).fold(survey.applied, Ord::max);
+        if !self.is_informed() {
+            group.abstain(cx, survey.epoch);
+        }
+        (self.bar, group.bar) = (Some(bar), bar);
+    }
+
+    fn survey<'a>(&'a self, own: &'a Remembered) -> Survey<'a> {
+        let copies = || self.answers.values().filter_map(|it| it.copy.as_ref()).chain([own]);
+        let latest = copies().max_by_key(|it| it.applied.index).expect("ours is among them");
+        let epoch = copies().map(|it| it.epoch).max().expect("ours is among them");
+        let ahead = copies().filter(|it| it.last > latest.applied);
+        Survey {
+            members: &latest.members,
+            pending: ahead
+                .filter(|it| it.pending_at > latest.applied.index)
+                .flat_map(|it| it.pending.iter().copied())
+                .collect(),
+            applied: latest.applied,
+            epoch,
+            target: copies().find(|it| it.leads && it.epoch == epoch),
+        }
+    }
+
+    fn have_voters_answered(&self, cx: &Context, group: &Group, survey: &Survey) -> bool {
+        let voters = || survey.members.iter().chain(&survey.pending).filter(|it| it.is_voter());
+        let has_spoken = |it: &Member| it.id == group.me || self.has_answered(it);
+        if !is_quorum(survey.members, has_spoken) {
+            return false;
+        }
+        if voters().all(|it| it.id != group.me) && survey.target.is_some() {
+            // If we had been promoted, one of any majority would know of it.
+            return true;
+        }
+        // These two can't be told from a disk so old that all whom it names have been replaced. So
+        // the catalog must have had its chance to condemn it.
+        let is_witnessed = cx.identity.is_vouched_for_by_catalog();
+        let has_lost_disk =
+            |it: &Member| self.answers.get(&it.shard).is_some_and(|answer| answer.disk != it.disk);
+        if voters().all(|it| it.id == group.me) {
+            // A volume that has just been salvaged grows to where it is placed.
+            let mut others = group.involved().filter(|&shard| shard != cx.id);
+            return is_witnessed && others.all(|shard| self.answers.contains_key(&shard));
+        }
+        voters().all(|it| has_spoken(it) || (is_witnessed && has_lost_disk(it)))
+    }
+
+    /// A founder that has yet to be set up has nothing to tell. A member that has been erased knew
+    /// of later members than these.
+    fn has_answered(&self, member: &Member) -> bool {
+        self.answers.get(&member.shard).is_some_and(|answer| match &answer.copy {
+            Some(copy) if copy.id == member.id => true,
+            _ => answer.disk == member.disk && answer.tombstone < member.id,
+        })
+    }
+
+    fn copy_of_voter(&self, member: &Member) -> Option<&Remembered> {
+        let copy = self.answers.get(&member.shard)?.copy.as_ref()?;
+        (member.is_voter() && copy.id == member.id).then_some(copy)
+    }
+}
+
+impl Group {
+    pub fn remembered(&self, cx: &Context) -> Remembered {
+        let unapplied = (self.applied + 1..).map_while(|index| self.log().get(index));
+        let vote = Vote { me: self.me, epoch: self.epoch(), voted_for: None };
+        Remembered {
+            last: self.log().last(),
+            leads: self.leads(),
+            is_in_doubt: cx.identity.doubts(self.volume),
+            ..remembered(self.state(cx), vote, unapplied)
+        }
+    }
+}
+
+/// Answers for a shard on which the volume has no running replica. Of a copy in quarantine, only
+/// what was applied is of use, since nobody can catch up with the rest.
+pub fn answer_without_replica(cx: &mut Context, sender: ShardId, asked: &Envelope, recall: Recall) {
+    let &Envelope { volume, from, epoch, .. } = asked;
+    let copy = cx.store.state(volume);
+    let copy = copy.map(|state| remembered(state, cx.store.vote(volume), std::iter::empty()));
+    let body = answer(cx, volume, recall, copy);
+    cx.send_envelope(sender, Envelope { volume, from, to: from, epoch, body });
+}
+
+pub fn answer(cx: &Context, volume: VolumeId, recall: Recall, copy: Option<Remembered>) -> Body {
+    let (disk, tombstone) = (cx.disk(), cx.store.tombstone(volume));
+    Body::Recalled(Box::new(Recalled { boot: recall.boot, disk, tombstone, copy }))
+}
+
+fn remembered<'a>(
+    state: &State,
+    vote: Vote,
+    unapplied: impl Iterator<Item = &'a Entry>,
+) -> Remembered {
+    let (mut pending, mut pending_at) = (Vec::new(), 0);
+    for entry in unapplied {
+        if let Record::Members(members) = &entry.record {
+            pending.extend(members);
+            pending_at = entry.stamp.index;
+        }
+    }
+    Remembered {
+        id: vote.me,
+        epoch: vote.epoch,
+        applied: state.applied,
+        last: state.applied,
+        members: state.members.clone(),
+        pending,
+        pending_at,
+        leads: false,
+        is_in_doubt: true,
+    }
+}

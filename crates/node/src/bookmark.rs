@@ -1,0 +1,95 @@
+//! The file in which a shard's [`Bookmark`] outlives the process, and not the machine's boot.
+//!
+//! It is never flushed. Its folder should be one that a reboot empties, but the file names its boot
+//! all the same: a stale bookmark would clear a disk that has gone back.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use baton_core::shard::Bookmark;
+use baton_proto::{BootId, DiskId, Mark, Position};
+
+use crate::Error;
+
+/// Linux draws this afresh at each boot.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const WORDS: usize = 6;
+
+pub struct BookmarkFile {
+    path: PathBuf,
+    file: File,
+    machine_boot: u64,
+    kept: Option<Bookmark>,
+}
+
+impl BookmarkFile {
+    pub fn open(folder: &Path, shard: u16) -> Result<Self, Error> {
+        let id = fs::read(BOOT_ID).map_err(|error| Error::File { path: BOOT_ID.into(), error })?;
+        let path = folder.join(format!("shard-{shard}"));
+        Self::open_in_boot(&path, crc_fast::crc64_nvme(&id))
+            .map_err(|error| Error::File { path, error })
+    }
+
+    fn open_in_boot(path: &Path, machine_boot: u64) -> io::Result<Self> {
+        path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let kept = decode(&fs::read(path)?, machine_boot);
+        Ok(Self { path: path.to_owned(), file, machine_boot, kept })
+    }
+
+    pub fn kept(&self) -> Option<Bookmark> {
+        self.kept
+    }
+
+    /// If this fails, the shard must say nothing more.
+    pub fn keep(&mut self, bookmark: Bookmark) -> Result<(), Error> {
+        if self.kept != Some(bookmark) {
+            // One write within a page, which the death of a process can't tear.
+            (self.file.write_all_at(encode(bookmark, self.machine_boot).as_flattened(), 0))
+                .map_err(|error| Error::File { path: self.path.clone(), error })?;
+            self.kept = Some(bookmark);
+        }
+        Ok(())
+    }
+}
+
+fn encode(Bookmark { disk, mark }: Bookmark, machine_boot: u64) -> [[u8; 8]; WORDS] {
+    let mut words =
+        [machine_boot, disk.0, mark.run, mark.boot.0, mark.position.0, 0].map(u64::to_le_bytes);
+    words[WORDS - 1] = crc_fast::crc64_nvme(words.as_flattened()).to_le_bytes();
+    words
+}
+
+fn decode(bytes: &[u8], machine_boot: u64) -> Option<Bookmark> {
+    let words: [[u8; 8]; WORDS] = bytes.as_chunks().0.try_into().ok()?;
+    let [_, disk, run, boot, position, _] = words.map(u64::from_le_bytes);
+    let mark = Mark { run, boot: BootId(boot), position: Position(position) };
+    let bookmark = Bookmark { disk: DiskId(disk), mark };
+    (encode(bookmark, machine_boot) == words).then_some(bookmark)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bookmark_is_found_again_only_intact_and_in_the_same_boot() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("runtime/shard-0");
+        let found = |boot| BookmarkFile::open_in_boot(&path, boot).unwrap().kept();
+        assert_eq!(found(1), None);
+
+        let mark = Mark { run: 2, boot: BootId(3), position: Position(4) };
+        let bookmark = Bookmark { disk: DiskId(5), mark };
+        BookmarkFile::open_in_boot(&path, 1).unwrap().keep(bookmark).unwrap();
+        assert_eq!((found(1), found(2)), (Some(bookmark), None));
+
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[32] ^= 4;
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(found(1), None);
+    }
+}

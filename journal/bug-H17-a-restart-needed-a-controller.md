@@ -1,0 +1,27 @@
+# H17: a node that restarted while another was down waited for a controller
+
+## How it showed
+
+With one node and the controllers down, a restart of a second node stopped their volumes. If the catalog was lost instead, its rebuild was refused, since those volumes had no majority.
+
+## Cause
+
+A restarted disk needed two witnesses, and an empty catalog is none.
+
+## Fix
+
+[A bookmark](bug-L1-old-disks.md) proves that the disk has lost nothing. The node still gives its witnesses 3 s to bring news of a salvage, and then goes on.
+After a reboot it waits for the absent node or an operator, whose word needs no catalog.
+
+## Tests
+
+`a_node_that_restarts_while_another_is_down_needs_no_controller`, which was ignored, and `a_restart_beside_a_dead_node_needs_no_controller` on real processes.
+
+## Cost
+
+Two replicas from before a salvage that restart with no reboot, and reach neither a controller nor the salvaged copy, now serve a VM that is cut off with them after those 3 s.
+Two that had never stopped always did (W13).
+
+## Review
+
+Not yet reviewed.

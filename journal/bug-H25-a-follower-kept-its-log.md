@@ -1,0 +1,27 @@
+# H25: a follower kept the end of a log in memory
+
+This is only part of H25. The panic in `GET /v1/status` has another cause.
+
+## How it showed
+
+In seed 23007769, a shard at rest held on to log entries.
+
+## Cause
+
+The floor can fall when a follower returns. An append then carried the lower one, while the target remembered having told the higher. When the floor rose again it said nothing.
+
+## Fix
+
+What a follower is taken to have been told falls with the floor.
+
+## Tests
+
+`a_follower_that_has_been_behind_is_told_the_last_floor_and_frees_its_log`.
+
+## Cost
+
+None.
+
+## Review
+
+Not yet reviewed.

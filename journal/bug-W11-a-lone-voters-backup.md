@@ -1,0 +1,26 @@
+# W11: a backup from just after a salvage served alone
+
+## How it showed
+
+The backup named one voter. It elected itself with no witness, and served old data beside the true target.
+
+## Cause
+
+"All of its peers have vouched" is true of no peers.
+
+## Fix
+
+Without a reboot, [the bookmark](bug-L1-old-disks.md) condemns the disk. After one, a lone voter is in doubt until the catalog has seen its disk, and every other shard on which the volume is placed has answered.
+Any of those that has a later copy leads it to the present voters.
+
+## Tests
+
+`a_backup_from_just_after_a_salvage_answers_nobody`.
+
+## Cost
+
+If a salvaged volume's only node reboots before a second replica is built, it waits for those nodes and a controller, or for `baton node trust-disks`.
+
+## Review
+
+Not yet reviewed.
