@@ -706,3 +706,11 @@ and that nothing is answered, with an error or otherwise, for a second more.
 | `a_new_target_that_lacks_what_the_owner_has_seen…`, `one_that_has_begun_a_history_of_its_own…` | An old disk was elected, and the owner's word stopped it. | It is elected only after `wait_in_doubt` and the operator's word, so the target is off for 5 s more. The rest is as before. | Not yet reviewed |
 | `damage_that_is_found_before_the_disk_is_vouched_for…` | A restart kept the replica inactive for 15 s. Now it repairs itself meanwhile, so the test's premise failed. | A reboot keeps it inactive. | Not yet reviewed |
 | `acknowledged_writes_survive_power_loss…` | The machines' memory was not modelled. | Each power cut removes `runtime`. | Not yet reviewed |
+## Trims of zeros
+
+Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-volume.md). No limit, workload or seed has changed.
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The store's model (`model.rs`) | It demanded a new version for each trimmed block of an extent that was ever written, which was the bug. | It demands the old version where the block was zeros, unless the extent has a gap or goes whole. It is still exact. | Not yet reviewed |
+| The stand-in for other replicas in `everything.rs` | It chose a patch's blocks as the store used to. | It adds the zeros between gaps, as the store does. Reads are judged as before. | Not yet reviewed |

@@ -192,6 +192,9 @@ pub trait Store {
     fn drive_sample(&self, now: Time) -> DriveSample;
     /// While it doesn't, writes must wait. That is no lack of space: write-back will catch up.
     fn takes_writes(&self) -> bool;
+    /// Whether it could take that many writes at once, with that many blocks in all. It has room for
+    /// one whenever it takes writes.
+    fn has_room_for(&self, writes: u64, blocks: u64) -> bool;
     fn usage(&self) -> Usage;
 }
 

@@ -26,7 +26,7 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub type Store = ShardStore<FileQueue>;
 
-/// Returns at least `cores` stores, in order.
+/// Returns at least `cores` stores, in order, unless the drives have no room for more logs.
 pub fn open(
     config: &Config,
     credentials: &Credentials,

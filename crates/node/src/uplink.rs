@@ -90,7 +90,7 @@ impl Uplink {
                 address: SocketAddr::new(config.address, config.port),
                 site: Site { rack: config.rack.clone(), shards, ..Site::default() },
             },
-            retiring: shards - config.cores,
+            retiring: shards.saturating_sub(config.cores),
             endpoint,
             directory: directory.clone(),
             revision: directory.revision(),

@@ -2,14 +2,21 @@
 //!
 //! A checkpoint is a frozen copy of the index, written into the log a piece at a time among the
 //! changes that follow it. Once its end is flushed, the root points to its start.
+//!
+//! That takes slabs, and so do the changes that come meanwhile, which nothing bounds. So a log that
+//! can get no slab for them *leaps*. It drops the frames that wait, none of which has data, and
+//! writes a whole checkpoint in their place, to slabs that the pool keeps for this. Once the root
+//! points there, all of those changes are flushed, and every segment without data is free. Until
+//! then nothing leads to it, so a crash costs no space.
 
 use baton_proto::Position;
 
 use crate::drive::Queue;
-use crate::engine::{CHECKPOINT_SPACING, Engine};
-use crate::index::{Change, Image};
+use crate::engine::{CHECKPOINT_SPACING, Engine, ImageSize};
+use crate::index::Image;
 use crate::layout::{Address, blocks};
 use crate::log::Checkpoint;
+use crate::space::{ADMISSION_SLABS, LEAP_SLABS_MIN};
 
 /// How much of the image goes into each commit: this, and as much again as the commit before had
 /// of other changes, up to eight times this.
@@ -20,6 +27,8 @@ pub struct Checkpointer {
     stage: Stage,
     /// The start of the latest checkpoint that a durable root points to.
     start: Address,
+    /// The slabs that the pool last refused for a leap, and the image's estimated size at the time.
+    refused: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -30,6 +39,8 @@ enum Stage {
         start: Address,
         image: Box<dyn Iterator<Item = Image> + Send>,
         has_lost_writes: bool,
+        /// Its estimated size in blocks, and its bytes so far.
+        size: (u64, u64),
         /// Where the last piece ended. The next waits until that is on its way to the drive.
         paused_at: Address,
     },
@@ -46,25 +57,29 @@ enum Stage {
 
 impl Checkpointer {
     pub fn new(start: Address) -> Self {
-        Self { stage: Stage::Resting, start }
+        Self { stage: Stage::Resting, start, refused: None }
     }
 
     /// `has_lost_writes` is whether the shard has yet to act on a loss.
     pub fn step<Q: Queue>(&mut self, engine: &mut Engine<Q>, has_lost_writes: bool) {
         let geometry = engine.lease().geometry();
+        if engine.log().is_starved() && !matches!(self.stage, Stage::Rooting { .. }) {
+            self.leap(engine, has_lost_writes);
+        }
         leave_inactive_drives(engine);
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Resting if self.is_due(engine) => {
                 let (start, image) =
                     (engine.log_mut().close_frame(), Box::new(engine.index().clone().into_image()));
-                write_piece(engine, start, image, has_lost_writes, start)
+                let size = (engine.index().image_blocks(), 0);
+                write_piece(engine, start, image, has_lost_writes, size, start)
             }
-            Stage::Imaging { start, image, has_lost_writes, paused_at }
+            Stage::Imaging { start, image, has_lost_writes, size, paused_at }
                 if engine.log().written_end() >= paused_at =>
             {
-                write_piece(engine, start, image, has_lost_writes, paused_at)
+                write_piece(engine, start, image, has_lost_writes, size, paused_at)
             }
-            Stage::Flushing { start, last, has_lost_writes } if engine.log().flushed() >= last => {
+            Stage::Flushing { start, last, has_lost_writes } if engine.log().is_in_place(last) => {
                 let checkpoint =
                     Checkpoint { start, slab: engine.log().segments().slab(start), last };
                 Stage::Rooting {
@@ -76,6 +91,7 @@ impl Checkpointer {
                 if engine.log().is_root_durable(revision, engine.lease()) =>
             {
                 engine.stats_mut().checkpoints += 1;
+                engine.land();
                 self.start = start;
                 Stage::Resting
             }
@@ -84,19 +100,39 @@ impl Checkpointer {
         engine.release_segments(geometry.segment(self.start));
     }
 
+    /// It takes the place of any checkpoint that is under way.
+    fn leap<Q: Queue>(&mut self, engine: &mut Engine<Q>, has_lost_writes: bool) {
+        // To measure a large image takes long, so that is not done at each turn of a wait.
+        let estimate = engine.index().image_blocks() + 1;
+        let guess = self.refused.map_or(0, |(slabs, then)| slabs * estimate / then);
+        if !engine.lease().may_leap(guess.max(LEAP_SLABS_MIN), engine.freed_by_leap()) {
+            return;
+        }
+        match engine.leap() {
+            Ok((start, last)) => {
+                (self.stage, self.refused) =
+                    (Stage::Flushing { start, last, has_lost_writes }, None)
+            }
+            Err(slabs) => self.refused = Some((slabs, estimate)),
+        }
+    }
+
     fn is_due<Q: Queue>(&self, engine: &Engine<Q>) -> bool {
         let (log, geometry) = (engine.log(), engine.lease().geometry());
         let (root, first) = (log.root(), geometry.segment(self.start));
         let since = log.end() - root.checkpoint.last.0.max(self.start);
         let is_worth_it = since >= CHECKPOINT_SPACING * engine.image_blocks();
         // Only replay keeps the empty ones. The first may never empty, if it can't be read.
-        let mut empty = (first..geometry.segment(log.end())).map(|it| !engine.is_referred_to(it));
+        let empty = (first..geometry.segment(log.end())).filter(|it| !engine.is_referred_to(*it));
+        // A checkpoint that frees no more than it takes would only call for the next.
+        let own_segments = engine.image_blocks() / geometry.slab_blocks;
         let must_move = engine.is_leaving(first) && !engine.is_leaving(geometry.segment(log.end()));
         !root.detours.is_empty()
             || must_move
             || (is_worth_it && since >= blocks(engine.config().checkpoint_bytes))
-            || (is_worth_it && empty.clone().next() == Some(true))
-            || (!engine.has_log_room() && empty.any(|is_empty| is_empty))
+            || (is_worth_it && empty.clone().next() == Some(first))
+            || (!engine.has_log_room()
+                && empty.flat_map(|it| log.segments().slabs_of(it)).count() as u64 > own_segments)
     }
 }
 
@@ -105,32 +141,44 @@ fn write_piece<Q: Queue>(
     start: Address,
     mut image: Box<dyn Iterator<Item = Image> + Send>,
     has_lost_writes: bool,
+    (estimate, mut bytes): (u64, u64),
     paused_at: Address,
 ) -> Stage {
     let end = engine.log().end();
     let until = end + PIECE_BLOCKS + (end - paused_at).min(8 * PIECE_BLOCKS);
     let mut is_finished = false;
     while !is_finished && engine.log().end() < until {
-        is_finished = image.next().map(|piece| engine.record(Change::Image(piece))).is_none();
+        is_finished = image.next().map(|piece| bytes += engine.record_image(piece)).is_none();
     }
     // The segments before its start are all known only once that has been written.
     if is_finished && engine.log().written_end() > start {
         let earlier = engine.log().segments().iter().take_while(|(range, _)| range.start <= start);
         let slabs = earlier.chain(engine.cold_segments().iter());
-        engine.record(Change::Image(Image::End(
-            slabs.map(|(range, slab)| (range.start, slab)).collect(),
-        )));
+        let slabs = slabs.map(|(range, slab)| (range.start, slab)).collect();
+        bytes += engine.record_image(Image::End(slabs));
+        engine.set_image_size(ImageSize::new(estimate, bytes));
         return Stage::Flushing { start, last: engine.log_mut().sync(), has_lost_writes };
     }
     engine.log_mut().sync();
-    Stage::Imaging { start, image, has_lost_writes, paused_at: engine.log().end() }
+    Stage::Imaging {
+        start,
+        image,
+        has_lost_writes,
+        size: (estimate, bytes),
+        paused_at: engine.log().end(),
+    }
 }
 
 /// Skips the rest of a segment that is on a drive which is being drained, or has failed. The next
-/// has its slab already, and may have to be skipped too.
+/// has its slab already, and may have to be skipped too. So is one that detours have spread over slabs
+/// which the pool needs back.
 fn leave_inactive_drives<Q: Queue>(engine: &mut Engine<Q>) {
     let head = engine.lease().geometry().segment(engine.log().end());
-    if (engine.is_leaving(head) || engine.is_leaving(head + 1)) && engine.has_spare_slabs(2) {
+    let is_leaving = engine.is_leaving(head) || engine.is_leaving(head + 1);
+    let is_spread = engine.log().segments().slabs_of(head).count() > 1;
+    if (is_leaving && engine.may_log_again())
+        || (is_spread && !engine.has_spare_slabs(ADMISSION_SLABS))
+    {
         engine.log_mut().close_segment();
     }
 }

@@ -7,6 +7,7 @@ use crate::drive::{Buffer, Queue};
 use crate::engine::Engine;
 use crate::io::{Finished, OPERATION_BLOCKS_MAX, Purpose};
 use crate::layout::{Slab, bytes};
+use crate::space::ADMISSION_SLABS;
 
 /// One block of zeros is written for this many that go straight home.
 const DIRECT_PER_ZERO: u64 = 8;
@@ -26,6 +27,7 @@ impl Prezero {
     pub fn step<Q: Queue>(&mut self, engine: &mut Engine<Q>) {
         let (geometry, earned) = (engine.lease().geometry(), engine.stats_mut().direct_blocks);
         let wanted = engine.log_limits().lap.saturating_sub(engine.log().segments().count());
+        let wanted = if engine.has_spare_slabs(ADMISSION_SLABS) { wanted } else { 0 };
         let spares = engine.lease_mut().trim_spares(wanted);
         let price = DIRECT_PER_ZERO * geometry.slab_blocks;
         if spares == wanted {

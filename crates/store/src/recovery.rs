@@ -16,7 +16,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use bytes::Bytes;
 
 use crate::drive::{Device, Queue, read_now};
-use crate::engine::{Engine, References};
+use crate::engine::{Engine, ImageSize, References, least_demand};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
     Address, BOTTOM, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab,
@@ -79,6 +79,8 @@ pub struct Replayed<D> {
     is_in_doubt: bool,
     /// The log is cut short, or the index points to a drive that is lost. No earlier opening knew that.
     has_lost_data: bool,
+    /// The shard has never run on these drives.
+    is_new: bool,
     recovery: Recovery,
 }
 
@@ -95,6 +97,9 @@ struct Replay<'a, D> {
     /// Where the shard last saved its notes, which is how it acts on a loss.
     noted: Position,
     is_malformed: bool,
+    /// The image's bytes so far, and once it is whole its size.
+    image_bytes: u64,
+    image_size: ImageSize,
 }
 
 impl<D: Device> Replayed<D> {
@@ -114,6 +119,7 @@ impl<D: Device> Replayed<D> {
             loss: Loss::default(),
             is_in_doubt: false,
             has_lost_data: false,
+            is_new: false,
             recovery: Recovery::default(),
         };
         if let Some(root) = found {
@@ -125,6 +131,7 @@ impl<D: Device> Replayed<D> {
             replayed.footprint.close();
         } else {
             replayed.recovery.is_replaced = Root::has_remains(&replayed.lease);
+            replayed.is_new = !replayed.recovery.is_replaced;
         }
         let RootHead { run, revision, .. } = replayed.root.head;
         replayed.root.head = RootHead { run: run + 1, revision: revision + 1, is_in_use: true };
@@ -156,6 +163,8 @@ impl<D: Device> Replayed<D> {
     /// A log that has gone back in time may point to space that has been reused. Whichever shard
     /// claims it first keeps it, and the other repairs what it thought was there. That is safe
     /// either way, thanks to the checksums, but those that know of a loss go last.
+    ///
+    /// The last shards are left out if they are new, and the pool has no room for their logs.
     pub fn open_all<Q: Queue<Device = D>>(
         mut shards: Vec<(Self, Q)>,
     ) -> io::Result<Vec<ShardStore<Q>>> {
@@ -171,6 +180,15 @@ impl<D: Device> Replayed<D> {
             for (shard, _) in shards.iter_mut().filter(|(it, _)| is_its_turn(it)) {
                 shard.loss.units = shard.lease.claim_units(std::mem::take(&mut shard.footprint));
             }
+        }
+        for (Self { lease, index, references, .. }, _) in &mut shards {
+            lease.tell(least_demand(index, references.image_size, lease.geometry()));
+        }
+        let last_old = shards.iter().rev().find(|(it, _)| !it.is_new);
+        let least = last_old.or(shards.first()).map_or(0, |(it, _)| it.lease.shard() + 1);
+        let count = shards.first_mut().map_or(0, |(it, _)| it.lease.fit_shards(least));
+        if shards.extract_if(.., |(it, _)| it.lease.shard() >= count).count() > 0 {
+            tracing::error!(shards = count, "the drives have no room for the logs of more `cores`");
         }
         shards
             .into_iter()
@@ -208,6 +226,8 @@ impl<D: Device> Replayed<D> {
                 cold_slabs: BTreeMap::new(),
                 noted: Position(0),
                 is_malformed: false,
+                image_bytes: 0,
+                image_size: ImageSize::default(),
             };
             let reader = Reader::new(&self.lease, &root, checkpoint);
             let Tail { last, end, slabs, is_cut_short } = reader.replay(&mut replay)?;
@@ -220,9 +240,14 @@ impl<D: Device> Replayed<D> {
             self.recovery.replayed_bytes = bytes(end - checkpoint.start);
             (root.checkpoint, root.inherited, root.has_lost_writes) = (checkpoint, last, false);
             root.detours.retain(|(from, _)| (checkpoint.start..=end).contains(from));
-            let is_in_image = |(from, _): &(Address, Slab)| {
-                checkpoint.slab.is_some() && *from == checkpoint.start
-            };
+            // A leap's image is made before its first slab is known.
+            let first = self.lease.geometry().segment(checkpoint.start);
+            let has_first = replay
+                .earlier_slabs
+                .last()
+                .is_some_and(|(from, _)| self.lease.geometry().segment(*from) == first);
+            let is_in_image = |(from, _): &(Address, Slab)| has_first && *from == checkpoint.start;
+            self.references.image_size = replay.image_size;
             replay.earlier_slabs.extend(slabs.into_iter().filter(|it| !is_in_image(it)));
             replay.earlier_slabs.extend(replay.cold_slabs);
             (self.root, self.index, self.slabs, self.end) =
@@ -399,11 +424,15 @@ impl<D: Device> Sink for Replay<'_, D> {
         if let Change::Notes(_) = change {
             self.noted = position;
         }
+        if let Change::Image(_) = change {
+            self.image_bytes += record.len() as u64;
+        }
         match (change, &mut self.deferred) {
             (Change::ColdSegment(from, slab), _) => drop(self.cold_slabs.insert(from, slab)),
             (Change::Image(Image::End(mut slabs)), Some(_)) => {
                 self.cold_slabs.extend(slabs.extract_if(.., |(from, _)| *from >= COLD_START));
                 self.earlier_slabs = slabs;
+                self.image_size = ImageSize::new(self.index.image_blocks(), self.image_bytes);
                 for (change, address) in self.deferred.take().into_iter().flatten() {
                     self.index.make(change, address, &mut Vec::new());
                 }

@@ -32,6 +32,8 @@ pub struct Stats {
     pub checkpoints: u64,
     /// Times that the log went on in another slab, because a write kept failing.
     pub detours: u64,
+    /// Checkpoints that took the place of frames for which the pool had no slab.
+    pub leaps: u64,
     /// Direct writes that failed, and were logged instead.
     pub rescues: u64,
     pub scrubbed_blocks: u64,

@@ -19,7 +19,7 @@ use crate::fold::Fold;
 use crate::index::{Change, Loss, Volume};
 use crate::io::{Finished, Purpose};
 use crate::jobs::{Jobs, Task};
-use crate::layout::{BOTTOM, ExtentKey, RowId, UNIT_BYTES, bytes};
+use crate::layout::{BOTTOM, ExtentKey, RowId, UNIT_BLOCKS, UNIT_BYTES, bytes};
 use crate::prezero::Prezero;
 use crate::probe::Probes;
 use crate::scrub::Scrub;
@@ -452,8 +452,18 @@ impl<Q: Queue> Store for ShardStore<Q> {
     }
 
     /// An exhausted store is sent only trims, which must not wait for room that they alone can make.
+    /// They do wait for write-back, since one that ends within a block comes as a write.
     fn takes_writes(&self) -> bool {
-        self.engine.has_log_room() || self.engine.space() == Space::Exhausted
+        let engine = &self.engine;
+        engine.has_log_room()
+            || (engine.space() == Space::Exhausted
+                && (engine.has_spare_slabs(0) || !engine.has_debt()))
+    }
+
+    /// Each may take a frame, its blocks, and homes for those with a part of a unit at each end.
+    fn has_room_for(&self, writes: u64, blocks: u64) -> bool {
+        let most = writes * (1 + 2 * UNIT_BLOCKS) + 2 * blocks;
+        self.engine.has_spare_slabs(most.div_ceil(self.engine.lease().geometry().slab_blocks))
     }
 
     fn usage(&self) -> Usage {

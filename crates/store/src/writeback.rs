@@ -28,6 +28,7 @@ use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
 use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, bytes};
 use crate::sums::SumKey;
+use crate::space::ADMISSION_SLABS;
 
 /// Operations in flight while the log is at its target length, and when it is at its limit.
 const DEPTH: Range<u64> = 2..64;
@@ -162,6 +163,7 @@ impl WriteBack {
         limits.has_cold_room
             && self.cold_segments(engine) <= limits.cold_target + BATCH_SEGMENTS_MAX
             && !self.is_idle(now)
+            && engine.has_spare_slabs(ADMISSION_SLABS)
             && !is_draining(engine)
     }
 
@@ -176,6 +178,7 @@ impl WriteBack {
         let oldest = engine.cold_segments().numbers().find(|it| self.is_due(now, *it))?;
         let is_wanted = self.cold_segments(engine) > engine.log_limits().cold_target
             || self.is_idle(now)
+            || !engine.has_spare_slabs(ADMISSION_SLABS)
             || self.stuck.contains_key(&oldest)
             || engine.is_leaving(oldest)
             || is_draining(engine);
@@ -281,7 +284,7 @@ impl WriteBack {
                 survivors.iter().filter(|it| it.data.is_none()).map(|it| it.block).collect();
             jobs.start(engine, key, Task::Check(self.checks.clone(), unread));
         }
-        if !intact.is_empty() && engine.has_spare_slabs(2) {
+        if !intact.is_empty() && engine.may_log_again() {
             engine.stats_mut().relogged_blocks += intact.len() as u64;
             engine.put_unit(key, intact, false, None);
         }
@@ -310,7 +313,7 @@ impl Batch {
                 logged.places().any(|(_, place)| lies_in(place, &addresses).is_some())
             });
             for index in here.map(|logged| logged.entry.stamp.index).collect::<Vec<_>>() {
-                if engine.has_spare_slabs(2) {
+                if engine.may_log_again() {
                     engine.move_entry(volume, index);
                 }
             }
@@ -336,7 +339,10 @@ impl Batch {
     fn choose<Q: Queue>(&mut self, engine: &mut Engine<Q>, extents: usize) -> bool {
         let start_of = |segment| engine.lease().geometry().addresses(segment).start;
         let addresses = start_of(self.segments.start)..start_of(self.segments.end);
-        for key in self.keys.by_ref().take(extents) {
+        for _ in 0..extents {
+            // Without homes, its blocks would be logged again.
+            let next = (!engine.lease().awaits_stock()).then(|| self.keys.next());
+            let Some(key) = next.flatten() else { break };
             let first = self.survivors.len();
             find_survivors(key, &addresses, engine, &mut self.survivors);
             if self.may_go_cold && first < self.survivors.len() {
@@ -350,7 +356,7 @@ impl Batch {
     fn advance<Q: Queue>(&mut self, engine: &mut Engine<Q>, depth: usize) -> bool {
         if self.stage == Stage::Choosing {
             if !self.choose(engine, TURN_BLOCKS * depth) {
-                return true;
+                return !(engine.lease().is_provisioning() && engine.lease().awaits_stock());
             }
             self.survivors.sort_unstable_by_key(|survivor| survivor.address);
             if !self.survivors.is_empty() && !Bug::HomeBeforeSettled.is_planted() {

@@ -23,6 +23,7 @@ pub(super) const NAMED_MAX: usize = 8;
 /// Status is needed most when the catalog is slow or down.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_FLUSH_US: u64 = 40_000;
+const STUCK_FLUSH_US: u64 = 10_000_000;
 const NEARLY_FULL_PERCENT: u64 = 85;
 
 /// Some volumes, by the reports.
@@ -291,7 +292,19 @@ impl Controller {
                 problems.push(warning(format!("node {name} is nearly full"), more_room));
             }
             problems.extend(node.drives.iter().filter_map(|drive| drive_problem(name, drive)));
-            if let Some(api::Sickness { diagnosis, recovering, .. }) = &node.sickness {
+            if node.flush_us > STUCK_FLUSH_US {
+                let is_failing = node.drives.iter().any(|it| it.state == DriveState::Failing);
+                let (reason, advice) = match cramped.contains(name) && !is_failing {
+                    true => ("it is out of space", more_room),
+                    false => {
+                        ("a drive fails its writes, or does not finish them", "Check its drives.")
+                    }
+                };
+                let waited_s = node.flush_us / 1_000_000;
+                let message =
+                    format!("node {name} can't commit, for {waited_s} s so far: {reason}");
+                problems.push(critical(message, advice));
+            } else if let Some(api::Sickness { diagnosis, recovering, .. }) = &node.sickness {
                 let tense = if *recovering { "was lately" } else { "is" };
                 problems.push(warning(
                     format!("node {name} {tense} sick, with {diagnosis}"),

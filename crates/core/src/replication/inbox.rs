@@ -193,7 +193,15 @@ impl Replica {
             };
             entries.truncate(entries.iter().take_while(fits).count());
         }
-        let wants_resend = is_backlogged && entries.len() < sent;
+        let allowed = entries.len();
+        let (mut writes, mut total) = (0, 0);
+        let fits = |entry: &&Entry| {
+            let Record::Write { blocks, .. } = entry.record else { return true };
+            (writes, total) = (writes + 1, total + u64::from(blocks.count));
+            writes == 1 || cx.store.has_room_for(writes, total)
+        };
+        entries.truncate(entries.iter().take_while(fits).count());
+        let wants_resend = entries.len() < if is_backlogged { sent } else { allowed };
         if !entries.is_empty() {
             self.election.note_activity(cx.now);
         }

@@ -3,10 +3,10 @@
 use crate::Config;
 use crate::index::Tally;
 use crate::layout::{Geometry, blocks};
-use crate::space::LOG_FLOOR_SLABS;
+use crate::space::{LEAP_SLABS_MIN, LOG_FLOOR_SLABS};
 
 /// The slabs that writes leave for write-back's own records, which free the rest.
-pub const RESERVE_SLABS: u64 = 3;
+const RESERVE_SLABS: u64 = 3;
 /// A large store's log holds one part in this many of its data.
 const DATA_PER_LOG: u64 = 400;
 /// A log is this many times shorter in front of a cold log that could hold all of the data, since
@@ -15,6 +15,29 @@ const SHORTENING: u64 = 4;
 /// The cold log is kept this many times as long as the blocks that it has to hold, so its oldest
 /// segment is mostly dead.
 const COLD_SLACK: u64 = 2;
+
+/// How far the index's estimate of its image was from the last one written, in blocks.
+#[derive(Clone, Copy, Default)]
+pub struct ImageSize {
+    estimate: u64,
+    excess: u64,
+}
+
+impl ImageSize {
+    pub fn new(estimate: u64, written_bytes: u64) -> Self {
+        Self { estimate, excess: blocks(written_bytes).saturating_sub(estimate) }
+    }
+
+    /// What an image with this estimate would take. The excess shrinks with the index.
+    pub fn correct(self, estimate: u64) -> u64 {
+        estimate + self.excess * (estimate.min(self.estimate) + 1) / (self.estimate + 1)
+    }
+}
+
+/// What the pool keeps for a leap, with room for the estimate to be low.
+pub fn leap_slabs(image_blocks: u64, geometry: Geometry) -> u64 {
+    LEAP_SLABS_MIN + 2 * image_blocks / geometry.slab_blocks
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct LogLimits {

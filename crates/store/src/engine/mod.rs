@@ -11,23 +11,25 @@ use std::time::Duration;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::Space;
 use baton_proto::planted::Bug;
-use baton_proto::{Entry, Index as EntryIndex, Outcome, Position, Record, Time, VolumeId};
+use baton_proto::{Entry, Index as EntryIndex, Outcome, Position, Record, Time, Version, VolumeId};
 use bytes::Bytes;
 
-pub use self::limits::LogLimits;
-use self::limits::RESERVE_SLABS;
+use self::limits::leap_slabs;
+pub use self::limits::{ImageSize, LogLimits};
 use self::page_space::PageSpace;
 use crate::drive::Queue;
 use crate::index::{ALL_VERSIONS, Logged, Sinking, View, unit_of, whole_units, within};
-use crate::index::{Change, Garbage, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot};
+use crate::index::{
+    Change, Garbage, Image, Index, KnownDrive, Loss, Mark, PagePointer, Place, Slot,
+};
 use crate::io::{Finished, Io};
 use crate::layout::{
     Address, BOTTOM, DriveNumber, ExtentKey, Location, RowId, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
 };
 use crate::layout::{COLD_START, Geometry, blocks, bytes};
 use crate::log::{ColdLog, DirectWrite, Log, Segments};
-use crate::space::{Demand, LOG_FLOOR_SLABS, Lease};
 use crate::sums::SumKey;
+use crate::space::{ADMISSION_SLABS, Demand, LOG_FLOOR_SLABS, Lease};
 use crate::{Config, Stats};
 
 /// A checkpoint is due once the log since the last is this many times its size.
@@ -43,6 +45,9 @@ pub struct Engine<Q: Queue> {
     cold: ColdLog,
     /// As of the end of the last turn.
     limits: LogLimits,
+    image_size: ImageSize,
+    /// What the pool was last told: the slabs promised to the log, and the homes owed.
+    told: (u64, u64),
     io: Io<Q>,
     lease: Lease<Q::Device>,
     pages: PageSpace,
@@ -80,6 +85,7 @@ pub enum Source {
 pub struct References {
     pages: PageSpace,
     referrers: BTreeMap<u64, Vec<ExtentKey>>,
+    pub image_size: ImageSize,
 }
 
 impl References {
@@ -106,7 +112,7 @@ impl<Q: Queue> Engine<Q> {
         lease: Lease<Q::Device>,
         references: References,
     ) -> Self {
-        let (References { pages, referrers }, io) = (references, Io::new(queue));
+        let (References { pages, referrers, image_size }, io) = (references, Io::new(queue));
         let (garbage, garbage_since, stuck_segments, changed, stats, record) = Default::default();
         let mut engine = Self {
             config,
@@ -114,6 +120,8 @@ impl<Q: Queue> Engine<Q> {
             log,
             cold,
             limits: LogLimits::default(),
+            image_size,
+            told: (0, 0),
             io,
             lease,
             pages,
@@ -192,6 +200,12 @@ impl<Q: Queue> Engine<Q> {
 
     pub fn record(&mut self, change: Change) -> Option<Outcome> {
         self.record_with(change, None, Vec::new(), Vec::new())
+    }
+
+    /// Returns its bytes.
+    pub fn record_image(&mut self, piece: Image) -> u64 {
+        self.record(Change::Image(piece));
+        self.record.len() as u64
     }
 
     /// The units that a write covers whole go straight to fresh homes, and the rest to the log.
@@ -382,8 +396,11 @@ impl<Q: Queue> Engine<Q> {
 
     /// Roughly what a checkpoint would take.
     pub fn image_blocks(&self) -> u64 {
-        let (tally, volumes) = (self.index.tally(), self.index.volumes().len() as u64);
-        blocks(256 * volumes + 64 * tally.rows + 16 * tally.deltas)
+        self.image_size.correct(self.index.image_blocks())
+    }
+
+    pub fn set_image_size(&mut self, size: ImageSize) {
+        self.image_size = size;
     }
 
     /// The log's segments that hold blocks, or may.
@@ -401,17 +418,34 @@ impl<Q: Queue> Engine<Q> {
         // Detours and frames in memory are no debt of write-back's. A target whose drive takes no
         // writes has both, and serves on from the other replicas.
         let length = self.log.segments().count();
-        length < self.limits.slabs_max + self.stuck_segments && self.has_spare_slabs(RESERVE_SLABS)
+        length < self.limits.slabs_max + self.stuck_segments
+            && self.has_spare_slabs(ADMISSION_SLABS)
     }
 
-    /// Whether the pool has that many slabs for this log, beyond what its frames so far need.
+    /// Whether the pool has that many slabs for this log's data, beyond what its frames so far need.
     pub fn has_spare_slabs(&self, count: u64) -> bool {
-        self.lease.available_slabs() >= self.log.unplaced_segments() + count
+        self.lease.spare_slabs().is_some_and(|spare| spare >= self.unpromised_slabs() + count)
     }
 
-    /// A fresh home, beside the extent's others.
+    /// Whether some data may move to the log's head, so that an older segment can go. That may take
+    /// the slabs of the second leap, as far as this log has segments without data to stand for them.
+    pub fn may_log_again(&self) -> bool {
+        let outlook = self.lease.outlook();
+        let referred = self.referrers.len() as u64;
+        let held = self.log.segments().count() + self.cold.segments().count();
+        let empty = held.saturating_sub(referred).saturating_sub(1).min(outlook.leap_slabs);
+        outlook.free_slabs + empty > self.unpromised_slabs() + 2 * outlook.leap_slabs
+    }
+
+    /// Whether a segment is waiting for write-back, which would make room.
+    pub fn has_debt(&self) -> bool {
+        let head = self.lease.geometry().segment(self.log.end());
+        self.live_segments() > u64::from(self.is_referred_to(head))
+    }
+
+    /// Homes for blocks in the log, beside the extent's others.
     pub fn take_units(&mut self, key: ExtentKey, count: usize) -> Vec<Unit> {
-        self.lease.take_units(count, self.drive_of(key))
+        self.lease.take_units(count, self.drive_of(key), true)
     }
 
     /// A place for a page, on the same drive as its extent's data if there is room there.
@@ -429,7 +463,7 @@ impl<Q: Queue> Engine<Q> {
         let found = usable.into_iter().find_map(|drive| self.pages.take(drive));
         let (unit, within) = found.or_else(|| {
             // The pool may choose another drive, where some unit of ours has room already.
-            let unit = self.lease.take_units(1, near).pop()?;
+            let unit = self.lease.take_units(1, near, true).pop()?;
             self.pages.take(unit.drive).inspect(|_| self.lease.free_units([unit])).or_else(|| {
                 self.pages.claim(PagePointer { unit, within: 0, sum });
                 Some((unit, 0))
@@ -521,6 +555,51 @@ impl<Q: Queue> Engine<Q> {
         }
     }
 
+    /// The slabs that the pool would get back by a leap.
+    pub fn freed_by_leap(&self) -> u64 {
+        let segments = self.log.segments();
+        let empty = segments.numbers().filter(|it| !self.is_referred_to(*it));
+        let released = self.garbage.iter().filter_map(|(_, freed)| match freed {
+            Freed::Slab(slab) => Some(*slab),
+            Freed::Index(_) => None,
+        });
+        let slabs = empty.flat_map(|it| segments.slabs_of(it)).chain(released);
+        slabs.filter(|slab| self.lease.is_active_slab(*slab)).count() as u64
+    }
+
+    /// Returns the first and last frames of its checkpoint, or else the slabs that the pool refused.
+    pub fn leap(&mut self) -> Result<(Address, Position), u64> {
+        let geometry = self.lease.geometry();
+        let has_data = |from: Address| self.is_referred_to(geometry.segment(from));
+        let slabs = self.log.segments().iter().filter(|(range, _)| has_data(range.start));
+        let slabs = slabs.chain(self.cold.segments().iter());
+        let end = Image::End(slabs.map(|(range, slab)| (range.start, slab)).collect());
+        let encode = |piece| {
+            let mut record = Vec::new();
+            encode(&Change::Image(piece), self.lease.version(), &mut record);
+            record
+        };
+        let records: Vec<_> = self.index.clone().into_image().chain([end]).map(encode).collect();
+        let bytes = records.iter().map(|record| record.len() as u64).sum();
+        self.image_size = ImageSize::new(self.index.image_blocks(), bytes);
+        self.tell();
+        let slabs = self.log.leap_slabs(&records);
+        if !self.lease.ask_to_leap(slabs, self.freed_by_leap()) {
+            return Err(slabs);
+        }
+        let start = self.log.leap(&records);
+        self.stats.leaps += 1;
+        // They are freed once this is settled, which is when the log lands.
+        self.release_segments(geometry.segment(start));
+        Ok((start, self.log.last()))
+    }
+
+    /// A checkpoint's root is durable.
+    pub fn land(&mut self) {
+        self.log.land();
+        self.lease.end_leap();
+    }
+
     // Driving it.
 
     pub fn finish_commit_write(&mut self, number: usize, done: Finished, now: Time) {
@@ -538,6 +617,7 @@ impl<Q: Queue> Engine<Q> {
         self.trim_cache();
         self.log.step(now, &mut self.io, &mut self.lease);
         let demand = self.demand();
+        self.told = (demand.promised_slabs, demand.owed_units);
         self.lease.exchange(now, demand, &mut self.io);
         self.set_limits(demand);
         self.io.submit();
@@ -554,9 +634,7 @@ impl<Q: Queue> Engine<Q> {
         direct: Vec<DirectWrite>,
     ) -> Option<Outcome> {
         self.record.clear();
-        self.lease.version().stamp(&mut self.record, |record| {
-            postcard::to_io(&change, record).expect("a change is plain data");
-        });
+        encode(&change, self.lease.version(), &mut self.record);
         let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
         self.stats.direct_blocks += direct.len() as u64 * UNIT_BLOCKS;
         let address = self.log.push(&self.record, payloads, direct);
@@ -571,12 +649,32 @@ impl<Q: Queue> Engine<Q> {
         let mut garbage = Vec::new();
         let outcome = self.index.make(change, address, &mut garbage);
         self.garbage.extend(garbage.into_iter().map(|it| (self.log.last(), Freed::Index(it))));
+        let slab_units = self.lease.geometry().slab_units();
+        if self.log.promised_slabs() > self.told.0
+            || self.index.tally().owed_units >= self.told.1 + slab_units
+        {
+            self.tell();
+        }
         outcome
+    }
+
+    fn tell(&mut self) {
+        let demand = self.demand();
+        self.told = (demand.promised_slabs, demand.owed_units);
+        self.lease.tell(demand);
+    }
+
+    /// What the log needs for its frames so far, beyond what the pool has counted.
+    fn unpromised_slabs(&self) -> u64 {
+        self.log.unplaced_segments().saturating_sub(self.told.0)
     }
 
     /// None while direct writes are failing, so that their rescue comes to an end.
     fn take_direct_units(&mut self, key: ExtentKey, count: usize) -> Vec<Unit> {
-        if count == 0 || self.log.is_rescuing() { Vec::new() } else { self.take_units(key, count) }
+        match count == 0 || self.log.is_rescuing() {
+            true => Vec::new(),
+            false => self.lease.take_units(count, self.drive_of(key), false),
+        }
     }
 
     fn drive_of(&self, key: ExtentKey) -> Option<DriveNumber> {
@@ -595,15 +693,13 @@ impl<Q: Queue> Engine<Q> {
     }
 
     fn demand(&self) -> Demand {
-        // From the start of one checkpoint to the end of the next, with room for the estimate to be low.
-        let replayed =
-            (CHECKPOINT_SPACING + 4) * self.image_blocks() / self.lease.geometry().slab_blocks;
         Demand {
-            owed_units: self.index.tally().owed_units,
-            log_floor_slabs: LOG_FLOOR_SLABS + replayed,
+            promised_slabs: self.log.promised_slabs(),
+            stuck_slabs: self.stuck_segments,
             cold_slabs: self.cold.segments().count(),
             is_root_stale: self.log.is_root_stale(&self.lease),
             hung_drives: self.io.hung_drives(),
+            ..least_demand(&self.index, self.image_size, self.lease.geometry())
         }
     }
 
@@ -709,6 +805,25 @@ impl<Q: Queue> Engine<Q> {
         }
         Some(overdue_at)
     }
+}
+
+/// What a store needs for its index's sake.
+pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry) -> Demand {
+    let image_blocks = size.correct(index.image_blocks());
+    // From the start of one checkpoint to the end of the next, with room for the estimate to be low.
+    let replayed = (CHECKPOINT_SPACING + 4) * image_blocks / geometry.slab_blocks;
+    Demand {
+        owed_units: index.tally().owed_units,
+        log_floor_slabs: LOG_FLOOR_SLABS + replayed,
+        leap_slabs: leap_slabs(image_blocks, geometry),
+        ..Demand::default()
+    }
+}
+
+fn encode(change: &Change, version: Version, record: &mut Vec<u8>) {
+    version.stamp(record, |record| {
+        postcard::to_io(change, record).expect("a change is plain data");
+    });
 }
 
 fn note_places(

@@ -22,7 +22,7 @@ pub use page::{Page, PagePointer};
 pub use volume::{ALL_VERSIONS, Garbage, Logged, Loss, View, Volume, unit_of, whole_units, within};
 
 use self::map::Map;
-use crate::layout::{Address, COLD_START, DriveNumber, ExtentKey, RowId};
+use crate::layout::{Address, COLD_START, DriveNumber, ExtentKey, RowId, blocks};
 
 /// A clone shares its volumes until they change, so it costs little.
 #[derive(Clone, Default)]
@@ -55,6 +55,12 @@ impl Index {
 
     pub fn tally(&self) -> Tally {
         self.tally
+    }
+
+    /// Roughly what a checkpoint would take.
+    pub fn image_blocks(&self) -> u64 {
+        let (volumes, tombstones) = (self.volumes.len() as u64, self.tombstones.len() as u64);
+        blocks(256 * volumes + 12 * tombstones + 64 * self.tally.rows + 16 * self.tally.deltas)
     }
 
     pub fn get(&self, volume: VolumeId) -> Option<&Volume> {

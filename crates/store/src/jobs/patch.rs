@@ -19,18 +19,21 @@ use crate::layout::RowId;
 ///
 /// A block that was written in a gap and again since has only its later version left. The receiver
 /// may not have come that far, and must not take its own older one for current. So that goes too,
-/// unless a snapshot lies between the two.
+/// unless a snapshot lies between the two. So does a trim between two gaps, of which the receiver has
+/// no record if the block was zeros already.
 pub fn wanted(want: &Want, volume: &Volume, pages: &Pages) -> (Vec<(RowId, Bits)>, Option<Index>) {
     let past_gaps = want.gaps.last().map_or(Index::MAX, |gap| gap.end);
-    let is_new =
-        |version| version >= past_gaps || want.gaps.iter().any(|gap| gap.contains(&version));
+    let first = want.gaps.first().map_or(Index::MAX, |gap| gap.start);
+    let is_new = |Slot { version, place, .. }| {
+        version >= if place == Place::Zeros { first } else { past_gaps }
+            || want.gaps.iter().any(|gap| gap.contains(&version))
+    };
     let damaged: Bits = want.damaged.iter().copied().collect();
     let (mut chosen, mut count) = (Vec::new(), 0);
     for span in volume.spans_from(want.from) {
         let choose = |(row, share): (RowId, Bits)| {
             let view = pages.view(volume, row);
-            let new =
-                share.iter().filter(|it| span.start < past_gaps && is_new(view.slot(*it).version));
+            let new = share.iter().filter(|it| span.start < past_gaps && is_new(view.slot(*it)));
             (row, new.collect::<Bits>() | (share & damaged))
         };
         let more: Vec<_> =

@@ -14,7 +14,7 @@ use crate::layout::{Address, Slab, UNIT_BYTES, Unit, blocks, bytes, seal};
 use crate::sums::SumKey;
 
 /// What a header block has left after its checksum and the largest [`Header`] with no unit.
-const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
+pub const RECORD_BYTES_MAX: usize = BLOCK_BYTES - 96;
 /// What each unit adds to a header.
 const UNIT_ENTRY_BYTES: usize = 11;
 

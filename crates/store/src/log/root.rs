@@ -13,7 +13,9 @@ use crate::layout::{Address, DriveId, RootHead, Slab, header, unseal_sector};
 use crate::space::Lease;
 
 /// So that the root fits in a sector. A checkpoint follows each detour, and clears the list.
-const DETOURS_MAX: usize = 12;
+const DETOURS_MAX: usize = 16;
+/// The last of them are for a log whose drive has left the pool, where no retry can help.
+const DETOURS_KEPT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
@@ -80,8 +82,10 @@ impl Root {
         })
     }
 
-    pub fn has_room_for_detour(&self) -> bool {
-        self.detours.len() < DETOURS_MAX
+    /// A second detour from one address takes the place of the first.
+    pub fn has_room_for_detour(&self, from: Address, is_forced: bool) -> bool {
+        let others = self.detours.iter().filter(|(earlier, _)| *earlier != from).count();
+        others < if is_forced { DETOURS_MAX } else { DETOURS_MAX - DETOURS_KEPT }
     }
 }
 

@@ -23,6 +23,12 @@ impl Segments {
         self.slabs.entry(self.geometry.segment(from)).or_default().push((from, slab));
     }
 
+    /// Takes out the slab that holds from just this address, and so has nothing before a detour there.
+    pub fn take_unused(&mut self, from: Address) -> Option<Slab> {
+        let slabs = self.slabs.get_mut(&self.geometry.segment(from))?;
+        slabs.pop_if(|(start, _)| *start == from).map(|(_, slab)| slab)
+    }
+
     pub fn remove(&mut self, segment: u64) -> impl Iterator<Item = Slab> + use<> {
         let slabs = self.slabs.remove(&segment).unwrap_or_default();
         slabs.into_iter().map(|(_, slab)| slab)

@@ -14,15 +14,16 @@ use rustc_hash::FxHashMap;
 
 use super::RETRY_PAUSE;
 use super::cache::Cache;
-use super::frame::{DirectWrite, Frame, Prefix, Stamp};
+use super::frame::{DirectWrite, Frame, Prefix, RECORD_BYTES_MAX, Stamp};
 use super::root::{Checkpoint, Root, RootWriter};
 use super::segments::Segments;
+use crate::bits::Bits;
 use crate::drive::{Aligned, Buffer, Device, Queue};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{
     Address, DriveId, DriveNumber, Geometry, Slab, UNIT_BLOCKS, Unit, blocks, bytes,
 };
-use crate::space::Lease;
+use crate::space::{Claim, Lease};
 
 /// How long records that no one waits for may stay in memory,
 const LINGER: Duration = Duration::from_secs(1);
@@ -30,6 +31,10 @@ const LINGER: Duration = Duration::from_secs(1);
 const LINGER_BLOCKS_MAX: u64 = 32;
 /// A write that fails this often in one place takes a detour.
 const TRIES_IN_PLACE: u32 = 3;
+/// Or this often, if the pool has no slab to spare.
+const TRIES_WHEN_SHORT: u32 = 50;
+/// The longest [`Prefix`].
+const PREFIX_BYTES_MAX: usize = 2 * 10;
 /// How soon to ask the pool again for a slab.
 const SLAB_POLL: Duration = Duration::from_millis(1);
 /// A flush longer ago than this says nothing about the drive now.
@@ -49,6 +54,18 @@ pub struct Log {
     backlog_blocks: u64,
     end: Address,
     last: Position,
+    /// The latest frame that has a payload or a direct write. No leap can skip it.
+    last_with_data: Position,
+    /// It is waiting for a slab, for frames that a leap could skip.
+    is_starved: bool,
+    /// The frames of the leap that is under way: the first, and the last.
+    leap: Option<(Address, Position)>,
+    /// The slabs that detours have left with nothing in them, each with the revision of the root
+    /// that no longer names it. They are kept while the commit lasts, so that it tries others.
+    abandoned: VecDeque<(u64, Slab)>,
+    /// The drives that detours have left since the last checkpoint. A drive may take roots and marks
+    /// and nothing else, and so pass for sound.
+    shunned: Bits,
 
     flushed: Position,
     settled: Position,
@@ -114,6 +131,11 @@ impl Log {
             backlog_blocks: 0,
             end,
             last,
+            last_with_data: Position(0),
+            is_starved: false,
+            leap: None,
+            abandoned: VecDeque::new(),
+            shunned: Bits::NONE,
             flushed: last,
             settled: last,
             attested: last,
@@ -143,7 +165,7 @@ impl Log {
         direct: Vec<DirectWrite>,
     ) -> Address {
         let payload_blocks = blocks(payloads.iter().map(|payload| payload.len() as u64).sum());
-        let mut prefix = [0; 2 * 10];
+        let mut prefix = [0; PREFIX_BYTES_MAX];
         let prefix =
             postcard::to_slice(&Prefix { bytes: record.len(), payload_blocks }, &mut prefix)
                 .expect("it is two numbers");
@@ -162,6 +184,9 @@ impl Log {
         let frame = self.frames.back_mut().expect("one is open");
         assert!(fits(frame), "a record with data fits in a frame");
         let address = frame.end();
+        if payload_blocks > 0 || !direct.is_empty() {
+            self.last_with_data = self.last;
+        }
         payloads.into_iter().for_each(|payload| frame.attach(payload));
         self.direct.extend(direct.iter().map(|write| (write.unit, write.data())));
         self.backlog_blocks += payload_blocks + direct.len() as u64 * UNIT_BLOCKS;
@@ -193,6 +218,35 @@ impl Log {
         self.frames.back_mut().expect("one is open").ends_segment = true;
         (self.is_open, self.end) = (false, self.end.next_multiple_of(self.geometry.slab_blocks));
         self.sync();
+    }
+
+    /// The slabs that a leap with these records takes.
+    pub fn leap_slabs(&self, records: &[Vec<u8>]) -> u64 {
+        let bytes: usize = records.iter().map(|record| PREFIX_BYTES_MAX + record.len()).sum();
+        let blocks = bytes.div_ceil(RECORD_BYTES_MAX - PREFIX_BYTES_MAX) as u64;
+        blocks.div_ceil(self.geometry.slab_blocks) + 1
+    }
+
+    /// Drops the frames that wait, and goes on with a checkpoint that takes their place, in a segment
+    /// that only a root can lead to. Nothing counts as flushed until the log has [landed](Self::land).
+    /// Returns the checkpoint's start.
+    pub fn leap(&mut self, records: &[Vec<u8>]) -> Address {
+        assert!(self.is_starved(), "only frames without data can be skipped");
+        // Replay looks a segment beyond the end, and must find none of this there.
+        let start = self.geometry.addresses(self.geometry.segment(self.end) + 2).start;
+        self.frames.clear();
+        (self.is_open, self.is_starved, self.backlog_blocks, self.end) = (false, false, 0, start);
+        records.iter().for_each(|record| _ = self.push(record, Vec::new(), Vec::new()));
+        self.close_frame();
+        self.leap = Some((start, self.sync()));
+        start
+    }
+
+    /// The root that names the leap's checkpoint is durable, and attests all of it.
+    pub fn land(&mut self) {
+        if let Some((_, last)) = self.leap.take() {
+            (self.attested, self.flushed, self.settled) = (last, last, last);
+        }
     }
 
     /// Asks for all so far to be flushed.
@@ -233,6 +287,9 @@ impl Log {
 
     /// Returns the root's new revision.
     pub fn set_checkpoint(&mut self, checkpoint: Checkpoint, has_lost_writes: bool) -> u64 {
+        if self.root.get().detours.iter().all(|(from, _)| *from <= checkpoint.start) {
+            self.shunned = Bits::NONE;
+        }
         self.root.update(|root| {
             root.previous = std::mem::replace(&mut root.checkpoint, checkpoint);
             root.detours.retain(|(from, _)| *from > checkpoint.start);
@@ -271,10 +328,34 @@ impl Log {
         self.backlog_blocks
     }
 
-    /// The slabs that it must yet take for the frames so far.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved && self.written_end() > self.last_with_data.0
+    }
+
+    /// Whether this frame would be found by a restart whose root led to it.
+    pub fn is_in_place(&self, last: Position) -> bool {
+        self.flushed >= last || (self.leap.is_some() && self.written_end() > last.0)
+    }
+
+    /// The slabs that it must yet take for the frames so far, apart from those of a leap.
     pub fn unplaced_segments(&self) -> u64 {
-        let head = self.geometry.segment(self.end);
-        (head + 1).saturating_sub(self.segments.numbers().next_back().unwrap_or(head))
+        let placed = self.segments.numbers().next_back();
+        let leapt = self.leap.map(|(_, last)| self.geometry.segment(last.0) + 1);
+        let placed = placed.max(leapt).unwrap_or(0);
+        let placed = placed.max(self.geometry.segment(self.written_end()) - 1);
+        (self.geometry.segment(self.end) + 1).saturating_sub(placed)
+    }
+
+    /// Those of them that it takes to write all of the data, and to log the direct writes if they fail.
+    pub fn promised_slabs(&self) -> u64 {
+        let Position(last) = self.last_with_data;
+        let later = self.geometry.segment(self.end) - self.geometry.segment(last);
+        let rescue = self.direct.len() as u64 * (UNIT_BLOCKS + 1) / self.geometry.slab_blocks;
+        if last < self.written_end() {
+            0
+        } else {
+            self.unplaced_segments().saturating_sub(later) + rescue
+        }
     }
 
     pub fn unwritten_block(&self, address: Address) -> Option<Bytes> {
@@ -344,7 +425,8 @@ impl Log {
     // Driving it.
 
     pub fn step<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
-        self.wake_at = None;
+        (self.wake_at, self.is_starved) = (None, false);
+        self.free_abandoned(io, lease);
         if self.commit.is_none() && self.is_due(now) {
             self.due_since.get_or_insert(now);
             self.begin_commit(now, io, lease);
@@ -386,12 +468,14 @@ impl Log {
             frame.direct.iter().for_each(|write| drop(self.direct.remove(&write.unit)));
             self.backlog_blocks -= size(&frame);
         }
-        self.settled = commit.attests;
-        if commit.failed.is_empty() && written >= self.rescued {
-            self.attested = written;
-        }
-        if !self.is_rescuing() {
-            self.flushed = self.attested;
+        if self.leap.is_none() {
+            self.settled = commit.attests;
+            if commit.failed.is_empty() && written >= self.rescued {
+                self.attested = written;
+            }
+            if !self.is_rescuing() {
+                self.flushed = self.attested;
+            }
         }
         self.flush_time = ((3 * self.usual_flush(now) + (now - commit.started)) / 4, now);
         commit.failed
@@ -425,12 +509,16 @@ impl Log {
         let (mut frames, mut blocks) = (0, 0);
         while frames < self.frames.len()
             && blocks < self.commit_blocks_max
+            && self.leap.is_none_or(|(_, last)| self.frames[frames].address <= last.0)
             && self.place(self.frames[frames].address, lease)
         {
             blocks += size(&self.frames[frames]);
             frames += 1;
         }
         if frames == 0 {
+            let outlook = lease.outlook();
+            // Otherwise it only waits for a thin device to back one.
+            self.is_starved = self.leap.is_none() && outlook.free_slabs <= outlook.leap_slabs;
             return self.wake_by(now + SLAB_POLL);
         }
         self.is_open &= frames < self.frames.len();
@@ -461,22 +549,73 @@ impl Log {
     /// Gets the slabs that a frame at `address` needs: its own, and the next, which it names.
     fn place<D: Device>(&mut self, address: Address, lease: &mut Lease<D>) -> bool {
         let next = self.geometry.addresses(self.geometry.segment(address)).end;
-        if self.segments.slab(address).is_none() && !self.take_detour(address, lease) {
-            return false;
+        let claim = match self.leap {
+            Some(_) => Claim::Leap,
+            None if address <= self.last_with_data.0 => Claim::Data,
+            None => Claim::Records,
+        };
+        let is_leaps_first = self.leap.is_some_and(|(start, _)| start == address);
+        if self.segments.slab(address).is_none() && !is_leaps_first {
+            self.take_detour(address, claim, true, lease);
         }
-        self.segments.slab(next).is_some()
-            || lease.take_slab().map(|slab| self.segments.insert(next, slab)).is_some()
+        let mut has_slab = |from, may_take: bool| {
+            self.segments.slab(from).is_some()
+                || may_take
+                    .then(|| lease.take_slab(claim, self.shunned))
+                    .flatten()
+                    .map(|slab| self.segments.insert(from, slab))
+                    .is_some()
+        };
+        has_slab(address, is_leaps_first) && has_slab(next, true)
     }
 
-    fn take_detour<D: Device>(&mut self, from: Address, lease: &mut Lease<D>) -> bool {
-        let slab = self.root.get().has_room_for_detour().then(|| lease.take_slab());
-        let Some(slab) = slab.flatten() else { return false };
+    fn take_detour<D: Device>(
+        &mut self,
+        from: Address,
+        claim: Claim,
+        is_forced: bool,
+        lease: &mut Lease<D>,
+    ) -> bool {
+        if !self.root.get().has_room_for_detour(from, is_forced) {
+            return false;
+        }
+        let left = self.segments.slab(from).filter(|slab| lease.device_of(*slab).is_some());
+        if let Some(left) = left {
+            self.shunned.set(left.drive.get(), true);
+            // If they have all failed, they take turns.
+            if lease
+                .drives()
+                .iter()
+                .all(|it| it.is_draining || self.shunned.contains(it.number.get()))
+            {
+                self.shunned = Bits::from_iter([left.drive.get()]);
+            }
+        }
+        let Some(slab) = lease.take_slab(claim, self.shunned) else { return false };
+        let unused = self.segments.take_unused(from);
         self.segments.insert(from, slab);
         self.needed_revision = self.root.update(|root| {
             root.detours.retain(|(earlier, _)| *earlier != from);
             root.detours.push((from, slab));
         });
+        self.abandoned.extend(unused.map(|slab| (self.needed_revision, slab)));
         true
+    }
+
+    fn free_abandoned<Q: Queue>(&mut self, io: &Io<Q>, lease: &mut Lease<Q::Device>) {
+        let has_spare = self.commit.is_some() && lease.spare_slabs().is_some_and(|it| it > 0);
+        let kept = if has_spare { lease.outlook().log_share_slabs / 2 } else { 0 };
+        let mut at = 0;
+        while at + (kept as usize) < self.abandoned.len() {
+            let (revision, slab) = self.abandoned[at];
+            let is_busy = io.is_busy(self.geometry.start(slab), self.geometry.slab_blocks);
+            if !is_busy && self.root.is_durable(revision, lease) {
+                self.abandoned.remove(at);
+                lease.free_slab(slab);
+            } else {
+                at += 1;
+            }
+        }
     }
 
     /// One buffer for each segment that the first `count` frames touch, which is nearly always one.
@@ -515,8 +654,12 @@ impl Log {
             let Some(Write::Frames { address, tries, waiting }) = write else { continue };
             let Some((_, at)) = *waiting else { continue };
             let slab = |log: &Self| log.segments.slab(*address).expect("it is placed");
-            let is_hopeless = *tries >= TRIES_IN_PLACE || lease.device_of(slab(self)).is_none();
-            if now >= at && is_hopeless && self.take_detour(*address, lease) {
+            let is_gone = lease.device_of(slab(self)).is_none();
+            let has_spare = lease.spare_slabs().is_some_and(|it| it > 0);
+            let is_hopeless =
+                is_gone || *tries >= if has_spare { TRIES_IN_PLACE } else { TRIES_WHEN_SHORT };
+            if now >= at && is_hopeless && self.take_detour(*address, Claim::Detour, is_gone, lease)
+            {
                 (*tries, self.detours) = (0, self.detours + 1);
             }
             if now < at || lease.device_of(slab(self)).is_none() {

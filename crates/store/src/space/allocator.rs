@@ -28,7 +28,11 @@ pub struct Allocator {
     /// The most slabs that may be backed, by the configuration; and by the device's free space.
     quota: u64,
     device_limit: u64,
+    /// The quota, or more while the node could not otherwise commit.
+    allowance: u64,
     backed: u64,
+    /// Those of them whose operation is under way.
+    backing: u64,
     /// Backed, and wholly unused.
     free: RoaringBitmap,
     /// The free units of each slab that has both free and used ones.
@@ -67,7 +71,9 @@ impl Allocator {
             halves: [first..middle, middle..end],
             quota,
             device_limit: 0,
+            allowance: quota,
             backed: 0,
+            backing: 0,
             free: RoaringBitmap::new(),
             partial: BTreeMap::new(),
             cursor: 0,
@@ -119,7 +125,7 @@ impl Allocator {
 
     /// Whole slabs that can be handed out now.
     pub fn free_slabs(&self) -> u64 {
-        self.free.len().saturating_sub(self.backed.saturating_sub(self.quota))
+        self.free.len().saturating_sub(self.backed.saturating_sub(self.allowance))
     }
 
     pub fn free_slabs_in(&self, half: Half) -> u64 {
@@ -128,7 +134,32 @@ impl Allocator {
 
     /// How many more slabs could be backed.
     pub fn obtainable_slabs(&self) -> u64 {
-        self.capacity_slabs().saturating_sub(self.backed)
+        self.allowance.min(self.device_limit).saturating_sub(self.backed)
+    }
+
+    /// Whole slabs that can be handed out now, or once they are backed.
+    pub fn unclaimed_slabs(&self) -> u64 {
+        self.free_slabs() + self.backing + self.obtainable_slabs()
+    }
+
+    /// The free units in slabs that have used ones too.
+    pub fn scattered_units(&self) -> u64 {
+        (self.used_slabs() - self.log_slabs) * self.geometry.slab_units() - self.used_units
+    }
+
+    /// Allows for all that is in use and this many slabs more, whatever the quota.
+    pub fn stretch(&mut self, slabs: u64) {
+        self.allowance = self.allowance.max(self.used_slabs() + slabs);
+    }
+
+    /// Gives up as many as `slabs` of those that are unclaimed and beyond the quota.
+    pub fn shrink(&mut self, slabs: u64) {
+        let kept = self.used_slabs() + self.unclaimed_slabs().saturating_sub(slabs);
+        self.allowance = self.allowance.min(kept).max(self.quota);
+    }
+
+    fn used_slabs(&self) -> u64 {
+        self.backed - self.backing - self.free.len()
     }
 
     pub fn has_partial_slab(&self) -> bool {
@@ -198,7 +229,7 @@ impl Allocator {
         let (range, has_room) = (self.halves[half as usize].clone(), self.obtainable_slabs() > 0);
         let unknown = self.unknown.range(range.clone()).next();
         let unknown = unknown.or(self.unknown.min().filter(|_| !has_room));
-        let slab = match unknown.filter(|_| self.backed < self.quota) {
+        let slab = match unknown.filter(|_| self.backed < self.allowance) {
             Some(slab) => slab,
             None if has_room => {
                 self.holes.range(range).next().unwrap_or(self.frontiers[half as usize])
@@ -208,12 +239,13 @@ impl Allocator {
         self.reach(slab);
         self.unknown.remove(slab);
         self.holes.remove(slab);
-        self.backed += 1;
+        (self.backed, self.backing) = (self.backed + 1, self.backing + 1);
         Some(slab)
     }
 
     pub fn finish_backing(&mut self, slab: u32, is_backed: bool) {
         self.backed -= u64::from(!is_backed);
+        self.backing -= 1;
         if is_backed {
             self.free.insert(slab)
         } else {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::allocator::Half;
-use super::ledger::{Demand, DriveState, Ledger, Outlook, Provision};
+use super::ledger::{Claim, Demand, DriveState, Ledger, Outlook, Provision};
 use crate::bits::Bits;
 use crate::drive::{Device, Provisioning, Queue};
 use crate::io::{Finished, Io, Purpose};
@@ -71,6 +71,8 @@ pub struct Lease<D> {
     suspects: Vec<DriveNumber>,
     told: Option<(Demand, Time)>,
     provision: Option<Provision>,
+    /// It is backing one slab after another.
+    is_stocking: bool,
     /// Slabs that have been written to, and that the log takes before any other.
     spares: Vec<Slab>,
 }
@@ -93,6 +95,7 @@ impl<D: Device> Lease<D> {
             suspects,
             told,
             provision,
+            is_stocking: false,
             spares,
         };
         lease.refresh_drives();
@@ -164,7 +167,7 @@ impl<D: Device> Lease<D> {
         });
         self.drives.1 = views.collect();
         self.drives.0 = ledger.acknowledge(self.shard);
-        self.outlook = ledger.outlook(self.shard);
+        self.outlook = ledger.outlook();
     }
 
     /// Tells the pool what the shard needs and what its drives have done, and takes the next step
@@ -184,17 +187,29 @@ impl<D: Device> Lease<D> {
             self.provision = Some(provision);
             io.start(Purpose::Provision, provision.slab.drive, provision.operation(self.geometry));
         }
-        self.outlook = ledger.outlook(self.shard);
+        self.is_stocking = self.provision.is_some_and(|it| !it.is_discard());
+        self.outlook = ledger.outlook();
         self.suspects.clear();
         self.suspects.extend(ledger.drives().filter(|it| it.is_suspect).map(|it| it.label.number));
     }
 
     pub fn finish_provision(&mut self, done: &Finished) {
         let provision = self.provision.take().expect("one was started");
+        self.is_stocking &= done.result.is_ok();
         // A discard that may yet happen must not meet new data, so its slab stays out of use.
         if !(done.is_abandoned() && provision.is_discard()) {
             self.change(|ledger, _| ledger.finish_provision(provision, done.result.is_ok()));
         }
+    }
+
+    /// Whether homes may be lacking only until the stock has caught up.
+    pub fn awaits_stock(&self) -> bool {
+        self.is_stocking && self.ledger.lock().lacks_stock()
+    }
+
+    /// If so, its end brings another turn.
+    pub fn is_provisioning(&self) -> bool {
+        self.provision.is_some()
     }
 
     /// Fills the stock, and waits for that. It is for start-up, when no shard runs yet.
@@ -207,7 +222,7 @@ impl<D: Device> Lease<D> {
                 self.device_of(provision.slab).is_some_and(|it| it.run(&mut operation).is_ok());
             ledger.finish_provision(provision, is_done);
         }
-        self.outlook = ledger.outlook(self.shard);
+        self.outlook = ledger.outlook();
     }
 
     /// The drive has long failed every write.
@@ -215,19 +230,41 @@ impl<D: Device> Lease<D> {
         self.change(|ledger, _| ledger.lapse(drive));
     }
 
-    pub fn take_slab(&mut self) -> Option<Slab> {
-        self.trim_spares(u64::MAX);
-        self.spares.pop().or_else(|| self.change(|it, shard| it.take_slab(shard, Half::Logs)))
+    /// Tells the pool at once, so that no other shard counts on the same slabs.
+    pub fn tell(&mut self, demand: Demand) {
+        self.change(|ledger, shard| ledger.set_demand(shard, demand));
+    }
+
+    /// It lies on one of the `shunned` drives only if no other will do.
+    pub fn take_slab(&mut self, claim: Claim, shunned: Bits) -> Option<Slab> {
+        self.trim_spares(if shunned.is_empty() && claim != Claim::Leap { u64::MAX } else { 0 });
+        self.spares.pop().or_else(|| self.change(|it, shard| it.take_slab(shard, claim, shunned)))
+    }
+
+    /// Whether a leap could have `slabs`, if it gives back `returned` at its end.
+    pub fn may_leap(&self, slabs: u64, returned: u64) -> bool {
+        self.ledger.lock().may_leap(slabs, returned)
+    }
+
+    /// The same, and if so they are kept for it.
+    pub fn ask_to_leap(&mut self, slabs: u64, returned: u64) -> bool {
+        self.change(|ledger, shard| {
+            ledger.may_leap(slabs, returned).then(|| ledger.set_granted(shard, slabs)).is_some()
+        })
+    }
+
+    /// Gives up what the leap has not taken.
+    pub fn end_leap(&mut self) {
+        self.change(|ledger, shard| ledger.set_granted(shard, 0));
     }
 
     /// A fresh slab for the log, if that would lie on a thin device.
     pub fn take_thin_slab(&mut self) -> Option<Slab> {
         let is_thin =
             |it: &DriveView<D>| matches!(it.device.provisioning(), Provisioning::Thin { .. });
-        self.drives()
-            .iter()
-            .all(is_thin)
-            .then(|| self.change(|it, shard| it.take_slab(shard, Half::Logs)))?
+        let take =
+            |it: &mut Ledger<D>, shard| it.take_slab(shard, Claim::Spare(Half::Logs), Bits::NONE);
+        self.drives().iter().all(is_thin).then(|| self.change(take))?
     }
 
     pub fn keep_spare(&mut self, slab: Slab) {
@@ -247,25 +284,40 @@ impl<D: Device> Lease<D> {
         self.spares.len() as u64
     }
 
-    /// How many more slabs the log could take.
-    pub fn available_slabs(&self) -> u64 {
-        self.outlook.available_slabs + self.spares.len() as u64
+    /// The free slabs beyond the homes that are owed and two leaps for each shard, if it has those.
+    pub fn spare_slabs(&self) -> Option<u64> {
+        let Outlook { free_slabs, owed_slabs, leap_slabs, .. } = self.outlook;
+        free_slabs.checked_sub(owed_slabs + 2 * leap_slabs)
+    }
+
+    /// At start-up, once every shard has claimed its space and told what it needs. Returns how many
+    /// shards the pool has room for, which is at least `least`.
+    pub fn fit_shards(&mut self, least: u16) -> u16 {
+        self.change(|ledger, _| {
+            ledger.fit_shards(least);
+            ledger.shards()
+        })
     }
 
     /// It lies among the homes, so that commits keep the slabs that have been written before.
     pub fn take_cold_slab(&mut self) -> Option<Slab> {
-        self.change(|ledger, shard| ledger.take_slab(shard, Half::Homes))
+        self.change(|ledger, shard| ledger.take_slab(shard, Claim::Spare(Half::Homes), Bits::NONE))
     }
 
     pub fn free_slab(&mut self, slab: Slab) {
         self.change(|ledger, shard| ledger.free_slab(shard, slab));
     }
 
-    /// All of them, or none.
-    pub fn take_units(&mut self, count: usize, near: Option<DriveNumber>) -> Vec<Unit> {
+    /// All of them, or none. Those that `are_needed` are for what has been accepted already.
+    pub fn take_units(
+        &mut self,
+        count: usize,
+        near: Option<DriveNumber>,
+        are_needed: bool,
+    ) -> Vec<Unit> {
         self.change(|ledger, shard| {
             let mut units: Vec<_> =
-                (0..count).map_while(|_| ledger.take_unit(shard, near)).collect();
+                (0..count).map_while(|_| ledger.take_unit(shard, near, are_needed)).collect();
             if units.len() < count {
                 units.drain(..).for_each(|unit| ledger.free_unit(unit));
             }
@@ -300,6 +352,9 @@ impl<D: Device> Lease<D> {
 
     fn change<T>(&mut self, change: impl FnOnce(&mut Ledger<D>, u16) -> T) -> T {
         self.told = None;
-        change(&mut self.ledger.lock(), self.shard)
+        let ledger = &mut *self.ledger.lock();
+        let result = change(ledger, self.shard);
+        self.outlook = Outlook { revision: self.outlook.revision, ..ledger.outlook() };
+        result
     }
 }

@@ -7,6 +7,19 @@
 //!
 //! Data counts a whole unit for each block that is still in a log and has no home yet, so that
 //! write-back never meets a full drive. The logs share whatever the data leaves.
+//!
+//! Only a commit frees space, and a commit needs a whole slab. So the last free slabs are rationed:
+//!
+//! | Who takes one | What it must leave free |
+//! | --- | --- |
+//! | A direct write, the cold log, a spare | All below, and what the logs lack of their floors |
+//! | A write, as it is accepted | All below, and the homes that are owed |
+//! | A home, or a page | Two leaps for each shard |
+//! | Records that have no data | One leap for each shard |
+//! | A [leap](crate::checkpoint), or a write that has been accepted | Nothing |
+//!
+//! A leap frees every segment that holds no data, those of the last leap among them. So the free
+//! slabs and such segments always come to two leaps for each shard, and each can leap for ever.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,10 +32,14 @@ use super::label::{Format, Label};
 use crate::DriveCounts;
 use crate::bits::Bits;
 use crate::drive::{Device, Operation};
-use crate::layout::{DriveNumber, Geometry, Slab, Unit};
+use crate::layout::{DriveNumber, EXTENT_UNITS, Geometry, Slab, Unit};
 
 /// The slabs that are kept for any shard's log, however full the node.
 pub const LOG_FLOOR_SLABS: u64 = 8;
+/// What the shortest leap takes: a slab for its checkpoint, and the next, which that names.
+pub const LEAP_SLABS_MIN: u64 = 2;
+/// What must be spare for a write or a patch to be accepted. The longest patch spans that many.
+pub const ADMISSION_SLABS: u64 = 3;
 /// Space is `Scarce` and `Low` with this share of the capacity left, or this many slabs more than
 /// the logs' floors. What lies beyond `Scarce` is for writes that a majority can't do without.
 const SCARCE: (u64, u64) = (6, 12);
@@ -73,11 +90,17 @@ struct Stock {
 }
 
 /// What a shard needs beyond what it holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Demand {
     /// Homes for the blocks in its log that have none.
     pub owed_units: u64,
     pub log_floor_slabs: u64,
+    /// What a leap would take, at most.
+    pub leap_slabs: u64,
+    /// What its log must yet take for the data that it has accepted.
+    pub promised_slabs: u64,
+    /// Its segments that write-back has failed to empty.
+    pub stuck_slabs: u64,
     /// Those of its slabs that are the cold log's. They count as free space, but it takes commits to
     /// empty them. So up to a floor's worth of slabs that are truly free is kept for those.
     pub cold_slabs: u64,
@@ -90,8 +113,25 @@ pub struct Demand {
 struct Account {
     demand: Demand,
     log_slabs: BTreeMap<DriveNumber, u64>,
+    /// What it has yet to take for a leap that has been granted.
+    granted_slabs: u64,
     /// The latest revision whose drives its index knows of.
     revision: u64,
+}
+
+/// What a slab is wanted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// Something that can be done without.
+    Spare(Half),
+    /// Frames that have no data, and that a leap could skip.
+    Records,
+    /// Frames up to the last that has data.
+    Data,
+    /// A leap that has been granted.
+    Leap,
+    /// A frame that can't be written where it is.
+    Detour,
 }
 
 /// What a shard is told in return.
@@ -105,8 +145,12 @@ pub struct Outlook {
     pub data_units: u64,
     /// The shard's equal part of the spare space.
     pub log_share_slabs: u64,
-    /// How many more slabs it could take for its log.
-    pub available_slabs: u64,
+    /// The whole slabs that no log holds, or has been promised.
+    pub free_slabs: u64,
+    /// How many of them are kept for homes that are owed,
+    pub owed_slabs: u64,
+    /// and how many it takes for each shard to leap once.
+    pub leap_slabs: u64,
 }
 
 /// An operation that keeps a thin device's stock.
@@ -171,14 +215,12 @@ impl<D> Drive<D> {
 impl<D: Device> Ledger<D> {
     pub fn new(geometry: Geometry, shards: u16) -> Self {
         let demand = Demand {
-            cold_slabs: 0,
-            owed_units: 0,
             log_floor_slabs: LOG_FLOOR_SLABS,
-            is_root_stale: false,
-            hung_drives: Bits::NONE,
+            leap_slabs: LEAP_SLABS_MIN,
+            ..Demand::default()
         };
         let accounts = (0..shards)
-            .map(|_| Account { demand, log_slabs: BTreeMap::new(), revision: 0 })
+            .map(|_| Account { demand, log_slabs: BTreeMap::new(), granted_slabs: 0, revision: 0 })
             .collect();
         let (drives, revision, vacated, lapses, written_off, measured_at, period_began) =
             Default::default();
@@ -289,6 +331,7 @@ impl<D: Device> Ledger<D> {
         }
         self.revision += 1;
         self.written_off = self.revision;
+        self.stretch();
     }
 
     pub fn remove(&mut self, number: DriveNumber) {
@@ -329,22 +372,29 @@ impl<D: Device> Ledger<D> {
         self.revision
     }
 
-    pub fn outlook(&self, shard: u16) -> Outlook {
+    /// At start-up. Does without the last shards, as far as `least`, if their logs could not be had.
+    pub fn fit_shards(&mut self, least: u16) {
+        self.stretch();
+        while self.shards() > least && self.whole_slabs(None) < self.working_slabs() {
+            self.accounts.pop();
+        }
+    }
+
+    pub fn outlook(&self) -> Outlook {
         let (capacity_units, data_units) = (self.capacity_units(), self.data_units());
-        let units = self.geometry.slab_units();
-        let spare_slabs = capacity_units.saturating_sub(data_units) / units;
+        let spare_slabs = capacity_units.saturating_sub(data_units) / self.geometry.slab_units();
+        let spare_slabs = spare_slabs.min(self.whole_slabs(None));
         let shards = self.accounts.len() as u64;
-        let unclaimed =
-            |drive: &Drive<D>| drive.allocator.free_slabs() + drive.allocator.obtainable_slabs();
-        let others_need = self.log_deficit() - self.accounts[usize::from(shard)].deficit();
         Outlook {
             revision: self.revision,
-            space: self.space(capacity_units),
+            space: self.space(None),
             shards,
             capacity_units,
             data_units,
             log_share_slabs: spare_slabs.saturating_sub(STOCK_SLABS) / shards,
-            available_slabs: self.active().map(unclaimed).sum::<u64>().saturating_sub(others_need),
+            free_slabs: self.free_slabs(),
+            owed_slabs: self.owed_slabs(None),
+            leap_slabs: self.leap_slabs(),
         }
     }
 
@@ -359,8 +409,14 @@ impl<D: Device> Ledger<D> {
         held.sum::<u64>() + self.owed_units()
     }
 
-    /// How full the node would be with this capacity.
-    pub fn space(&self, capacity_units: u64) -> Space {
+    /// How full the node is, or would be `without` a drive.
+    pub fn space(&self, without: Option<DriveNumber>) -> Space {
+        // Free units that lie among used ones are of no use to a log.
+        if self.whole_slabs(without) < self.working_slabs() {
+            return Space::Exhausted;
+        }
+        let capacity_slabs: u64 = self.allocators(without).map(Allocator::capacity_slabs).sum();
+        let capacity_units = capacity_slabs * self.geometry.slab_units();
         let floors: u64 = self.accounts.iter().map(|account| account.demand.log_floor_slabs).sum();
         let left = capacity_units.saturating_sub(self.data_units());
         let is_within = |(percent, slabs): (u64, u64)| {
@@ -376,21 +432,46 @@ impl<D: Device> Ledger<D> {
 
     // Handing out and taking back.
 
-    pub fn take_slab(&mut self, shard: u16, half: Half) -> Option<Slab> {
-        // The cold log leaves the log its floor.
-        let kept = match half {
-            Half::Logs => 0,
-            Half::Homes => self.accounts[usize::from(shard)].deficit(),
+    /// It lies on one of the `shunned` drives only if no other will do.
+    pub fn take_slab(&mut self, shard: u16, claim: Claim, shunned: Bits) -> Option<Slab> {
+        let account = &self.accounts[usize::from(shard)];
+        let (unclaimed, granted) = (self.unclaimed_slabs(), self.sum(|it| it.granted_slabs));
+        let may_take = match claim {
+            Claim::Spare(_) => self.free_slabs() > self.kept_slabs(),
+            Claim::Records => self.free_slabs() > self.leap_slabs(),
+            // A device may shrink under what was promised. If that can't all be had, a leap still can.
+            Claim::Data => {
+                unclaimed >= granted + account.demand.promised_slabs.clamp(1, 1 + LEAP_SLABS_MIN)
+            }
+            Claim::Detour => unclaimed > granted - account.granted_slabs,
+            Claim::Leap => true,
         };
-        if self.outlook(shard).available_slabs <= kept {
+        if !may_take {
             return None;
         }
         // It waits for its own drive's stock, since a log on two drives is lost with either.
-        let can_give = |it: &Allocator| it.free_slabs() + it.obtainable_slabs() > 0;
-        let drive = self.choose(shard, None, f64::INFINITY, can_give)?;
+        let can_give = |it: &Allocator| it.unclaimed_slabs() > 0;
+        let drive = self.choose(shard, None, shunned, can_give)?;
+        let half = if let Claim::Spare(half) = claim { half } else { Half::Logs };
         let slab = drive.allocator.take_slab(half).map(|number| drive.slab(number))?;
-        *self.accounts[usize::from(shard)].log_slabs.entry(slab.drive).or_default() += 1;
+        let account = &mut self.accounts[usize::from(shard)];
+        *account.log_slabs.entry(slab.drive).or_default() += 1;
+        let Account { granted_slabs, demand: Demand { promised_slabs, .. }, .. } = account;
+        *granted_slabs = granted_slabs.saturating_sub((claim == Claim::Leap).into());
+        *promised_slabs = promised_slabs.saturating_sub((claim == Claim::Data).into());
         Some(slab)
+    }
+
+    /// Whether the shard may have `slabs` for a leap, at whose end it will give back `returned`. One
+    /// whose index has outgrown the pool must not keep what the smaller ones need.
+    pub fn may_leap(&self, slabs: u64, returned: u64) -> bool {
+        let free = self.unclaimed_slabs().saturating_sub(self.sum(|it| it.granted_slabs));
+        let smaller = self.accounts.iter().map(|it| it.demand.leap_slabs).filter(|it| *it < slabs);
+        slabs <= free && (slabs <= returned || free - slabs + returned >= smaller.sum())
+    }
+
+    pub fn set_granted(&mut self, shard: u16, slabs: u64) {
+        self.accounts[usize::from(shard)].granted_slabs = slabs;
     }
 
     pub fn free_slab(&mut self, shard: u16, slab: Slab) {
@@ -401,9 +482,18 @@ impl<D: Device> Ledger<D> {
     }
 
     /// The unit is on the drive `near`, or else on the shard's own, unless that is much fuller.
-    pub fn take_unit(&mut self, shard: u16, near: Option<DriveNumber>) -> Option<Unit> {
-        let free_slabs: u64 = self.active().map(|drive| drive.allocator.free_slabs()).sum();
-        let may_open = free_slabs > self.log_deficit();
+    /// One that `is_needed` is for what has been accepted already.
+    pub fn take_unit(
+        &mut self,
+        shard: u16,
+        near: Option<DriveNumber>,
+        is_needed: bool,
+    ) -> Option<Unit> {
+        let backed: u64 = self.allocators(None).map(Allocator::free_slabs).sum();
+        let may_open = match is_needed {
+            true => backed > self.leap_slabs() && self.free_slabs() > 2 * self.leap_slabs(),
+            false => backed > self.log_deficit() && self.free_slabs() > self.kept_slabs(),
+        };
         let can_give = |it: &Allocator| {
             let stock = if it.obtainable_slabs() > 0 {
                 it.free_slabs_in(Half::Homes)
@@ -412,7 +502,7 @@ impl<D: Device> Ledger<D> {
             };
             it.has_partial_slab() || (may_open && stock > 0)
         };
-        let drive = self.choose(shard, near, AFFINITY, can_give)?;
+        let drive = self.choose(shard, Some(near), Bits::NONE, can_give)?;
         Some(Unit { drive: drive.label.number, number: drive.allocator.take_unit(may_open)? })
     }
 
@@ -445,6 +535,7 @@ impl<D: Device> Ledger<D> {
                 drive.allocator.measure(drive.device.provisioning());
                 drive.is_paused = false;
             }
+            self.shrink();
         }
         if now - self.period_began >= DISCARD_AFTER {
             self.period_began = now;
@@ -454,19 +545,26 @@ impl<D: Device> Ledger<D> {
         }
     }
 
+    /// Whether the homes that one extent is owed may have yet to be backed.
+    pub fn lacks_stock(&self) -> bool {
+        let stock: u64 = self.allocators(None).map(|it| it.free_slabs_in(Half::Homes)).sum();
+        let extent_slabs = (EXTENT_UNITS as u64).div_ceil(self.geometry.slab_units());
+        stock < self.owed_slabs(None).min(extent_slabs)
+    }
+
     /// The next operation that the stock needs. Its end must be reported.
     pub fn next_provision(&mut self, may_discard: bool) -> Option<Provision> {
         let drives = self.active().count().max(1) as u64;
         let owed_slabs = self.owed_units().div_ceil(self.geometry.slab_units());
         let homes = owed_slabs + if self.data_units() > 0 { STOCK_SLABS } else { 1 };
-        let logs = self.log_deficit().max(self.accounts.len() as u64);
+        let (logs, promised) = (self.log_deficit(), self.sum(Account::promised_slabs));
         let mut discardable = None;
         for drive in self
             .drives
             .values_mut()
             .filter(|it| !it.has_failed && !it.is_paused && it.allocator.is_thin())
         {
-            for (half, wanted) in [(Half::Logs, logs), (Half::Homes, homes)] {
+            for (half, wanted) in [(Half::Logs, logs + promised), (Half::Homes, homes)] {
                 let wanted = if drive.is_active() { wanted.div_ceil(drives) } else { 0 };
                 let (free, stock) =
                     (drive.allocator.free_slabs_in(half), &mut drive.stock[half as usize]);
@@ -503,25 +601,31 @@ impl<D: Device> Ledger<D> {
         self.drives.entry(slab.drive).and_modify(|drive| drive.is_paused |= !is_done);
     }
 
-    /// The best of the drives that the shard knows of and that `can_give`: a sound one first, and
-    /// then the emptiest, with the preferred one counted `affinity` emptier than it is.
+    /// The best of the drives that the shard knows of and that `can_give`: a sound one first, then one
+    /// that keeps its part of the leaps' slabs, so that those outlast another drive, and then the
+    /// preferred one or the emptiest. `unit` has a unit's preferred drive, and is `None` for a slab.
     fn choose(
         &mut self,
         shard: u16,
-        preferred: Option<DriveNumber>,
-        affinity: f64,
+        unit: Option<Option<DriveNumber>>,
+        shunned: Bits,
         can_give: impl Fn(&Allocator) -> bool,
     ) -> Option<&mut Drive<D>> {
+        let affinity = if unit.is_some() { AFFINITY } else { f64::INFINITY };
+        let part = (2 * self.leap_slabs()).div_ceil(self.active().count().max(1) as u64);
         let revision = self.accounts[usize::from(shard)].revision;
         let known = self.active().filter(|drive| drive.joined <= revision);
         let own = || known.clone().cycle().nth(shard.into()).map(|drive| drive.label.number);
-        let preferred = preferred.or_else(own);
+        let preferred = unit.flatten().or_else(own);
         let cost = |drive: &&Drive<D>| {
             let (allocator, units) = (&drive.allocator, self.geometry.slab_units());
             let fullness =
                 allocator.used_units() as f64 / (allocator.capacity_slabs() * units).max(1) as f64;
             let bonus = if preferred == Some(drive.label.number) { affinity } else { 0.0 };
-            (drive.is_suspect, ((fullness - bonus) * 1e6) as i64)
+            let opens_slab = unit.is_none() || !allocator.has_partial_slab();
+            let is_short = opens_slab && allocator.unclaimed_slabs() <= part;
+            let is_shunned = shunned.contains(drive.label.number.get());
+            (drive.is_suspect, is_shunned, is_short, ((fullness - bonus) * 1e6) as i64)
         };
         let number =
             known.filter(|drive| can_give(&drive.allocator)).min_by_key(cost)?.label.number;
@@ -532,13 +636,83 @@ impl<D: Device> Ledger<D> {
         self.accounts.iter().map(|account| account.demand.owed_units).sum()
     }
 
-    /// The whole slabs that are kept for logs that are below their floors.
+    fn sum(&self, of: impl Fn(&Account) -> u64) -> u64 {
+        self.accounts.iter().map(of).sum()
+    }
+
+    fn allocators(&self, without: Option<DriveNumber>) -> impl Iterator<Item = &Allocator> {
+        self.active().filter(move |it| Some(it.label.number) != without).map(|it| &it.allocator)
+    }
+
+    fn unclaimed_slabs(&self) -> u64 {
+        self.allocators(None).map(Allocator::unclaimed_slabs).sum()
+    }
+
+    fn free_slabs(&self) -> u64 {
+        self.unclaimed_slabs().saturating_sub(self.sum(Account::promised_slabs))
+    }
+
+    /// The slabs that must be opened for the homes that are owed, and for what is on that drive.
+    fn owed_slabs(&self, without: Option<DriveNumber>) -> u64 {
+        let leaving = without.and_then(|number| self.drives.get(&number));
+        let units = self.owed_units() + leaving.map_or(0, |it| it.allocator.used_units());
+        let scattered = self.allocators(without).map(Allocator::scattered_units).sum();
+        units.saturating_sub(scattered).div_ceil(self.geometry.slab_units())
+    }
+
+    fn leap_slabs(&self) -> u64 {
+        self.sum(|account| account.demand.leap_slabs)
+    }
+
+    /// The slabs that the logs would have to share, once write-back had done all that it can.
+    fn whole_slabs(&self, without: Option<DriveNumber>) -> u64 {
+        let slabs = self.allocators(without).map(|it| it.unclaimed_slabs() + it.log_slabs());
+        let owed = self.owed_slabs(without);
+        let lacks_homes = self.unclaimed_slabs() < owed + 2 * self.leap_slabs();
+        let stuck = if lacks_homes { self.sum(|it| it.demand.stuck_slabs) } else { 0 };
+        slabs.sum::<u64>().saturating_sub(owed + stuck)
+    }
+
+    /// The fewest with which writes can be accepted. An empty log is no longer than a leap.
+    fn working_slabs(&self) -> u64 {
+        3 * self.leap_slabs() + ADMISSION_SLABS
+    }
+
+    /// The free slabs that are kept for the logs: what they lack of their floors, and two leaps each.
     fn log_deficit(&self) -> u64 {
-        self.accounts.iter().map(Account::deficit).sum()
+        self.sum(|account| account.deficit().max(2 * account.demand.leap_slabs))
+    }
+
+    /// The free slabs that are kept from whatever can do without.
+    fn kept_slabs(&self) -> u64 {
+        self.log_deficit() + self.owed_slabs(None) + ADMISSION_SLABS
+    }
+
+    /// A node may hold more than its `capacity`, once that is lowered or a drive is lost. It then takes
+    /// what it needs to commit and to write back, as far as its devices have that.
+    fn stretch(&mut self) {
+        let slabs = self.kept_slabs() + self.sum(Account::promised_slabs);
+        self.drives.values_mut().for_each(|drive| drive.allocator.stretch(slabs));
+        self.shrink();
+    }
+
+    /// Takes that back, as the need passes.
+    fn shrink(&mut self) {
+        let kept = self.kept_slabs();
+        for number in self.active().map(|drive| drive.label.number).collect::<Vec<_>>() {
+            let surplus = self.free_slabs().saturating_sub(kept);
+            if surplus > 0 {
+                self.drives.entry(number).and_modify(|drive| drive.allocator.shrink(surplus));
+            }
+        }
     }
 }
 
 impl Account {
+    fn promised_slabs(&self) -> u64 {
+        self.demand.promised_slabs + self.granted_slabs
+    }
+
     fn deficit(&self) -> u64 {
         let Demand { log_floor_slabs: floor, cold_slabs: cold, .. } = self.demand;
         let held = self.log_slabs.values().sum::<u64>().saturating_sub(cold);

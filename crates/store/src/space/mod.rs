@@ -13,6 +13,6 @@ mod roster;
 #[cfg(test)]
 pub use label::Label;
 pub use lease::{Footprint, Lease};
-pub use ledger::{Demand, DriveState, LOG_FLOOR_SLABS};
+pub use ledger::{ADMISSION_SLABS, Claim, Demand, DriveState, LEAP_SLABS_MIN, LOG_FLOOR_SLABS};
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};
 pub use roster::{BadRoster, Roster};

@@ -242,9 +242,8 @@ impl<D: Device> Pool<D> {
         let _admin = self.admin.lock();
         let ledger = self.ledger.lock();
         let drive = find(&ledger, name)?;
-        let own_units = drive.allocator.capacity_slabs() * self.identity.geometry.slab_units();
         let is_leaving = is_draining && drive.state() == DriveState::Active;
-        if is_leaving && ledger.space(ledger.capacity_units() - own_units) != Space::Ample {
+        if is_leaving && ledger.space(Some(drive.label.number)) != Space::Ample {
             return Err(PoolError::NoRoom(name.into()));
         }
         let (label, device) = (Label { is_draining, ..drive.label }, drive.device.clone());
@@ -349,7 +348,7 @@ impl<D: Device> Pool<D> {
             },
         };
         PoolStatus {
-            space: ledger.space(ledger.capacity_units()),
+            space: ledger.space(None),
             used_bytes: ledger.data_units() * UNIT_BYTES as u64,
             capacity_bytes: ledger.capacity_units() * UNIT_BYTES as u64,
             drives: ledger.drives().map(status).chain(unopened.into_iter().map(failed)).collect(),

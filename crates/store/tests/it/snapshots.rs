@@ -11,7 +11,7 @@ use baton_store::Config;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::memory_disk::{MemoryDisk, MemoryQueue};
+use crate::memory_disk::{Drive, HOMES, MemoryDisk, MemoryQueue};
 use crate::model::fills;
 use crate::rig::{Rig, Setup, entry, payload, writer};
 use crate::space::EMPTY_BYTES;
@@ -461,4 +461,40 @@ fn a_large_snapshots_space_is_counted_in_several_steps() {
     let (_, next) = volume.rig.store.held_alone(VOLUME, &volume.snapshots()[0], 0);
     assert!(next.is_some_and(|next| next < EXTENTS / 2));
     assert_eq!(volume.held_alone(), [4096 * u64::from(EXTENTS)]);
+}
+
+/// The peer records the second trim, since it has a gap. This replica doesn't, and then gets two gaps.
+#[test]
+fn a_lost_page_brings_back_no_data_that_was_trimmed_twice() {
+    let config = Config { deltas: 0, ..Config::tiny() };
+    let open = || Volume::new(Rig::open(vec![MemoryDisk::new(1)], config.clone()).unwrap());
+    let (mut volume, mut peer, trimmed) = (open(), open(), Blocks { first: 1, count: 1 });
+    let skip = |volume: &mut Volume, changed: &[u32]| {
+        let mut state = volume.rig.store.state(VOLUME).unwrap().clone();
+        state.apply(&entry(state.applied.index + 1, Record::Noop));
+        volume.rig.store.install(VOLUME, Vote::default(), state, &changed.iter().collect());
+    };
+    for (it, changed) in [(&mut volume, &[][..]), (&mut peer, &[0])] {
+        it.write(trimmed);
+        it.take();
+        it.write(Blocks { first: 0, count: 1 });
+        it.trim(trimmed);
+        it.rig.rest(7);
+        skip(it, changed);
+        it.trim(trimmed);
+    }
+    skip(&mut volume, &[0]);
+    skip(&mut peer, &[]);
+    volume.rig.flush();
+    let lose_pages = |disk: &mut Drive| {
+        let is_page = |bytes: &[u8]| bytes[..8] != bytes[8..16];
+        let pages = disk.platter.blocks.range(HOMES).filter(|(_, bytes)| is_page(&bytes[..]));
+        Vec::from_iter(pages.map(|it| *it.0)).into_iter().for_each(|page| disk.flip_bit(page));
+    };
+    let mut rig = volume.rig.restart(lose_pages).unwrap();
+    assert!(rig.read(VOLUME, Blocks { first: 0, count: 256 }).is_err());
+    let want = rig.store.next_flaw(VOLUME, 0).unwrap();
+    assert_eq!(want.gaps.len(), 2);
+    rig.merge(VOLUME, peer.rig.gather(VOLUME, want));
+    assert_eq!(rig.read(VOLUME, trimmed).map(|it| fills(&it)), Ok(vec![0]));
 }

@@ -1,0 +1,47 @@
+# H1: a node's store deadlocks once its free space runs out
+
+## How it showed
+
+Three nodes at 88% full stopped committing for good, with no fault. With flushes of a second it took under a minute, and happened at 60% too. A restart did not always cure it.
+
+## Cause
+
+Only a commit frees space, and a commit needs a whole slab. The pool kept slabs only for a log that was *shorter* than its floor. So while write-back was slow, long logs and
+fresh units took every slab, and nothing was left for the records that would have freed them.
+
+A larger margin would not have done. Trims, votes and the like are never held back, and take a block for each commit, for as long as a flush or a root takes.
+And each checkpoint that a crash cuts short stays in the log.
+
+## Fix
+
+Two parts, which together are an invariant.
+
+**A log that gets no slab leaps** (`checkpoint.rs`). It drops the frames that wait, none of which has data, and writes one whole checkpoint in their place, in a segment that no frame leads to.
+Once the root names it, all of those changes count as flushed, and every segment without data is freed. A crash before that leaves the old log as it was.
+So any number of records can be committed in a fixed space.
+
+**The last slabs are rationed** (`space/ledger.rs`). Records without data leave enough for each shard to leap once. Data, homes and pages leave enough for twice.
+A write is accepted only if the pool has, beyond that, slabs for all the frames before it, for the homes that are owed, and for logging the direct writes again if they fail.
+The pool is told of those at once. A follower takes only as many writes of one message as fit. Each drive keeps its part of the reserve, so that it outlasts the loss of another.
+
+A leap's size comes from the index, corrected by what the last checkpoint really took. A node with too few *whole* slabs for writes says that it is full, so that they get ENOSPC and don't wait.
+`baton status` calls a node that has committed nothing for 10 s critical, and says whether space or a drive is the reason.
+
+What the invariant does not cover: another program that takes a file system's room between a write's acceptance and its slabs' allocation, beyond the stock;
+and an index that grows fourfold after its node is full. That shard then commits nothing until one of its volumes is deleted. The others go on.
+
+## Tests
+
+In `starved_logs.rs`: `a_nearly_full_node_goes_on_committing_though_each_flush_takes_a_second`, `a_full_node_commits_records_that_come_to_more_than_it_has_room_for`
+and `power_cuts_in_the_midst_of_leaps_cost_neither_space_nor_anything_that_was_flushed`. On real processes: `a_node_that_cannot_commit_is_critical`.
+
+The wider model, `everything.rs`, now runs 20 seeds in CI, and 20 more in which flushes or roots hang under a flood of records, and the power fails during leaps.
+
+## Cost
+
+A busy shard keeps four slabs free, and half of its index's floor: 32 MiB on a large node. Writes wait for write-back that much sooner.
+A leap encodes the whole index in one turn, which pauses a shard of many terabytes for seconds. It happens only when the ordinary checkpoints have not kept up.
+
+## Review
+
+Not yet reviewed.
