@@ -8,7 +8,7 @@ use baton_daemon::write_atomically;
 use baton_net::entropy;
 use baton_proto::admin::{CommandError, DriveCommand};
 use baton_store::drive::FileDevice;
-use baton_store::{DriveId, DriveSpec, DriveState, DriveStatus, Pool, PoolError, Roster};
+use baton_store::{DriveId, DriveSpec, DriveState, DriveStatus, Pool, PoolError, Replayed, Roster};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
@@ -88,9 +88,9 @@ impl Drives {
         self.roster.expect(known);
     }
 
-    /// Whether the pool lacks a drive that the node has not given up.
-    pub fn is_any_absent(&self) -> bool {
-        self.roster.is_any_absent(&self.pool.drive_ids())
+    /// Whether the pool lacks a drive that the node has neither drained nor given up.
+    pub fn is_any_missed(&self, shards: &[Replayed<FileDevice>]) -> bool {
+        Replayed::is_any_drive_missed(shards, &self.roster, &self.pool)
     }
 
     /// Gives those up for good.

@@ -102,7 +102,7 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
     let parts = parts.iter().filter(|(_, shards)| !shards.is_empty());
     let parts: Vec<_> = parts.map(|(share, shards)| format!("{share} of shard {shards}")).collect();
     match parts.is_empty() {
-        true => drives.is_any_absent().then(|| format!("a drive ({cause})")),
+        true => drives.is_any_missed(shards).then(|| format!("a drive ({cause})")),
         false => Some(format!("{} ({cause})", parts.join(" and "))),
     }
 }

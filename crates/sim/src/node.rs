@@ -172,15 +172,16 @@ impl Node {
     ) -> Verdict<Option<Vec<ShardStore<SimQueue>>>> {
         let mut open = || -> Result<_, Box<dyn Error>> {
             let pool = self.open_pool(&self.drives, dice.entropy())?;
-            let replay = |index| Ok((Replayed::new(&pool, index)?, SimQueue::new(index)));
+            let replay = |index| Replayed::new(&pool, index);
             let shards: Vec<_> = (0..self.shard_count).map(replay).collect::<io::Result<_>>()?;
             let mut roster = self.roster.clone();
-            roster.expect(shards.iter().flat_map(|(shard, _)| shard.known_drives()));
-            let writes_off = roster.is_any_absent(&pool.drive_ids())
-                || shards.iter().any(|(shard, _)| shard.lacks().is_some());
+            roster.expect(shards.iter().flat_map(Replayed::known_drives));
+            let writes_off = Replayed::is_any_drive_missed(&shards, &roster, &pool)
+                || shards.iter().any(|shard| shard.lacks().is_some());
             if writes_off && !may_write_off {
                 return Ok(None);
             }
+            let shards = shards.into_iter().zip((0..).map(SimQueue::new)).collect();
             Ok(Some((Replayed::open_all(shards)?, pool, roster, writes_off)))
         };
         match open() {

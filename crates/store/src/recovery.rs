@@ -26,7 +26,7 @@ use crate::log::{ColdLog, Log, Reader, Root, RootWriter, Segments, Sink, Tail, r
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
 use crate::sums::SumKey;
-use crate::{Config, Pool, ShardStore};
+use crate::{Config, Pool, Roster, ShardStore};
 
 /// What opening a store found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -149,6 +149,19 @@ impl<D: Device> Replayed<D> {
         self.index.drives().values().map(|known| known.id)
     }
 
+    /// Whether the node lacks a drive on which any of these shards may have more than it
+    /// [`lacks`](Self::lacks). If so, going on is a write-off.
+    pub fn is_any_drive_missed(shards: &[Self], roster: &Roster, pool: &Pool<D>) -> bool {
+        let absent = roster.absent(&pool.drive_ids());
+        absent.iter().any(|id| shards.iter().any(|shard| !shard.has_left(*id)))
+    }
+
+    /// Whether its root says that the drive is being drained, so that no later one is on that alone.
+    fn has_left(&self, id: DriveId) -> bool {
+        let mut drives = self.index.drives().iter();
+        drives.any(|(number, known)| known.id == id && self.root.leaving.contains(number.get()))
+    }
+
     /// Drops the shard's store, so that the pool can be opened without it.
     pub fn erase(pool: &Pool<D>, shard: u16) -> io::Result<()> {
         let lease = pool.lease(shard);
@@ -164,7 +177,7 @@ impl<D: Device> Replayed<D> {
     /// claims it first keeps it, and the other repairs what it thought was there. That is safe
     /// either way, thanks to the checksums, but those that know of a loss go last.
     ///
-    /// The last shards are left out if they are new, and the pool has no room for their logs.
+    /// The last shards are left out if they are new, and their logs would leave the others no room.
     pub fn open_all<Q: Queue<Device = D>>(
         mut shards: Vec<(Self, Q)>,
     ) -> io::Result<Vec<ShardStore<Q>>> {
@@ -185,7 +198,7 @@ impl<D: Device> Replayed<D> {
             lease.tell(least_demand(index, references.image_size, lease.geometry()));
         }
         let last_old = shards.iter().rev().find(|(it, _)| !it.is_new);
-        let least = last_old.or(shards.first()).map_or(0, |(it, _)| it.lease.shard() + 1);
+        let least = last_old.or(shards.last()).map_or(0, |(it, _)| it.lease.shard() + 1);
         let count = shards.first_mut().map_or(0, |(it, _)| it.lease.fit_shards(least));
         if shards.extract_if(.., |(it, _)| it.lease.shard() >= count).count() > 0 {
             tracing::error!(shards = count, "the drives have no room for the logs of more `cores`");
@@ -286,7 +299,8 @@ impl<D: Device> Replayed<D> {
         let mut lost = roster.absent(&pool.drive_ids());
         lost.extend(self.loss.drives.iter().map(|number| known[number].id));
         let kept = known.len() - self.loss.drives.len();
-        lost.iter().any(|id| !roster.is_former(*id)) && lost.len() >= root_quorum(kept + 1)
+        lost.iter().any(|id| !roster.is_former(*id) && !self.has_left(*id))
+            && lost.len() >= root_quorum(kept + 1)
     }
 
     /// What can't be found reads as zeros, and so fails its checksum.

@@ -27,8 +27,8 @@ use crate::index::{Change, Place, Slot, unit_of};
 use crate::io::{Finished, Purpose, WriteBatch, run_length};
 use crate::jobs::{Jobs, Permit, Task};
 use crate::layout::{Address, COLD_START, ExtentKey, Location, UNIT_BLOCKS, Unit, bytes};
-use crate::sums::SumKey;
 use crate::space::ADMISSION_SLABS;
+use crate::sums::SumKey;
 
 /// Operations in flight while the log is at its target length, and when it is at its limit.
 const DEPTH: Range<u64> = 2..64;

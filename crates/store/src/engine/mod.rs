@@ -28,8 +28,8 @@ use crate::layout::{
 };
 use crate::layout::{COLD_START, Geometry, blocks, bytes};
 use crate::log::{ColdLog, DirectWrite, Log, Segments};
-use crate::sums::SumKey;
 use crate::space::{ADMISSION_SLABS, Demand, LOG_FLOOR_SLABS, Lease};
+use crate::sums::SumKey;
 use crate::{Config, Stats};
 
 /// A checkpoint is due once the log since the last is this many times its size.

@@ -7,10 +7,11 @@ use baton_proto::{Position, Time};
 use serde::{Deserialize, Serialize};
 
 use super::RETRY_PAUSE;
+use crate::bits::Bits;
 use crate::drive::{Device, Operation, Queue, read_now};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{Address, DriveId, RootHead, Slab, header, unseal_sector};
-use crate::space::Lease;
+use crate::space::{DriveView, Lease};
 
 /// So that the root fits in a sector. A checkpoint follows each detour, and clears the list.
 const DETOURS_MAX: usize = 16;
@@ -32,6 +33,9 @@ pub struct Root {
     pub has_lost_writes: bool,
     /// Those since the checkpoint. No header can name them in time.
     pub detours: Vec<(Address, Slab)>,
+    /// The drives that are being drained, by their numbers. No later revision counts while it is on
+    /// those alone, so a start without them lacks none.
+    pub leaving: Bits,
 }
 
 /// A stretch of the log with an image of the index, as it was at `start`. Replay begins here.
@@ -48,8 +52,17 @@ impl Root {
     pub fn new(run: u64, salt: u64, start: Address) -> Self {
         let checkpoint = Checkpoint { start, slab: None, last: Position(0) };
         let head = RootHead { run, revision: 0, is_in_use: true };
-        let (inherited, has_lost_writes, detours) = Default::default();
-        Self { head, salt, inherited, checkpoint, previous: checkpoint, has_lost_writes, detours }
+        let (inherited, has_lost_writes, detours, leaving) = Default::default();
+        Self {
+            head,
+            salt,
+            inherited,
+            checkpoint,
+            previous: checkpoint,
+            has_lost_writes,
+            detours,
+            leaving,
+        }
     }
 
     /// The newest copy. It fails if there may be one, but none can be read.
@@ -82,6 +95,13 @@ impl Root {
         })
     }
 
+    /// One that has been removed stays among them, since the log may not have recorded that yet.
+    fn now_leaving<D: Device>(&self, lease: &Lease<D>) -> Bits {
+        let mut leaving = self.leaving;
+        lease.drives().iter().for_each(|it| leaving.set(it.number.get(), it.is_draining));
+        leaving
+    }
+
     /// A second detour from one address takes the place of the first.
     pub fn has_room_for_detour(&self, from: Address, is_forced: bool) -> bool {
         let others = self.detours.iter().filter(|(earlier, _)| *earlier != from).count();
@@ -99,6 +119,8 @@ pub fn root_quorum(drives: usize) -> usize {
 pub struct RootWriter {
     root: Root,
     copies: BTreeMap<DriveId, Copies>,
+    /// The drives that are leaving by any revision that a start might find.
+    leaving: Bits,
 }
 
 #[derive(Default)]
@@ -114,8 +136,11 @@ impl RootWriter {
     /// Writes the root to the drives, and waits for that.
     pub fn open<D: Device>(root: Root, lease: &Lease<D>) -> io::Result<Self> {
         let (mut copies, mut failure) = (BTreeMap::new(), io::ErrorKind::NotFound.into());
+        let mut leaving = root.leaving;
         for drive in lease.drives() {
             for copy in header::roots(lease.shard()) {
+                let old = read_now(&drive.device, copy, 1).ok().and_then(|it| unseal_sector(&it));
+                leaving = leaving | old.map_or(Bits::NONE, |old: Root| old.leaving);
                 match drive.device.run(&mut Operation::write_sector(copy, &root)) {
                     Ok(()) => {
                         let revision = root.head.revision;
@@ -128,7 +153,7 @@ impl RootWriter {
                 }
             }
         }
-        if copies.is_empty() { Err(failure) } else { Ok(Self { root, copies }) }
+        if copies.is_empty() { Err(failure) } else { Ok(Self { leaving, root, copies }) }
     }
 
     pub fn get(&self) -> &Root {
@@ -142,16 +167,20 @@ impl RootWriter {
     }
 
     pub fn is_durable<D: Device>(&self, revision: u64, lease: &Lease<D>) -> bool {
-        let copies = lease.drives().iter().filter_map(|drive| self.copies.get(&drive.id));
-        copies.filter(|it| it.revision >= revision).count() >= root_quorum(lease.drives().len())
+        let has_it =
+            |it: &&DriveView<D>| self.copies.get(&it.id).is_some_and(|it| it.revision >= revision);
+        let staying = || lease.drives().iter().filter(|it| !self.leaving.contains(it.number.get()));
+        lease.drives().iter().filter(has_it).count() >= root_quorum(lease.drives().len())
+            && (staying().next().is_none() || staying().any(|it| has_it(&it)))
     }
 
     /// Whether some drive lacks the latest revision. Until it has it, no other may be removed.
     pub fn is_stale<D: Device>(&self, lease: &Lease<D>) -> bool {
-        lease.drives().iter().any(|drive| {
-            let copies = self.copies.get(&drive.id);
-            copies.is_none_or(|copies| copies.revision < self.root.head.revision)
-        })
+        self.root.leaving != self.root.now_leaving(lease)
+            || lease.drives().iter().any(|drive| {
+                let copies = self.copies.get(&drive.id);
+                copies.is_none_or(|copies| copies.revision < self.root.head.revision)
+            })
     }
 
     /// Returns when to be called again, if a write has failed.
@@ -161,6 +190,12 @@ impl RootWriter {
         io: &mut Io<Q>,
         lease: &Lease<Q::Device>,
     ) -> Option<Time> {
+        if self.root.leaving != self.root.now_leaving(lease) {
+            self.update(|root| root.leaving = root.now_leaving(lease));
+        }
+        let is_known =
+            self.leaving != self.root.leaving && self.is_durable(self.root.head.revision, lease);
+        self.leaving = self.root.leaving | if is_known { Bits::NONE } else { self.leaving };
         let (revision, mut retry_at) = (self.root.head.revision, None);
         for drive in lease.drives() {
             let copies = self.copies.entry(drive.id).or_default();

@@ -166,7 +166,7 @@ impl<D: Device> Lease<D> {
             is_draining: drive.label.is_draining,
         });
         self.drives.1 = views.collect();
-        self.drives.0 = ledger.acknowledge(self.shard);
+        (self.drives.0, self.told) = (ledger.acknowledge(self.shard), None);
         self.outlook = ledger.outlook();
     }
 
@@ -243,13 +243,16 @@ impl<D: Device> Lease<D> {
 
     /// Whether a leap could have `slabs`, if it gives back `returned` at its end.
     pub fn may_leap(&self, slabs: u64, returned: u64) -> bool {
-        self.ledger.lock().may_leap(slabs, returned)
+        self.ledger.lock().may_leap(self.shard, slabs, returned)
     }
 
     /// The same, and if so they are kept for it.
     pub fn ask_to_leap(&mut self, slabs: u64, returned: u64) -> bool {
         self.change(|ledger, shard| {
-            ledger.may_leap(slabs, returned).then(|| ledger.set_granted(shard, slabs)).is_some()
+            ledger
+                .may_leap(shard, slabs, returned)
+                .then(|| ledger.set_granted(shard, slabs))
+                .is_some()
         })
     }
 

@@ -252,8 +252,9 @@ impl<D: Device> Ledger<D> {
     pub fn state_of(&self, drive: &Drive<D>) -> DriveState {
         let is_needed = self.accounts.iter().any(|account| account.demand.is_root_stale);
         let is_news = self.accounts.iter().any(|account| account.revision < self.written_off);
+        let is_unheard = self.accounts.iter().any(|account| account.revision < self.revision);
         match drive.state() {
-            DriveState::Drained if is_needed => DriveState::Draining,
+            DriveState::Drained if is_needed || is_unheard => DriveState::Draining,
             DriveState::Failed if is_news => DriveState::Active,
             state => state,
         }
@@ -366,8 +367,10 @@ impl<D: Device> Ledger<D> {
         self.accounts[usize::from(shard)].demand = demand;
     }
 
-    /// The shard's index knows of the drives as they are now. Returns that revision.
+    /// The shard's index knows of the drives as they are now. Returns that revision. Its root may have
+    /// to change with them, until it says otherwise.
     pub fn acknowledge(&mut self, shard: u16) -> u64 {
+        self.accounts[usize::from(shard)].demand.is_root_stale = true;
         self.accounts[usize::from(shard)].revision = self.revision;
         self.revision
     }
@@ -463,11 +466,15 @@ impl<D: Device> Ledger<D> {
     }
 
     /// Whether the shard may have `slabs` for a leap, at whose end it will give back `returned`. One
-    /// whose index has outgrown the pool must not keep what the smaller ones need.
-    pub fn may_leap(&self, slabs: u64, returned: u64) -> bool {
+    /// whose index has outgrown the pool must not keep what the smaller ones need, nor a new one what
+    /// the others need to shorten their logs.
+    pub fn may_leap(&self, shard: u16, slabs: u64, returned: u64) -> bool {
         let free = self.unclaimed_slabs().saturating_sub(self.sum(|it| it.granted_slabs));
-        let smaller = self.accounts.iter().map(|it| it.demand.leap_slabs).filter(|it| *it < slabs);
-        slabs <= free && (slabs <= returned || free - slabs + returned >= smaller.sum())
+        let has_log = |account: &Account| account.log_slabs.values().any(|count| *count > 0);
+        let is_new = !has_log(&self.accounts[usize::from(shard)]);
+        let goes_first = |it: &&Account| it.demand.leap_slabs < slabs || (is_new && has_log(it));
+        let kept = self.accounts.iter().filter(goes_first).map(|it| it.demand.leap_slabs);
+        slabs <= free && (slabs <= returned || free - slabs + returned >= kept.sum())
     }
 
     pub fn set_granted(&mut self, shard: u16, slabs: u64) {

@@ -12,7 +12,7 @@ mod roster;
 
 #[cfg(test)]
 pub use label::Label;
-pub use lease::{Footprint, Lease};
+pub use lease::{DriveView, Footprint, Lease};
 pub use ledger::{ADMISSION_SLABS, Claim, Demand, DriveState, LEAP_SLABS_MIN, LOG_FLOOR_SLABS};
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};
 pub use roster::{BadRoster, Roster};

@@ -39,11 +39,6 @@ impl Roster {
         &self.current - present
     }
 
-    /// If so, going on with those that are `present` is a write-off.
-    pub fn is_any_absent(&self, present: &BTreeSet<DriveId>) -> bool {
-        !self.current.is_subset(present)
-    }
-
     /// Gives up the drives that are not `present`.
     pub fn follow(&mut self, present: BTreeSet<DriveId>) {
         let before = std::mem::replace(&mut self.current, present);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use baton_core::store::Store;
 use baton_proto::{Blocks, VolumeId};
-use baton_store::Config;
 use baton_store::drive::DEVICE_BYTES_MAX;
+use baton_store::{Config, DriveState, Pool, Replayed, Roster};
 
-use crate::memory_disk::MemoryDisk;
-use crate::rig::{Rig, payload};
+use crate::memory_disk::{MemoryDisk, MemoryQueue};
+use crate::rig::{Rig, payload, spec};
 
 const VOLUME: VolumeId = VolumeId(1);
 const BLOCK: Blocks = Blocks { first: 0, count: 1 };
@@ -69,4 +69,49 @@ fn a_log_that_has_just_run_on_to_a_drive_that_returns_old_is_known_to_be_cut_sho
     assert!(rig.store.flushed() < flushed);
     assert_eq!(rig.store.recovery().lost_drives, 1);
     assert!(rig.store.has_lost_writes());
+}
+
+/// Whether a start with the second drive alone would be a write-off, and whether it may have lost writes.
+fn start_without_the_first(rig: Rig) -> (bool, bool) {
+    let mut roster = Roster::default();
+    roster.expect(rig.pool.drive_ids());
+    let disk = rig.disks[1].clone();
+    drop(rig);
+    let pool = Pool::open(vec![spec(1, disk)], &roster, 1, 1, Config::tiny(), 9).unwrap();
+    let shard = [Replayed::new(&pool, 0).unwrap()];
+    let asks = shard[0].lacks().is_some() || Replayed::is_any_drive_missed(&shard, &roster, &pool);
+    let stores = Replayed::open_all(shard.map(|it| (it, MemoryQueue::default())).into()).unwrap();
+    (asks, stores[0].has_lost_writes())
+}
+
+fn with_the_first_drained() -> Rig {
+    let mut rig = on_two_drives();
+    rig.pool.set_draining("0", true).unwrap();
+    rig.wait_for("the drain", |it| {
+        (it.pool.status().drives[0].state == DriveState::Drained).then_some(())
+    });
+    rig
+}
+
+#[test]
+fn a_start_without_a_drained_drive_lacks_nothing_unless_it_has_been_undrained() {
+    assert_eq!(start_without_the_first(with_the_first_drained()), (false, false));
+    let mut rig = with_the_first_drained();
+    rig.pool.set_draining("0", false).unwrap();
+    run(&mut rig, 100);
+    assert_eq!(start_without_the_first(rig), (true, true));
+}
+
+#[test]
+fn a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained() {
+    let mut rig = with_the_first_drained();
+    rig.disks[1].drive().has_bad_header = true;
+    rig.pool.set_draining("0", false).unwrap();
+    run(&mut rig, 100);
+    let mut rig = rig.lose_power();
+    let position = rig.store.save_notes(vec![1]);
+    run(&mut rig, 1000);
+    assert!(rig.store.flushed() < position);
+    rig.disks[1].drive().has_bad_header = false;
+    rig.flush();
 }

@@ -1,0 +1,28 @@
+# H14: two nodes that start without a drained drive cost their volumes a salvage
+
+## How it showed
+
+One of two drives was drained on each of two nodes, and pulled with no `drive remove`. Both nodes waited for a write-off. Given one, both renewed their shards, and the volume had no majority.
+
+## Cause
+
+In a pool of two, a root counts once it is on either drive. So the drained one might have had the only copy of the latest, and nothing on the other could deny that.
+
+## Fix
+
+Each root names the drives that are being drained, and from then on no revision counts while it is on those alone. That holds until a root that says otherwise is on one of the others.
+So a start that finds such a root lacks no later one. If nothing in the index points to the drive either, the node starts without asking. A drive is `drained` only once every shard's root says so.
+
+## Tests
+
+`two_nodes_that_start_without_a_drained_drive_each_cost_their_volumes_no_salvage`, `a_start_without_a_drained_drive_lacks_nothing_unless_it_has_been_undrained`
+and `a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained`.
+
+## Cost
+
+The root has a new field. If the one drive that stays takes no roots, the log waits for it, or for its write-off, where it used to go on by the draining one.
+A drained drive that is absent at a start is given up, as if it had been removed.
+
+## Review
+
+Not yet reviewed.
