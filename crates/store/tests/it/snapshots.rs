@@ -477,7 +477,7 @@ fn a_lost_page_brings_back_no_data_that_was_trimmed_twice() {
     for (it, changed) in [(&mut volume, &[][..]), (&mut peer, &[0])] {
         it.write(trimmed);
         it.take();
-        it.write(Blocks { first: 0, count: 1 });
+        it.write(Blocks { first: 16, count: 8 });
         it.trim(trimmed);
         it.rig.rest(7);
         skip(it, changed);
