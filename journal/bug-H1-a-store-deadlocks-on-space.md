@@ -32,8 +32,8 @@ and an index that grows fourfold after its node is full. That shard then commits
 
 ## Tests
 
-In `starved_logs.rs`: `a_nearly_full_node_goes_on_committing_though_each_flush_takes_a_second`, `a_full_node_commits_records_that_come_to_more_than_it_has_room_for`
-and `power_cuts_in_the_midst_of_leaps_cost_neither_space_nor_anything_that_was_flushed`. On real processes: `a_node_that_cannot_commit_is_critical`.
+In `starved_logs.rs`: `a_nearly_full_node_goes_on_committing_though_each_flush_takes_a_second` and `a_full_node_commits_records_that_come_to_more_than_it_has_room_for`
+fail without the fix. `power_cuts_in_the_midst_of_leaps_cost_neither_space_nor_anything_that_was_flushed` guards the leap itself. On real processes: `a_node_that_cannot_commit_is_critical`.
 
 The wider model, `everything.rs`, now runs 20 seeds in CI, and 20 more in which flushes or roots hang under a flood of records, and the power fails during leaps.
 

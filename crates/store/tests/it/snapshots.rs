@@ -487,7 +487,7 @@ fn a_lost_page_brings_back_no_data_that_was_trimmed_twice() {
     skip(&mut peer, &[]);
     volume.rig.flush();
     let lose_pages = |disk: &mut Drive| {
-        let is_page = |bytes: &[u8]| bytes[..8] != bytes[8..16];
+        let is_page = |bytes: &[u8]| bytes.chunks(8).any(|it| *it != bytes[..8]);
         let pages = disk.platter.blocks.range(HOMES).filter(|(_, bytes)| is_page(&bytes[..]));
         Vec::from_iter(pages.map(|it| *it.0)).into_iter().for_each(|page| disk.flip_bit(page));
     };
