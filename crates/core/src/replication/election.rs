@@ -20,7 +20,7 @@ use super::group::Group;
 use crate::context::Context;
 use crate::health::is_far_slower;
 use crate::peers::{Life, Peer, Touch};
-use crate::tuning::{ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, backoff};
+use crate::tuning::{ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, STUCK_AFTER, backoff};
 
 /// The target that we last heard from.
 #[derive(Clone, Copy, PartialEq)]
@@ -144,8 +144,10 @@ impl Election {
         if self.escape.is_some_and(|escape| escape.explains(cx.now, diagnosis, latency)) {
             return None;
         }
+        // A full replica takes no writes, but it answers reads, which a target that hangs does not.
         let is_better = |verdict: Verdict, its: Duration, health: Health| {
-            (!verdict.is_slow() || is_far_slower(latency, its)) && health.space < Space::Scarce
+            (!verdict.is_slow() || is_far_slower(latency, its))
+                && (health.space < Space::Scarce || latency >= STUCK_AFTER)
         };
         let can_do_without =
             is_better(cx.verdict(), cx.peers.monitor().advertised_latency(), cx.health())

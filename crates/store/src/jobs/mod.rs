@@ -232,7 +232,8 @@ impl Jobs {
 
     fn resume<Q: Queue>(&mut self, engine: &mut Engine<Q>, mut job: Job) {
         let Some(volume) = engine.index().get(job.key.0) else { return };
-        let rows = job.rows(volume);
+        let mut rows = job.rows(volume);
+        rows.retain(|row| !self.can_spare_page(volume, &job, *row));
         for &row in &rows {
             let page = volume.map().extent(row).row.page;
             let Some(pointer) = page.filter(|it| !job.pages.have_tried(*it)) else { continue };
@@ -249,6 +250,20 @@ impl Jobs {
         }
         self.review(volume, &job, &rows);
         self.proceed(engine, job);
+    }
+
+    /// Whether a read can do without a page that the drive fails to read. With no gap, a block that
+    /// has no data is zeros, whatever its version.
+    fn can_spare_page(&self, volume: &Volume, job: &Job, row: RowId) -> bool {
+        let (Task::Read(.., blocks), extent) = (&job.task, row.extent()) else { return false };
+        let is_known = |block| {
+            let extent = volume.map().extent(row);
+            extent.delta(block).is_some() || !extent.row.data.contains(block)
+        };
+        self.unreadable.pages(job.key.0, extent).any(|unreadable| unreadable == row)
+            && job.blocks.is_empty()
+            && volume.replica().flaws.gaps(extent).is_empty()
+            && within(*blocks, extent).all(is_known)
     }
 
     fn read_page<Q: Queue>(
@@ -279,7 +294,7 @@ impl Jobs {
             let key = (job.key.0, row);
             if engine.index().extent(key).is_none_or(|extent| extent.row.page != Some(pointer)) {
                 self.resume(engine, job);
-            } else if page.is_some() || (data.is_none() && replaces_page(engine, &job, row)) {
+            } else if page.is_some() || (data.is_none() && covers_page(engine, &job, row)) {
                 job.pages.add(pointer, page.clone());
                 self.resume(engine, job);
             } else if data.is_some() {
@@ -689,9 +704,9 @@ impl Block {
     }
 }
 
-fn replaces_page<Q: Queue>(engine: &Engine<Q>, job: &Job, row: RowId) -> bool {
+fn covers_page<Q: Queue>(engine: &Engine<Q>, job: &Job, row: RowId) -> bool {
     matches!(&job.task, Task::Merge(_, patch)
-        if patch::replaces_page(engine.index().volume(job.key.0), row, patch))
+        if patch::covers_page(engine.index().volume(job.key.0), row, patch))
 }
 
 fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {

@@ -65,19 +65,24 @@ pub fn to_patch(block: u8, slot: Slot, data: Option<Bytes>, crc: u32) -> PatchBl
     PatchBlock { block, version: slot.version, content }
 }
 
-/// Whether merging the patch would bring back all that is lost with a row's page.
-pub fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
+/// Whether the patch has the latest version of every block that a row's page speaks for.
+pub fn covers_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
+    difference(union(vec![volume.span_of_page(row)]), &spoken_for(patch)).is_empty()
+}
+
+/// Whether merging the patch would bring back all that is lost with that page.
+fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
     let damaged = volume.replica().flaws.damaged(row);
     let is_no_worse =
         |(block, slot, _): (u8, Slot, _)| slot.place != Place::Damaged || damaged.contains(block);
-    difference(union(vec![volume.span_of_page(row)]), &spoken_for(patch)).is_empty()
-        && blocks_for(volume, row, patch).all(is_no_worse)
+    covers_page(volume, row, patch) && blocks_for(volume, row, patch).all(is_no_worse)
 }
 
 /// Keeps the higher version of each block in each row, and of equal versions the better copy.
 ///
 /// A page that is not given may only be unreadable for now. The patch must replace it, and it goes
-/// last: a crash at any point leaves the replica with all that it had.
+/// last: a crash at any point leaves the replica with all that it had. A patch that covers it, but
+/// has a bad block, gives just its good ones. Those then need no page, and the page stays for the rest.
 pub fn merge<Q: Queue>(
     engine: &mut Engine<Q>,
     id: VolumeId,
@@ -88,8 +93,18 @@ pub fn merge<Q: Queue>(
     let (volume, extent) = (engine.index().volume(id), patch.want.extent);
     let rows = rows(volume, patch);
     let pageless: Vec<_> = rows.iter().copied().filter(|row| pages.lack(volume, *row)).collect();
-    if !pageless.iter().all(|row| replaces_page(volume, *row, patch)) {
+    if !pageless.iter().all(|row| covers_page(volume, *row, patch)) {
         return;
+    }
+    if !pageless.iter().all(|row| replaces_page(volume, *row, patch)) {
+        let mut good = patch.clone();
+        good.blocks.retain(|block| match &block.content {
+            Content::Data(payload) => payload.blocks() == 1 && payload.is_intact(),
+            content => *content == Content::Zeros,
+        });
+        return rows
+            .into_iter()
+            .for_each(|row| merge_row(engine, id, row, pages, unreadable, &good));
     }
     for row in rows {
         merge_row(engine, id, row, pages, unreadable, patch);

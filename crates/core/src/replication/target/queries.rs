@@ -19,7 +19,11 @@ use crate::context::{Caller, Context};
 use crate::replication::group::Group;
 use crate::replication::repair::Verdict;
 use crate::store::{Flawed, Ticket};
-use crate::tuning::{JITTER, SMALL_REQUESTS_MAX, STUCK_AFTER};
+use crate::tuning::{JITTER, LASTING, SMALL_REQUESTS_MAX, STUCK_AFTER};
+
+/// A read may need a gap closed, a fill, and damage mended. If it fails after far more repairs than
+/// that, the target's drive spoils whatever it is given.
+const REPAIRS_MAX: u8 = 8;
 
 #[derive(Clone, Copy)]
 pub enum Question {
@@ -65,6 +69,8 @@ struct Query {
     /// The first round of confirmation that began after it came.
     round: u64,
     asked_at: Time,
+    /// How often its extent has been made sound for it.
+    repairs: u8,
     /// What it holds of the shard's budget.
     weight: usize,
     work: Work,
@@ -149,8 +155,15 @@ impl Target {
         };
         cx.budget_mut().hold_request(weight);
         let round = self.queries.round + 1;
-        let query =
-            Query { caller, question, round, asked_at: cx.now, weight, work: Work::NotBegun };
+        let query = Query {
+            caller,
+            question,
+            round,
+            asked_at: cx.now,
+            repairs: 0,
+            weight,
+            work: Work::NotBegun,
+        };
         self.queries.pending.push(query);
         self.mark_dirty(cx, group);
     }
@@ -191,12 +204,16 @@ impl Target {
         let lacks_room =
             cx.health().space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
         let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away);
+        let mut is_drive_at_fault = false;
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
                 continue;
             };
             if blocks.extent() == extent {
+                query.repairs = query.repairs.saturating_add((verdict == Verdict::Sound).into());
+                is_drive_at_fault |=
+                    query.repairs > REPAIRS_MAX && cx.now - query.asked_at >= LASTING;
                 query.work = match () {
                     () if !must_wait => read(cx, group, grant, blocks, verdict.is_hopeless()),
                     () if lacks_room && cx.now - query.asked_at >= STUCK_AFTER => {
@@ -205,6 +222,9 @@ impl Target {
                     () => Work::Postponed,
                 };
             }
+        }
+        if is_drive_at_fault {
+            self.begin_transfer(cx, group, None, |_, _| true);
         }
         if must_wait {
             // A follower may have the block, and not know yet that it is committed.

@@ -34,13 +34,21 @@ impl Target {
         }
     }
 
-    /// Hands over if our disk is short of room, and the others could commit without it.
+    /// Hands over if our disk is short of room, and the others could commit without it. If it also
+    /// lacks data, which it has no room to fetch, then any current follower serves reads better.
     pub(super) fn leave_if_full(&mut self, cx: &mut Context, group: &mut Group) {
         let has_room = |peer: &Peer| peer.health().space == Space::Ample;
         let is_other_with_room =
             |member: &Member| member.id != group.me && cx.peers.reach(member).is_some_and(has_room);
-        if cx.health().space != Space::Ample && is_quorum(&group.members, is_other_with_room) {
-            self.begin_transfer(cx, group, None, |_, peer| has_room(peer));
+        if cx.health().space == Space::Ample {
+            return;
+        }
+        let may_leave = !group.repaired || is_quorum(&group.members, is_other_with_room);
+        if may_leave
+            && !self.begin_transfer(cx, group, None, |_, peer| has_room(peer))
+            && !group.repaired
+        {
+            self.begin_transfer(cx, group, None, |_, _| true);
         }
     }
 
