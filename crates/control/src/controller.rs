@@ -15,7 +15,7 @@ use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, W
 use crate::metrics::Metrics;
 use crate::recovery::{Continuity, Rebuilder};
 use crate::snapshots::{Parts, Snapshots};
-use crate::upkeep::Stuck;
+use crate::upkeep::{Stuck, Unheld};
 
 /// A call that has not ended by now is answered as retryable.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
@@ -39,6 +39,7 @@ pub struct Controller {
     pub waits: Waits,
     pub write_offs: WriteOffs,
     pub stuck: Stuck,
+    pub unheld: Unheld,
     pub metrics: Metrics,
 }
 
@@ -69,6 +70,7 @@ impl Controller {
             waits: Waits::default(),
             write_offs: WriteOffs::default(),
             stuck: Stuck::default(),
+            unheld: Unheld::default(),
             catalog,
             links,
             keys,

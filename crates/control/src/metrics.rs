@@ -110,10 +110,10 @@ impl Controller {
         metrics.nodes.set(nodes.len() as i64);
         metrics.nodes_down.set(nodes.iter().filter(|node| !node.up).count() as i64);
         metrics.hosts.set(roster.hosts.len() as i64);
-        metrics.hosts_down.set(self.absent_hosts().len() as i64);
+        metrics.hosts_down.set(self.absent_hosts(&roster).len() as i64);
         metrics.volumes_served.set(nodes.iter().map(|node| node.targets as i64).sum());
         metrics.volumes_degraded.set(self.tally(|report| &report.degraded).count as i64);
-        metrics.volumes_unavailable.set(self.tally(|report| &report.leaderless).count as i64);
+        metrics.volumes_unavailable.set(self.unavailable().count as i64);
         metrics.volumes_unreadable.set(self.tally(|report| &report.unreadable).count as i64);
         metrics.volumes_filling.set(self.fleet.total(|report| report.filling) as i64);
         metrics.volume_snapshots.set(self.fleet.total(|report| report.snapshots) as i64);

@@ -127,6 +127,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     parts.spawn(Reception::new(controller.clone()).run(notices));
     parts.spawn(members::digest_reports(controller.clone()));
     parts.spawn(members::save_marks(controller.clone()));
+    parts.spawn(upkeep::watch_for_unheld(controller.clone()));
     parts.spawn(Reconciler::new(controller.clone()).run());
     match config.etcd.is_empty() {
         true => parts.spawn(upkeep::lead(controller.clone())),

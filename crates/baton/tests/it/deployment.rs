@@ -307,6 +307,23 @@ fn a_controller_serves_calls_while_it_is_cut_off_from_its_machines_or_from_its_p
 }
 
 #[test]
+fn a_leader_that_reaches_only_etcd_gives_way() {
+    let site = Site::with_three_controllers();
+    let leads = |n: &u32| {
+        let metrics = site.run(&format!("curl -sS --noproxy * 10.0.0.{n}:7402/metrics")).ok();
+        metrics.lines().any(|line| line == "baton_control_leader 1")
+    };
+    let mut leaders = Vec::new();
+    wait_until("one led", || {
+        leaders = (1..=3).filter(leads).collect();
+        leaders.len() == 1
+    });
+    let leader = leaders[0];
+    site.cut(&format!("c{leader}"), "10.0.0.0/16");
+    wait_until("another led", || (1..=3).any(|n| n != leader && leads(&n)));
+}
+
+#[test]
 fn the_package_has_the_units_examples_completions_and_manual_pages() {
     let dir = temporary_folder();
     let package = run(&format!("{DEPLOY}/debian/build {BATON} {}", dir.path().display())).ok();

@@ -25,16 +25,21 @@ pub struct Etcd {
     peers: Vec<String>,
     members: Vec<Option<Background>>,
     dir: TempDir,
+    options: &'static str,
 }
 
 impl Etcd {
     pub fn start() -> Self {
+        Self::with("")
+    }
+
+    fn with(options: &'static str) -> Self {
         // Nothing connects from this address, so its ports stay free once they are let go.
         let [.., high, low] = std::process::id().to_be_bytes();
         let ports = [(); 6].map(|()| TcpListener::bind(format!("127.255.{high}.{low}:0")).unwrap());
         let urls = ports.map(|port| format!("http://{}", port.local_addr().unwrap()));
         let (urls, peers) = (urls[..3].to_vec(), urls[3..].to_vec());
-        let mut etcd = Self { urls, peers, members: Vec::new(), dir: temporary_folder() };
+        let mut etcd = Self { urls, peers, members: Vec::new(), dir: temporary_folder(), options };
         etcd.launch();
         etcd
     }
@@ -44,8 +49,9 @@ impl Etcd {
             let (client, peer) = (&self.urls[index], &self.peers[index]);
             let options = format!(
                 "{} --listen-client-urls {client} --advertise-client-urls {client} \
-                 --listen-peer-urls {peer}",
-                self.identity(index)
+                 --listen-peer-urls {peer} {}",
+                self.identity(index),
+                self.options
             );
             let log = File::create(self.dir.path().join(format!("e{index}.log"))).unwrap();
             let mut etcd = Background::command(&format!("etcd {options}"));
@@ -382,4 +388,18 @@ fn a_replica_leaves_a_removed_node_under_load_and_the_volume_then_depends_on_its
     cluster.process("n2").kill().unwrap();
     load.wait_for_writes(100);
     load.stop().assert_on(disk);
+}
+
+#[test]
+fn status_is_not_ok_while_etcd_is_full() {
+    let etcd = Etcd::with("--quota-backend-bytes 4194304");
+    let (_cluster, apis) = cluster_on(&etcd);
+    let filler = "x".repeat(100_000);
+    let put = |number| Ran::from(&mut etcd.etcdctl(&format!("put filler{number} {filler}")));
+    assert!((0..1000).any(|number| put(number).code != Some(0)));
+    for api in &apis {
+        wait_until("status said so", || {
+            api.get("status").body["problems"].to_string().contains("space exceeded")
+        });
+    }
 }

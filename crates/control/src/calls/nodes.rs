@@ -211,10 +211,10 @@ impl Controller {
             let mode = roster.nodes.get(&shard.node).map(|node| node.mode);
             shard.node != node.id() && mode != Some(NodeMode::Draining)
         };
-        let check = async |placed: &Placed| {
+        let check = async |stake: &Stake| {
             let deadline = Instant::now() + SETTLING_TIME;
-            while let Some(volume) = self.catalog.get::<Volume>(&placed.name).await?
-                && volume.id == placed.id
+            while let Some(volume) = self.catalog.get::<Volume>(&stake.name).await?
+                && volume.id == stake.id
             {
                 let is_last_look = Instant::now() >= deadline;
                 let described = self.targets.describe(&volume).await;
@@ -222,7 +222,17 @@ impl Controller {
                 let members: Vec<_> = replicas.iter().map(|(member, _)| *member).collect();
                 let is_current =
                     |member: &Member| replicas.contains(&(*member, Condition::Current));
-                if is_quorum(&members, |member| stays(member.shard) && is_current(member)) {
+                let placed = volume.placement.shards;
+                let mut homes = members.iter().map(|it| it.shard).chain(placed);
+                // With no target to name the members, any shard that it is leaving may have one.
+                let is_here = |shard: ShardId| shard.node == node.id();
+                let is_leaving = members.is_empty() && volume.leaving.iter().copied().any(is_here);
+                let is_spared = !is_leaving && !homes.any(is_here);
+                let has_majority = is_quorum(&members, |it| stays(it.shard) && is_current(it));
+                // A move may end while the node is away.
+                let will_have = !placed.into_iter().any(is_here)
+                    || placed.into_iter().filter(|&shard| stays(shard)).count() > REPLICAS / 2;
+                if is_spared || (has_majority && will_have) {
                     break;
                 }
                 if is_last_look {
@@ -234,7 +244,7 @@ impl Controller {
             }
             Ok(())
         };
-        for some in self.placed_on(node).await?.chunks(ASKED_AT_ONCE) {
+        for some in self.stakes(node).await?.chunks(ASKED_AT_ONCE) {
             let checks: Vec<_> = some.iter().map(check).collect();
             try_join_all(checks).await?;
         }

@@ -15,6 +15,7 @@ use crate::catalog::CatalogError;
 use crate::catalog::rows::{Migration, Move, Node, Placed, Rebuilt, Unfinished, VolumeName, Work};
 use crate::controller::Controller;
 use crate::failure::Result;
+use crate::members::Roster;
 
 /// The longest list of volumes or migrations.
 const LISTED_MAX: usize = 50;
@@ -50,20 +51,21 @@ impl Controller {
         let (nodes, degraded, unavailable, unreadable, set_aside, rebuilding, migrations) = tokio::join!(
             join_all(shown.collect::<Vec<_>>()),
             self.named(self.tally(|report| &report.degraded)),
-            self.named(self.tally(|report| &report.leaderless)),
+            self.named(self.unavailable()),
             self.named(self.tally(|report| &report.unreadable)),
             self.named(self.tally(|report| &report.set_aside)),
-            or_else(async { self.rebuilding().await.unwrap_or_default() }, api::Sample::default),
-            or_else(async { self.migrations_under_way().await.unwrap_or_default() }, Vec::new),
+            or_else(async { self.rebuilding().await.ok() }, || None),
+            or_else(async { self.migrations_under_way().await.ok() }, || None),
         );
         let (stranded, remedies) = self.stranded(&degraded).await;
         let rebuild_left_s = or_else(async { self.rebuild_left_s().await.ok()? }, || None).await;
+        let is_partial = rebuilding.is_none() || migrations.is_none();
         let mut status = api::Status {
             health: Severity::Ok,
             problems: Vec::new(),
             catalog: self.catalog_state(),
             hosts: roster.hosts.len() as u64,
-            hosts_up: (roster.hosts.len() - self.absent_hosts().len()) as u64,
+            hosts_up: (roster.hosts.len() - self.absent_hosts(&roster).len()) as u64,
             volumes: nodes.iter().map(|node| node.targets).sum(),
             snapshots: self.fleet.total(|report| report.snapshots),
             filling: self.fleet.total(|report| report.filling),
@@ -73,14 +75,21 @@ impl Controller {
             unavailable,
             unreadable,
             set_aside,
-            rebuilding,
+            rebuilding: rebuilding.unwrap_or_default(),
             rebuild_left_s,
-            migrations,
+            migrations: migrations.unwrap_or_default(),
             latency: self.waits.summary(),
             versions: self.versions.show(),
         };
         let mut problems = Vec::from_iter(or_else(self.catalog_problem(), || None).await);
         problems.extend(self.doubt_problem().await);
+        if is_partial && status.catalog == CatalogState::Current {
+            problems.push(warning(
+                "the catalog did not answer, so migrations and moves under way are not listed"
+                    .into(),
+                "Ask again. If this lasts, check etcd, or the controller's disk.",
+            ));
+        }
         // An old roster would mislead.
         if status.catalog != CatalogState::Old {
             problems.extend(self.volume_problems(&status));
@@ -124,7 +133,7 @@ impl Controller {
                         "the catalog's last rebuild was incomplete: {}",
                         report.missing.first()?
                     ),
-                    "Run `baton catalog rebuild` when the absent nodes are back. If they never will \
+                    "Run `baton catalog rebuild --force` when the absent nodes are back. If they never will \
                      be, salvage what can be, revoke them, and run `baton catalog rebuild --force`.",
                 ))
             }
@@ -142,8 +151,15 @@ impl Controller {
         tally
     }
 
-    pub fn absent_hosts(&self) -> Vec<String> {
-        let roster = self.fleet.roster();
+    /// The volumes whose replicas know of no target, and those with no replica left to say so.
+    pub fn unavailable(&self) -> Tally {
+        let mut tally = self.tally(|report| &report.leaderless);
+        let unheld = self.unheld.list().into_iter();
+        tally.count += unheld.filter(|&volume| tally.first.insert(volume)).count() as u64;
+        tally
+    }
+
+    pub fn absent_hosts(&self, roster: &Roster) -> Vec<String> {
         let absent = roster.hosts.iter().filter(|&(&host, _)| !self.links.is_up(Party::Host(host)));
         absent.map(|(_, name)| name.clone()).collect()
     }
@@ -344,7 +360,7 @@ impl Controller {
 
     fn control_problems(&self) -> Vec<Problem> {
         let mut problems = Vec::new();
-        let mut absent = self.absent_hosts();
+        let mut absent = self.absent_hosts(&self.fleet.roster());
         let revoked = &self.fleet.roster().revoked;
         absent.retain(|name| {
             !revoked.contains(&baton_proto::Identity::new(baton_proto::Role::Host, name))
@@ -358,7 +374,8 @@ impl Controller {
             ));
         }
         if let Some(failure) = self.fleet.catalog_failure() {
-            let advice = "Check etcd, or the controller's disk. I/O and failover go on without it.";
+            let advice = "Check etcd, or the controller's disk. If etcd is full, compact and defragment \
+                          it, and disarm its alarm. I/O and failover go on without it.";
             problems.push(warning(failure.to_string(), advice));
         }
         for peer in self.fleet.cut_off() {

@@ -1,6 +1,6 @@
 //! Volumes: creating, describing, changing and deleting them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
@@ -286,9 +286,7 @@ impl Controller {
     pub async fn history(&self, name: &str) -> Result<api::History> {
         let volume: Volume = self.row("volume", name).await?;
         let happenings = self.catalog.all::<Happening>(&format!("{}/", volume.id)).await?;
-        let mut events: Vec<_> = happenings.into_iter().map(|happening| happening.event).collect();
-        events.sort_by_key(|event| (event.at_ms, event.number));
-        Ok(api::History { events })
+        Ok(api::History { events: in_order(happenings.into_iter().map(|it| it.event).collect()) })
     }
 
     pub async fn change_volume(
@@ -453,6 +451,21 @@ async fn take_name(mut transaction: Transaction, mut volume: Volume) -> Result<S
     Ok(name)
 }
 
+/// Controllers' clocks may differ. So numbers order each kind, and times only interleave the kinds.
+fn in_order(mut events: Vec<api::Event>) -> Vec<api::Event> {
+    // An owner leaves under the generation with which it came.
+    events.sort_by_key(|event| (event.change, event.number, event.to.is_none()));
+    let mut latest = BTreeMap::new();
+    let dated = events.into_iter().map(|event| {
+        let at_ms = latest.entry(event.change).or_insert(0);
+        *at_ms = event.at_ms.max(*at_ms);
+        (*at_ms, event)
+    });
+    let mut dated: Vec<_> = dated.collect();
+    dated.sort_by_key(|(at_ms, _)| *at_ms);
+    dated.into_iter().map(|(_, event)| event).collect()
+}
+
 fn blocks(size_bytes: u64) -> Result<u64> {
     let blocks = size_bytes / BLOCK_BYTES as u64;
     let is_valid =
@@ -480,5 +493,23 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         limits: api::Limits { iops: volume.limits.iops, bytes_per_s: volume.limits.bytes_per_s },
         filling: volume.source.is_some(),
         from: volume.from,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_history_has_its_owners_in_order_whatever_the_clocks_said() {
+        let at = |at_ms, change, to, number| api::Event { at_ms, ..event(change, to, number, "") };
+        let events = vec![
+            at(90, Change::Target, Some("n1"), 1),
+            at(100, Change::Owner, Some("h1"), 1),
+            at(70, Change::Owner, Some("h2"), 2),
+            at(60, Change::Owner, None, 2),
+            at(110, Change::Target, Some("n2"), 2),
+        ];
+        assert_eq!(in_order(events.iter().rev().cloned().collect()), events);
     }
 }

@@ -43,6 +43,7 @@ struct Inner {
     /// The controllers that are alive, and that this one does not hear.
     cut_off: Vec<String>,
     catalog_failure: Option<Failure>,
+    write_failure: Option<Failure>,
     last_generation: Generation,
 }
 
@@ -86,6 +87,7 @@ impl Fleet {
             turned_away_elsewhere: BTreeMap::new(),
             cut_off: Vec::new(),
             catalog_failure: None,
+            write_failure: None,
             last_generation: Generation::default(),
         };
         Self { inner: Mutex::new(inner), recent: Mutex::default() }
@@ -196,9 +198,14 @@ impl Fleet {
         self.inner.lock().catalog_failure = failure;
     }
 
-    /// Why the latest look at the catalog failed.
+    pub fn note_catalog_writes(&self, failure: Option<Failure>) {
+        self.inner.lock().write_failure = failure;
+    }
+
+    /// Why the latest look at the catalog failed, or else the latest claim to lead.
     pub fn catalog_failure(&self) -> Option<Failure> {
-        self.inner.lock().catalog_failure.clone()
+        let inner = self.inner.lock();
+        inner.catalog_failure.clone().or(inner.write_failure.clone())
     }
 
     pub fn sighting(&self, shard: ShardId) -> Option<Sighting> {

@@ -1,14 +1,14 @@
 //! Calls to members, whichever controller they are connected to. One thread owns the sockets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Endpoint, Event, Place, now};
-use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Report};
+use baton_proto::admin::{AdminMessage, Command, CommandError, Done, DriveCommand, Report};
 use baton_proto::gateway::{ControlMessage, Gossip};
 use baton_proto::{ControlId, Identity, Link, Op, Party, Reply, Request, ShardId, Stamp, VolumeId};
 use parking_lot::Mutex;
@@ -18,6 +18,12 @@ use super::switchboard::{Action, Machine, Notice, PROBE_INTERVAL, Switchboard};
 
 /// A request can be lost, in a failover or a relay, by a shard that goes on answering others.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A shard answers a command only after a flush. One whose drive hangs still answers pings.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
+/// A member that has let that pass is given less for a while, so that a call which asks it several
+/// times still ends.
+const HUNG_TIMEOUT: Duration = Duration::from_millis(250);
+const HUNG_MEMORY: Duration = Duration::from_secs(30);
 const NOTICES_MAX: usize = 16 * 1024;
 
 /// A change to whom the endpoint has connections with.
@@ -30,6 +36,8 @@ pub struct Links {
     waker: mio::Waker,
     switchboard: Mutex<Switchboard>,
     orders: Mutex<Vec<Order>>,
+    /// When each member last let a command's whole time pass, unless it has answered one since.
+    hung: Mutex<HashMap<Party, Instant>>,
 }
 
 impl Links {
@@ -45,6 +53,7 @@ impl Links {
             waker: mio::Waker::new(poll.registry(), mio::Token(0))?,
             switchboard: Mutex::new(Switchboard::new(rand::random())),
             orders: Mutex::default(),
+            hung: Mutex::default(),
         });
         let (notices, receiver) = mpsc::channel(NOTICES_MAX);
         let driver = Driver { links: links.clone(), poll, endpoint, peers: BTreeSet::new() };
@@ -151,12 +160,26 @@ impl Links {
     }
 
     /// Sends the command in any case, but waits for the answer only while the member shows life.
+    /// Only a change to a node's drives may take as long as it likes.
     pub async fn command_if_alive(
         &self,
         member: Party,
         command: Command,
     ) -> Option<Result<Done, CommandError>> {
-        self.while_responsive(member, self.command(member, command)).await?
+        let is_long = matches!(&command, Command::Drive(it) if *it != DriveCommand::List);
+        let answer = self.while_responsive(member, self.command(member, command));
+        if is_long {
+            return answer.await?;
+        }
+        let is_hung = self.hung.lock().get(&member).is_some_and(|at| at.elapsed() < HUNG_MEMORY);
+        let limit = if is_hung { HUNG_TIMEOUT } else { COMMAND_TIMEOUT };
+        let answer = tokio::time::timeout(limit, answer).await;
+        match answer {
+            Err(_) if !is_hung => self.hung.lock().insert(member, Instant::now()),
+            Err(_) => None,
+            Ok(_) => self.hung.lock().remove(&member),
+        };
+        answer.ok()??
     }
 
     async fn while_responsive<T>(&self, member: Party, call: impl Future<Output = T>) -> Option<T> {

@@ -80,7 +80,12 @@ impl Rebuilder {
     /// The job that is under way, or else a new one.
     fn join(&self, options: api::RebuildOptions) -> (api::RebuildOptions, Job) {
         let mut current = self.job.lock();
-        current.take_if(|(_, job)| job.peek().is_some_and(|(_, at)| at.elapsed() > RESULT_LIFE));
+        // The catalog has been found old again since any rebuild that succeeded, or this is a dry run.
+        let is_stale = |(result, at): &(Result<api::Rebuild>, Instant)| {
+            let has_rebuilt = result.as_ref().is_ok_and(|it| it.outcome != RebuildOutcome::DryRun);
+            has_rebuilt || at.elapsed() > RESULT_LIFE
+        };
+        current.take_if(|(_, job)| job.peek().is_some_and(is_stale));
         let begin = || {
             let job = self.parts.clone().run(options).map(|it| (it, Instant::now()));
             let job = job.boxed().shared();

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
-use crate::catalog::rows::Placed;
+use crate::catalog::rows::{Move, Placed, Volume};
 use crate::controller::Controller;
 use crate::failure::Result;
 
@@ -28,17 +28,24 @@ pub async fn run(controller: &Controller) {
 /// Asks each of the shard's replicas to hand over. Those that aren't targets just say so.
 async fn drain(controller: &Controller, shard: ShardId) -> Result<()> {
     let placed = controller.catalog.all::<Placed>(&format!("{shard}/")).await?;
-    for some in placed.chunks(HANDOVERS_AT_ONCE) {
+    let mut held: Vec<_> = placed.into_iter().map(|it| (it.id, it.shards.to_vec())).collect();
+    // A replica that is leaving may be the target until its move ends.
+    let moves = controller.catalog.all::<Move>("").await?.into_iter();
+    for Move { id, name, from, .. } in moves.filter(|it| it.from.contains(&shard)) {
+        let placed = controller.catalog.get::<Volume>(&name).await?.map(|it| it.placement.shards);
+        held.push((id, placed.into_iter().flatten().chain(from).collect()));
+    }
+    for some in held.chunks(HANDOVERS_AT_ONCE) {
         let roster = controller.fleet.roster();
         if roster.is_active(shard) {
             break;
         }
         let mut handovers = Vec::new();
-        for placed in some {
-            let mut heirs = placed.shards.to_vec();
+        for (id, shards) in some {
+            let mut heirs = shards.clone();
             heirs.retain(|&heir| roster.is_active(heir) && controller.fleet.is_up(heir));
             let heir = heirs.choose(&mut rand::rng());
-            handovers.extend(heir.map(|&heir| transfer(controller, placed.id, shard, heir)));
+            handovers.extend(heir.map(|&heir| transfer(controller, *id, shard, heir)));
         }
         join_all(handovers).await;
     }

@@ -10,7 +10,7 @@ use super::moves::Mover;
 use super::{absentees, drain, removals, write_offs};
 use crate::catalog::rows::Leader;
 use crate::controller::Controller;
-use crate::failure::Result;
+use crate::failure::{CONTENDED, Failure, Result};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A leader whose heartbeat stands still for this long, on another's clock, is replaced by it.
@@ -45,11 +45,11 @@ impl Election {
     /// Leads whenever no other controller does.
     pub async fn run(mut self) {
         loop {
-            if self.claim().await == Ok(true) {
+            if self.is_in_office().await {
                 tracing::info!("this controller is the leader");
                 let leading = lead(self.controller.clone());
                 let in_office = async {
-                    while self.claim().await == Ok(true) {
+                    while self.is_in_office().await {
                         sleep(HEARTBEAT_INTERVAL).await;
                     }
                 };
@@ -60,6 +60,20 @@ impl Election {
             }
             sleep(HEARTBEAT_INTERVAL).await;
         }
+    }
+
+    async fn is_in_office(&mut self) -> bool {
+        let fleet = self.controller.fleet.clone();
+        // It could repair nothing, and the peer that it is cut off from may do better.
+        if !fleet.cut_off().is_empty() && fleet.sightings().is_empty() {
+            return false;
+        }
+        let claimed = self.claim().await;
+        // If no leader can write, every controller comes to try, and so finds that out.
+        let is_refusal = |failure: &Failure| *failure != CONTENDED;
+        let is_open = self.controller.catalog.is_open();
+        fleet.note_catalog_writes(claimed.clone().err().filter(|it| is_open && is_refusal(it)));
+        claimed == Ok(true)
     }
 
     /// Takes or keeps the office if it can, and says whether it did.

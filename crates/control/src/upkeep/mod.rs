@@ -12,7 +12,9 @@ mod leftovers;
 mod moves;
 mod reconciler;
 mod removals;
+mod unheld;
 mod write_offs;
 
 pub use leader::{Election, lead};
 pub use reconciler::{Reconciler, Stuck};
+pub use unheld::{Unheld, watch_for_unheld};

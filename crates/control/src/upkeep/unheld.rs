@@ -1,0 +1,102 @@
+//! Finding the volumes that no running shard holds. No report tells of those, so each controller
+//! compares the catalog with the shards that are down, and with those that have just come up.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_proto::limits::REPLICAS;
+use baton_proto::{ShardId, VolumeId};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::leftovers;
+use crate::catalog::rows::{Placed, Volume};
+use crate::controller::Controller;
+use crate::failure::Result;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How often the catalog is read again for a shard that lacks some of its volumes.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const SHARDS_PER_ROUND: usize = 32;
+/// A volume may have a target where it is not placed. Beyond this many, none is looked for.
+const ASKED_MAX: usize = 256;
+
+#[derive(Default)]
+pub struct Unheld(Mutex<BTreeSet<VolumeId>>);
+
+impl Unheld {
+    pub fn list(&self) -> BTreeSet<VolumeId> {
+        self.0.lock().clone()
+    }
+}
+
+/// The volumes that are placed on a shard, and that it does not hold.
+struct Lacking {
+    /// When the shard came up, or `None` if it is down.
+    since: Option<Instant>,
+    found_at: Instant,
+    volumes: Vec<Placed>,
+}
+
+pub async fn watch_for_unheld(controller: Arc<Controller>) {
+    let mut lacking = HashMap::new();
+    loop {
+        sleep(INTERVAL).await;
+        if controller.catalog.is_open() {
+            refresh(&controller, &mut lacking).await;
+            let unheld = confirm(&controller, &lacking).await;
+            *controller.unheld.0.lock() = unheld;
+        }
+    }
+}
+
+async fn refresh(controller: &Controller, lacking: &mut HashMap<ShardId, Lacking>) {
+    let roster = controller.fleet.roster();
+    let since = |shard| controller.fleet.sighting(shard).filter(|it| it.up).map(|it| it.since);
+    lacking.retain(|&shard, known| known.since == since(shard));
+    let mut due: Vec<_> = roster.nodes_in_use().flat_map(|node| node.running_shards()).collect();
+    due.retain(|shard| {
+        lacking.get(shard).is_none_or(|known| {
+            let may_change = known.since.is_none() || !known.volumes.is_empty();
+            may_change && known.found_at.elapsed() > REFRESH_INTERVAL
+        })
+    });
+    due.sort_by_key(|shard| lacking.get(shard).map(|known| known.found_at));
+    let find = async |shard: ShardId| -> Result<_> {
+        let since = since(shard);
+        let mut volumes = controller.catalog.all::<Placed>(&format!("{shard}/")).await?;
+        if since.is_some() && !volumes.is_empty() {
+            let held = BTreeSet::from_iter(leftovers::list(controller, shard).await?);
+            volumes.retain(|placed| !held.contains(&placed.id));
+        }
+        Ok((shard, Lacking { since, found_at: Instant::now(), volumes }))
+    };
+    let found: Vec<_> = due.into_iter().take(SHARDS_PER_ROUND).map(find).collect();
+    // What fails is looked at afresh in the next round.
+    lacking.extend(join_all(found).await.into_iter().flatten());
+}
+
+async fn confirm(
+    controller: &Controller,
+    lacking: &HashMap<ShardId, Lacking>,
+) -> BTreeSet<VolumeId> {
+    let mut lacks = BTreeMap::<_, usize>::new();
+    for placed in lacking.values().flat_map(|known| &known.volumes) {
+        *lacks.entry((placed.id, placed.name.clone())).or_default() += 1;
+    }
+    lacks.retain(|_, count| *count >= REPLICAS);
+    let confirm = async |(rank, (id, name)): (usize, (VolumeId, String))| {
+        if rank < ASKED_MAX {
+            let volume = controller.catalog.get::<Volume>(&name).await.ok()??;
+            let is_founded = volume.id == id && volume.founders.is_none();
+            if !is_founded || controller.targets.describe(&volume).await.is_ok() {
+                return None;
+            }
+        }
+        Some(id)
+    };
+    let confirmed: Vec<_> = lacks.into_keys().enumerate().map(confirm).collect();
+    join_all(confirmed).await.into_iter().flatten().collect()
+}
