@@ -30,4 +30,7 @@ While a host waits at a shard, all of its requests to that shard do, whichever v
 
 ## Review
 
-Not yet reviewed.
+Up to twelve hosts behind links of 2 to 12 Mbit/s read 1 MiB from each of 96 to 192 disks, on real processes. All went on being answered. Two things were found, and were not mended at this review:
+
+- Slow hosts hold up a healthy one, since nobody is served at 96 MiB, and a host's bound doesn't count the reads that have begun. The longest wait was 8.5 s, beside eight hosts at 10 Mbit/s. None of seven runs passed 10 s.
+- Hosts that are slow, and not stopped, still have their connections closed. At 2 Mbit/s only 28% of what their links could carry was of use.

@@ -26,4 +26,4 @@ If a whole machine is paused again and again, with no round trip between the pau
 
 ## Review
 
-Not yet reviewed.
+By reading: the excuse is bounded, only an echo renews it, and losing a peer too soon costs no safety. The test on real processes was rerun. Nothing was found beyond the wait of 10.2 s above, which breaks P4.

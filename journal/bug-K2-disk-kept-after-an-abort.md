@@ -24,4 +24,5 @@ What a claim does has changed, in version 18. The source is still fenced from th
 
 ## Review
 
-Not yet reviewed.
+By reading: a claim before, during and after an abort, a repeated abort, and what a claim releases. The test was rerun. No way to keep a hold was found.
+**The fix made W4 worse:** after a salvage of the lead, an honest destination was taken for a hostile one, and lost its disks. W4's fix is for that, and was read.

@@ -30,4 +30,6 @@ A process with over 500 connections remakes them faster than before. The command
 
 ## Review
 
-Not yet reviewed.
+On real processes, a thief made a successor of its own with the leaked key, and tried to join under it during a replacement. It read nothing afterwards.
+By reading: an inbound connection in a gateway's name closes the real one, and so is never taken for it. A thief that keeps doing so can keep a node from hearing of the retirement,
+but the command and `status` then name that node. A name that a thief has enrolled *before* the replacement is certified anew, as the guide warns.

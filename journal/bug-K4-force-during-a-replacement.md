@@ -22,4 +22,4 @@ The command then takes up to twice as long. A client whose `ca.pem` is from befo
 
 ## Review
 
-Not yet reviewed.
+By reading, and the test was rerun. Nothing was found.

@@ -28,4 +28,5 @@ A field in the call that creates a volume, and in the catalog. A `.partial` file
 
 ## Review
 
-Not yet reviewed.
+By reading: drafts, the backups' turns, and an import's clearing up at each step and signal. The tests were rerun. No loss was found.
+A backup that is killed leaves its export open, and later backups take that for somebody else's, so it needs `baton snapshot unexport`.

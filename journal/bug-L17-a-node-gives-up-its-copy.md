@@ -38,4 +38,5 @@ where it used to ask for a write-off if the others had labels.
 
 ## Review
 
-Not yet reviewed.
+A sibling of 1 was tried: one read that *fails*, at each block and in each turn. A start may then fail, but the next finds everything. That is now `one_failed_read_at_a_start…`.
+2 to 5 by reading, and their tests were rerun. Only `drive add` refuses nested drives, and a config can still list them, but the outer is no longer lost by it. Nothing else was found.

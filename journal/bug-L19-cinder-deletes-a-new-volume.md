@@ -24,4 +24,4 @@ A creation that fails for good, or moves to another cluster, may leave an unused
 
 ## Review
 
-Not yet reviewed.
+By reading: the driver's deletions, reverts and connections, and what a creation that is scheduled again finds left. Its five tests with the real Cinder were rerun. Nothing was found.

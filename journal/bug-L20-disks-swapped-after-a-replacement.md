@@ -27,4 +27,5 @@ One more byte in a grant's label, and a field in the catalog. The printed option
 
 ## Review
 
-Not yet reviewed.
+By reading: slots through a removal, a migration and a rebuild. Both tests were rerun. Nothing was found. Baton can't see the guest, so a disk that is replaced in Baton
+and not in QEMU still gives way to the new one, at its address, in the next migration.

@@ -25,4 +25,4 @@ None. Baton can't tell a mirror that somebody starts by hand from a guest's writ
 
 ## Review
 
-Not yet reviewed.
+By reading: the options in each spelling, repeated, after `--`, and with empty lists. None gets a volume copied. The three tests were rerun. Nothing was found.

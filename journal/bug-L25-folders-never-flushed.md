@@ -24,4 +24,4 @@ A few flushes at a start, and one for each file that is exported.
 
 ## Review
 
-Not yet reviewed.
+By reading: each place that makes a folder. Those that don't use `create_folder` are for sockets, links, manuals, samples, the benchmark, `baton up` and a drive's folder within `data`. Both tests were rerun. Nothing was found.

@@ -32,4 +32,5 @@ The store's format changed, in version 18. Each replica hashes a block twice as 
 
 ## Review
 
-Not yet reviewed.
+By reading, every place that stores or compares a sum, and the check of a torn frame: none still rests on a CRC of a tenant's bytes, and no stored sum leaves the store.
+With the old CRC put back for blocks, pages and frames, 8 of the simulator's 2,000 seeds fail (seed 129: a sector "holds what nobody wrote there"). So the random runs now catch this bug. Nothing was found.

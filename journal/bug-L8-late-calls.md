@@ -31,4 +31,6 @@ call being carried out. The volume's row has two more fields.
 
 ## Review
 
-Not yet reviewed.
+Each call was read for a pause between any two of its steps. On real processes, a revert, a deletion, a detach and a disk's removal were repeated with their first parameters:
+at once, after a write by way of a connection, after the disk had come back, and on a namesake. Repeats succeeded, and the late ones got 409. Nothing was found.
+Calls on drives, other than a write-off, and a node's removal take no parameters, and are guarded only by the caller's connection.

@@ -26,4 +26,5 @@ New fields in three rows and in a label. A true repeat gets 409 if the name has 
 
 ## Review
 
-Not yet reviewed.
+On real processes, an old migration's `begin` and `finish` were sent for a namesake of its attachment, before and after a forced rebuild, and got 409. Snapshots and clones by reading.
+One case stays, as it must for [W7](bug-W7-forgotten-migrations.md): an id that is used again for the *same* attachment and host is a repeat. It is answered `finished`, and moves nothing. Nothing else was found.

@@ -25,4 +25,4 @@ A workload that fills its nodes, or destroys every copy of a block, now fails, t
 
 ## Review
 
-Not yet reviewed.
+By reading: each outcome of a request, before and after the VM has left its host. Nothing was found.

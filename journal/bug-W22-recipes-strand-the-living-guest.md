@@ -24,4 +24,4 @@ Some failures that ended with 1 now end with 3, after 30 s, and need somebody to
 
 ## Review
 
-Not yet reviewed.
+By reading: each state that the source can report, with the destination there, gone or silent. Both tests were rerun. Nothing was found.

@@ -23,4 +23,4 @@ Three more calls of virsh, none of them in the blackout.
 
 ## Review
 
-Not yet reviewed.
+By reading: each answer of the two libvirts, with virsh succeeding and failing. Both tests were rerun. Nothing was found.

@@ -13,7 +13,7 @@ A volume's log dropped a migration's label with its grant. And the leader compar
 Each volume's labels keep the last eight migrations that ended, with their verdicts, until it is detached. A rebuild restores their rows. An abort makes the offer first if need be, so that there is a label.
 The leader forgets a migration only once it has also known it as old for an hour, by its monotonic clock.
 
-A job that is replayed later than that can name the attachment's generation, as for L8.
+A job that is replayed later than that is refused only if its `finish` names the generation that its migration first had, as for L8.
 
 ## Tests
 
@@ -25,4 +25,5 @@ The format of a volume's state, which grows by up to eight labels, of about 50 b
 
 ## Review
 
-Not yet reviewed.
+A finished migration was replayed on real processes, after the VM had moved back and the catalog had been rebuilt. It moved nothing. The labels and the leader's clock by reading.
+One claim here was untrue, and is corrected: an abort leaves the attachment's generation as it was, so a `begin` that names it is still carried out.

@@ -661,11 +661,11 @@ No limit, workload or seed has changed, and nothing is tried again.
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `Process::pause`, and so each test that expects silence straight after it | It returned once SIGSTOP was sent. A shard ran on until some thread had a CPU to take the signal. | It returns once no thread runs. | Not yet reviewed |
-| `a_starved_node_loses_its_targets…` | A busy machine did not run the node between two pauses, so it was rightly replaced as lost, and not as sick. | The next pause waits until the shard has had a turn. A pause is still 150 ms, and the history must still say "was sick". | Not yet reviewed |
-| Five looks at a node's drives straight after its restart, in `drives.rs` | Until the controller can ask the node, it lists the drives of the run before. | They first wait until the node answers a call that changes nothing. Each then looks once, as before. | Not yet reviewed |
-| The exact counts of target changes in `bench::sick`, `bench::faults` and `maintenance.rs` | Other work on the machine starved nodes, which is a fault that the test had not asked for. It also slowed the calm, against which sickness is judged. | Their processes run at the highest priority, where the tests run as root. The counts stay. | Not yet reviewed |
-| The simulator's start of a node (seeds 23011150, 31006375 and 31014495) | A drive was written off, the other was emptied and became a new pool, and the roster was lost. The node rightly refused to choose, and that counted as a failure. | The simulated operator erases the drive that was written off: only for that error, only with no roster, and only after an approved write-off. | Not yet reviewed |
+| `Process::pause`, and so each test that expects silence straight after it | It returned once SIGSTOP was sent. A shard ran on until some thread had a CPU to take the signal. | It returns once no thread runs. | As strict, by reading: a pause is as long, and now complete. |
+| `a_starved_node_loses_its_targets…` | A busy machine did not run the node between two pauses, so it was rightly replaced as lost, and not as sick. | The next pause waits until the shard has had a turn. A pause is still 150 ms, and the history must still say "was sick". | As strict, by reading. The node may get more time between pauses, which makes its sickness harder to see, and it must still be seen. |
+| Five looks at a node's drives straight after its restart, in `drives.rs` | Until the controller can ask the node, it lists the drives of the run before. | They first wait until the node answers a call that changes nothing. Each then looks once, as before. | As strict, by reading: the wait says nothing about the drives. |
+| The exact counts of target changes in `bench::sick`, `bench::faults` and `maintenance.rs` | Other work on the machine starved nodes, which is a fault that the test had not asked for. It also slowed the calm, against which sickness is judged. | Their processes run at the highest priority, where the tests run as root. The counts stay. | As strict for the faults that they inject, by reading. But they now outrank the tests that run beside them, and may starve those. |
+| The simulator's start of a node (seeds 23011150, 31006375 and 31014495) | A drive was written off, the other was emptied and became a new pool, and the roster was lost. The node rightly refused to choose, and that counted as a failure. | The simulated operator erases the drive that was written off: only for that error, only with no roster, and only after an approved write-off. | As strict, by reading: if the other pool is on any drive that was not written off, the error comes again, and the run fails. |
 
 **The judge of origins' gaps** (seeds 31014177 and 31022059) was checked by someone who didn't write the change, and **is as narrow as it can be.** A replica says that it is whole
 up to some entry. The judge used to compare its disk's gaps with the origin that the disk has when the answer leaves. It now takes the origin as of that entry, and each gap only up to that entry.
@@ -679,12 +679,12 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 
 | Test | Change | Review |
 | --- | --- | --- |
-| `a_guest_that_has_had_a_disk_replaced…` | Its guest removes the plain file that `dd` makes in `/dev` if a disk leaves at that moment ([L20](bug-L20-disks-swapped-after-a-replacement.md)). Its steps, limits and judgement are as before. | Not yet reviewed |
+| `a_guest_that_has_had_a_disk_replaced…` | Its guest removes the plain file that `dd` makes in `/dev` if a disk leaves at that moment ([L20](bug-L20-disks-swapped-after-a-replacement.md)). Its steps, limits and judgement are as before. | As strict, by reading: only a plain file is removed, and no disk is one. |
 ## Keyed sums, and a checkpoint on a written-off drive (L7, L17)
 
-- The store's tests find a page by its first block's sum. They now work that out with the store's key. Not yet reviewed.
-- The simulator's sectors end with their own CRC, and `origin` compares every byte, as before. Not yet reviewed.
-- The simulator's judge of what is durable counts a drive that has just been written off, if a start without it would ask, and for two checkpoints at most (seed 31007157). Not yet reviewed.
+- The store's tests find a page by its first block's sum. They now work that out with the store's key. As strict, by reading.
+- The simulator's sectors end with their own CRC, and `origin` compares every byte, as before. Stricter: with the old CRC put back, 8 of 2,000 seeds fail.
+- The simulator's judge of what is durable counts a drive that has just been written off, if a start without it would ask, and for two checkpoints at most (seed 31007157). Read by a reviewer: it alone would excuse a shard that never made another checkpoint, but `a_shard_whose_checkpoint_is_written_off…` demands one at once. Together they are as strict.
 
 ## One meaning of "whole"
 

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use baton_proto::is_valid_name;
 use rustix::fs::OFlags;
+use rustix::process::geteuid;
 
 use crate::error::Error;
 use crate::tool::path_of;
@@ -19,6 +20,7 @@ use crate::tool::path_of;
 pub const HOLDS: &str = "baton holds ";
 pub const BUILDS_ON: &str = "baton builds on ";
 
+const WRITABLE_BY_OTHERS: u32 = 0o022;
 const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
 /// How files of some formats begin: qcow2, VMDK in two ways, VHDX, VHD, VDI and QED.
 const MAGICS: [&[u8]; 7] =
@@ -59,6 +61,8 @@ pub struct Chain {
 struct Layer {
     /// The inode, and when it last changed.
     stamp: (u64, i64, i64),
+    /// Another user, or a guest, may be able to write to it.
+    is_shared: bool,
     size_bytes: u64,
     backing: Option<String>,
     backing_format: Option<String>,
@@ -100,6 +104,17 @@ impl Chain {
     /// The path by which qemu-img is to open it.
     pub fn source(&self) -> io::Result<PathBuf> {
         self.in_folder(&self.path)
+    }
+
+    /// A header can be changed and put back unseen, through a mapping or on a device. So qemu-img
+    /// may obey only those that nobody else can write.
+    pub fn check_private(&self) -> Result<(), Error> {
+        let why = "is a device, or another user can write to it or to a backup that it builds on: \
+                   import a copy that only you can write to";
+        match self.format == Format::Qcow2 && self.layers.iter().any(|layer| layer.is_shared) {
+            true => Err(refuse(&self.path, why)),
+            false => Ok(()),
+        }
     }
 
     /// Whether qemu-img has seen the files that were checked.
@@ -169,7 +184,10 @@ impl Layer {
             Format::Qcow2 => Self::parse(file)
                 .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "can't be read as qcow2"))?,
         };
-        Ok(Self { stamp, ..layer })
+        let is_ours = [0, geteuid().as_raw()].contains(&metadata.uid());
+        let is_shared =
+            !metadata.is_file() || !is_ours || metadata.mode() & WRITABLE_BY_OTHERS != 0;
+        Ok(Self { stamp, is_shared, ..layer })
     }
 
     /// The offsets are those of QEMU's docs/interop/qcow2.txt.

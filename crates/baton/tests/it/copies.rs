@@ -229,6 +229,26 @@ fn an_image_that_is_swapped_after_it_was_checked_makes_no_volume() {
     cluster.baton("volume show new").failed(3, "new");
 }
 
+/// That user could swap its header through a mapping, which leaves no trace.
+#[test]
+fn a_qcow2_image_that_another_user_can_write_to_is_refused() {
+    let (cluster, dir) = start();
+    let (image, import) = (format!("{dir}/upload.qcow2"), "volume import new --host h1");
+    run(&format!("qemu-img create -f qcow2 {image} 1M")).ok();
+    let set_mode = |mode| fs::set_permissions(&image, Permissions::from_mode(mode)).unwrap();
+    for mode in [0o664, 0o646] {
+        set_mode(mode);
+        cluster.baton(&format!("{import} {image}")).failed(2, "another user");
+    }
+    set_mode(0o644);
+    // Only root can give a file away.
+    if std::os::unix::fs::chown(&image, Some(54_321), None).is_ok() {
+        cluster.baton(&format!("{import} {image}")).failed(2, "another user");
+    }
+    fs::copy(&image, format!("{dir}/copy.qcow2")).unwrap();
+    cluster.baton(&format!("{import} {dir}/copy.qcow2")).ok();
+}
+
 #[test]
 fn an_image_and_a_backup_in_a_new_folder_survive_a_power_cut() {
     let ((cluster, dir), mounted) = (start(), temporary_folder());

@@ -65,6 +65,8 @@ pub struct Drive {
     pub misread: Option<u64>,
     /// So many reads of it come first.
     pub reads_before_misread: u32,
+    /// That read fails instead, if it is outside a queue.
+    pub fails_misread: bool,
     /// Every flush fails, also outside a queue.
     pub fails_flushes: bool,
     /// It is a block device of its size, and not a file system.
@@ -112,6 +114,7 @@ impl Drive {
             loses_failed_writes: false,
             misread: None,
             reads_before_misread: 0,
+            fails_misread: false,
             fails_flushes: false,
             is_thick: false,
             has_bad_header: false,
@@ -274,8 +277,11 @@ impl Device for MemoryDisk {
     fn run(&self, operation: &mut Operation) -> io::Result<()> {
         let mut drive = self.drive();
         let failures = std::mem::take(&mut drive.failures);
-        let result = drive.finish(operation);
+        let (was_due, result) = (drive.misread.is_some(), drive.finish(operation));
         drive.failures = failures;
+        if drive.fails_misread && was_due && drive.misread.is_none() {
+            return Err(io::Error::other("injected"));
+        }
         result
     }
 

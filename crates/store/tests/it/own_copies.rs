@@ -16,6 +16,15 @@ fn pool(disks: &[MemoryDisk], roster: &Roster, seed: u64) -> Result<Pool<MemoryD
 
 #[test]
 fn one_garbled_read_at_a_start_costs_nothing_wherever_it_falls() {
+    assert_one_bad_read_costs_nothing(false);
+}
+
+#[test]
+fn one_failed_read_at_a_start_costs_nothing_wherever_it_falls() {
+    assert_one_bad_read_costs_nothing(true);
+}
+
+fn assert_one_bad_read_costs_nothing(fails: bool) {
     let mut rig = node(1, 1, false);
     rig.commit(VOLUME, Blocks { first: 0, count: 1 }, 1);
     rig.rest(1);
@@ -30,9 +39,14 @@ fn one_garbled_read_at_a_start_costs_nothing_wherever_it_falls() {
         for good_reads in 0..4 {
             let garble = |drive: &mut Drive| {
                 (drive.platter, drive.misread) = (platter.clone(), Some(garbled));
-                drive.reads_before_misread = good_reads;
+                (drive.reads_before_misread, drive.fails_misread) = (good_reads, fails);
             };
-            rig = rig.restart(garble).unwrap();
+            let disks = rig.disks.clone();
+            rig = rig.restart(garble).unwrap_or_else(|error| {
+                assert!(fails, "block {garbled}: {error:?}");
+                // A start may fail for it, if the next finds everything.
+                Rig::open_with(disks, MemoryQueue::default, Setup::default()).unwrap()
+            });
             rig.drive().misread = None;
             let store = &rig.store;
             assert!(store.flushed() >= flushed && !store.has_lost_writes(), "block {garbled}");
