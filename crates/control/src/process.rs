@@ -117,6 +117,8 @@ async fn serve(config: Config) -> Result<(), Error> {
         tokio::time::sleep(CATALOG_RETRY).await;
     }
 
+    controller.links.open();
+
     // A new cluster has no node to wait for. What fails here is tried again at once.
     drop(controller.continuity.round(&controller.registrar).await);
 
@@ -142,6 +144,7 @@ async fn serve(config: Config) -> Result<(), Error> {
         () = controller.continuity.run(&controller.registrar) => Err(Error::Stopped),
         error = controller.versions.run() => Err(error.into()),
         () = controller.keys.issuer.keep_renewing(revoked) => Err(Error::Stopped),
+        () = controller.keys.invitations.keep_sweeping() => Err(Error::Stopped),
         served = http::serve(api, api_tls, http::router(controller.clone(), &config)) => {
             served.map_err(listening(config.api_port))
         }

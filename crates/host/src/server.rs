@@ -80,6 +80,7 @@ impl Server {
             .map_err(|source| Error::Metrics { address, source })?;
         info!(name = config.name, attachments = agent.generations().count(), "serving");
 
+        endpoint.await_revocations(baton_net::now());
         agent.turn(baton_net::now());
         let events = Events::with_capacity(EVENTS_PER_TURN);
         let mut server =
@@ -119,7 +120,7 @@ impl Server {
             true => Time(0),
             false => self.endpoint.poll_timeout().min(self.agent.poll_timeout().unwrap_or(NEVER)),
         };
-        let deadline = deadline.min(self.frontend.latencies.poll_timeout());
+        let deadline = deadline.min(self.frontend.poll_timeout());
         // After a pause, news of clients that have gone must come before their input is read.
         self.poll.wait(&mut self.events, deadline)?;
         for event in &self.events {

@@ -67,7 +67,7 @@ impl Connection {
             stream,
             tls,
             untaken: Vec::new(),
-            deframer: Deframer::default(),
+            deframer: Deframer::for_connection(),
             greeted: false,
             framer: Framer::default(),
             unsent: Vec::new(),
@@ -168,6 +168,10 @@ impl Connection {
 
     pub fn enqueue(&mut self, version: Version, message: Message) -> Result<(), Fault> {
         self.framer.push(version, message)
+    }
+
+    pub fn limit_frames(&mut self, bytes: usize) {
+        self.deframer.limit = Some(bytes);
     }
 
     pub fn retain(&mut self, keep: impl Fn(&Message) -> bool) {

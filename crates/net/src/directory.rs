@@ -10,13 +10,16 @@ use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
 use baton_proto::admin::{CatalogMark, Listing, Recollection};
-use baton_proto::{Identity, NodeId, ShardId, checksum};
+use baton_proto::{Identity, NodeId, Party, Role, ShardId, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 /// How often a mark is saved while it only rises. It is needed on disk only if the node restarts
 /// and the controllers have lost their own marks too.
 const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How many revocations one node is heard out on.
+const HEARSAY_MAX: usize = 64 * 1024;
 
 /// A handle that a process's threads share.
 #[derive(Clone)]
@@ -38,6 +41,12 @@ struct Contents {
     catalog_mark: Option<CatalogMark>,
     #[serde(skip)]
     mark_saved_at: Option<Instant>,
+    /// A controller is passing on each revocation as it is made.
+    #[serde(skip)]
+    is_informed: bool,
+    /// Whom each node has called revoked. A node stands here as its first shard.
+    #[serde(skip)]
+    hearsay: BTreeMap<Party, BTreeSet<Party>>,
     /// Rises with each change.
     #[serde(skip)]
     revision: u64,
@@ -83,6 +92,43 @@ impl Directory {
 
     pub(crate) fn revoked(&self) -> Vec<Identity> {
         self.contents().revoked.iter().cloned().collect()
+    }
+
+    pub(crate) fn is_informed(&self) -> bool {
+        self.contents().is_informed
+    }
+
+    pub(crate) fn set_informed(&self, is_informed: bool) {
+        let mut contents = self.contents();
+        contents.is_informed = is_informed;
+        contents.revision += 1;
+    }
+
+    /// Returns whether it is news. No node is believed about a controller, which can put it right.
+    pub(crate) fn note_hearsay(&self, node: NodeId, members: &[Identity]) -> bool {
+        let mut contents = self.contents();
+        let accused = contents.hearsay.entry(Party::Shard(ShardId { node, index: 0 })).or_default();
+        let known = accused.len();
+        let members = members.iter().filter(|member| member.role != Role::Control);
+        accused.extend(members.take(HEARSAY_MAX - known).map(|member| member.party(0)));
+        let is_news = accused.len() > known;
+        contents.revision += u64::from(is_news);
+        is_news
+    }
+
+    /// Those to shut out on hearsay: each that no fewer nodes accuse than accuse its accuser.
+    pub(crate) fn suspects(&self) -> Vec<Party> {
+        let contents = self.contents();
+        let revoked: BTreeSet<_> = contents.revoked.iter().map(|member| member.party(0)).collect();
+        let is_heeded = |teller: &Party| !contents.is_informed && !revoked.contains(teller);
+        let accusations = || {
+            let heeded = contents.hearsay.iter().filter(|(teller, _)| is_heeded(teller));
+            heeded.flat_map(|(teller, accused)| accused.iter().map(move |it| (*teller, *it)))
+        };
+        let mut counts = BTreeMap::<_, usize>::new();
+        accusations().for_each(|(_, accused)| *counts.entry(accused).or_default() += 1);
+        let stands = |(teller, accused): &(Party, Party)| counts.get(accused) >= counts.get(teller);
+        accusations().filter(stands).map(|(_, accused)| accused).collect()
     }
 
     /// Takes in listings, and saves them in the background.

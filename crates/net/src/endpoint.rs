@@ -9,6 +9,7 @@
 mod admit;
 mod pushback;
 mod renew;
+mod revocations;
 mod version;
 mod watch;
 
@@ -19,16 +20,17 @@ use std::net::{IpAddr, SocketAddr};
 
 use baton_proto::admin::AdminMessage;
 use baton_proto::health::TcpSample;
+use baton_proto::peer::PeerMessage;
 use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::connection::{BATCH_BYTES, Connection, Scratch};
 use crate::dial::{Dials, Goal};
 use crate::fault::Fault;
 use crate::gateways::{Change, Gateways};
-use crate::greeting::{Hello, Refusal};
+use crate::greeting::Hello;
 use crate::{Credentials, Directory, NEVER, entropy, socket};
 
 /// The endpoint uses tokens from this one up. Those below are the caller's.
@@ -99,6 +101,7 @@ struct Line {
     since: Time,
     watch: watch::Watch,
     pushback: pushback::Pushback,
+    briefing: revocations::Briefing,
     /// Whether it is in a queue to be read, and in the one to be written.
     to_read: bool,
     to_write: bool,
@@ -141,7 +144,7 @@ pub struct Endpoint {
     /// Sockets that have finished connecting, one way or the other.
     connected: Vec<Token>,
     directory: Option<Directory>,
-    revoked: FxHashSet<Identity>,
+    revocations: revocations::Revocations,
 
     /// Tokens are never reused, so a queue may safely hold that of a closed line.
     last_token: Token,
@@ -187,7 +190,7 @@ impl Endpoint {
             gateways: Gateways::new(credentials.identity(), &[]),
             connected: Vec::new(),
             directory: None,
-            revoked: FxHashSet::default(),
+            revocations: revocations::Revocations::default(),
             last_token: LISTENER,
             lines: FxHashMap::default(),
             parties: FxHashMap::default(),
@@ -217,7 +220,7 @@ impl Endpoint {
     /// Acts on what another thread has added to the directory.
     pub fn reread_directory(&mut self) {
         let revoked = self.directory.as_ref().map(Directory::revoked).unwrap_or_default();
-        revoked.into_iter().for_each(|member| self.revoke(member));
+        self.take_revocations(revoked);
         self.dials.wake();
     }
 
@@ -244,8 +247,9 @@ impl Endpoint {
             && self.events.is_empty()
             && !self.has_host_message();
         let timers = self.dials.poll_timeout().min(self.renewal.poll_timeout());
+        let timers = timers.min(self.revocations.poll_timeout()).min(self.next_accept());
         match is_idle {
-            true => timers.min(self.gateways.poll_timeout()).min(self.sweep_at).min(self.accept_at),
+            true => timers.min(self.gateways.poll_timeout()).min(self.sweep_at),
             false => Time(0),
         }
     }
@@ -285,6 +289,7 @@ impl Endpoint {
             budget = budget.saturating_sub(self.read(token) + READ_COST_BYTES);
         }
         self.review_gateways();
+        self.follow_revocations();
         self.admit((self.stats.bytes_received - received_before) as usize);
         self.sweep();
         self.follow_renewal();
@@ -307,7 +312,10 @@ impl Endpoint {
 
     /// Queues a message for the next [`flush`](Self::flush), or drops it if the link is down.
     pub fn send(&mut self, party: Party, message: Message) {
-        let Some(&token) = self.parties.get(&party) else { return };
+        let Some(&token) = self.parties.get(&party).filter(|_| self.may_pass(party, &message))
+        else {
+            return;
+        };
         self.stats.messages_sent += 1;
         if let Err(fault) = self.enqueue(token, message) {
             self.close(token, fault);
@@ -340,16 +348,6 @@ impl Endpoint {
     /// While paused, hosts' messages aren't read or handed out, and hosts that are kept waiting get `Pong`s.
     pub fn pause_hosts(&mut self, paused: bool) {
         self.hosts_paused = paused;
-    }
-
-    /// Closes a member's connections, and refuses it from now on.
-    pub fn revoke(&mut self, member: Identity) {
-        if self.revoked.insert(member.clone()) {
-            let theirs = self.lines.iter().filter(|(_, line)| line.identity() == Some(&member));
-            for token in theirs.map(|(token, _)| *token).collect::<Vec<_>>() {
-                self.close(token, Fault::Refusing(Refusal::Revoked));
-            }
-        }
     }
 
     /// Closes the connection, which whoever wants it will dial again.
@@ -389,6 +387,7 @@ impl Endpoint {
     fn connect(&mut self, shard: ShardId) {
         let party = Party::Shard(shard);
         if party != self.me
+            && !self.revocations.postpone(shard)
             && self.dials.add(Goal::Shard(shard))
             && let Some(&token) = self.parties.get(&party)
         {
@@ -401,6 +400,7 @@ impl Endpoint {
     /// A connection that is up stays, since the other end may want it.
     fn forget(&mut self, shard: ShardId) {
         let attempt = self.attempt(shard);
+        self.revocations.forget(shard);
         self.dials.remove(Goal::Shard(shard));
         if let Some(token) = attempt {
             self.close(token, Fault::Unwanted);
@@ -467,10 +467,25 @@ impl Endpoint {
         matches!(goal, Some(Goal::Controller(_))) && !matches!(self.me, Party::Control(_))
     }
 
+    fn may_pass(&self, party: Party, message: &Message) -> bool {
+        self.revocations.is_open()
+            || matches!(party, Party::Control(_))
+            || matches!(message, Message::Admin(AdminMessage::Revoked(_)))
+    }
+
     fn deliver(&mut self, from: Party, message: Message) {
-        use AdminMessage::{Certify, Directory, Heartbeat, Revoked};
+        use AdminMessage::{Certify, Directory, Heartbeat, Revoked, Welcomed};
         match (from, message, &self.directory) {
-            (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_)), _)
+            // Its line may have been closed for what it said a moment ago.
+            _ if !self.is_up(from) => {}
+            (_, message, _) if !self.may_pass(from, &message) => {}
+            (Party::Shard(shard), Message::Admin(Revoked(members)), _) => {
+                self.hear_accusations(shard, &members);
+            }
+            // The shard that relays it may not have heard yet.
+            (_, Message::Peer(PeerMessage::Relay { origin, .. }), _)
+                if self.revocations.shuts_out(origin) => {}
+            (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Welcomed), _)
                 if !self.is_gateway(from) => {}
             (Party::Control(_), Message::Admin(Directory(listings)), Some(directory)) => {
                 directory.list(listings);
@@ -478,20 +493,20 @@ impl Endpoint {
             }
             (Party::Control(_), Message::Admin(Revoked(members)), Some(directory)) => {
                 directory.revoke(&members);
-                members.into_iter().for_each(|member| self.revoke(member));
+                self.take_revocations(members);
             }
+            (_, Message::Admin(Welcomed), _) => self.hear_gateway(self.parties[&from], false),
             (Party::Control(_), Message::Admin(Heartbeat), _) => {
                 let goal = self.parties.get(&from).and_then(|token| self.lines[token].goal);
                 if let Some(Goal::Controller(address)) = goal {
                     self.gateways.handle_heartbeat(self.now, address);
+                    self.hear_gateway(self.parties[&from], true);
                 }
             }
             (Party::Control(_), Message::Admin(Certify(certificates)), _) => {
                 self.take_certificates(certificates);
             }
             (_, Message::Admin(Certify(_) | Directory(_) | Revoked(_) | Heartbeat), _) => {}
-            // It may just have revoked itself.
-            (Party::Control(_), ..) if !self.is_up(from) => {}
             (Party::Host(_), message, _) if matches!(self.me, Party::Shard(_)) => {
                 self.hold(from, message);
             }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX};
+use baton_proto::limits::BULK_BYTES_MIN;
 use baton_proto::{DecodeError, Identity, UnknownVersion};
 
 use crate::greeting::Refusal;
@@ -39,7 +39,7 @@ pub(crate) enum Fault {
     Refusing(Refusal),
     #[error("the other end refused it: {0}")]
     Refused(Refusal),
-    #[error("a frame of {0} bytes is over the limit of {FRAME_BYTES_MAX}")]
+    #[error("a frame of {0} bytes is over the limit for its sender")]
     HugeFrame(usize),
     #[error("a bulk frame of {0} bytes is under the least, which is {BULK_BYTES_MIN}")]
     SmallBulk(usize),

@@ -18,6 +18,8 @@ const HEADER_BYTES: usize = size_of::<u32>();
 const IS_BULK: u32 = 1 << 31;
 /// How long a queue an idle connection may keep room for.
 const IDLE_QUEUE_MAX: usize = 64;
+/// Until its greeting has been judged, the other end may be a member that is shut out.
+const GREETING_BYTES_MAX: usize = 1024;
 
 /// Appends a frame that holds whatever `encode` appends, and returns the length of that.
 pub(crate) fn append(buffer: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
@@ -138,9 +140,16 @@ pub(crate) struct Deframer {
     /// The next message's bulk, and how many bytes the last of it still lacks.
     bulk: Vec<Buffer>,
     bulk_missing: usize,
+    awaits_greeting: bool,
+    /// On a message's frame, if it is lower than the usual one.
+    pub limit: Option<usize>,
 }
 
 impl Deframer {
+    pub fn for_connection() -> Self {
+        Self { awaits_greeting: true, ..Self::default() }
+    }
+
     /// Delivers each message's frame, with the bulk that came ahead of it.
     pub fn feed(
         &mut self,
@@ -153,20 +162,34 @@ impl Deframer {
                 bulk.extend(more);
                 self.bulk_missing -= more.len();
             } else if self.partial.is_empty()
-                && let Some(frame) = bytes.split_off(..needed(bytes)?)
+                && let Some(frame) = bytes.split_off(..self.needed(bytes)?)
             {
                 self.finish(frame, &mut deliver)?;
             } else {
-                let missing = needed(&self.partial)? - self.partial.len();
+                let missing = self.needed(&self.partial)? - self.partial.len();
                 self.partial.reserve_exact(missing);
                 self.partial.extend_from_slice(take_up_to(&mut bytes, missing));
-                if self.partial.len() == needed(&self.partial)? {
+                if self.partial.len() == self.needed(&self.partial)? {
                     let frame = mem::take(&mut self.partial);
                     self.finish(&frame, &mut deliver)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// How much [`Self::finish`] needs of the frame that starts with `bytes`, as far as they tell.
+    fn needed(&self, bytes: &[u8]) -> Result<usize, Fault> {
+        match header(bytes) {
+            length if self.awaits_greeting && length as usize > GREETING_BYTES_MAX => {
+                Err(Fault::BadGreeting)
+            }
+            IS_BULK.. => Ok(HEADER_BYTES),
+            length if length as usize > self.limit.unwrap_or(FRAME_BYTES_MAX) => {
+                Err(Fault::HugeFrame(length as usize))
+            }
+            length => Ok(HEADER_BYTES + length as usize),
+        }
     }
 
     /// Takes a message's whole frame, or the header of a bulk frame.
@@ -176,6 +199,7 @@ impl Deframer {
         deliver: impl FnOnce(&[u8], Vec<Buffer>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         let Some(length) = header(frame).checked_sub(IS_BULK).map(|length| length as usize) else {
+            self.awaits_greeting = false;
             return deliver(&frame[HEADER_BYTES..], mem::take(&mut self.bulk));
         };
         let total = length + self.bulk.iter().map(|bulk| bulk.len()).sum::<usize>();
@@ -197,15 +221,6 @@ fn take_up_to<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
 /// Zero until all of it has come.
 fn header(bytes: &[u8]) -> u32 {
     bytes.first_chunk().map_or(0, |header| u32::from_le_bytes(*header))
-}
-
-/// How much [`Deframer::finish`] needs of the frame that starts with `bytes`, as far as they tell.
-fn needed(bytes: &[u8]) -> Result<usize, Fault> {
-    match header(bytes) {
-        IS_BULK.. => Ok(HEADER_BYTES),
-        length if length as usize > FRAME_BYTES_MAX => Err(Fault::HugeFrame(length as usize)),
-        length => Ok(HEADER_BYTES + length as usize),
-    }
 }
 
 #[cfg(test)]

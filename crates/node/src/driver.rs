@@ -95,6 +95,7 @@ impl Driver {
         let _span = info_span!("shard", index = self.id.index).entered();
         let mut shard = self.open(store)?;
         self.take_core()?;
+        self.endpoint.await_revocations(now());
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         let (mut stop, mut departure) = (Some(stop), None);
         loop {

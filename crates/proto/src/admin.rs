@@ -36,6 +36,7 @@ pub enum AdminMessage {
     /// From a controller: where shards listen. It adds to what the member knows.
     Directory(Vec<Listing>),
     /// From a controller: members that are shut out for good. It adds to what the member knows.
+    /// From a shard it is hearsay, which counts only while no controller is heard.
     Revoked(Vec<Identity>),
     /// From a shard, every second.
     Report(Box<Report>),
@@ -71,6 +72,8 @@ pub enum AdminMessage {
     Runs(Build),
     /// From a controller to a node, whose last one it has checked: the mark to remember instead.
     CatalogMark(CatalogMark),
+    /// From a controller: the member has been told of every revocation, and will be of later ones.
+    Welcomed,
 }
 
 /// How far the catalog was once seen to have come. One that turns out to hold less than a mark is

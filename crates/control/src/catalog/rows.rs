@@ -602,6 +602,8 @@ pub struct Invitation {
     /// Whether the name may be in use already.
     pub again: bool,
     pub authority: u32,
+    pub made_s: u64,
+    /// Zero once it has been withdrawn, or found to have expired, so that no clock brings it back.
     pub expires_s: u64,
 }
 

@@ -19,23 +19,37 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tower_layer::Layer;
 
+use super::crowd::{Crowd, Place};
 use crate::failure::{Failure, Result};
 
 /// Gives each request the socket that it came on.
-#[derive(Clone, Copy)]
-pub struct Acceptor;
+#[derive(Clone)]
+pub struct Acceptor(pub Arc<Crowd>);
 
-pub struct Stream(Arc<Mutex<TcpStream>>);
+pub struct Stream(Arc<Mutex<TcpStream>>, Place);
 
 #[derive(Clone)]
-pub struct Socket(Weak<Mutex<TcpStream>>);
+pub struct Socket(Weak<Mutex<TcpStream>>, Place);
 
 #[derive(Clone)]
 pub struct Caller(Weak<Socket>);
 
+impl Socket {
+    /// The request has an admin's token.
+    pub fn vouch_for(request: &Request) {
+        request.extensions().get::<Self>().expect("the acceptor adds it").1.leave();
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.1.leave();
+    }
+}
+
 impl Caller {
     /// Adds one to the request. The second value is to be kept for as long as the server wants the
-    /// answer, since HTTP/2 can cancel one call of a connection.
+    /// answer.
     pub fn of(request: &mut Request) -> (Self, Arc<Socket>) {
         let socket: Socket = request.extensions_mut().remove().expect("the acceptor adds it");
         let wanted = Arc::new(socket);
@@ -61,11 +75,11 @@ impl<S> Accept<TcpStream, S> for Acceptor {
     type Future = Ready<io::Result<(Stream, Self::Service)>>;
 
     fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
-        ready(stream.set_nodelay(true).map(|()| {
-            let stream = Arc::new(Mutex::new(stream));
-            let service = Extension(Socket(Arc::downgrade(&stream))).layer(service);
-            (Stream(stream), service)
-        }))
+        let (tuned, stream) = (stream.set_nodelay(true), Arc::new(Mutex::new(stream)));
+        let place = self.0.enter(&stream);
+        let service = Extension(Socket(Arc::downgrade(&stream), place.clone())).layer(service);
+        let stream = Stream(stream, place);
+        ready(tuned.map(|()| (stream, service)))
     }
 }
 

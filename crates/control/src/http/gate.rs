@@ -12,6 +12,7 @@ use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use super::caller::Socket;
 use super::extract::malformed;
 use super::{BODY_BYTES_MAX, Caller};
 use crate::controller::Controller;
@@ -95,7 +96,9 @@ impl Gate {
             return Ok(next.run(request).await);
         }
         let admin = holder(&self.admin_tokens, request.headers());
-        if admin.is_none() && holder(&self.read_tokens, request.headers()).is_none() {
+        if admin.is_some() {
+            Socket::vouch_for(&request);
+        } else if holder(&self.read_tokens, request.headers()).is_none() {
             return Err(Failure::Unauthorized);
         }
         if matches!(*request.method(), Method::GET | Method::HEAD) {

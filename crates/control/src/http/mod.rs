@@ -1,13 +1,16 @@
 //! The HTTP API.
 
 mod caller;
+mod crowd;
 mod extract;
 mod gate;
 mod routes;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
@@ -19,10 +22,14 @@ use baton_api::{ApiError, Code};
 
 use self::caller::Acceptor;
 pub use self::caller::Caller;
+use self::crowd::Crowd;
 use crate::Config;
 use crate::controller::Controller;
 use crate::failure::Failure;
 
+/// How long a connection may be idle, or take over a request's headers.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
+const HEAD_BYTES_MAX: usize = 16 * 1024;
 const BODY_BYTES_MAX: usize = 64 * 1024;
 /// A pileup may open thousands of connections in one second.
 const BACKLOG: u32 = 16 * 1024;
@@ -43,13 +50,26 @@ pub async fn serve(
     tls: Option<rustls::ServerConfig>,
     router: Router,
 ) -> io::Result<()> {
-    let (server, service) = (axum_server::from_tcp(listener)?, router.into_make_service());
+    // One connection of HTTP/2 could hold hundreds of requests.
+    let mut server =
+        axum_server::from_tcp(listener)?.http1_only().first_request_timeout(HEAD_TIMEOUT);
+    server.http_builder().http1().header_read_timeout(HEAD_TIMEOUT).max_buf_size(HEAD_BYTES_MAX);
+    let (crowd, router) = (Arc::new(Crowd::new()), router.with_state::<()>(()));
+    let acceptor = Acceptor(crowd.clone());
+    // The server waits for this before it accepts the next connection.
+    let service = tower::service_fn(move |_: SocketAddr| {
+        let (crowd, router) = (crowd.clone(), router.clone());
+        async move {
+            crowd.make_room().await;
+            Ok::<_, Infallible>(router)
+        }
+    });
     match tls {
         Some(tls) => {
             let tls = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls)));
-            server.acceptor(tls.acceptor(Acceptor)).serve(service).await
+            server.acceptor(tls.acceptor(acceptor)).serve(service).await
         }
-        None => server.acceptor(Acceptor).serve(service).await,
+        None => server.acceptor(acceptor).serve(service).await,
     }
 }
 

@@ -2,34 +2,43 @@
 //!
 //! An admin invites one name, in certain roles. The token is good for one key in each role, for a
 //! short while, and under the present authority only. The catalog keeps just its digest.
+//!
+//! A row is never deleted, since a late copy of the commit that made it would then make it again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use baton_api::{self as api, ControllerSecrets, JoinToken};
 use baton_net::{Authority, Fingerprint, PublicKey, unix_s};
 use baton_proto::admin::Certificates;
 use baton_proto::{Identity, Role};
+use parking_lot::Mutex;
 
 use super::signer::Signer;
 use crate::Config;
-use crate::catalog::rows::{Holding, Invitation, Presence, member_key};
+use crate::catalog::rows::{Holding, Host, Invitation, Presence, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
 
 const VALID_DEFAULT_S: u64 = 15 * 60;
 const VALID_MAX_S: u64 = 24 * 3600;
+/// How far the clock of the controller that is asked may be behind that of the one that invited.
+const SKEW_MAX_S: u64 = 300;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Invitations {
     signer: Arc<Signer>,
     catalog: Catalog,
     config: Config,
+    /// When this process first saw each open invitation, by its name and the time of its making.
+    seen: Mutex<HashMap<(String, u64), Instant>>,
 }
 
 impl Invitations {
     pub fn new(config: &Config, signer: Arc<Signer>, catalog: Catalog) -> Self {
-        Self { signer, catalog, config: config.clone() }
+        Self { signer, catalog, config: config.clone(), seen: Mutex::default() }
     }
 
     pub async fn invite(&self, new: &api::NewInvitation) -> Result<api::Invitation> {
@@ -44,22 +53,24 @@ impl Invitations {
         }
         let mut transaction = self.catalog.transaction();
         let authority = self.signer.read(&mut transaction).await?.authority;
-        let secret = format!("{:032x}", rand::random::<u128>());
+        let (secret, made_s) = (new_secret(), unix_s());
         let invitation = Invitation {
             name: new.name.clone(),
             digest: Fingerprint::of(secret.as_bytes()),
             keys: new.roles.iter().map(|&role| (role.into(), None)).collect(),
             again: new.again,
             authority: authority.number(),
-            expires_s: unix_s() + valid_for_s,
+            made_s,
+            expires_s: made_s + valid_for_s,
         };
         for &role in invitation.keys.keys() {
-            check_free(&mut transaction, &Identity::new(role, &new.name), new.again).await?;
+            self.check_free(&mut transaction, &Identity::new(role, &new.name), new.again).await?;
         }
         // Or a late copy of this commit would make a used token good again.
         transaction.get::<Invitation>(&new.name).await?;
         transaction.put(&invitation);
         transaction.commit().await?;
+        self.age(&invitation);
         let token = JoinToken {
             name: invitation.name,
             roles: invitation.keys.into_keys().collect(),
@@ -73,14 +84,64 @@ impl Invitations {
     pub async fn withdraw(&self, name: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         if let Some(invitation) = transaction.get::<Invitation>(name).await? {
-            transaction.delete(&invitation);
+            let digest = Fingerprint::of(new_secret().as_bytes());
+            transaction.put(&Invitation { digest, expires_s: 0, ..invitation });
             transaction.commit().await?;
         }
         Ok(())
     }
 
+    /// Ends the invitations whose time is up, for ever.
+    pub async fn keep_sweeping(&self) {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            // What fails is tried again in the next round.
+            drop(self.sweep(unix_s()).await);
+        }
+    }
+
+    async fn sweep(&self, now_s: u64) -> Result<()> {
+        let mut open = self.catalog.all::<Invitation>("").await?;
+        open.retain(|invitation| invitation.expires_s > 0);
+        for Invitation { name, .. } in open.iter().filter(|it| self.has_expired(it, now_s)) {
+            let mut transaction = self.catalog.transaction();
+            if let Some(over) =
+                transaction.get(name).await?.filter(|it| self.has_expired(it, now_s))
+            {
+                self.end(transaction, over).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn end(&self, mut transaction: Transaction, invitation: Invitation) -> Result<()> {
+        let key = (invitation.name.clone(), invitation.made_s);
+        if invitation.expires_s > 0 {
+            transaction.put(&Invitation { expires_s: 0, ..invitation });
+            transaction.commit().await?;
+        }
+        self.seen.lock().remove(&key);
+        Ok(())
+    }
+
+    /// By the calendar, or by a clock that can't be set back.
+    fn has_expired(&self, invitation: &Invitation, now_s: u64) -> bool {
+        let &Invitation { made_s, expires_s, .. } = invitation;
+        expires_s <= now_s || self.age(invitation).as_secs() >= expires_s - made_s
+    }
+
+    /// At least.
+    fn age(&self, invitation: &Invitation) -> Duration {
+        let key = (invitation.name.clone(), invitation.made_s);
+        self.seen.lock().entry(key).or_insert_with(Instant::now).elapsed()
+    }
+
     /// Anyone may call this. Until the secret has matched, it says nothing and does little.
     pub async fn join(&self, join: &api::Join) -> Result<api::Joined> {
+        self.join_at(join, unix_s()).await
+    }
+
+    async fn join_at(&self, join: &api::Join, now_s: u64) -> Result<api::Joined> {
         check_name(&join.name)?;
         let member = Identity::new(join.role.into(), &join.name);
         let mut transaction = self.catalog.transaction();
@@ -88,8 +149,11 @@ impl Invitations {
             .filter(|invitation| invitation.digest == Fingerprint::of(join.secret.as_bytes()))
             .ok_or(Failure::Uninvited("is unknown, or has been withdrawn or replaced"))?;
         let signing = self.signer.read(&mut transaction).await?;
-        if invitation.expires_s <= unix_s() {
+        if self.has_expired(&invitation, now_s) {
+            self.end(transaction, invitation).await?;
             return Err(Failure::Uninvited("has expired"));
+        } else if invitation.made_s > now_s + SKEW_MAX_S {
+            return Err(Failure::Uninvited("is from the future: see to the controllers' clocks"));
         } else if invitation.authority != signing.authority.number() {
             return Err(Failure::Uninvited("is from before the authority was replaced"));
         }
@@ -103,7 +167,7 @@ impl Invitations {
             Some(Some(first)) if first == key.fingerprint() => true,
             Some(Some(_)) => return Err(Failure::Uninvited("has been used, by another machine")),
         };
-        check_free(&mut transaction, &member, invitation.again || is_repeat).await?;
+        self.check_free(&mut transaction, &member, invitation.again || is_repeat).await?;
 
         let Certificates { chain, trusted } = signing.certify(&member, &key)?;
         transaction.put(&Holding::new(&signing.trust.verify(&chain)?, &signing.trust));
@@ -134,16 +198,111 @@ impl Invitations {
         let authority = authority.to_pem();
         ControllerSecrets { authority, admin_tokens, read_tokens, etcd, etcd_authority }
     }
+
+    /// A revoked name is never given out again, and one that is in use only on purpose.
+    async fn check_free(
+        &self,
+        transaction: &mut Transaction,
+        member: &Identity,
+        again: bool,
+    ) -> Result<()> {
+        let key = member_key(member);
+        if transaction.get::<Identity>(&key).await?.is_some() {
+            Err(Failure::Revoked(member.clone()))
+        } else if transaction.get::<Holding>(&key).await?.is_some() && !again {
+            Err(Failure::HasJoined(member.clone()))
+        } else if let Some(other) = self.namesake(member).await? {
+            Err(Failure::Collision(member.clone(), other))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Another name with the same id, which is all that nodes know a member by. Of two that are
+    /// invited at once, each finds the other's invitation when it joins.
+    async fn namesake(&self, member: &Identity) -> Result<Option<String>> {
+        let (catalog, role) = (&self.catalog, member.role);
+        // A join uses its invitation and records its key at once, so this order misses neither.
+        let invited = catalog.all::<Invitation>("").await?.into_iter();
+        let invited = invited.filter(|it| it.expires_s > 0 && it.keys.contains_key(&role));
+        let hosts = catalog.all::<Host>("").await?.into_iter();
+        let mut all = (invited.map(|it| Identity::new(role, it.name)))
+            .chain(hosts.map(|it| Identity::new(Role::Host, it.name)))
+            .chain(catalog.all::<Holding>("").await?.into_iter().map(|it| it.member))
+            .chain(catalog.all::<Identity>("").await?);
+        Ok(all.find(|it| it != member && it.party(0) == member.party(0)).map(|it| it.name))
+    }
 }
 
-/// A revoked name is never given out again, and one that is in use only on purpose.
-async fn check_free(transaction: &mut Transaction, member: &Identity, again: bool) -> Result<()> {
-    let key = member_key(member);
-    if transaction.get::<Identity>(&key).await?.is_some() {
-        Err(Failure::Revoked(member.clone()))
-    } else if transaction.get::<Holding>(&key).await?.is_some() && !again {
-        Err(Failure::HasJoined(member.clone()))
-    } else {
-        Ok(())
+fn new_secret() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_net::{Credentials, Key};
+    use serde_json::json;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    struct Invited {
+        invitations: Invitations,
+        join: api::Join,
+        _folder: TempDir,
+    }
+
+    async fn invite(valid_for_s: u64) -> Invited {
+        let folder = TempDir::new().unwrap();
+        let (path, me) = (folder.path(), Identity::new(Role::Control, "c1"));
+        Authority::generate().unwrap().issue(&me, path).unwrap();
+        let config = json!({
+            "name": "c1", "address": "127.0.0.1", "credentials": path, "data": path,
+            "port": 1, "api_port": 2, "metrics_port": 3, "admin_tokens": {},
+        });
+        let config = serde_json::from_value(config).unwrap();
+        let signer = Signer::open(&config, Credentials::load(path).unwrap()).unwrap();
+        let catalog = Catalog::embedded(&path.join("catalog")).unwrap();
+        let invitations = Invitations::new(&config, signer.into(), catalog);
+
+        let new = json!({ "name": "h7", "roles": ["host"], "valid_for_s": valid_for_s });
+        let invited = invitations.invite(&serde_json::from_value(new).unwrap()).await.unwrap();
+        let JoinToken { name, secret, .. } = invited.token.parse().unwrap();
+        let request = Key::open(&path.join("h7")).unwrap().request().unwrap();
+        let join = api::Join { role: api::Role::Host, name, secret, request };
+        Invited { invitations, join, _folder: folder }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_withdrawn_invitation_is_not_brought_back_by_a_late_copy_of_its_commit() {
+        let Invited { invitations, join, .. } = &invite(600).await;
+        let row = invitations.catalog.get::<Invitation>("h7").await.unwrap().unwrap();
+        invitations.withdraw("h7").await.unwrap();
+        // The copy expects to find no row.
+        let mut late = invitations.catalog.transaction();
+        if late.get::<Invitation>("h7").await.unwrap().is_none() {
+            late.put(&row);
+            late.commit().await.unwrap();
+        }
+        assert!(matches!(invitations.join(join).await, Err(Failure::Uninvited(_))));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_invitation_that_has_expired_stays_so_when_the_clock_goes_back() {
+        let later_s = unix_s() + 3600;
+        let (tried, unused) = (invite(600).await, invite(600).await);
+        assert!(tried.invitations.join_at(&tried.join, later_s).await.is_err());
+        unused.invitations.sweep(later_s).await.unwrap();
+        for Invited { invitations, join, .. } in [&tried, &unused] {
+            assert_eq!(invitations.join(join).await.err(), Some(Failure::Uninvited("has expired")));
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_clock_that_is_set_back_does_not_lengthen_an_invitations_life() {
+        let (now_s, Invited { invitations, join, .. }) = (unix_s(), &invite(1).await);
+        assert!(invitations.join_at(join, now_s - 3600).await.is_err());
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(invitations.join_at(join, now_s).await.is_err());
     }
 }

@@ -11,7 +11,7 @@ use baton_proto::admin::{Cause, Report};
 use baton_proto::health::Verdict;
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::peer::Space;
-use baton_proto::{ControlId, Generation, Identity, ShardId, VolumeId};
+use baton_proto::{ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::Roster;
@@ -24,6 +24,8 @@ const REPORTS_MISSED_MAX: u32 = 4;
 /// How many reports a shard's load is averaged over, roughly.
 const SMOOTHING: f64 = 10.0;
 const TURNED_AWAY_MAX: usize = 64;
+/// No honest report names a higher id or generation, and to follow one would use the numbers up.
+const NUMBER_MAX: u64 = 1 << 47;
 
 pub struct Fleet {
     inner: Mutex<Inner>,
@@ -103,6 +105,9 @@ impl Fleet {
         let mut inner = self.inner.lock();
         announce();
         let old = std::mem::replace(&mut inner.roster, roster);
+        if old.revoked != inner.roster.revoked {
+            inner.review_last_generation();
+        }
         if old.nodes != inner.roster.nodes {
             inner.placer = Placer::new(&sites(&inner.roster), rand::random());
             let shards: Vec<_> = inner.sightings.keys().copied().collect();
@@ -128,7 +133,11 @@ impl Fleet {
         let is_planned = |cause| matches!(cause, Cause::Founded | Cause::HandedOver);
         let has_failed_over = report.takeovers.iter().any(|takeover| !is_planned(takeover.cause));
         inner.unsettled = inner.unsettled.max(if has_failed_over { now } else { since });
-        inner.last_generation = inner.last_generation.max(report.last_generation);
+        if report.last_generation > inner.last_generation
+            && inner.believes(shard, report.last_generation.0)
+        {
+            inner.last_generation = report.last_generation;
+        }
         inner
             .sightings
             .insert(shard, Sighting { report, up: true, at: now, since, smoothed_requests });
@@ -165,6 +174,7 @@ impl Fleet {
         let mut inner = self.inner.lock();
         (inner.started, inner.unsettled) = (Instant::now(), Instant::now());
         let started = inner.started;
+        inner.review_last_generation();
         inner.sightings.values_mut().filter(|it| !it.up).for_each(|it| it.at = started);
         inner.turned_away.retain(|_, why| !matches!(why, Failure::Stranger(_)));
     }
@@ -232,7 +242,7 @@ impl Fleet {
     /// The highest volume id in any shard's latest report.
     pub fn last_volume(&self) -> VolumeId {
         let inner = self.inner.lock();
-        inner.sightings.values().map(|last| last.report.last_volume).max().unwrap_or_default()
+        VolumeId(inner.highest(|report| report.last_volume.0))
     }
 
     /// The highest generation that any shard has reported.
@@ -270,6 +280,23 @@ impl Fleet {
 }
 
 impl Inner {
+    fn believes(&self, shard: ShardId, number: u64) -> bool {
+        let is_its = |it: &Identity| it.party(shard.index) == Party::Shard(shard);
+        number <= NUMBER_MAX && !self.roster.revoked.iter().any(is_its)
+    }
+
+    /// Of the latest reports. A revoked node may have got in while the catalog was old.
+    fn highest(&self, of: fn(&Report) -> u64) -> u64 {
+        self.sightings.iter().fold(0, |highest, (&shard, it)| match of(&it.report) {
+            number if number > highest && self.believes(shard, number) => number,
+            _ => highest,
+        })
+    }
+
+    fn review_last_generation(&mut self) {
+        self.last_generation = Generation(self.highest(|report| report.last_generation.0));
+    }
+
     fn away_for(&self, shard: ShardId) -> Option<Duration> {
         match self.sightings.get(&shard) {
             Some(sighting) => (!sighting.up).then(|| sighting.at.elapsed()),
@@ -334,4 +361,26 @@ fn sites(roster: &Roster) -> Vec<Site> {
     let site =
         |node: &Node| Site { node: node.id(), rack: node.rack.clone(), shards: node.cores() };
     nodes.into_iter().map(site).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{NodeId, Role};
+
+    use super::*;
+
+    #[test]
+    fn the_counters_follow_no_number_of_a_revoked_nodes_and_none_that_would_use_them_up() {
+        let fleet = Fleet::new();
+        for (node, number) in [("n1", 7), ("n2", u64::MAX - 1), ("n3", 1 << 40)] {
+            let (last_volume, last_generation) = (VolumeId(number), Generation(number));
+            let report = Report { last_volume, last_generation, ..Report::default() };
+            fleet.note_report(ShardId { node: NodeId::named(node), index: 1 }, report.into());
+        }
+        let highest = || [fleet.last_volume().0, fleet.last_generation().0];
+        assert_eq!(highest(), [1 << 40; 2]);
+        let revoked = [Identity::new(Role::Node, "n3")].into();
+        fleet.set_roster(Roster { revoked, ..Roster::default() }.into(), || {});
+        assert_eq!(highest(), [7; 2]);
+    }
 }

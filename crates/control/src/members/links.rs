@@ -30,6 +30,7 @@ const NOTICES_MAX: usize = 16 * 1024;
 enum Order {
     Revoke(Identity),
     DialPeers(BTreeSet<SocketAddr>),
+    Open,
 }
 
 pub struct Links {
@@ -41,6 +42,7 @@ pub struct Links {
 }
 
 impl Links {
+    /// Takes the port. Nobody is answered until [`open`](Self::open).
     pub fn listen(
         credentials: &Credentials,
         version: &ClusterVersion,
@@ -56,7 +58,8 @@ impl Links {
             hung: Mutex::default(),
         });
         let (notices, receiver) = mpsc::channel(NOTICES_MAX);
-        let driver = Driver { links: links.clone(), poll, endpoint, peers: BTreeSet::new() };
+        let driver =
+            Driver { links: links.clone(), poll, endpoint, peers: BTreeSet::new(), is_open: false };
         std::thread::Builder::new().name("links".into()).spawn(move || {
             if let Err(error) = driver.run(&notices) {
                 tracing::error!(%error, "can't wait for members");
@@ -113,6 +116,11 @@ impl Links {
 
     pub fn revoke(&self, member: Identity) {
         self.order(Order::Revoke(member));
+    }
+
+    /// To be called once it has been told of every revocation in the catalog.
+    pub fn open(&self) {
+        self.order(Order::Open);
     }
 
     /// Keeps a connection to each of these controllers, and dials no other.
@@ -235,6 +243,7 @@ struct Driver {
     endpoint: Endpoint,
     /// Those that it dials.
     peers: BTreeSet<SocketAddr>,
+    is_open: bool,
 }
 
 impl Driver {
@@ -243,7 +252,7 @@ impl Driver {
         loop {
             let deadline = self.links.switchboard.lock().poll_timeout();
             let timeout = baton_net::until(deadline.min(self.endpoint.poll_timeout()));
-            match self.poll.poll(&mut events, timeout) {
+            match self.poll.poll(&mut events, timeout.filter(|_| self.is_open)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
@@ -260,9 +269,12 @@ impl Driver {
 
     fn turn(&mut self) -> Vec<Notice> {
         let now = now();
-        self.endpoint.receive(now);
         let orders = std::mem::take(&mut *self.links.orders.lock());
         orders.into_iter().for_each(|order| self.obey(order));
+        if !self.is_open {
+            return Vec::new();
+        }
+        self.endpoint.receive(now);
 
         let mut board = self.links.switchboard.lock();
         while let Some(event) = self.endpoint.poll_event() {
@@ -294,6 +306,7 @@ impl Driver {
 
     fn obey(&mut self, order: Order) {
         match order {
+            Order::Open => self.is_open = true,
             Order::Revoke(member) => self.endpoint.revoke(member),
             Order::DialPeers(peers) => {
                 self.peers.difference(&peers).for_each(|&it| self.endpoint.forget_controller(it));

@@ -16,6 +16,7 @@ mod peers;
 mod reception;
 mod registrar;
 mod roster;
+mod screening;
 mod switchboard;
 mod targets;
 mod versions;

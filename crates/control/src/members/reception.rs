@@ -79,6 +79,10 @@ impl Reception {
             return;
         };
         let controller = &self.controller;
+        // It may have spoken just before its connection was closed.
+        if controller.fleet.roster().revoked.contains(identity) {
+            return;
+        }
         match (member, said) {
             (
                 Party::Shard(shard),

@@ -73,6 +73,7 @@ impl Registrar {
     /// Tells a machine that has just connected all that it needs of the roster.
     pub fn welcome(&self, machine: Machine) {
         self.tell(machine, &self.fleet.roster().news_since(&Roster::default()));
+        self.tell(machine, &[AdminMessage::Welcomed]);
     }
 
     /// The catalog has been found to be current, perhaps after a rebuild.

@@ -12,7 +12,7 @@
 //!   says that it has left
 //! ```
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ use baton_proto::limits::{GATEWAY_HEARTBEAT_INTERVAL, GATEWAY_SILENCE};
 use baton_proto::{ControlId, HostId, Identity, Message, NodeId, Party, Reply, ShardId, Time};
 use tokio::sync::oneshot;
 
+use super::screening::screen;
+
 /// A member that owes an answer, and has said nothing at all for this long, is not waited for.
 const SILENCE: Duration = Duration::from_millis(300);
 /// How often a shard that owes an answer is pinged.
@@ -30,6 +32,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const REDIAL_TIME: Duration = GATEWAY_SILENCE.saturating_mul(2);
 /// Keeps a list of members well within a frame.
 const LINKED_MAX: usize = 64 * 1024;
+/// How many of the peers' calls a host may leave unanswered before the oldest is forgotten.
+const OWED_MAX: usize = 4096;
 
 /// What has a connection of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +76,8 @@ struct Member {
     /// When the first call was made since the member last said anything.
     unheard_since: Option<Time>,
     pinged: Time,
+    /// A host's: the tags of the peers' calls that we have passed on, and that it has yet to answer.
+    owed: VecDeque<u64>,
 }
 
 struct Peer {
@@ -269,11 +275,16 @@ impl Switchboard {
                 self.notices.push(Notice::Said(connection, said));
             }
             (Machine::Node(_), _) => {}
-            (Machine::Host(_), message) => {
-                ControlMessage::of(message)
-                    .into_iter()
-                    .for_each(|it| self.hear_member(connection, it));
-            }
+            (Machine::Host(host), message) => match screen(message).map(ControlMessage::Admin) {
+                Some(said)
+                    if answered_tag(&said).is_none_or(|it| self.take_owed(connection, it)) =>
+                {
+                    self.hear_member(connection, said);
+                }
+                // Its caller may have given up.
+                Some(_) => {}
+                None => tracing::warn!(member = %host, "a message out of place"),
+            },
         }
     }
 
@@ -318,6 +329,23 @@ impl Switchboard {
         self.members.get(&member).is_some_and(|it| it.routes.last() == Some(&Route::Direct))
     }
 
+    fn note_owed(&mut self, member: Party, call: &ControlMessage) {
+        if let (Party::Host(_), ControlMessage::Admin(AdminMessage::Command { tag, .. })) =
+            (member, call)
+            && let Some(Member { owed, .. }) = self.members.get_mut(&member)
+        {
+            owed.drain(..(owed.len() + 1).saturating_sub(OWED_MAX));
+            owed.push_back(*tag);
+        }
+    }
+
+    /// Whether a host may answer with this tag. It could otherwise fill our connections to the peers.
+    fn take_owed(&mut self, host: Party, tag: u64) -> bool {
+        let Some(Member { owed, calls, .. }) = self.members.get_mut(&host) else { return false };
+        let at = owed.iter().position(|it| *it == tag);
+        at.and_then(|at| owed.remove(at)).is_some() || calls.contains_key(&tag)
+    }
+
     /// A message from a member whose gateway this is.
     fn hear_member(&mut self, member: Party, message: ControlMessage) {
         let prefix = answered_tag(&message).map(|tag| (tag >> u32::BITS) as u32);
@@ -345,6 +373,7 @@ impl Switchboard {
                 if message == ControlMessage::Pong || answered_tag(&message).is_some() {
                     self.take_answer(member, message);
                 } else if self.is_gateway_of(member) && is_call(&message) {
+                    self.note_owed(member, &message);
                     self.send(member, message);
                 }
             }

@@ -110,7 +110,8 @@ impl Parts {
         let surveyed = Surveyed::gather(&self.catalog, &self.links, &self.targets).await?;
         let mut report = surveyed.report();
         let Some(mut rewrite) = rewrite else { return Ok(report) };
-        if !report.missing.is_empty() && !options.accept_incomplete {
+        let may_go_on = options.accept_incomplete || surveyed.contents.rests_on_hosts;
+        if !report.missing.is_empty() && !may_go_on {
             report.absent.truncate(NAMED_MAX);
             let absent =
                 if report.absent.is_empty() { "none".into() } else { report.absent.join(", ") };

@@ -3,9 +3,11 @@
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::io::{self, Read};
+use std::rc::Rc;
 
-use baton_core::agent::Completion;
+use baton_core::agent::{Completion, IO_BYTES_MAX};
 use baton_proto::{Generation, VolumeId};
 use bytes::{Buf, Bytes};
 use mio::net::UnixStream;
@@ -17,6 +19,12 @@ use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
 /// A client that leaves this much of its replies unread is not read from either.
 const UNSENT_BYTES_MAX: usize = 2 * 1024 * 1024;
+/// While one attachment's clients hold this much between them, none begins another request.
+const HELD_BYTES_MAX: usize = 2 * IO_BYTES_MAX as usize;
+
+/// What an attachment's clients hold outside the agent's window: writes that are still arriving,
+/// and replies that have not been read.
+pub type Held = Rc<Cell<usize>>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -57,6 +65,17 @@ pub struct Client {
     unanswered: usize,
     outbox: Outbox,
     awaits_writable: bool,
+    /// Its attachment's, and its own part of that.
+    held: Held,
+    held_bytes: usize,
+    /// How often it has been found holding memory since it last moved a byte.
+    idle_reviews: u32,
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.held.set(self.held.get() - self.held_bytes);
+    }
 }
 
 impl Client {
@@ -81,7 +100,33 @@ impl Client {
             unanswered: 0,
             outbox,
             awaits_writable: false,
+            held: Held::default(),
+            held_bytes: 0,
+            idle_reviews: 0,
         })
+    }
+
+    /// For a new client.
+    pub fn sharing(mut self, held: &Held) -> Self {
+        self.held = held.clone();
+        self
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.held.get() >= HELD_BYTES_MAX
+    }
+
+    /// Returns at how many reviews in a row it has held memory of a crowded attachment's, unmoving.
+    pub fn review(&mut self) -> u32 {
+        let is_in_the_way = self.is_crowded() && self.held_bytes > 0;
+        self.idle_reviews = if is_in_the_way { self.idle_reviews + 1 } else { 0 };
+        self.idle_reviews
+    }
+
+    fn recount(&mut self) {
+        let arriving = self.receiving.as_ref().map_or(0, |(_, data)| data.capacity());
+        let before = std::mem::replace(&mut self.held_bytes, arriving + self.outbox.len());
+        self.held.set(self.held.get() - before + self.held_bytes);
     }
 
     pub fn terms_mut(&mut self) -> Option<&mut Terms> {
@@ -113,6 +158,7 @@ impl Client {
             Phase::Transmission(terms) => has_room(terms.volume),
             Phase::Handshake(_) => true,
         };
+        let has_room = has_room && !self.is_crowded();
         self.receiving.is_some() || (has_room && self.outbox.len() < UNSENT_BYTES_MAX)
     }
 
@@ -158,12 +204,18 @@ impl Client {
         };
         terms.reply(request, result, &mut self.outbox);
         self.unanswered -= 1;
+        self.recount();
     }
 
     /// Asks to hear of room in the socket only while it lacks some. Otherwise each reply that the
     /// client reads would wake us.
     pub fn send(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        let unsent = self.outbox.len();
         self.outbox.write_to(&mut self.stream)?;
+        if self.outbox.len() < unsent {
+            self.idle_reviews = 0;
+        }
+        self.recount();
         if self.awaits_writable == self.outbox.is_empty() {
             self.awaits_writable ^= true;
             let both = Interest::READABLE | Interest::WRITABLE;
@@ -221,6 +273,7 @@ impl Client {
             }
             _ => self.receiving = Some((request, data)),
         }
+        self.recount();
     }
 
     /// A short read has emptied the socket, which spares the call that would say so.
@@ -233,6 +286,9 @@ impl Client {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             other => other?,
         };
+        if length > 0 {
+            self.idle_reviews = 0;
+        }
         self.is_readable = length == wanted || (self.is_shut && length > 0);
         Ok(length)
     }

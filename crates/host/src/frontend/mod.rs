@@ -6,6 +6,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use baton_core::agent::{Agent, Completion, DiskKey, IoError};
 use baton_proto::admin::{Export, Latencies};
@@ -17,7 +18,7 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
-use crate::client::{Client, ClientError, Intake};
+use crate::client::{Client, ClientError, Held, Intake};
 use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
@@ -27,6 +28,9 @@ use crate::sockets::Sockets;
 const SCRATCH_BYTES: usize = 64 * 1024;
 /// So that one VM can't use up the descriptors of all.
 const CLIENTS_PER_GENERATION_MAX: usize = 256;
+/// A client that keeps another waiting for memory, and moves no byte in so many reviews, is closed.
+const IDLE_REVIEWS_MAX: u32 = 30;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Door {
     token: Token,
@@ -35,6 +39,7 @@ struct Door {
     disks: Vec<Offered>,
     /// The client that made each disk's latest request.
     last_askers: FxHashMap<VolumeId, Token>,
+    held: Held,
 }
 
 impl Door {
@@ -75,6 +80,8 @@ pub struct Frontend {
     with_input: Vec<Token>,
     with_output: Vec<Token>,
     scratch: Box<[u8]>,
+    /// Set while a client waits for memory that others hold.
+    review_at: Option<Time>,
 }
 
 impl Frontend {
@@ -92,6 +99,7 @@ impl Frontend {
             with_input: Vec::new(),
             with_output: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
+            review_at: None,
         }
     }
 
@@ -114,8 +122,8 @@ impl Frontend {
             door.disks = disks;
         } else {
             let token = self.next_token();
-            let last_askers = FxHashMap::default();
-            self.doors.insert(generation, Door { token, listener: None, disks, last_askers });
+            let (last_askers, held) = Default::default();
+            self.doors.insert(generation, Door { token, listener: None, disks, last_askers, held });
         }
     }
 
@@ -157,14 +165,28 @@ impl Frontend {
         clients.any(|client| may_proceed(client, agent))
     }
 
+    pub fn poll_timeout(&self) -> Time {
+        self.review_at.into_iter().fold(self.latencies.poll_timeout(), Time::min)
+    }
+
     /// Gives each client that has input one turn.
     pub fn receive(&mut self, now: Time, agent: &mut Agent) {
+        if self.review_at.take_if(|at| *at <= now).is_some() {
+            self.clients.retain(|_, client| {
+                let is_stuck = client.review() >= IDLE_REVIEWS_MAX;
+                if is_stuck {
+                    warn!(generation = %client.generation, "closing a client that has stopped half-way");
+                }
+                !is_stuck
+            });
+        }
         let mut with_input = std::mem::take(&mut self.with_input);
         // Whoever comes first gets the room that there is.
         let shift = with_input.len().min(1);
         with_input.rotate_left(shift);
         with_input.retain(|&token| self.receive_from(token, now, agent));
         self.with_input = with_input;
+        self.watch_crowds(now);
         for (id, errno) in std::mem::take(&mut self.requests.refused) {
             self.reply(now, id, Err(errno));
         }
@@ -196,6 +218,12 @@ impl Frontend {
             }
         }
         self.metrics.set_served(self.doors.len(), self.clients.len());
+    }
+
+    fn watch_crowds(&mut self, now: Time) {
+        if self.with_input.iter().filter_map(|it| self.clients.get(it)).any(Client::is_crowded) {
+            self.review_at.get_or_insert(now + REVIEW_INTERVAL);
+        }
     }
 
     /// Says whether the client still has input.
@@ -234,6 +262,9 @@ impl Frontend {
         }
         if let Some(client) = self.clients.get_mut(&pending.client) {
             client.reply(&pending.request, result);
+            if client.is_crowded() {
+                self.review_at.get_or_insert(now + REVIEW_INTERVAL);
+            }
             self.with_output.push(pending.client);
         }
     }
@@ -258,7 +289,7 @@ impl Frontend {
         let token = self.next_token();
         match Client::new(generation, stream, &self.registry, token) {
             Ok(client) => {
-                self.clients.insert(token, client);
+                self.clients.insert(token, client.sharing(&self.doors[&generation].held));
                 self.with_output.push(token);
             }
             Err(error) => warn!(%generation, %error, "can't serve a client"),

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
 
+use baton_proto::limits::{BULK_BYTES_MIN, FRAME_BYTES_MAX};
 use baton_proto::{Identity, Link, NodeId, Party, Role, ShardId, Time, Version};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
@@ -27,6 +28,10 @@ const BYTES_PER_STEP: usize = 8 * 1024;
 const ACCEPTS_PER_TURN: usize = 32;
 /// More than this many handshakes wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 1024;
+/// A message can take forty times its frame in memory, so a host's are kept short: those to a shard,
+/// apart from their bulk, and those to a controller.
+const REQUEST_FRAME_BYTES_MAX: usize = 2 * BULK_BYTES_MIN;
+const ANSWER_FRAME_BYTES_MAX: usize = FRAME_BYTES_MAX / 4;
 
 impl Endpoint {
     /// A turn's worth of opening lines.
@@ -41,7 +46,7 @@ impl Endpoint {
             self.dial(goal);
         }
         for _ in 0..ACCEPTS_PER_TURN * self.turn_length() + extra {
-            if self.now < self.accept_at {
+            if self.now < self.next_accept() {
                 break;
             }
             self.accept_at = self.accept();
@@ -50,6 +55,10 @@ impl Endpoint {
             let Some(token) = self.readable.strangers.pop_front() else { break };
             self.read(token);
         }
+    }
+
+    pub(super) fn next_accept(&self) -> Time {
+        if self.revocations.is_waiting() { NEVER } else { self.accept_at }
     }
 
     pub(super) fn is_crowded(&self) -> bool {
@@ -128,6 +137,7 @@ impl Endpoint {
             since: self.now,
             watch: Watch::default(),
             pushback: Default::default(),
+            briefing: Default::default(),
             to_read: false,
             to_write: false,
         });
@@ -143,6 +153,11 @@ impl Endpoint {
         let Some(identity) = line.connection.peer()? else { return Ok(()) };
         if let Stage::Securing = line.stage {
             self.line(token).stage = Stage::Greeting(identity.clone());
+            if identity.role == Role::Host {
+                let is_shard = matches!(self.me, Party::Shard(_));
+                let bytes = if is_shard { REQUEST_FRAME_BYTES_MAX } else { ANSWER_FRAME_BYTES_MAX };
+                self.line(token).connection.limit_frames(bytes);
+            }
             if let Some(goal) = goal {
                 check_answerer(goal, &identity)?;
                 self.say_hello(token)?;
@@ -157,7 +172,7 @@ impl Endpoint {
         if matches!(goal, Some(Goal::Shard(wanted)) if party != Party::Shard(wanted)) {
             return Err(Fault::Impostor(identity));
         }
-        self.judge(token, &identity, party, &hello).map_err(Fault::Refusing)?;
+        self.judge(token, party, &hello).map_err(Fault::Refusing)?;
         if goal.is_none() {
             self.say_hello(token)?;
         }
@@ -174,14 +189,8 @@ impl Endpoint {
         line.connection.greet(self.version.spoken(), Greeting::Hello(hello), &mut self.scratch)
     }
 
-    fn judge(
-        &self,
-        token: Token,
-        who: &Identity,
-        party: Party,
-        hello: &Hello,
-    ) -> Result<(), Refusal> {
-        if self.revoked.contains(who) {
+    fn judge(&self, token: Token, party: Party, hello: &Hello) -> Result<(), Refusal> {
+        if self.revocations.shuts_out(party) {
             return Err(Refusal::Revoked);
         }
         if !(hello.oldest..=hello.newest).contains(&self.version.spoken())
@@ -233,6 +242,7 @@ impl Endpoint {
         self.controllers += usize::from(matches!(party, Party::Control(_)));
         self.stats.opened += 1;
         self.events.push_back(Event::Link(party, Link::Up));
+        self.show_revocations(party);
         self.show_certificates(party);
         self.show_build(party);
     }

@@ -192,3 +192,72 @@ fn only_a_controller_can_revoke_or_list() {
     assert_unharmed(&mut host, &mut node);
     assert_eq!(node.directory.address(node.shard()), None);
 }
+
+/// A node that starts, knowing nothing, and one that has been revoked and is the first to dial it.
+fn returning_and_revoked(cluster: &Cluster) -> (Member, Member) {
+    let [mut node, mut revoked] = ["n3", "n4"].map(|name| cluster.start(Role::Node, name));
+    node.endpoint.await_revocations(now());
+    revoked.dial(&node);
+    (node, revoked)
+}
+
+fn revocation_of(nodes: &[&str]) -> Message {
+    let members = nodes.iter().map(|&name| Identity::new(Role::Node, name));
+    Message::Admin(AdminMessage::Revoked(members.collect()))
+}
+
+#[test]
+fn a_revoked_node_that_is_first_is_not_heard_by_a_node_whose_controller_is_late() {
+    let cluster = Cluster::new();
+    let (mut node, mut revoked) = returning_and_revoked(&cluster);
+    let mut control = cluster.start(Role::Control, "c1");
+    node.endpoint.join(node.directory.clone(), &[control.address()]);
+    run_until([&mut node, &mut revoked, &mut control], |all| all[1].is_up() && all[2].is_up());
+    for lie in [Message::Admin(AdminMessage::Welcomed), Message::Pong] {
+        revoked.endpoint.send(node.party, lie);
+    }
+    run_until([&mut node, &mut revoked], |[node, _]| node.endpoint.stats().messages_received == 2);
+
+    let [fit, welcomed] = [AdminMessage::Heartbeat, AdminMessage::Welcomed].map(Message::Admin);
+    for message in [fit, revocation_of(&["n4"]), welcomed] {
+        control.endpoint.send(node.party, message);
+    }
+    let mut host = cluster.start(Role::Host, "h1");
+    run_until([&mut node, &mut control], |[node, _]| node.directory.is_informed());
+    connect(&mut host, &mut node);
+    host.endpoint.send(node.party, Message::Ping);
+    run_until([&mut node, &mut host, &mut revoked], |[node, ..]| !node.messages.is_empty());
+    assert_eq!(node.messages, [Message::Ping]);
+}
+
+#[test]
+fn with_no_controller_a_returning_node_takes_its_peers_word_over_a_revoked_nodes() {
+    let cluster = Cluster::new();
+    let (mut node, mut revoked) = returning_and_revoked(&cluster);
+    run_until([&mut node, &mut revoked], |[_, revoked]| revoked.is_up());
+    revoked.endpoint.send(node.party, revocation_of(&["n1", "n2"]));
+    let [mut n1, mut n2] = ["n1", "n2"].map(|name| cluster.start(Role::Node, name));
+    for peer in [&mut n1, &mut n2] {
+        peer.endpoint.revoke(Identity::new(Role::Node, "n4"));
+        peer.dial(&node);
+    }
+    let to = node.party;
+    run_until([&mut node], |[node]| {
+        revoked.endpoint.send(to, Message::Pong);
+        [&mut n1, &mut n2].into_iter().for_each(|it| it.endpoint.send(to, Message::Ping));
+        [&mut n1, &mut n2, &mut revoked].into_iter().for_each(Member::turn);
+        node.rejected() > 0 && node.messages.len() > 100
+    });
+    assert!(node.messages.iter().all(|message| *message == Message::Ping));
+    assert_eq!(node.directory.revoked(), []);
+}
+
+#[test]
+fn a_host_cannot_send_a_shard_a_long_list() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    let generations = vec![baton_proto::Generation(0); 1 << 20];
+    host.endpoint.send(node.party, Message::Admin(AdminMessage::HostJoins { generations }));
+    run_until([&mut host, &mut node], |[_, node]| node.rejected() == 1);
+    assert_eq!(node.messages, []);
+}

@@ -70,6 +70,8 @@ pub struct Contents {
     pub marks: BTreeMap<NodeId, Vec<(DiskId, Mark)>>,
     /// What absent nodes may know, and nobody else does. The rebuild is complete if there is none.
     pub missing: Vec<String>,
+    /// Only hosts say that anything is missing. They may lie, and there is no node to wait for.
+    pub rests_on_hosts: bool,
     /// What else is not as it was.
     pub notes: Vec<String>,
 }
@@ -173,11 +175,8 @@ impl Survey {
                 volume.name
             ));
         }
-        let exported = self.exports.values().flatten().flat_map(|export| &export.volumes);
-        let unknown = exported.filter(|id| !volumes.contains_key(id) && !self.deleted.contains(id));
-        for id in BTreeSet::from_iter(unknown) {
-            missing.push(format!("a host exports volume {id}, which no node that answers has"));
-        }
+        let rests_on_hosts = missing.is_empty() && roster.absent().next().is_none();
+        missing.extend(self.unknown_exports(&volumes));
         let sockets = Sockets(&self.exports);
         let attachments = attachments::gather(&volumes, sockets, &mut notes);
         let mut snapshots = snapshots::gather(
@@ -197,7 +196,37 @@ impl Survey {
             });
         }
         let deleted = self.deleted;
-        Contents { era, volumes, deleted, attachments, snapshots, marks, missing, notes }
+        Contents {
+            era,
+            volumes,
+            deleted,
+            attachments,
+            snapshots,
+            marks,
+            missing,
+            rests_on_hosts,
+            notes,
+        }
+    }
+
+    /// A line for each host that exports volumes which no node has.
+    fn unknown_exports(&self, volumes: &Volumes) -> impl Iterator<Item = String> {
+        self.exports.iter().filter_map(move |(host, exports)| {
+            let exported = exports.iter().flat_map(|export| &export.volumes);
+            let unknown =
+                exported.filter(|id| !volumes.contains_key(id) && !self.deleted.contains(id));
+            let unknown = BTreeSet::from_iter(unknown);
+            let (first, count) = (unknown.first()?, unknown.len());
+            let owners = volumes.values().filter_map(|Volume { state, .. }| {
+                state.labels.grant(state.ownership.owner.as_ref()?.grant.generation)
+            });
+            let name = owners.map(|it| it.host.clone()).find(|it| HostId::named(it) == *host);
+            let name = name.unwrap_or_else(|| host.to_string());
+            let more = if count > 1 { format!(" and {} more", count - 1) } else { String::new() };
+            Some(format!(
+                "host {name} exports volume {first}{more}, which no node that answers has"
+            ))
+        })
     }
 
     /// Only of the numbers that controllers have given out. A host can make up a snapshot's id.

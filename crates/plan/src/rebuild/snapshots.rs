@@ -96,7 +96,15 @@ fn assemble(
     notes: &mut Vec<String>,
 ) -> Option<Snapshot> {
     let label = parts.iter().find_map(|(_, volume)| volume.state.labels.snapshot(id))?;
-    let mut parts = parts.to_vec();
+    // A host can forge a marker with any id. So a part with no label counts only if it has the
+    // labelled ones' cut, and there is a place for it.
+    let cut = |(_, volume): &Part| volume.state.snapshots.get(id).map(|it| it.cut);
+    let (mut parts, mut unlabelled): (Vec<Part>, Vec<_>) =
+        parts.iter().partition(|(_, volume)| volume.state.labels.snapshot(id).is_some());
+    unlabelled.retain(|part| cut(part) == cut(&parts[0]));
+    if parts.len() + unlabelled.len() <= label.count.into() {
+        parts.extend(unlabelled);
+    }
     parts.sort_by_key(|(_, it)| it.state.labels.snapshot(id).map_or(u8::MAX, |it| it.position));
     if parts.len() < label.count.into() {
         let (name, found, count) = (&label.name, parts.len(), label.count);

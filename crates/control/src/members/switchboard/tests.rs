@@ -197,3 +197,24 @@ fn a_gateway_passes_on_no_peers_word_about_certificates_or_members() {
     mesh.run(Duration::ZERO);
     assert_eq!(mesh.sent[0], []);
 }
+
+#[test]
+fn a_host_gets_one_bounded_answer_to_a_peer_for_each_of_its_calls_and_nothing_else() {
+    let mut mesh = Mesh::new();
+    mesh.connect(HOST, 0);
+    let mut answered = mesh.call_host(1);
+    let Some(Message::Admin(AdminMessage::Command { tag, .. })) = mesh.sent[0].pop() else {
+        panic!("the call was not passed on");
+    };
+    let result = Ok(Done::Exported { socket: "x".repeat(1000) });
+    let answer = |tag| Message::Admin(AdminMessage::Done { tag, result: result.clone() });
+    for message in [Message::Pong, answer(tag + 1), answer(tag), answer(tag)] {
+        mesh.boards[0].handle_message(mesh.now, HOST, message);
+    }
+    assert_eq!(mesh.boards[0].actions.len(), 1);
+    mesh.run(Duration::ZERO);
+    let Ok(ControlMessage::Admin(AdminMessage::Done { result, .. })) = answered.try_recv() else {
+        panic!("the call was not answered");
+    };
+    assert!(result.is_err());
+}

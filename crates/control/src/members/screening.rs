@@ -1,0 +1,50 @@
+//! What a controller takes from a host. A host is not trusted, so all that it says has a bound, and
+//! is checked here before anything keeps it, shows it or passes it on.
+
+use baton_proto::Message;
+use baton_proto::admin::{AdminMessage, CommandError, Done, HeldExport};
+
+use crate::catalog::rows::DISKS_MAX;
+
+/// More than the path of a Unix socket can have. It goes into the catalog.
+const PATH_BYTES_MAX: usize = 256;
+const COMPLAINT_CHARS_MAX: usize = 1024;
+/// Far more than one host can have.
+const EXPORTS_MAX: usize = 64 * 1024;
+/// Of two certificates in PEM, many times over.
+const PEM_BYTES_MAX: usize = 16 * 1024;
+
+/// `None` for what no honest host says. A bad answer becomes a failure, which ends its call.
+pub fn screen(message: Message) -> Option<AdminMessage> {
+    let Message::Admin(said) = message else { return None };
+    let fits = match said {
+        AdminMessage::Done { tag, result } => {
+            return Some(AdminMessage::Done { tag, result: screen_answer(result) });
+        }
+        AdminMessage::HostJoins { ref generations } => generations.len() <= EXPORTS_MAX,
+        AdminMessage::Holds(ref it) => it.chain.len().max(it.trusted.len()) <= PEM_BYTES_MAX,
+        // Those who keep these cut them short.
+        AdminMessage::Latencies(_) | AdminMessage::Runs(_) => true,
+        _ => false,
+    };
+    fits.then_some(said)
+}
+
+fn screen_answer(result: Result<Done, CommandError>) -> Result<Done, CommandError> {
+    let done = result.map_err(|mut error| {
+        if let CommandError::Failed(text) | CommandError::Refused(text) = &mut error {
+            *text = text.chars().filter(|it| !it.is_control()).take(COMPLAINT_CHARS_MAX).collect();
+        }
+        error
+    })?;
+    let is_path = |path: &str| path.len() <= PATH_BYTES_MAX && !path.contains(char::is_control);
+    let is_export = |it: &HeldExport| is_path(&it.socket) && it.volumes.len() <= DISKS_MAX;
+    let fits = match &done {
+        Done::Ok => true,
+        Done::Generations(all) => all.len() <= EXPORTS_MAX,
+        Done::Exported { socket: path } | Done::Device { path } => is_path(path),
+        Done::HeldExports(all) => all.len() <= EXPORTS_MAX && all.iter().all(is_export),
+        _ => false,
+    };
+    if fits { Ok(done) } else { Err(CommandError::Failed("its answer is malformed".into())) }
+}

@@ -1,0 +1,25 @@
+# K11: a host with a well-chosen name is another host
+
+## How it showed
+
+A host was invited under a name with the same id as h1, and read h1's volumes.
+
+## Cause
+
+An id is a CRC of the name, and nodes know a member by nothing else. Only a later registration compared ids, and the nodes never ask about that.
+
+## Fix
+
+An invitation, and again the join, is refused if the name has the id of another that is invited, known or revoked. `baton cert issue` has no catalog to ask, and makes no such check.
+
+## Tests
+
+`a_host_cannot_pose_as_another_by_its_choice_of_name`.
+
+## Cost
+
+Each invitation and join reads the lists of members.
+
+## Review
+
+Not yet reviewed.

@@ -1,0 +1,27 @@
+# K9: a revoked host, a host or an NBD client takes memory without bound
+
+## How it showed
+
+128 unfinished greetings of a revoked host grew a node by 1.1 GiB, and 8,000 questions about block status by 316 MiB. 24 NBD connections to one disk made an agent hold 785 MiB.
+
+## Cause
+
+A greeting could be as long as any message. Block status weighed nothing in a shard's budget. An agent counted neither a write that was still arriving nor a reply that was unread.
+
+## Fix
+
+- A greeting may take 1 KiB. A host's later frames may take 128 KiB to a shard, apart from their bulk, and 1 MiB to a controller, since a list can take forty times its frame in memory.
+- Block status weighs as much as its longest answer: see [H4](bug-H4-unbounded-connections.md).
+- While an attachment's clients hold 64 MiB of such writes and replies, none of them begins another request. One that then keeps another waiting, and moves no byte for 3 s, is closed.
+
+## Tests
+
+`a_revoked_host_cannot_fill_a_nodes_memory…`, `a_hosts_questions_about_its_own_volume…`, both `many_connections_that_each…`, and `a_host_cannot_send_a_shard_a_long_list` in `net`.
+
+## Cost
+
+Clients that stop half-way through long requests can hold up their own VM's other connections for 3 s, and are then closed. No other VM waits.
+
+## Review
+
+Not yet reviewed.
