@@ -11,6 +11,7 @@ An abort only withdrew its offers, and ignored `TooLate` from any disk but the l
 ## Fix
 
 An abort releases its generation on each disk that answers `TooLate`, logs an error, and names the host in the volume's history.
+At first it did so to an honest destination too, if the lead had been salvaged: see [W4](bug-W4-salvaged-lead.md).
 
 A claim also releases every former owner but the source of its own migration (`State::claim`). So a grant that the controllers have lost track of, as in an incomplete rebuild, never reads a later VM's data.
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, Meant, MigrationState as State, Page, Paging};
 use baton_proto::planted::Bug;
-use baton_proto::{Grant, GrantLabel, MigrationLabel, Outcome, Record};
+use baton_proto::{Generation, Grant, GrantLabel, MigrationLabel, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
 use super::attachments::{check_meant, is_settled, record_owner};
@@ -320,13 +320,33 @@ impl Handoff<'_> {
         {
             targets.commit(last, Record::Claim(self.destination())).await?;
         }
-        let withdrawals =
-            targets.commit_on_each(others, Record::Withdraw(self.migration.generation));
-        let outcomes = tokio::join!(withdrawals, self.controller.unexport(self.destination())).0?;
+        let generation = self.migration.generation;
+        // A salvage forgets all owners, so the lead's verdict is then no more than silence.
+        let lead_has_forgotten = !others.is_empty()
+            && self.volumes[0].salvages > 0
+            && !self.has_had(&self.volumes[0], self.migration.disks[0].generation).await?;
+        if lead_has_forgotten {
+            let asked: Vec<_> = others.iter().map(|it| self.has_had(it, generation)).collect();
+            if try_join_all(asked).await?.contains(&true) {
+                return self.complete_switch().await;
+            }
+        }
+        let withdrawals = targets.commit_on_each(others, Record::Withdraw(generation));
+        let unexport = self.controller.unexport(self.destination());
+        let outcomes = if lead_has_forgotten {
+            let outcomes = withdrawals.await?;
+            if outcomes.contains(&Outcome::TooLate) {
+                return self.complete_switch().await;
+            }
+            unexport.await;
+            outcomes
+        } else {
+            tokio::join!(withdrawals, unexport).0?
+        };
         // Only a hostile destination claims another disk without the lead. The source has then lost
         // that disk, and the destination must not keep it.
         for (volume, _) in others.iter().zip(outcomes).filter(|(_, it)| *it == Outcome::TooLate) {
-            targets.commit(volume, Record::Release(self.migration.generation)).await?;
+            targets.commit(volume, Record::Release(generation)).await?;
             let Migration { id, to, .. } = &self.migration;
             let reason = format!("host {to} took it in migration {id}, which was aborted");
             tracing::error!(
@@ -339,6 +359,11 @@ impl Handoff<'_> {
         }
         self.record_end(State::Aborted, &[self.destination()]);
         Ok(())
+    }
+
+    async fn has_had(&self, volume: &Volume, owner: Generation) -> Result<bool> {
+        let described = self.controller.targets.describe(volume).await?;
+        Ok(described.description.state.ownership.has_owned(owner))
     }
 
     async fn detach_source(&mut self) -> Result<()> {
