@@ -714,3 +714,9 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 | --- | --- | --- | --- |
 | The store's model (`model.rs`) | It demanded a new version for each trimmed block of an extent that was ever written, which was the bug. | It demands the old version where the block was zeros, unless the extent has a gap or goes whole. It is still exact. | Not yet reviewed |
 | The stand-in for other replicas in `everything.rs` | It chose a patch's blocks as the store used to. | It adds the zeros between gaps, as the store does. Reads are judged as before. | Not yet reviewed |
+
+## The name of a Cinder VM's attachment
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `openstack/tests/test_cinder.py` | It looks for a VM's attachment under `INSTANCE.PROJECT` ([K13](bug-K13-another-project-joins-a-vm.md)). Nothing else differs. | Not yet reviewed |

@@ -30,7 +30,9 @@ class Connections:
         if records and not ours:
             raise BatonError("attached", f"{volume.name} is in use on another host")
         # With no VM, as when Cinder itself copies an image, the volume is an attachment by itself.
-        vm = next((it.instance_uuid for it in ours if it.instance_uuid), volume.name)
+        # Any project can name any instance, so each project's volumes are an attachment of their own.
+        instance = next((it.instance_uuid for it in ours if it.instance_uuid), None)
+        vm = f"{instance}.{volume.project_id}" if instance else volume.name
         self._clear_leftovers(volume, host, vm)
 
         # Always under a new name, since a call to delete an older one may still be on its way.
@@ -49,9 +51,12 @@ class Connections:
                     self._delete(older)
         return connected
 
-    def disconnect(self, volume, host):
-        # Cinder's record of this attachment is still there. A second one keeps the connection.
-        if sum(_host(it) == host for it in _records_of(volume)) > 1:
+    def disconnect(self, volume, connector):
+        # Cinder's record of this attachment is still there. Any other keeps the connection. Cinder's own
+        # use of a volume has no record, and so must not be taken for the VM's, nor for one in the making.
+        host, records = connector["host"], _records_of(volume)
+        there = [it.connector for it in records if _host(it) == host]
+        if there != [connector] and (there or any(map(_is_reserved, records))):
             return
         vm, existing = self._of(volume)
         for connection in existing:
@@ -81,7 +86,7 @@ class Connections:
                 self._delete_leftover(connection)
 
         # The VM's other disks may hold a migration open. Those that it is running on are let be.
-        records = objects.VolumeAttachmentList.get_all_by_instance_uuid(_admin(), vm)
+        records = objects.VolumeAttachmentList.get_all_by_instance_uuid(_admin(), vm.partition(".")[0])
         for connection in siblings["connections"]:
             if connection["volume"] != volume.name and connection["host"] != siblings["host"]:
                 its = [it for it in records if it.volume.name == connection["volume"]]

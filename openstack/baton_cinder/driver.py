@@ -86,7 +86,13 @@ class BatonDriver(driver.VolumeDriver):
     def extend_volume(self, volume, new_size):
         path, size_bytes = f"volumes/{volume.name}", new_size * units.Gi
         id = self._client.call("GET", path)["id"]
-        self._client.call("PATCH", f"{path}?if_id={id}", {"size_bytes": size_bytes})
+        try:
+            self._client.call("PATCH", f"{path}?if_id={id}", {"size_bytes": size_bytes})
+        except BatonError:
+            # It has grown even if its host could not be told, and that host is told when it is back.
+            found = self._client.call("GET", path)
+            if (found["id"], found["size_bytes"]) != (id, size_bytes):
+                raise
 
     def create_snapshot(self, snapshot):
         self._take_snapshot(snapshot.name, snapshot.volume)
@@ -133,7 +139,7 @@ class BatonDriver(driver.VolumeDriver):
 
     def terminate_connection(self, volume, connector, **kwargs):
         if connector:
-            self._connections.disconnect(volume, connector["host"])
+            self._connections.disconnect(volume, connector)
         else:
             self._connections.disconnect_everywhere(volume)
 

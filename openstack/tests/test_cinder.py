@@ -29,9 +29,14 @@ def names(collection):
     return [it["name"] for it in cloud.baton("GET", f"{collection}?limit=1000")["items"]]
 
 
+def attachment_of(vm):
+    """Its volumes are of the project in which the tests make them."""
+    return f"{vm}.admin"
+
+
 def leave_behind(volume, vm, host):
     """What remains if Cinder's volume service dies before it has recorded Baton's answer."""
-    body = {"name": "leftover", "attachment": vm, "host": host}
+    body = {"name": "leftover", "attachment": attachment_of(vm), "host": host}
     return cloud.baton("POST", f"volumes/volume-{volume}/connections", body)["export"]
 
 
@@ -141,7 +146,7 @@ class Migrations(unittest.TestCase):
     def assert_settled_on(self, host, attachments):
         self.assertEqual(self.pause(), [count_on(it.uri) for it in attachments])
         self.assertEqual([in_baton(it)["owner"] for it in self.volumes], [host] * len(self.volumes))
-        vm = cloud.baton("GET", f"attachments/{self.vm}")
+        vm = cloud.baton("GET", f"attachments/{attachment_of(self.vm)}")
         self.assertIsNone(vm["migration"])
         self.assertEqual([it["host"] for it in vm["connections"]], [host] * len(self.volumes))
 

@@ -1,9 +1,10 @@
 //! Structured logs, on stderr.
 
 use std::collections::HashMap;
-use std::io::{self, IsTerminal};
-use std::sync::Mutex;
+use std::io::{self, IsTerminal, Write};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use clap::ValueEnum;
 use tracing::callsite::Identifier;
@@ -15,6 +16,9 @@ use tracing_subscriber::prelude::*;
 /// Each place in the code may complain this many times in a period.
 const COMPLAINTS_MAX: u64 = 5;
 const PERIOD: Duration = Duration::from_secs(10);
+/// How long a thread waits for its line to be written, unless the log is already behind.
+const WRITE_WAIT: Duration = Duration::from_millis(100);
+const BACKLOG_BYTES_MAX: usize = 4 << 20;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logs", about = None, long_about = None)]
@@ -44,12 +48,92 @@ impl Logging {
     }
 
     pub fn install(self) {
-        let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+        let lines = tracing_subscriber::fmt::layer().with_writer(Queue::start(io::stderr()));
         let lines = match self.log_format {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
         };
         tracing_subscriber::registry().with(self.log).with(Muffler::default()).with(lines).init();
+    }
+}
+
+/// Lines on their way to a thread that writes them, so that a log that blocks holds up no I/O.
+///
+/// While the log keeps up, a line is in it before its thread goes on, and so outlasts a crash.
+#[derive(Default)]
+struct Queue {
+    backlog: Mutex<Backlog>,
+    has_lines: Condvar,
+    has_written: Condvar,
+}
+
+#[derive(Default)]
+struct Backlog {
+    bytes: Vec<u8>,
+    /// How many lines have been queued, and written.
+    queued: u64,
+    written: u64,
+    dropped: u64,
+    is_behind: bool,
+}
+
+impl Queue {
+    fn start(log: impl Write + Send + 'static) -> Arc<Self> {
+        let queue = Arc::new(Self::default());
+        let writer = queue.clone();
+        let thread = thread::Builder::new().name("log".into()).spawn(move || writer.drain(log));
+        thread.expect("a process that has just started can have a thread");
+        queue
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Backlog> {
+        self.backlog.lock().expect("queueing never panics")
+    }
+
+    fn drain(&self, mut log: impl Write) {
+        loop {
+            let backlog = self.has_lines.wait_while(self.lock(), |it| it.bytes.is_empty());
+            let mut backlog = backlog.expect("queueing never panics");
+            let (bytes, queued) = (mem::take(&mut backlog.bytes), backlog.queued);
+            drop(backlog);
+            log.write_all(&bytes).ok();
+
+            let mut backlog = self.lock();
+            backlog.written = queued;
+            // Only once there is room for the line that tells of them.
+            let has_room = backlog.bytes.len() < BACKLOG_BYTES_MAX;
+            let dropped = if has_room { mem::take(&mut backlog.dropped) } else { 0 };
+            backlog.is_behind = dropped > 0 || (backlog.is_behind && !backlog.bytes.is_empty());
+            drop(backlog);
+            self.has_written.notify_all();
+            if dropped > 0 {
+                tracing::error!(dropped, "lines were lost while the log was blocked");
+            }
+        }
+    }
+}
+
+/// Each write is one line.
+impl Write for &Queue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut backlog = self.lock();
+        if backlog.bytes.len() >= BACKLOG_BYTES_MAX {
+            backlog.dropped += 1;
+            return Ok(line.len());
+        }
+        backlog.bytes.extend(line);
+        backlog.queued += 1;
+        let number = backlog.queued;
+        self.has_lines.notify_one();
+        let is_awaited = |it: &mut Backlog| !it.is_behind && it.written < number;
+        let waited = self.has_written.wait_timeout_while(backlog, WRITE_WAIT, is_awaited);
+        let (mut backlog, wait) = waited.expect("queueing never panics");
+        backlog.is_behind |= wait.timed_out();
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -94,6 +178,18 @@ impl<S: Subscriber> Layer<S> for Muffler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_blocked_log_keeps_a_bounded_backlog_and_goes_on_when_it_is_read() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let queue = Queue::start(writer);
+        (0..3 * BACKLOG_BYTES_MAX / 1024).for_each(|_| (&*queue).write_all(&[0; 1024]).unwrap());
+        let backlog = queue.lock();
+        assert!(backlog.bytes.len() <= BACKLOG_BYTES_MAX && backlog.dropped > 0);
+        let mut kept = vec![0; backlog.queued as usize * 1024];
+        drop(backlog);
+        io::Read::read_exact(&mut reader, &mut kept).unwrap();
+    }
 
     #[test]
     fn a_flood_is_cut_short_and_counted_in_the_next_period() {

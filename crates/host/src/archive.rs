@@ -117,7 +117,7 @@ impl Writer {
             }
             if awaited.is_some() || result.is_err() || self.save_due_in().is_zero() {
                 last = awaited.unwrap_or(last);
-                let result = result.and(self.write());
+                let result = result.and(self.write(awaited.is_some()));
                 self.outbox.send(News::Saved(last, result)).ok();
                 wake();
             }
@@ -157,11 +157,16 @@ impl Writer {
         Ok(())
     }
 
-    fn write(&mut self) -> io::Result<()> {
+    fn write(&mut self, is_awaited: bool) -> io::Result<()> {
         if self.unsaved_since.is_some() {
             // If it fails, it is tried again after the same delay.
             self.unsaved_since = Some(Instant::now());
-            self.slots.save(&serde_json::to_vec(&self.exports.values().collect::<Vec<_>>())?)?;
+            let document = serde_json::to_vec(&self.exports.values().collect::<Vec<_>>())?;
+            self.slots.save(&document)?;
+            // What a controller is told of is in both slots, so that damage to one undoes nothing.
+            if is_awaited {
+                self.slots.save(&document)?;
+            }
             self.unsaved_since = None;
         }
         self.directory.save()

@@ -1,6 +1,6 @@
 //! Controllers' commands: which attachments and snapshots this host serves, and when to mark disks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use baton_core::agent::{Agent, DiskKey, Standing};
@@ -23,8 +23,13 @@ struct Waiting {
     caller: Caller,
     generation: Generation,
     revision: Revision,
-    /// This command made the export, so no VM knows of it yet.
-    is_new: bool,
+}
+
+/// It may be a late copy of a command, for a generation that is over. Or a VM is waiting for it, since
+/// the agent has lost its folder.
+struct Untried {
+    revision: Revision,
+    is_presented: bool,
 }
 
 pub struct Exports {
@@ -33,6 +38,10 @@ pub struct Exports {
     devices: Option<Devices<Caller>>,
     saved: Revision,
     waiting: Vec<Waiting>,
+    /// The exports that commands have made, until one of their disks is open.
+    untried: BTreeMap<Generation, Untried>,
+    /// Those that were restored, and that no controller has sent since.
+    unconfirmed: BTreeSet<Generation>,
     /// Who waits for each order's markers.
     marking: BTreeMap<u64, Caller>,
     last_order: u64,
@@ -47,6 +56,8 @@ impl Exports {
             devices,
             saved: 0,
             waiting: Vec::new(),
+            untried: BTreeMap::new(),
+            unconfirmed: BTreeSet::new(),
             marking: BTreeMap::new(),
             last_order: 0,
             answers: VecDeque::new(),
@@ -63,7 +74,12 @@ impl Exports {
         let serve = |export| self.serve(baton_net::now(), export, agent, frontend).map(drop);
         saved.into_iter().try_for_each(serve).map_err(io::Error::other)?;
         agent.generations().for_each(|generation| self.present(generation, agent));
+        self.unconfirmed = agent.generations().collect();
         self.take_in_news(frontend)
+    }
+
+    pub fn may_be_old(&self) -> bool {
+        !self.unconfirmed.is_empty()
     }
 
     pub fn handle_command(
@@ -81,7 +97,12 @@ impl Exports {
                 match self.serve(now, *export, agent, frontend) {
                     Ok(export) => {
                         let revision = self.archive.save(export);
-                        return self.wait(Waiting { caller, generation, revision, is_new });
+                        self.unconfirmed.remove(&generation);
+                        if is_new {
+                            self.untried
+                                .insert(generation, Untried { revision, is_presented: false });
+                        }
+                        return self.wait(Waiting { caller, generation, revision });
                     }
                     Err(error) => Err(error),
                 }
@@ -145,6 +166,19 @@ impl Exports {
 
     /// Answers the commands that need wait no longer.
     pub fn conclude(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
+        for (generation, mut untried) in std::mem::take(&mut self.untried) {
+            if agent.standings(generation).all(|it| it == Standing::Fenced) {
+                self.remove(generation, agent, frontend);
+                continue;
+            }
+            if !untried.is_presented && untried.revision <= self.saved {
+                self.present(generation, agent);
+                untried.is_presented = true;
+            }
+            if !untried.is_presented || agent.standings(generation).all(|it| it != Standing::Open) {
+                self.untried.insert(generation, untried);
+            }
+        }
         for waiting in std::mem::take(&mut self.waiting) {
             let result = match agent.standing(waiting.generation) {
                 Some(Standing::Open) if waiting.revision <= self.saved => {
@@ -156,13 +190,7 @@ impl Exports {
                     self.waiting.push(waiting);
                     continue;
                 }
-                Some(Standing::Fenced) | None => {
-                    if waiting.is_new {
-                        // A late copy of a command, for a generation that is over.
-                        self.remove(waiting.generation, agent, frontend);
-                    }
-                    Err(CommandError::Fenced)
-                }
+                Some(Standing::Fenced) | None => Err(CommandError::Fenced),
             };
             self.answers.push_back((waiting.caller, result));
         }
@@ -219,6 +247,7 @@ impl Exports {
     /// controllers are told of the export again.
     fn remove(&mut self, generation: Generation, agent: &mut Agent, frontend: &mut Frontend) {
         agent.unexport(generation);
+        self.unconfirmed.remove(&generation);
         frontend.close(generation);
         self.devices.iter().for_each(|devices| devices.remove(generation));
         self.archive.note(generation, None);

@@ -138,8 +138,10 @@ impl Server {
         use baton_net::Event;
         match event {
             Event::Link(controller @ Party::Control(_), Link::Up) => {
-                let joins =
-                    AdminMessage::HostJoins { generations: self.agent.generations().collect() };
+                let joins = AdminMessage::HostJoins {
+                    generations: self.agent.generations().collect(),
+                    may_be_old: self.exports.may_be_old(),
+                };
                 self.endpoint.send(controller, Message::Admin(joins));
             }
             Event::Link(controller @ Party::Control(_), _) => self.exports.forget(controller),

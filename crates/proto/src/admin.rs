@@ -32,6 +32,8 @@ pub enum AdminMessage {
     /// From a host agent, first on each connection to a controller: all that it exports.
     HostJoins {
         generations: Vec<Generation>,
+        /// Some are still as it read them from its folder, which may have gone back.
+        may_be_old: bool,
     },
     /// From a controller: where shards listen. It adds to what the member knows.
     Directory(Vec<Listing>),

@@ -112,9 +112,10 @@ fn a_host_touches_no_volume_that_is_not_its_own() {
     let (volume, mut disk) = victim(&cluster);
     let mut intruder = Intruder::join(&cluster, &issue(&cluster, "authority", "host h9"));
     intruder.reach(controller());
-    intruder
-        .endpoint
-        .send(controller(), Message::Admin(AdminMessage::HostJoins { generations: vec![] }));
+    intruder.endpoint.send(
+        controller(),
+        Message::Admin(AdminMessage::HostJoins { generations: vec![], may_be_old: false }),
+    );
 
     let (generation, blocks) = (Generation(volume.generation), Blocks { first: 0, count: 1 });
     let grant = |host, generation| Grant { host: HostId::named(host), generation };
@@ -163,7 +164,7 @@ fn a_host_cannot_pose_as_a_node_a_controller_or_another_host() {
     let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
     intruder.reach(controller());
     for message in [
-        AdminMessage::HostJoins { generations: vec![] },
+        AdminMessage::HostJoins { generations: vec![], may_be_old: false },
         AdminMessage::NodeJoins {
             rack: "r9".into(),
             shards: 1,
@@ -200,7 +201,8 @@ fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
     const FLOOD: u64 = 2000;
     let cluster = TestCluster::start();
     let mut intruder = Intruder::join(&cluster, &issue(&cluster, "authority", "host h9"));
-    let joins = |generations| Message::Admin(AdminMessage::HostJoins { generations });
+    let joins =
+        |generations| Message::Admin(AdminMessage::HostJoins { generations, may_be_old: false });
     intruder.reach(controller());
     intruder.endpoint.send(controller(), joins(vec![]));
     intruder.until("it had joined", |_| (cluster.api.get("hosts/h9").status == 200).then_some(()));

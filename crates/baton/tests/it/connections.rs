@@ -144,6 +144,31 @@ fn unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it() {
 }
 
 #[test]
+fn once_the_source_has_let_a_disk_go_the_vm_keeps_its_others_on_whichever_host_it_is() {
+    for has_moved in [true, false] {
+        let cluster = TestCluster::start();
+        let api = &cluster.api;
+        let (source, exports) = Stay::first(api);
+        let destination = Stay::new(api, "second", "h2");
+        let arrived = DISKS.map(|disk| destination.connect(disk));
+        // One host's other connections are stale, and nothing says which.
+        source.disconnect("a");
+        destination.disconnect("a");
+        Stay::new(api, "back", "h1").try_connect("b").refused(409, "under way");
+
+        let (uri, stale, host) = match has_moved {
+            true => (&arrived[1], &source, "h2"),
+            false => (&exports[1], &destination, "h1"),
+        };
+        assert!(writes(uri), "the VM has lost its disks on {host}");
+        ["b", "c"].into_iter().for_each(|disk| stale.disconnect(disk));
+        wait_until("the unplugged disk had left", || vm(api).volumes == ["b", "c"]);
+        assert_eq!(owners(api), ["", host, host]);
+        assert!(writes(uri));
+    }
+}
+
+#[test]
 fn after_a_rollback_that_came_too_late_new_connections_bring_the_vm_back() {
     let cluster = TestCluster::start();
     let api = &cluster.api;

@@ -109,7 +109,7 @@ impl StandIn {
     fn join(&mut self, controller: Party) {
         let number: u32 = self.identity.name[1..].parse().unwrap();
         let joins = match self.shards.len() as u16 {
-            0 => AdminMessage::HostJoins { generations: Vec::new() },
+            0 => AdminMessage::HostJoins { generations: Vec::new(), may_be_old: false },
             shards => AdminMessage::NodeJoins {
                 rack: format!("r{}", number % 25),
                 shards,

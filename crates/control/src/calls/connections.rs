@@ -12,6 +12,10 @@
 //! | Any begins or ends after the switch | The migration is finished. |
 //! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
 //!
+//! Once the source has let a disk go, the VM may be on either host: it has moved and the source's other
+//! connections are stale, or it has stayed and unplugged that disk. Then only a write, or the end of one
+//! host's last connection, ends the migration. A volume whose connections have all ended waits for that.
+//!
 //! The disks that have yet to arrive are offered with the first. So the destination's first write
 //! takes all of them, whenever it comes. A migration's end leaves the losing host's connections on
 //! record as closed, so that a repeat of one can't call the VM back.
@@ -24,7 +28,7 @@ use super::exports::grant;
 use super::known;
 use super::migrations::Wish;
 use crate::catalog::Transaction;
-use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, DiskStage, Migration, Volume};
+use crate::catalog::rows::{Attachment, Connection, DISKS_MAX, Disk, DiskStage, Migration, Volume};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 
@@ -63,7 +67,7 @@ impl Controller {
         let Some(index) = position(&attachment, volume, name) else {
             // A copy of this call may have stopped half-way.
             let is_unneeded = attachment.connections.iter().all(|it| it.volume != volume);
-            return match is_unneeded {
+            return match is_unneeded && attachment.migration.is_none() {
                 true => self.finish_attachment(&vm).await,
                 false => self.label_connections(volume).await,
             };
@@ -73,7 +77,8 @@ impl Controller {
             let migration: Migration = self.row("migration", id).await?;
             self.stay_open(id, wish_without(&ended, &attachment.connections, &migration)).await?;
         }
-        if attachment.connections.iter().any(|it| it.volume == volume) {
+        let is_needed = attachment.connections.iter().any(|it| it.volume == volume);
+        if is_needed || attachment.migration.is_some() {
             transaction.put(&attachment);
             transaction.commit().await?;
             return self.label_connections(volume).await;
@@ -127,7 +132,8 @@ impl Controller {
         if let Some(id) = attachment.migration.clone() {
             let open =
                 self.stay_open(&id, if is_in_use { Wish::Look } else { Wish::Finish }).await?;
-            if !is_disk || ![open.from, open.to].contains(&new.host) {
+            // The source's exports are about to be fenced, if the VM has moved and is to come back.
+            if !is_disk || open.to != new.host {
                 return Err(Failure::Migrating(id));
             }
         } else if new.host != attachment.host {
@@ -209,11 +215,19 @@ impl Controller {
 /// one's end takes its disks away.
 fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) -> Wish {
     let siblings = || rest.iter().filter(|it| it.volume == ended.volume);
-    if is_open_on([ended], &migration.to) && !is_open_on(siblings(), &migration.to) {
+    let is_at_source = |disk: &Disk| {
+        is_open_on(rest.iter().chain([ended]).filter(|it| it.volume == disk.name), &migration.from)
+    };
+    let may_have_moved = !migration.disks.iter().all(is_at_source);
+    let is_given_up = match may_have_moved {
+        true => !is_open_on(rest, &migration.to),
+        false => !is_open_on(siblings(), &migration.to),
+    };
+    if is_open_on([ended], &migration.to) && is_given_up {
         Wish::Abort
     } else if !is_open_on(rest, &migration.from) {
         Wish::Finish
-    } else if siblings().next().is_none() {
+    } else if siblings().next().is_none() && !may_have_moved {
         Wish::Abort
     } else {
         Wish::Look

@@ -115,8 +115,8 @@ impl Controller {
         Ok(transaction.commit().await?)
     }
 
-    /// Sends the updates that are pending for the host's attachments.
-    pub async fn resend_updates(&self, host: HostId) -> Result<()> {
+    /// Sends the updates that are pending for the host's attachments, or those for all of them.
+    pub async fn resend_updates(&self, host: HostId, all: bool) -> Result<()> {
         let rows = self.catalog.all::<Exported>(&format!("{host}/")).await?;
         let attachments: BTreeSet<_> = rows.into_iter().map(|row| row.attachment).collect();
         let resend = async |name: &String| match self
@@ -124,8 +124,8 @@ impl Controller {
             .get::<Unfinished>(&Work::Update.on(name).key())
             .await?
         {
-            Some(_) => repeat(|| self.update_exports(name)).await,
-            None => Ok(()),
+            None if !all => Ok(()),
+            _ => repeat(|| self.update_exports(name)).await,
         };
         let resends: Vec<_> = attachments.iter().map(resend).collect();
         join_all(resends).await.into_iter().collect()

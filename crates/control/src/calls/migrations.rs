@@ -384,6 +384,14 @@ impl Handoff<'_> {
         for connection in &mut self.attachment.connections {
             connection.is_closed |= connection.host != self.attachment.host;
         }
+        // A disk whose last connection has ended meanwhile can leave now.
+        let Attachment { name, disks, connections, .. } = &mut self.attachment;
+        for disk in disks.iter_mut().filter(|_| !connections.is_empty()) {
+            if connections.iter().all(|it| it.volume != disk.name) {
+                disk.stage = DiskStage::Leaving;
+                self.transaction.put(&Work::Attachment.on(name));
+            }
+        }
         self.transaction.put(&self.attachment);
         for &grant in over {
             self.transaction.delete(&Exported { grant, attachment: self.attachment.name.clone() });

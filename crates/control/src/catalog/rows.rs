@@ -285,7 +285,7 @@ pub struct Attachment {
     pub highest: Generation,
     /// The id of the migration that has been begun, and is not yet finished or aborted.
     pub migration: Option<String>,
-    /// If there are any, each disk that is not leaving has one.
+    /// If there are any, each disk that is not leaving has one, or is waiting for a migration to end.
     #[serde(default)]
     pub connections: Vec<Connection>,
 }

@@ -156,27 +156,28 @@ pub struct HostAdmission {
 }
 
 impl HostAdmission {
-    /// Returns where to send the exports that the host names each time that it joins.
+    /// Returns where to send the exports that the host names each time that it joins, and whether
+    /// they may be old.
     pub fn begin(
         controller: Arc<Controller>,
         host: HostId,
         identity: Identity,
         turns: Arc<Semaphore>,
-    ) -> watch::Sender<Vec<Generation>> {
-        let (sender, mut joins) = watch::channel(Vec::new());
+    ) -> watch::Sender<(Vec<Generation>, bool)> {
+        let (sender, mut joins) = watch::channel((Vec::new(), false));
         let admission = Self { controller, host, identity, turns };
         tokio::spawn(async move {
             while joins.changed().await.is_ok() {
-                let exports = joins.borrow_and_update().clone();
+                let (exports, may_be_old) = joins.borrow_and_update().clone();
                 // Boxed, since the task spends its life waiting and should be small.
-                Box::pin(admission.admit(&exports)).await;
+                Box::pin(admission.admit(&exports, may_be_old)).await;
                 sleep(REPORT_INTERVAL).await;
             }
         });
         sender
     }
 
-    async fn admit(&self, exports: &[Generation]) {
+    async fn admit(&self, exports: &[Generation], may_be_old: bool) {
         let Self { controller, host, identity, turns } = self;
         while controller.links.is_up(Party::Host(*host)) {
             controller.catalog.opened().await;
@@ -186,7 +187,9 @@ impl HostAdmission {
                     let _turn = turns.acquire().await;
                     // If these fail, the audit and the reconciler come to them.
                     let reconcile = controller.reconcile_exports(*host, exports);
-                    return drop(join(reconcile, controller.resend_updates(*host)).await);
+                    return drop(
+                        join(reconcile, controller.resend_updates(*host, may_be_old)).await,
+                    );
                 }
                 Err(Failure::Catalog(_) | Failure::TimedOut) => sleep(REPORT_INTERVAL).await,
                 // A node may yet show that it is the catalog which is at fault.

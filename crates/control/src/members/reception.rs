@@ -27,7 +27,7 @@ pub struct Reception {
     connected: HashMap<Machine, Identity>,
     nodes: HashMap<NodeId, NodeAdmission>,
     /// An entry outlives its connection, so that redialling does not shorten a host's rest.
-    hosts: HashMap<HostId, watch::Sender<Vec<Generation>>>,
+    hosts: HashMap<HostId, watch::Sender<(Vec<Generation>, bool)>>,
     host_turns: Arc<Semaphore>,
 }
 
@@ -106,7 +106,7 @@ impl Reception {
                 controller.links.gossip(&Gossip::WantsWriteOff(shard, wanted.clone()));
                 controller.write_offs.note(shard, wanted);
             }
-            (Party::Host(host), AdminMessage::HostJoins { generations }) => {
+            (Party::Host(host), AdminMessage::HostJoins { generations, may_be_old }) => {
                 let begin = || {
                     HostAdmission::begin(
                         controller.clone(),
@@ -115,7 +115,10 @@ impl Reception {
                         self.host_turns.clone(),
                     )
                 };
-                self.hosts.entry(host).or_insert_with(begin).send_replace(generations);
+                self.hosts
+                    .entry(host)
+                    .or_insert_with(begin)
+                    .send_replace((generations, may_be_old));
             }
             (Party::Host(_), AdminMessage::Latencies(report)) => {
                 controller.waits.note(member, report)

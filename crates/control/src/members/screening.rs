@@ -21,7 +21,7 @@ pub fn screen(message: Message) -> Option<AdminMessage> {
         AdminMessage::Done { tag, result } => {
             return Some(AdminMessage::Done { tag, result: screen_answer(result) });
         }
-        AdminMessage::HostJoins { ref generations } => generations.len() <= EXPORTS_MAX,
+        AdminMessage::HostJoins { ref generations, .. } => generations.len() <= EXPORTS_MAX,
         AdminMessage::Holds(ref it) => it.chain.len().max(it.trusted.len()) <= PEM_BYTES_MAX,
         // Those who keep these cut them short.
         AdminMessage::Latencies(_) | AdminMessage::Runs(_) => true,

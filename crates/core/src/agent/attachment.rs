@@ -107,6 +107,10 @@ impl Attachment {
             .unwrap_or(Standing::Open)
     }
 
+    pub fn standings(&self) -> impl Iterator<Item = Standing> {
+        self.disks.iter().map(Disk::standing)
+    }
+
     pub fn disk_mut(&mut self, volume: VolumeId) -> Option<&mut Disk> {
         self.disks.iter_mut().find(|disk| disk.volume() == volume)
     }

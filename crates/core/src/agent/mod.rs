@@ -138,6 +138,11 @@ impl Agent {
         self.attachments.get(&generation).map(Attachment::standing)
     }
 
+    /// Where each of the generation's disks stands.
+    pub fn standings(&self, generation: Generation) -> impl Iterator<Item = Standing> {
+        self.attachments.get(&generation).into_iter().flat_map(Attachment::standings)
+    }
+
     /// What to export again after a restart, with the placement and claims as learnt since.
     pub fn exported(&self, generation: Generation) -> Option<Export> {
         self.attachments.get(&generation).map(Attachment::exported)

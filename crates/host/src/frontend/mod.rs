@@ -31,6 +31,7 @@ const CLIENTS_PER_GENERATION_MAX: usize = 256;
 /// A client that keeps another waiting for memory, and moves no byte in so many reviews, is closed.
 const IDLE_REVIEWS_MAX: u32 = 30;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Door {
     token: Token,
@@ -82,6 +83,8 @@ pub struct Frontend {
     scratch: Box<[u8]>,
     /// Set while a client waits for memory that others hold.
     review_at: Option<Time>,
+    /// When to look at every door again, after a failed `accept`. No event tells of who still waits.
+    accept_again_at: Option<Time>,
 }
 
 impl Frontend {
@@ -100,6 +103,7 @@ impl Frontend {
             with_output: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             review_at: None,
+            accept_again_at: None,
         }
     }
 
@@ -166,7 +170,10 @@ impl Frontend {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.review_at.into_iter().fold(self.latencies.poll_timeout(), Time::min)
+        self.review_at
+            .into_iter()
+            .chain(self.accept_again_at)
+            .fold(self.latencies.poll_timeout(), Time::min)
     }
 
     /// Gives each client that has input one turn.
@@ -179,6 +186,10 @@ impl Frontend {
                 }
                 !is_stuck
             });
+        }
+        if self.accept_again_at.take_if(|at| *at <= now).is_some() {
+            let tokens: Vec<_> = self.doors.values().map(|door| door.token).collect();
+            tokens.into_iter().for_each(|token| self.accept(token));
         }
         let mut with_input = std::mem::take(&mut self.with_input);
         // Whoever comes first gets the room that there is.
@@ -276,7 +287,10 @@ impl Frontend {
             match listener.accept() {
                 Ok((stream, _)) => self.welcome(generation, stream),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Err(error) => return warn!(%generation, %error, "can't accept a client"),
+                Err(error) => {
+                    self.accept_again_at.get_or_insert(baton_net::now() + ACCEPT_RETRY);
+                    return warn!(%generation, %error, "can't accept a client");
+                }
             }
         }
     }

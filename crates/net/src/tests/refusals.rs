@@ -257,7 +257,10 @@ fn a_host_cannot_send_a_shard_a_long_list() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);
     let generations = vec![baton_proto::Generation(0); 1 << 20];
-    host.endpoint.send(node.party, Message::Admin(AdminMessage::HostJoins { generations }));
+    host.endpoint.send(
+        node.party,
+        Message::Admin(AdminMessage::HostJoins { generations, may_be_old: false }),
+    );
     run_until([&mut host, &mut node], |[_, node]| node.rejected() == 1);
     assert_eq!(node.messages, []);
 }

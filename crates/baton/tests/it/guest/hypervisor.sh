@@ -123,6 +123,16 @@ start h2
 wait_until are_devices 4
 wait_until has "/cluster/rebooted/devices/${there##*/}" 5
 
+echo "An agent that has lost its folder presents its devices again, though a disk has no majority"
+crash h2
+rm /cluster/h2/exports.* /cluster/rebooted/devices/*
+nodes=$(ps -o pid,args | awk '/[n]ode run .*n[12].toml/ { print $1 }')
+kill -STOP $nodes
+start h2
+wait_until test -L "/cluster/rebooted/devices/${there##*/}"
+kill -CONT $nodes
+wait_until has "/cluster/rebooted/devices/${there##*/}" 5
+
 echo "Detaching removes those"
 baton attachment delete vm --dir /cluster
 wait_until are_devices 2

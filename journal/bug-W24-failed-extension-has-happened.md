@@ -1,0 +1,25 @@
+# W24: an extension that Cinder reported as failed had happened
+
+## How it showed
+
+While the VM's host was down, Cinder kept the old size, in `error_extending`, and the volume had the new one.
+
+## Cause
+
+The call answers 503 until the host has been told, though the volume has grown. The driver took that for a failure.
+
+## Fix
+
+After an error the driver asks for the volume, and succeeds if it has the new size. If no controller answers that either, the outcome is unknown, and Cinder's only word for that is an error.
+
+## Tests
+
+`test_cinder_and_baton_agree_on_a_size_after_an_extension_while_the_host_was_down`
+
+## Cost
+
+One more call after a failure.
+
+## Review
+
+Not yet reviewed.
