@@ -13,9 +13,12 @@ A restarted disk needed two witnesses, and an empty catalog is none.
 [A bookmark](bug-L1-old-disks.md) proves that the disk has lost nothing. The node still gives its witnesses 3 s to bring news of a salvage, and then goes on.
 After a reboot it waits for the absent node or an operator, whose word needs no catalog.
 
+In one of the cases the absent node waits for a write-off, and so can't answer the rebuild. It now lists its volumes in its request. The leader may approve that if the rebuild was complete, and each of
+them is placed there and whole elsewhere. A node that has lost a shard's log can't list them, and one that holds a salvaged volume may have the only copy of its history. Those still need an operator.
+
 ## Tests
 
-`a_node_that_restarts_while_another_is_down_needs_no_controller`, which was ignored, and `a_restart_beside_a_dead_node_needs_no_controller` on real processes.
+`a_node_that_restarts_while_another_is_down_needs_no_controller`, which was ignored; and `a_restart_beside_a_dead_node_needs_no_controller` and `a_node_that_waits_for_a_write_off_through_a_rebuild_gets_it` on real processes.
 
 ## Cost
 

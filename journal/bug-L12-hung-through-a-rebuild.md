@@ -19,7 +19,7 @@ The two `…whose_drives_hung_through_a_rebuild…`, and `a_rebuild_that_misses_
 
 ## Cost
 
-A node that missed a rebuild, and returns without a drive, needs an operator's word for the write-off. The rebuild's row has one more field.
+A node that missed a rebuild, and returns [unable to list its volumes](bug-H17-a-restart-needed-a-controller.md), needs an operator's word for the write-off. The rebuild's row has one more field.
 
 ## Review
 

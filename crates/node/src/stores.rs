@@ -11,8 +11,10 @@ use std::panic::resume_unwind;
 use std::time::Duration;
 use std::{io, thread};
 
+use baton_core::shard::is_reserved;
 use baton_core::store::Store as _;
 use baton_net::{Credentials, entropy};
+use baton_proto::VolumeId;
 use baton_proto::admin::WriteOff;
 use baton_store::drive::{FileDevice, FileQueue};
 use baton_store::{DriveId, Lack, Pool, Replayed, ShardStore};
@@ -23,6 +25,8 @@ use crate::{Config, Error};
 
 /// How often a start that waits looks for its drives again.
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+/// So that the list fits in a frame.
+const HELD_MAX: usize = 100_000;
 
 pub type Store = ShardStore<FileQueue>;
 
@@ -40,8 +44,9 @@ pub fn open(
         let replayed = replay(drives.pool()).map_err(Error::Store)?;
         drives.expect(replayed.iter().flat_map(Replayed::known_drives));
         if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
+            let wanted = WriteOff { id: entropy(), what, held: held(&replayed) };
             drop((replayed, drives));
-            approved = wait(config, credentials, owner, what, &ids)?.then_some(ids);
+            approved = wait(config, credentials, owner, wanted, &ids)?.then_some(ids);
             continue;
         }
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
@@ -68,12 +73,13 @@ fn wait(
     config: &Config,
     credentials: &Credentials,
     owner: u64,
-    what: String,
+    wanted: WriteOff,
     ids: &BTreeSet<DriveId>,
 ) -> Result<bool, Error> {
+    let what = &wanted.what;
     tracing::error!(what, "waiting for the drives to return, or for approval to write this off");
     baton_daemon::announce_start();
-    let mut approval = Approval::ask(config, credentials, WriteOff { id: entropy(), what })?;
+    let mut approval = Approval::ask(config, credentials, wanted)?;
     while !approval.wait(LOOK_INTERVAL)? {
         // It would log the same complaints each time.
         let quiet = tracing::subscriber::NoSubscriber::new();
@@ -105,6 +111,16 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
         true => drives.is_any_missed(shards).then(|| format!("a drive ({cause})")),
         false => Some(format!("{} ({cause})", parts.join(" and "))),
     }
+}
+
+/// As in [`WriteOff`]. A copy of a salvaged volume may be the only one of its history.
+fn held(shards: &[Replayed<FileDevice>]) -> Option<Vec<VolumeId>> {
+    if shards.iter().any(|shard| shard.lacks() == Some(Lack::All)) {
+        return None;
+    }
+    let copies = shards.iter().flat_map(Replayed::states);
+    let held = copies.map(|(id, state)| (!is_reserved(id) && state.salvages() == 0).then_some(id));
+    held.collect::<Option<Vec<_>>>().filter(|held| held.len() <= HELD_MAX)
 }
 
 /// The shards read their logs side by side.

@@ -133,6 +133,9 @@ pub struct WriteOff {
     pub id: u64,
     /// For the operator.
     pub what: String,
+    /// From a node that has yet to start, and so can't be asked: all the volumes that it holds. `None`
+    /// if it can't tell, or if one of them has been salvaged.
+    pub held: Option<Vec<VolumeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

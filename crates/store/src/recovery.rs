@@ -144,6 +144,10 @@ impl<D: Device> Replayed<D> {
         self.recovery.is_replaced.then_some(Lack::All).or(self.has_lost_data.then_some(Lack::Part))
     }
 
+    pub fn states(&self) -> impl Iterator<Item = (baton_proto::VolumeId, &baton_proto::State)> {
+        self.index.volumes().map(|(id, volume)| (id, &volume.replica().state))
+    }
+
     /// The drives that were in the pool when the shard last ran.
     pub fn known_drives(&self) -> impl Iterator<Item = DriveId> {
         self.index.drives().values().map(|known| known.id)

@@ -367,6 +367,25 @@ fn members_that_are_away_from_a_rebuild_fit_in_when_they_return() {
 }
 
 #[test]
+fn a_node_that_waits_for_a_write_off_through_a_rebuild_gets_it() {
+    let cluster = TestCluster::with(Shape { drives_per_node: 3, ..Shape::default() });
+    let (api, node) = (&cluster.api, cluster.process("n1"));
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    write(&uri, 1);
+    api.wait_healthy("disk");
+    let drives = || api.get("nodes/n1/drives").ok::<Page<baton_api::Drive>>().items;
+    let without_log = drives().into_iter().find(|it| it.log_bytes == 0).expect("it has one log");
+    node.kill().unwrap();
+    lose_catalog(&cluster);
+    fs::remove_dir_all(&without_log.path).unwrap();
+    node.start().unwrap();
+    assert_held(api);
+    assert_eq!(rebuild(api).absent, ["node n1"]);
+    api.wait_healthy("disk");
+    assert_eq!(first_byte(&uri), 1);
+}
+
+#[test]
 fn a_rebuild_without_a_majority_must_be_accepted_and_is_made_whole_when_the_nodes_return() {
     let cluster = TestCluster::start();
     let api = &cluster.api;

@@ -31,10 +31,15 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
     // Nor does one that was rebuilt without the node know all of them.
     let rebuilt = controller.catalog.get::<Rebuilt>("").await?;
-    if rebuilt.is_some_and(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
-        return Ok(());
-    }
     let stakes = controller.stakes(node).await?;
+    if let Some(rebuilt) = rebuilt.filter(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
+        // Unless the node has listed them in its request, and each is among those looked at below.
+        let known: BTreeSet<_> = stakes.iter().map(|stake| stake.id).collect();
+        let held = wanted.write_off.held.as_ref().filter(|_| rebuilt.report.missing.is_empty());
+        if !held.is_some_and(|held| held.iter().all(|volume| known.contains(volume))) {
+            return Ok(());
+        }
+    }
     let sharing: BTreeSet<_> = stakes.iter().flat_map(|it| &it.shards).map(|it| it.node).collect();
     let others =
         roster.nodes.values().filter(|it| sharing.contains(&it.id()) && it.id() != node.id());

@@ -289,7 +289,8 @@ impl<D: Device> Pool<D> {
         let ledger = self.ledger.lock();
         let (lapses, drives) = ledger.lapsed()?;
         let names: Vec<_> = drives.iter().map(|drive| format!("drive {}", drive.name)).collect();
-        Some(WriteOff { id: self.boot.wrapping_add(lapses), what: names.join(" and ") })
+        let id = self.boot.wrapping_add(lapses);
+        Some(WriteOff { id, what: names.join(" and "), held: None })
     }
 
     /// Gives up those drives, and all that they hold, if that is still what is wanted.

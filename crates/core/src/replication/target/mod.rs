@@ -134,6 +134,14 @@ impl Target {
             return group.answer(cx, caller, Answer::Refused(refusal));
         }
         match request.op {
+            // A later salvage may have granted it, and a refusal would end that grant for good.
+            Op::Commit(Record::Open { grant, .. } | Record::Claim(grant))
+                if matches!(caller.party, Party::Host(_))
+                    && self.is_ready(group)
+                    && grant.generation > group.state(cx).ownership.highest =>
+            {
+                group.route(cx, caller, None);
+            }
             Op::Commit(record) if self.is_from_stranger(cx, group, caller, &record) => {
                 let ownership = &group.state(cx).ownership;
                 let refusal = match record.grant() {
