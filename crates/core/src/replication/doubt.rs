@@ -121,11 +121,20 @@ impl Doubt {
         // A demoted member may lead on, or stand for want of the news. If it is dead it is never
         // heard, so it is enough that the voters will have nothing more to do with it.
         let is_silent = |it: &Member| {
-            it.role == MemberRole::Demoted && it.id != group.me && !self.has_answered(it)
+            it.role == MemberRole::Demoted
+                && it.id != group.me
+                && !self.answers.contains_key(&it.shard)
         };
         if !self.is_informed() && survey.members.iter().any(is_silent) {
             let voters = || survey.members.iter().filter_map(|it| self.copy_of_voter(it));
-            if voters().any(|it| it.members != survey.members) {
+            let knows = |voter: &Remembered| {
+                survey
+                    .members
+                    .iter()
+                    .filter(|it| is_silent(it))
+                    .all(|it| voter.members.contains(it))
+            };
+            if !voters().all(knows) {
                 return;
             }
             let (highest, lowest) = (survey.epoch, voters().map(|it| it.epoch).min());
