@@ -298,6 +298,7 @@ fn a_controller_that_has_lost_its_catalog_vouches_for_no_disk() {
     let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
     ["c1", "n2", "n3"].into_iter().for_each(|name| cluster.process(name).kill().unwrap());
     cluster.process("c1").empty_data().unwrap();
+    cluster.forget_boot("n2");
     ["c1", "n2"].into_iter().for_each(|name| cluster.revive(name));
     let write = thread::spawn(move || writes(&uri));
     thread::sleep(2 * NO_WAIT);
