@@ -721,3 +721,8 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 | Test | Change | Review |
 | --- | --- | --- |
 | `openstack/tests/test_cinder.py` | It looks for a VM's attachment under `INSTANCE.PROJECT` ([K13](bug-K13-another-project-joins-a-vm.md)). Nothing else differs. | Not yet reviewed |
+## Two volumes with one name
+
+| Test | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | Not yet reviewed |

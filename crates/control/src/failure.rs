@@ -64,6 +64,11 @@ pub enum Failure {
     Attached { volume: String, attachment: String },
     #[error("migration {0} of this attachment is under way: finish or abort it first")]
     Migrating(String),
+    #[error(
+        "attachment {0} may have disks that the catalog's rebuild missed: bring their nodes and its \
+         host back and run `baton catalog rebuild --force`, or detach it"
+    )]
+    Partial(String),
     #[error("migration {0} was aborted: begin a new one")]
     Aborted(String),
     #[error(
@@ -252,7 +257,7 @@ impl Failure {
             }
             NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
             Changed(..) => Code::Changed,
-            OtherSalvage(_) => Code::Conflict,
+            OtherSalvage(_) | Partial(_) => Code::Conflict,
             HungUp | Overtaken(..) => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,

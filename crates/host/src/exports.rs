@@ -114,6 +114,7 @@ impl Exports {
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
             Command::HeldExports => {
                 let held = |export: Export| HeldExport {
+                    attachment: export.attachment.clone(),
                     generation: export.grant.generation,
                     socket: frontend.socket(export.grant.generation).display().to_string(),
                     volumes: export.volumes.iter().map(|volume| volume.id).collect(),

@@ -110,6 +110,8 @@ pub struct HeldCopy {
 /// One of a host's exports.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldExport {
+    /// Or the snapshot's name.
+    pub attachment: String,
     pub generation: Generation,
     pub socket: String,
     pub volumes: Vec<VolumeId>,

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use baton_api::{self as api, Change, Meant, Page, Paging};
-use baton_proto::{Generation, GrantLabel, Outcome, Record};
+use baton_proto::{Generation, GrantLabel, HostId, Outcome, Party, Record};
 use futures_util::future::{join_all, try_join_all};
 
 use super::exports::{generations, grant, uris, volumes_of};
@@ -105,6 +105,7 @@ impl Controller {
         if attachment.disks[0].name == volume {
             return Err(Failure::LeadDisk(volume.to_owned()));
         }
+        attachment.check_whole()?;
         if let Some(disk) = attachment.disks.iter_mut().find(|disk| disk.name == volume) {
             self.ready_host(&attachment.host).await?;
             disk.stage = DiskStage::Leaving;
@@ -139,6 +140,25 @@ impl Controller {
         }
     }
 
+    /// Settles it without the disks that are joining, which a host that is down would never take.
+    pub(super) async fn settle_for_migration(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
+            return Ok(());
+        };
+        let is_joining = |disk: &Disk| disk.stage == DiskStage::Joining;
+        let is_down = !self.links.is_up(Party::Host(HostId::named(&attachment.host)));
+        let Attachment { disks, connections, .. } = &mut attachment;
+        if is_down && disks.iter().any(is_joining) && !disks.iter().all(is_joining) {
+            for disk in disks.iter_mut().filter(|disk| is_joining(disk)) {
+                disk.stage = DiskStage::Leaving;
+                connections.retain(|connection| connection.volume != disk.name);
+            }
+            record_unsettled(&mut transaction, &attachment).await?;
+        }
+        self.finish_attachment(name).await
+    }
+
     /// An abort that stopped half-way is completed here, and so holds nothing up.
     pub(super) async fn check_not_migrating(&self, attachment: &Attachment) -> Result<()> {
         let Some(id) = &attachment.migration else { return Ok(()) };
@@ -161,6 +181,7 @@ impl Controller {
         attachment: &mut Attachment,
         names: &[String],
     ) -> Result<()> {
+        attachment.check_whole()?;
         let mut volumes = Vec::new();
         for (volume, name) in transaction.get_each::<Volume>(names).await?.into_iter().zip(names) {
             let volume = known(volume, "volume", name)?;
@@ -209,7 +230,9 @@ impl Controller {
         let (leaving, staying): (Vec<_>, _) =
             attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
         attachment.disks = staying;
-        self.settle_staying(&mut transaction, &mut attachment, &generations(&leaving)).await?;
+        if !attachment.is_partial {
+            self.settle_staying(&mut transaction, &mut attachment, &generations(&leaving)).await?;
+        }
         if was_settled {
             return Ok(attachment);
         }
@@ -230,14 +253,15 @@ impl Controller {
         attachment: &mut Attachment,
         shrinking: &BTreeSet<Generation>,
     ) -> Result<()> {
-        let Attachment { name, host, disks, .. } = attachment;
+        let Attachment { name, host, disks, connections, .. } = attachment;
+        let is_connected = !connections.is_empty();
         let volumes = volumes_of(transaction, disks).await?;
         let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
         let claim = |(position, &Disk { generation, slot, .. }): (u8, _)| {
             let (host, attachment) = (host.clone(), name.clone());
             let label =
                 GrantLabel { generation, host, attachment, position, slot, migration: None };
-            self.offer_and_claim(&volumes[usize::from(position)], label)
+            self.offer_and_claim(&volumes[usize::from(position)], label, is_connected)
         };
         let claims: Vec<_> = joining.map(claim).collect();
         if try_join_all(claims).await?.contains(&Outcome::Fenced) {
@@ -264,11 +288,22 @@ impl Controller {
         Ok(())
     }
 
-    async fn offer_and_claim(&self, volume: &Volume, label: GrantLabel) -> Result<Outcome> {
+    async fn offer_and_claim(
+        &self,
+        volume: &Volume,
+        label: GrantLabel,
+        is_connected: bool,
+    ) -> Result<Outcome> {
         let grant = label.grant();
         match self.targets.commit(volume, Record::LabelledOffer(Box::new(label))).await? {
             Outcome::Fenced => Ok(Outcome::Fenced),
-            _ => self.targets.commit(volume, Record::Claim(grant)).await,
+            _ => {
+                // A rebuild keeps a disk that is claimed, and it could not leave without this.
+                if is_connected {
+                    self.label_connections(&volume.name).await?;
+                }
+                self.targets.commit(volume, Record::Claim(grant)).await
+            }
         }
     }
 

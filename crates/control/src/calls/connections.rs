@@ -72,6 +72,7 @@ impl Controller {
                 false => self.label_connections(volume).await,
             };
         };
+        attachment.check_whole()?;
         let ended = attachment.connections.remove(index);
         if let Some(id) = &attachment.migration {
             let migration: Migration = self.row("migration", id).await?;
@@ -91,7 +92,7 @@ impl Controller {
 
     /// Copies a volume's connections to its log. They are read after the label that they replace, so
     /// no later label has an earlier list.
-    async fn label_connections(&self, name: &str) -> Result<()> {
+    pub(super) async fn label_connections(&self, name: &str) -> Result<()> {
         let volume: Volume = self.row("volume", name).await?;
         let last = self.targets.describe(&volume).await?.description.state.labels.connections;
         let Some(vm) = &volume.attachment else { return Ok(()) };
@@ -203,6 +204,10 @@ impl Controller {
         }
         let disk = attachment.disks.into_iter().find(|disk| disk.name == wanted.volume);
         match disk.map(|disk| (disk.generation, disk.stage)) {
+            // A rebuild could not learn the path.
+            Some((_, DiskStage::Exported { socket })) if socket.is_empty() => {
+                Err(Failure::Silent(format!("host {}", wanted.host)))
+            }
             Some((generation, DiskStage::Exported { socket })) => Ok((generation, socket)),
             _ => Err(CONTENDED),
         }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_api::{Exports, MigrationState};
-use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume};
-use baton_proto::{Generation, Grant, HostId, Party};
-use futures_util::future::{join, join_all};
+use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume, HeldExport};
+use baton_proto::{Generation, Grant, HostId, Party, VolumeId};
+use futures_util::future::{join_all, join3};
 
 use crate::catalog::rows::{Attachment, Disk, DiskStage, Exported, Migration, Volume};
-use crate::catalog::rows::{Rebuilt, Unfinished, Work};
+use crate::catalog::rows::{DISKS_MAX, Rebuilt, Unfinished, VolumeName, Work, is_nameless};
 use crate::catalog::{Row, Transaction};
 use crate::controller::{Controller, repeat};
 use crate::failure::{CONTENDED, Failure, Result};
@@ -108,7 +108,10 @@ impl Controller {
     /// Tells an attachment's hosts its volumes' present sizes, limits and placement.
     pub async fn update_exports(&self, attachment: &str) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        let exports = self.wanted_exports(&mut transaction, attachment).await?;
+        let is_partial =
+            transaction.get(attachment).await?.is_some_and(|it: Attachment| it.is_partial);
+        let mut exports = self.wanted_exports(&mut transaction, attachment).await?;
+        exports.retain(|_| !is_partial);
         let sockets = self.export_unless_fenced(exports).await?;
         record_sockets(&mut transaction, attachment, &sockets).await?;
         transaction.delete(&Work::Update.on(attachment));
@@ -150,18 +153,74 @@ impl Controller {
             over.retain(|generation| generation.0 > report.ids_above);
         }
         over.truncate(UNEXPORTS_MAX);
-        join_all(over.into_iter().map(|generation| self.unexport(Grant { generation, host })))
-            .await;
         let restore = async |lost: &Exported| {
             let mut transaction = self.catalog.transaction();
             let mut exports = self.wanted_exports(&mut transaction, &lost.attachment).await?;
-            exports.retain(|export| export.grant == lost.grant);
+            // Some of an owner's disks are better than none, but a destination would switch them.
+            let attachment = transaction.get::<Attachment>(&lost.attachment).await?;
+            let is_whole = attachment.is_some_and(|it| !it.is_partial);
+            exports.retain(|export| export.grant == lost.grant && (is_whole || export.claimed));
             self.export_unless_fenced(exports).await.map(drop)
         };
         let restorations: Vec<_> = wanted.into_values().map(restore).collect();
         let resends: Vec<_> = pinned.iter().map(|pinned| snapshots.resend(pinned)).collect();
-        let (restored, resent) = join(join_all(restorations), join_all(resends)).await;
-        restored.into_iter().chain(resent).collect()
+        let (closed, restored, resent) =
+            join3(self.close_if_over(host, &over), join_all(restorations), join_all(resends)).await;
+        restored.into_iter().chain(resent).chain([closed]).collect()
+    }
+
+    /// The catalog lacks these exports, but it may be old. So each is closed only on the word of one
+    /// of its volumes' logs, or because they have all been deleted.
+    async fn close_if_over(&self, host: HostId, unwanted: &[Generation]) -> Result<()> {
+        if unwanted.is_empty() {
+            return Ok(());
+        }
+        let answer = self.links.command_if_alive(Party::Host(host), Command::HeldExports).await;
+        let Some(Ok(Done::HeldExports(mut held))) = answer else {
+            return Err(Failure::Silent(host.to_string()));
+        };
+        let mut unwanted = BTreeSet::from_iter(unwanted);
+        held.retain(|export| unwanted.remove(&export.generation));
+        let close = async |export: &HeldExport| {
+            let grant = Grant { generation: export.generation, host };
+            if self.is_over(grant, &export.volumes).await? {
+                self.unexport(grant).await;
+            }
+            Ok(())
+        };
+        join_all(held.iter().map(close).collect::<Vec<_>>()).await.into_iter().collect()
+    }
+
+    async fn is_over(&self, grant: Grant, volumes: &[VolumeId]) -> Result<bool> {
+        let mut are_deleted = true;
+        for id in volumes.iter().take(DISKS_MAX) {
+            let name = self.catalog.get::<VolumeName>(&id.to_string()).await?;
+            if name.as_ref().is_some_and(|name| name.deleted) {
+                continue;
+            }
+            are_deleted = false;
+            let Some(VolumeName { name, .. }) = name else { continue };
+            let volume: Volume = self.catalog.get(&name).await?.ok_or(CONTENDED)?;
+            let Ok(described) = self.targets.describe(&volume).await else { continue };
+            let state = described.description.state;
+            // A volume can be deleted before its grant's release, and a salvage ends all grants.
+            let salvaged = self.fleet.roster().salvages.get(id).copied().unwrap_or(0);
+            let is_current = !is_nameless(&name) && state.salvages() >= salvaged;
+            if !is_current || !state.ownership.may_read(grant) {
+                return Ok(state.snapshots.pin_of(grant).is_none());
+            }
+            // The catalog records a grant before the log does, and forgets it afterwards. So it must
+            // have the row between two times at which the log has the grant.
+            let row = Exported { grant, attachment: String::new() }.key();
+            if grant.generation.0 > self.catalog.era().await?
+                && self.catalog.get::<Exported>(&row).await?.is_none()
+                && self.targets.describe(&volume).await?.description.state.ownership.may_read(grant)
+            {
+                self.continuity.condemn(format!("it lacks an attachment of volume {name}")).await?;
+            }
+            return Ok(false);
+        }
+        Ok(are_deleted)
     }
 
     /// The exports that have been made for an attachment. Those still to be made are left to the

@@ -128,8 +128,9 @@ impl Controller {
             return Err(CONTENDED);
         }
         self.check_not_migrating(&attachment).await?;
+        attachment.check_whole()?;
         if !is_settled(&attachment) {
-            self.finish_attachment(name).await?;
+            self.settle_for_migration(name).await?;
             return Err(CONTENDED);
         }
         if attachment.host == new.to {
@@ -186,11 +187,43 @@ impl Controller {
         let attachment = transaction.get::<Attachment>(&migration.attachment).await?;
         let attachment = attachment.filter(|a| a.migration.as_ref() == Some(&migration.id));
         let attachment = attachment.ok_or(CONTENDED)?;
+        if matches!(wish, Wish::Switch | Wish::Finish) {
+            attachment.check_whole()?;
+        }
         let volumes = volumes_of(&mut transaction, &migration.disks).await?;
         let mut handoff = Handoff { controller: self, transaction, migration, attachment, volumes };
         handoff.carry_out(wish).await?;
         Ok(shown(handoff.migration))
     }
+}
+
+/// Takes a volume that is being deleted out of its VM's migration, which can then end without it.
+pub(super) async fn drop_disk(
+    transaction: &mut Transaction,
+    mut attachment: Attachment,
+    volume: &Volume,
+) -> Result<()> {
+    let id = attachment.migration.clone().expect("it is migrating");
+    let mut migration: Migration = transaction.get(&id).await?.ok_or(CONTENDED)?;
+    let exported = |grant| Exported { grant, attachment: attachment.name.clone() };
+    let before = generations(&migration.disks);
+    migration.disks.retain(|disk| disk.id != volume.id);
+    for &generation in before.difference(&generations(&migration.disks)) {
+        transaction.delete(&exported(grant(&migration.from, generation)));
+    }
+    if migration.disks.is_empty() {
+        transaction.delete(&exported(grant(&migration.to, migration.generation)));
+        transaction.delete(&attachment);
+        // Nobody can say any more how it ended.
+        transaction.delete(&migration);
+        transaction.delete(&Work::Migration.on(&id));
+        return Ok(());
+    }
+    attachment.disks.retain(|disk| disk.id != volume.id);
+    attachment.connections.retain(|connection| connection.volume != volume.name);
+    transaction.put(&attachment);
+    transaction.put(&migration);
+    Ok(())
 }
 
 /// A migration that is under way, with all that it moves.
@@ -249,6 +282,7 @@ impl Handoff<'_> {
     /// Its socket is recorded at once: the destination may die after the switch, and the migration
     /// must still end.
     async fn ready_destination(&mut self) -> Result<()> {
+        self.attachment.check_whole()?;
         let (controller, name) = (self.controller, &self.attachment.name);
         let offers = self.volumes.iter().enumerate();
         let offers = offers.map(|(index, it)| controller.targets.commit(it, self.offer(index)));

@@ -126,15 +126,14 @@ impl Controller {
             if is_open {
                 return Ok(());
             }
-            let roster = self.fleet.roster();
-            let node = roster.node_name(order.shard);
-            let is_staying = roster.nodes.get(&order.shard.node).is_some_and(Node::is_staying)
-                && !roster.revoked.contains(&Identity::new(Role::Node, &node));
+            let node = self.fleet.roster().node_name(order.shard);
             match self.copies_on(order.shard, volume.id).await {
                 Some(copies) if copies.iter().any(|copy| copy.id.salvages() >= count) => {
                     return Err(Failure::NoTarget(volume.name));
                 }
-                None if is_staying => return Err(Failure::Silent(format!("node {node}"))),
+                None if self.may_return(&node) => {
+                    return Err(Failure::Silent(format!("node {node}")));
+                }
                 _ => {}
             }
         }
@@ -144,6 +143,18 @@ impl Controller {
         let is_same = |it: &Volume| (it.salvaging, it.salvages) == (Some(order), count);
         volume = transaction.get(&name.name).await?.filter(is_same).ok_or(CONTENDED)?;
         end_salvaging(transaction, &mut volume).await
+    }
+
+    /// No node has a copy, and each that should have one has said so, or has been given up.
+    pub(super) async fn is_lost_for_good(&self, volume: &Volume) -> Result<bool> {
+        let Survey { copies, silent } = self.survey(volume).await?;
+        Ok(copies.is_empty() && !silent.iter().any(|node| self.may_return(node)))
+    }
+
+    fn may_return(&self, node: &str) -> bool {
+        let roster = self.fleet.roster();
+        roster.nodes.get(&NodeId::named(node)).is_some_and(Node::is_staying)
+            && !roster.revoked.contains(&Identity::new(Role::Node, node))
     }
 
     /// A shard that is out of touch may obey too. But a salvage must be possible without it, and

@@ -311,6 +311,10 @@ impl Controller {
         }
         let deed = change.limits.map(|_| Deed::Limit(limited));
         intent.check_volume(&volume, deed)?;
+        if let Some(attachment) = &volume.attachment {
+            // Its host could not be told.
+            self.catalog.get(attachment).await?.as_ref().map_or(Ok(()), Attachment::check_whole)?;
+        }
         if let Some(blocks) = size_blocks {
             if blocks < volume.size_blocks {
                 return Err(Failure::Shrinks(volume.size_blocks * BLOCK_BYTES as u64));
@@ -349,8 +353,15 @@ impl Controller {
         if let Some(attachment) = volume.attachment.clone() {
             // A volume with no majority never completes its detachment, and must still be
             // deletable.
-            let disks = transaction.get::<Attachment>(&attachment).await?.ok_or(CONTENDED)?.disks;
-            if disks.iter().any(|disk| disk.id == volume.id && disk.stage != DiskStage::Leaving) {
+            let row: Attachment = transaction.get(&attachment).await?.ok_or(CONTENDED)?;
+            // Nor can its migration end, and one with no copy can't be salvaged.
+            if row.migration.is_some() && self.is_lost_for_good(&volume).await? {
+                super::migrations::drop_disk(&mut transaction, row, &volume).await?;
+            } else if row
+                .disks
+                .iter()
+                .any(|it| it.id == volume.id && it.stage != DiskStage::Leaving)
+            {
                 return Err(Failure::Attached { volume: volume.name, attachment });
             }
         }

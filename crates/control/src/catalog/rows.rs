@@ -17,6 +17,7 @@ use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version
 use serde::{Deserialize, Serialize};
 
 use super::Row;
+use crate::failure::Failure;
 
 /// The most disks in one attachment.
 pub const DISKS_MAX: usize = 32;
@@ -288,9 +289,16 @@ pub struct Attachment {
     /// If there are any, each disk that is not leaving has one, or is waiting for a migration to end.
     #[serde(default)]
     pub connections: Vec<Connection>,
+    /// An incomplete rebuild may have missed some of its disks. An export replaces a host's whole
+    /// list, so none is sent. Nor can it migrate, since those disks would stay behind.
+    pub is_partial: bool,
 }
 
 impl Attachment {
+    pub fn check_whole(&self) -> Result<(), Failure> {
+        if self.is_partial { Err(Failure::Partial(self.name.clone())) } else { Ok(()) }
+    }
+
     /// The latest of its disks', which no other attachment has had, and which a rebuild recovers.
     pub fn generation(&self) -> Generation {
         self.disks.iter().map(|disk| disk.generation).max().unwrap_or_default()
@@ -306,6 +314,7 @@ impl Attachment {
             highest: Generation::default(),
             migration: None,
             connections: Vec::new(),
+            is_partial: false,
         }
     }
 }

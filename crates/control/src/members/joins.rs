@@ -10,7 +10,7 @@ use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{Generation, HostId, Identity, NodeId, Party, ShardId};
 use futures_util::future::join;
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::catalog::rows::{Host, Node, Shard, now_ms};
 use crate::controller::{Controller, repeat};
@@ -167,10 +167,20 @@ impl HostAdmission {
         let (sender, mut joins) = watch::channel((Vec::new(), false));
         let admission = Self { controller, host, identity, turns };
         tokio::spawn(async move {
-            while joins.changed().await.is_ok() {
+            let is_known = || admission.controller.fleet.roster().hosts.contains_key(&host);
+            let mut was_known = false;
+            loop {
+                match timeout(REPORT_INTERVAL, joins.changed()).await {
+                    Ok(Ok(())) => {}
+                    Ok(Err(_)) => return,
+                    // A catalog that has been replaced may have forgotten it.
+                    Err(_) if was_known && !is_known() => {}
+                    Err(_) => continue,
+                }
                 let (exports, may_be_old) = joins.borrow_and_update().clone();
                 // Boxed, since the task spends its life waiting and should be small.
                 Box::pin(admission.admit(&exports, may_be_old)).await;
+                was_known |= is_known();
                 sleep(REPORT_INTERVAL).await;
             }
         });

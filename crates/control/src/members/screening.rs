@@ -38,7 +38,9 @@ fn screen_answer(result: Result<Done, CommandError>) -> Result<Done, CommandErro
         error
     })?;
     let is_path = |path: &str| path.len() <= PATH_BYTES_MAX && !path.contains(char::is_control);
-    let is_export = |it: &HeldExport| is_path(&it.socket) && it.volumes.len() <= DISKS_MAX;
+    let is_export = |it: &HeldExport| {
+        is_path(&it.socket) && is_path(&it.attachment) && it.volumes.len() <= DISKS_MAX
+    };
     let fits = match &done {
         Done::Ok => true,
         Done::Generations(all) => all.len() <= EXPORTS_MAX,

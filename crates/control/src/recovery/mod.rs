@@ -119,7 +119,7 @@ impl Parts {
         }
         report.outcome = RebuildOutcome::Rebuilt;
         rewrite.claim().await?;
-        rows::write(&mut rewrite, &surveyed, &report).await?;
+        rows::write(&mut rewrite, &self.targets, &surveyed, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");
         self.last_rebuild().await

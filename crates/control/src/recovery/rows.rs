@@ -9,13 +9,18 @@ use baton_api::{self as api, MigrationState, NodeMode};
 use baton_plan::rebuild::{self as plan, Contents, Socket};
 use baton_proto::admin::{self, Listing};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{DiskId, EndedMigration, Generation, Grant, HostId, Record, Salvaged, VolumeId};
+use baton_proto::{
+    DiskId, EndedMigration, Generation, Grant, HostId, Label, Record, Salvaged, VolumeId,
+};
+
+use futures_util::future::join_all;
 
 use super::rewrite::Rewrite;
 use super::survey::Surveyed;
 use crate::catalog::Row;
 use crate::catalog::rows::*;
 use crate::failure::Result;
+use crate::members::Targets;
 
 /// The tables that are made afresh.
 #[derive(Default)]
@@ -37,6 +42,7 @@ struct Tables {
 
 pub async fn write(
     rewrite: &mut Rewrite,
+    targets: &Targets,
     surveyed: &Surveyed,
     report: &api::Rebuild,
 ) -> Result<()> {
@@ -51,6 +57,7 @@ pub async fn write(
     tables.add_snapshots(contents);
     tables.add_volumes(contents);
 
+    relabel(targets, &tables.volumes, contents).await;
     write_members(rewrite, surveyed).await?;
     write_names(rewrite, &tables.volumes, &contents.deleted).await?;
     write_migrations(rewrite, tables.migrations, contents).await?;
@@ -122,7 +129,7 @@ impl Tables {
     }
 
     fn add_attachment(&mut self, found: &plan::Attachment, id: u64, contents: &Contents) {
-        let plan::Attachment { name, host, disks, migration } = found;
+        let plan::Attachment { name, host, disks, migration, is_partial } = found;
         let disk = |disk: &plan::Disk| Disk {
             name: contents.volumes[&disk.volume].name.clone(),
             id: disk.volume,
@@ -201,6 +208,7 @@ impl Tables {
             highest: Generation(contents.era),
             migration: under_way.map(|it| it.id.clone()),
             connections,
+            is_partial: *is_partial,
         });
     }
 
@@ -285,6 +293,20 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         creator: None,
         created_ms: label.created_ms,
     }
+}
+
+/// Puts each new name in its volume's log, or the next rebuild might give the old one back. One
+/// that has no target makes this rebuild incomplete, and is seen to by the next.
+async fn relabel(targets: &Targets, volumes: &[Volume], contents: &Contents) {
+    let mut relabels = Vec::new();
+    for volume @ Volume { id, name, .. } in volumes {
+        let found = &contents.volumes[id];
+        let old = &found.state.labels.volume;
+        if found.is_confirmed && !is_nameless(name) && *name != old.name {
+            relabels.push(targets.label(volume, Label::Volume(volume.label(old.version + 1))));
+        }
+    }
+    join_all(relabels).await;
 }
 
 async fn write_names(

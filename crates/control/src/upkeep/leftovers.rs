@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use baton_proto::admin::{Command, Done};
-use baton_proto::{Identity, Party, Role, ShardId, VolumeId};
+use baton_proto::{Party, ShardId, VolumeId};
 use tokio::time::timeout;
 
 use super::moves::record_placement;
@@ -50,8 +50,9 @@ async fn leftover_as_of(
         Some(VolumeName { deleted: false, name, .. }) => name,
         Some(_) => return Ok(Some((0, DELETED))),
         None => {
-            let node = Identity::new(Role::Node, controller.fleet.roster().node_name(shard));
-            controller.fleet.note_join(&node, Some(Failure::Stranger(node.clone())));
+            // A volume is in the catalog before any node has it, and its name's row outlives it.
+            let node = controller.fleet.roster().node_name(shard);
+            controller.continuity.condemn(format!("node {node} knows more than it does")).await?;
             return Ok(None);
         }
     };

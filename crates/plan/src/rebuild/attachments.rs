@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_proto::{Connection, Generation, GrantLabel, MigrationLabel, VolumeId};
+use baton_proto::{Connection, Generation, GrantLabel, HostId, MigrationLabel, VolumeId};
 
 use super::{Socket, Sockets, Volume, Volumes, rename_duplicates};
 
@@ -15,6 +15,8 @@ pub struct Attachment {
     pub disks: Vec<Disk>,
     /// The one that is under way, or else the one that brought it here.
     pub migration: Option<Migration>,
+    /// It may have other disks too, which the rebuild has missed.
+    pub is_partial: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -79,12 +81,12 @@ pub(super) fn gather(
 ) -> Vec<Attachment> {
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     for (&id, volume) in volumes {
-        let was_deleted =
-            volume.state.labels.is_deleted || volume.name != volume.state.labels.volume.name;
-        let Some(part) = Part::of(id, volume).filter(|_| !was_deleted) else { continue };
-        // A replica that is behind may name an owner of long ago.
-        let socket = sockets.of(&part.holder.host, part.holder.generation);
-        if volume.is_confirmed || socket != Socket::NotExported {
+        let is_deleted = volume.state.labels.is_deleted;
+        let Some(part) = Part::of(id, volume).filter(|_| !is_deleted) else { continue };
+        // A replica that is behind may name an owner of long ago, and so may a volume that has lost
+        // its name because it was deleted.
+        let is_sure = volume.is_confirmed && volume.name == volume.state.labels.volume.name;
+        if is_sure || sockets.of(&part.holder.host, part.holder.generation) != Socket::NotExported {
             by_name.entry(&part.holder.attachment).or_default().push(part);
         }
     }
@@ -107,6 +109,33 @@ pub(super) fn gather(
     });
     rename_duplicates("attachment", named, notes);
     attachments
+}
+
+/// How surely a VM is using the volume.
+pub(super) fn use_of(id: VolumeId, volume: &Volume, sockets: Sockets) -> u64 {
+    match Part::of(id, volume).map(|it| sockets.of(&it.holder.host, it.holder.generation)) {
+        Some(Socket::At(_)) => 2,
+        Some(Socket::Unknown) => 1,
+        Some(Socket::NotExported) | None => 0,
+    }
+}
+
+impl Attachment {
+    /// For an incomplete rebuild. Only its hosts can tell that it has no other disk. `is_settled`
+    /// says whether a volume's target has been asked, or it has been deleted.
+    pub(super) fn may_lack_disks(
+        &self,
+        sockets: Sockets,
+        is_settled: impl Fn(&VolumeId) -> bool,
+    ) -> bool {
+        let destination = self.migration.iter().filter(|it| !it.is_finished).map(|it| &it.to);
+        destination.chain([&self.host]).any(|host| {
+            let Some(exports) = sockets.0.get(&HostId::named(host)) else { return true };
+            let its = exports.iter().filter(|export| export.attachment == self.name);
+            let mut volumes = its.flat_map(|export| &export.volumes);
+            volumes.any(|id| !is_settled(id) && self.disks.iter().all(|disk| disk.volume != *id))
+        })
+    }
 }
 
 /// The host and the generation that had the volume before the migration that is under way.
@@ -180,5 +209,5 @@ fn assemble(
         let (to, generation) = (label.host.clone(), label.generation);
         Some(Migration { id, from, to, generation, socket, is_finished: under_way.is_none() })
     });
-    Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration }
+    Attachment { name: name.to_owned(), host: host.to_owned(), disks, migration, is_partial: false }
 }

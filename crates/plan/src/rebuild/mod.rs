@@ -79,7 +79,7 @@ pub struct Contents {
 pub type Volumes = BTreeMap<VolumeId, Volume>;
 
 pub struct Volume {
-    /// Its label's, unless a later volume has that too.
+    /// Its label's, unless another volume has a better claim to that.
     pub name: String,
     pub state: State,
     pub is_confirmed: bool,
@@ -166,7 +166,8 @@ impl Survey {
         let live = found.filter(|(id, _)| !self.deleted.contains(id));
         let mut volumes: Volumes = live.map(|(id, it)| (id, it.into_volume(id, roster))).collect();
         let named = volumes.iter_mut().filter(|(_, it)| !it.state.labels.is_deleted);
-        let named = named.map(|(id, it)| (it.state.labels.volume.created_ms, *id, &mut it.name));
+        let sockets = Sockets(&self.exports);
+        let named = named.map(|(&id, it)| (attachments::use_of(id, it, sockets), id, &mut it.name));
         rename_duplicates("volume", named, &mut notes);
 
         for volume in volumes.values().filter(|it| !it.is_confirmed && !it.is_unfounded) {
@@ -177,8 +178,17 @@ impl Survey {
         }
         let rests_on_hosts = missing.is_empty() && roster.absent().next().is_none();
         missing.extend(self.unknown_exports(&volumes));
-        let sockets = Sockets(&self.exports);
-        let attachments = attachments::gather(&volumes, sockets, &mut notes);
+        let mut attachments = attachments::gather(&volumes, sockets, &mut notes);
+        let is_settled = |id: &VolumeId| {
+            self.deleted.contains(id) || volumes.get(id).is_some_and(|volume| volume.is_confirmed)
+        };
+        for attachment in attachments.iter_mut().filter(|_| !missing.is_empty() && !rests_on_hosts)
+        {
+            attachment.is_partial = attachment.may_lack_disks(sockets, is_settled);
+            notes.extend(attachment.is_partial.then(|| {
+                format!("attachment {} may lack disks, and can only be detached", attachment.name)
+            }));
+        }
         let mut snapshots = snapshots::gather(
             &volumes,
             &self.deleted_snapshots,
@@ -246,8 +256,12 @@ impl Survey {
     /// the name of a volume whose nodes are away.
     fn take_in_remembered(&mut self, roster: &Roster, notes: &mut Vec<String>) {
         for (id, state) in std::mem::take(&mut self.remembered) {
+            let is_placed = |node| state.placement.shards.iter().any(|shard| shard.node == node);
             if let Some(found) = self.volumes.get_mut(&id) {
                 found.state.labels.is_deleted |= state.labels.is_deleted;
+            } else if state.labels.is_deleted && !roster.absent().any(is_placed) {
+                // Whatever held it is lost with it.
+                self.deleted.insert(id);
             } else if state.placement.shards.iter().any(|shard| roster.is_absent(shard.node)) {
                 let copies = BTreeSet::new();
                 let found = Found { state, is_set_aside: false, is_confirmed: false, copies };
@@ -333,8 +347,8 @@ pub fn with_suffix(name: &str, suffix: &str) -> String {
     format!("{name:.0$}{suffix}", NAME_BYTES_MAX.saturating_sub(suffix.len()))
 }
 
-/// Leaves each name to the latest that has it. An earlier one was deleted, but its nodes never heard
-/// so. It gets its id as a suffix, and is for the operator to delete.
+/// Leaves each name to the one of the highest rank, and then id. Another was deleted, but its nodes
+/// never heard so, or else an incomplete catalog gave its name out again. It gets its id as a suffix.
 fn rename_duplicates<'a, Id: Copy + Ord + std::fmt::Display>(
     kind: &str,
     named: impl Iterator<Item = (u64, Id, &'a mut String)>,
@@ -354,7 +368,7 @@ fn rename_duplicates<'a, Id: Copy + Ord + std::fmt::Display>(
             suffix.push('_');
         };
         notes.push(format!(
-            "an earlier {kind} named {name}, which was probably deleted, is back as {new}"
+            "another {kind} named {name} is back as {new}. Look into it before you delete it"
         ));
         *name = new;
     }

@@ -149,14 +149,22 @@ fn one_tombstone_outweighs_a_majority_of_leftovers_and_its_id_is_not_reused() {
 
 #[test]
 fn of_two_with_one_name_the_earlier_is_renamed_kept_and_detached() {
-    let mut later = log("disk", take(20, Some("daily")));
-    later.labels.volume.created_ms = 1;
-    let earlier =
+    let later = log("disk", take(20, Some("daily")));
+    let mut earlier =
         log("disk", own(grant(4, "h1", 0, None)).into_iter().chain(take(10, Some("daily"))));
-    let contents = conclude(survey(&[later, earlier, log("disk.v2", [])]));
-    assert!(contents.volumes.values().map(|it| &it.name).eq(["disk", "disk.v2_", "disk.v2"]));
+    earlier.labels.volume.created_ms = 1;
+    let states = [earlier, later, log("disk.v1", [])];
+    let mut denied = survey(&states);
+    denied.add_exports(HostId::named("h1"), Vec::new());
+    let contents = conclude(denied);
+    assert!(contents.volumes.values().map(|it| &it.name).eq(["disk.v1_", "disk", "disk.v1"]));
     assert!(contents.snapshots.taken.iter().map(|it| &it.name).eq(["daily.s10", "daily"]));
     assert_eq!((contents.attachments.len(), contents.notes.len()), (0, 2));
+
+    // Unless its host denies it, its VM may be running.
+    let contents = conclude(survey(&states));
+    assert!(contents.volumes.values().map(|it| &it.name).eq(["disk", "disk.v2", "disk.v1"]));
+    assert_eq!(contents.attachments.len(), 1);
 }
 
 #[test]
@@ -233,8 +241,12 @@ fn a_volume_that_no_node_has_is_never_taken_for_deleted() {
     assert_eq!(conclude(&[1, 2]), [1, 0, 1, 0]);
 
     let mut survey = Survey::default();
-    let export =
-        HeldExport { generation: Generation(1), socket: "s".into(), volumes: vec![VolumeId(1)] };
+    let export = HeldExport {
+        attachment: String::new(),
+        generation: Generation(1),
+        socket: "s".into(),
+        volumes: vec![VolumeId(1)],
+    };
     survey.add_exports(HostId(1), vec![export]);
     assert_eq!(self::conclude(survey).missing.len(), 1);
 }

@@ -1,0 +1,28 @@
+# W5: an old catalog closed running VMs' disks
+
+## How it showed
+
+A restored controller first heard a node that had been down since the backup, or the backup was from just before a power cut. The catalog passed for current, and closed every newer export.
+
+## Cause
+
+An export was closed because the catalog lacked it. And a node's mark can be a minute old after a power cut.
+
+## Fix
+
+Such an export is closed only if one of its volumes' logs says that the grant is over, or if they have all been deleted. If the log still has the grant, the catalog counts as old.
+So it does if a node holds a volume that it has never had. Neither needs a mark, and a host can fake neither.
+
+An old catalog can still answer calls for a moment, until some node or log contradicts it.
+
+## Tests
+
+`an_old_catalog_that_one_stale_node_vouches_for…` and `a_backup_from_just_before_a_power_cut…`.
+
+## Cost
+
+An export that is over stays open, and fenced, while its volumes have no majority. A node with a volume that the catalog never had now stops all calls until a rebuild, where it only raised a warning.
+
+## Review
+
+Not yet reviewed.

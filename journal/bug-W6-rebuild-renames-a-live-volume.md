@@ -1,0 +1,25 @@
+# W6: a rebuild gave a live volume's name away, and dropped its attachment
+
+## How it showed
+
+Two volumes had one name. The rebuild renamed the one in use, called it probably deleted, and closed its VM's disk. A volume that had once been renamed lost its VM at every later rebuild.
+
+## Cause
+
+The name went to the later `created_ms`, by two controllers' clocks. A renamed volume was taken for a deleted one. And its label kept the old name.
+
+## Fix
+
+The name goes to the volume that a host exports, and otherwise to the higher id. A renamed volume keeps its attachment unless its host denies it. The rebuild writes the new name to its log, and no longer says that it was deleted.
+
+## Tests
+
+`a_volume_in_use_keeps_its_name…` and `a_volume_that_a_rebuild_has_renamed…`.
+
+## Cost
+
+If both are in use, one's URI changes with its name. Connections that are open stay.
+
+## Review
+
+Not yet reviewed.
