@@ -1,5 +1,7 @@
 # W23: one stale connection on the source let later calls take all disks from an idle VM
 
+Partly fixed. The case in which all of the source's connections are stale is open, and has a marked test.
+
 ## How it showed
 
 A VM had moved and not yet written, and Nova had failed to delete one of the source's attachments. Unplugging a volume then cost the VM its others. If it moved back, it arrived with no disks.

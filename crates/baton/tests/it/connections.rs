@@ -168,6 +168,18 @@ fn once_the_source_has_let_a_disk_go_the_vm_keeps_its_others_on_whichever_host_i
     }
 }
 
+/// The calls are those of a rollback, one for one.
+#[test]
+fn an_idle_vm_keeps_its_other_disks_though_all_of_the_sources_connections_are_stale() {
+    baton_known_bug::known_bug!("W23" fails with "the VM has lost its disks");
+    let cluster = TestCluster::start();
+    let _stale = Stay::first(&cluster.api);
+    let destination = Stay::new(&cluster.api, "second", "h2");
+    let arrived = DISKS.map(|disk| destination.connect(disk));
+    destination.disconnect("a");
+    assert!(writes(&arrived[1]), "the VM has lost its disks on h2");
+}
+
 #[test]
 fn after_a_rollback_that_came_too_late_new_connections_bring_the_vm_back() {
     let cluster = TestCluster::start();

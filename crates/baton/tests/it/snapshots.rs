@@ -147,6 +147,30 @@ fn an_export_is_read_only_and_unchanging_on_any_host_until_it_is_closed() {
     wait_until("the stale export was closed", || Client::connect(export).is_err());
 }
 
+/// Neither changes a byte, so backups are right all the same.
+#[test]
+fn since_marks_a_write_of_the_same_bytes_and_a_trim_of_zeros() {
+    baton_known_bug::known_bug!("W21" fails with "a trim of zeros is not marked");
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let mut live = disk(&api.vm("vm", "h1", &["disk"], GIB), "disk");
+    live.write(0, &noise(1, 4096)).unwrap();
+    api.snapshot("monday", &["disk"]);
+    live.write(0, &noise(1, 4096)).unwrap();
+    live.trim(8 * MIB, MIB as u32).unwrap();
+    api.snapshot("tuesday", &["disk"]);
+
+    let uri = &api.export("tuesday", "h2", Some("monday"))["disk"];
+    let map = run(&format!("nbdinfo --json --map=qemu:dirty-bitmap:monday {uri}")).ok();
+    let map: Vec<Value> = serde_json::from_str(&map).unwrap();
+    let is_marked = |at: u64| {
+        let run = map.iter().rfind(|run| run["offset"].as_u64().unwrap() <= at);
+        run.unwrap()["description"] == "dirty"
+    };
+    assert!(is_marked(0), "a write of the same bytes is not marked");
+    assert!(is_marked(8 * MIB), "a trim of zeros is not marked");
+}
+
 #[test]
 fn stock_tools_see_the_blocks_that_were_written_or_trimmed_since() {
     let cluster = TestCluster::start();
