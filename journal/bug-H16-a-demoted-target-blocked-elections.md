@@ -22,4 +22,4 @@ A glitch in that state now costs an election.
 
 ## Review
 
-Not yet reviewed.
+By reading: a target may always step down, and one with no vote cannot stand again, so this begins no loop. Nothing was found.

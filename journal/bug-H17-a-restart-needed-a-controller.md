@@ -27,4 +27,5 @@ Two that had never stopped always did (W13).
 
 ## Review
 
-Not yet reviewed.
+The restart was reviewed by reading, with [L1](bug-L1-old-disks.md#review). It waits only if the run before it was still in doubt, or left no bookmark of its disk.
+The write-off after a rebuild is not yet reviewed.

@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+By reading: the change can only make a target tell a floor again, and no floor is higher for it. Nothing was found.

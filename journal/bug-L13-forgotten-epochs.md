@@ -23,4 +23,4 @@ It keeps 16 at least. A state must fit in a frame, so it also forgets beyond 32,
 
 ## Review
 
-Not yet reviewed.
+By reading: epochs are forgotten only when every member is current, and never the one of the least applied entry. A follower whose disk goes back further drops only entries that all had applied. Nothing was found.

@@ -23,4 +23,5 @@ A few bytes in each answer. The copy that is set aside takes room.
 
 ## Review
 
-Not yet reviewed.
+A reviewer found that a trusted disk which had forgotten an election let the volume use that epoch again. Two targets then served in one epoch, and no stamp could tell their histories apart.
+The operator's word now moves the epoch on by 10,000 (`a_replica_from_epochs_that_were_given_up…`). Two old disks get no such leap, so their fork can still go unnoticed.

@@ -24,4 +24,4 @@ As L1.
 
 ## Review
 
-Not yet reviewed.
+By reading, with [L1](bug-L1-old-disks.md#review), whose two losses had this shape too. Nothing else was found.

@@ -23,4 +23,5 @@ If a salvaged volume's only node reboots before a second replica is built, it wa
 
 ## Review
 
-Not yet reviewed.
+By reading. A lone voter takes any answer from the shards on which it was placed, even from one that has since been erased. So if the volume has left both, only the catalog's mark tells
+an old disk, which it does unless the backup is from the last two seconds that the catalog saw. No other gap was found.

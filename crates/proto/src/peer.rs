@@ -198,6 +198,8 @@ pub enum Body {
 pub struct Recall {
     /// It comes back in the answer, which is so known to be later than anything forgotten.
     pub boot: BootId,
+    /// This comes back too: whether all had answered once before it was asked.
+    pub is_second: bool,
     /// Where the sender's log ends.
     pub last: Stamp,
     /// The last entry that it knows any replica to have applied.
@@ -207,6 +209,7 @@ pub struct Recall {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recalled {
     pub boot: BootId,
+    pub is_second: bool,
     /// The sender's, and the highest id of the volume's replicas that it has erased.
     pub disk: DiskId,
     pub tombstone: ReplicaId,

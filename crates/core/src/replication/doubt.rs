@@ -2,7 +2,7 @@
 //!
 //! After a reboot, nothing shows that a disk still has the last things that it had flushed. Its
 //! replicas are then in doubt. Each vote or acknowledgement of theirs went to another member, so the
-//! others know between them how far those can have gone. A replica in doubt asks them all.
+//! others know between them how far those can have gone. A replica in doubt asks them all, twice.
 //!
 //! ```text
 //!  asking ── every other voter has answered, ──▶ informed ── its log is no ──▶ out of doubt
@@ -26,10 +26,16 @@ use crate::peers::Touch;
 use crate::store::Vote;
 use crate::tuning::{ANSWER_TIME, backoff};
 
+/// How far an operator's word moves the epoch on: past any that the disk may have forgotten, and far
+/// less than a salvage does.
+const EPOCH_LEAP: u64 = 10_000;
+
 #[derive(Default)]
 pub struct Doubt {
-    /// The latest from each shard, all given since this run began.
+    /// The latest from each shard, all given since this round of questions began.
     answers: BTreeMap<ShardId, Recalled>,
+    /// All have answered once, so no target still counts an acknowledgement that we have forgotten.
+    is_second_round: bool,
     /// Shards that have spoken to us, and may have members too new for us to know.
     callers: BTreeSet<ShardId>,
     /// Once informed: the longest log that we may have acknowledged.
@@ -79,7 +85,8 @@ impl Doubt {
             self.tries += 1;
             let own = group.remembered(cx);
             let survey = self.survey(&own);
-            let recall = Recall { boot: cx.identity.boot, last: own.last, applied: survey.applied };
+            let (boot, is_second) = (cx.identity.boot, self.is_second_round);
+            let recall = Recall { boot, is_second, last: own.last, applied: survey.applied };
             let members = survey.members.iter().chain(&survey.pending).map(|it| it.shard);
             let shards = members.chain(group.placed).chain(self.callers.iter().copied());
             for shard in BTreeSet::from_iter(shards) {
@@ -100,6 +107,9 @@ impl Doubt {
         from: ShardId,
         answer: Recalled,
     ) {
+        if answer.is_second != self.is_second_round {
+            return;
+        }
         let voters = |it: &Recalled| it.copy.clone().map(|it| (it.members, it.pending));
         let has_others = voters(&answer).is_some_and(|(members, pending)| {
             members.iter().chain(&pending).any(|it| group.member(it.id).is_none())
@@ -149,6 +159,13 @@ impl Doubt {
                 }
             }
         }
+        if !self.is_informed() && !self.is_second_round {
+            // Between one answer and the next, a target may have committed an entry by our forgotten
+            // word and the first one's, and then lost its own copy, which it had yet to flush.
+            self.is_second_round = true;
+            self.callers.extend(std::mem::take(&mut self.answers).into_keys());
+            return self.hurry(cx, group);
+        }
         self.inform(cx, group, &own);
     }
 
@@ -162,9 +179,11 @@ impl Doubt {
         let is_sure = |it: &Member| {
             is_here(it) && self.copy_of_voter(it).is_some_and(|copy| !copy.is_in_doubt)
         };
+        // One whose promotion is in the log would hold the volume up as soon as the others went on.
+        let mut roles = survey.members.iter().chain(&survey.pending);
         is_quorum(survey.members, is_here)
             && !is_quorum(survey.members, is_sure)
-            && survey.members.iter().any(|it| it.id == group.me && it.is_voter())
+            && roles.any(|it| it.id == group.me && it.is_voter())
             && (!self.is_informed() || !survey.members.iter().all(is_here))
     }
 
@@ -172,6 +191,10 @@ impl Doubt {
     pub fn waive(&mut self, cx: &mut Context, group: &mut Group) {
         self.answers.retain(|&shard, _| cx.peers.touch(shard) > Touch::Lost);
         let own = group.remembered(cx);
+        if !self.is_informed() {
+            // If an epoch were used twice, nothing would tell the two histories apart.
+            group.abstain(cx, Epoch(self.survey(&own).epoch.0 + EPOCH_LEAP));
+        }
         self.inform(cx, group, &own);
     }
 
@@ -270,7 +293,8 @@ pub fn answer_without_replica(cx: &mut Context, sender: ShardId, asked: &Envelop
 
 pub fn answer(cx: &Context, volume: VolumeId, recall: Recall, copy: Option<Remembered>) -> Body {
     let (disk, tombstone) = (cx.disk(), cx.store.tombstone(volume));
-    Body::Recalled(Box::new(Recalled { boot: recall.boot, disk, tombstone, copy }))
+    let Recall { boot, is_second, .. } = recall;
+    Body::Recalled(Box::new(Recalled { boot, is_second, disk, tombstone, copy }))
 }
 
 fn remembered<'a>(

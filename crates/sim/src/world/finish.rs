@@ -100,9 +100,23 @@ impl World {
         }
     }
 
+    /// One volume's wait excuses no other VM's.
     fn is_waiting_after_a_reboot(&self) -> bool {
         let waiting = self.waiting_in_doubt();
-        !waiting.is_empty() && waiting.into_iter().all(|pid| self.node(pid).has_rebooted)
+        let reports = waiting.iter().filter_map(|&pid| Some(self.shard(pid)?.report()));
+        let named = Vec::from_iter(reports.flat_map(|it| it.in_doubt.first.iter().copied()));
+        let is_explained = |volumes: &[VolumeId]| volumes.iter().any(|it| named.contains(it));
+        let is_long = |since| self.now - since > PROGRESS / 2;
+        let mut guests = self.hosts.iter().flat_map(|host| host.guests.values());
+        let catalog = self.controller.catalog();
+        let mut vms = catalog.vms.iter().enumerate();
+        !waiting.is_empty()
+            && waiting.iter().all(|&pid| self.node(pid).has_rebooted)
+            && guests
+                .all(|it| !it.waiting_since().is_some_and(is_long) || is_explained(&it.volumes))
+            && vms.all(|(vm, it)| {
+                it.volumes.is_empty() || self.owner(vm).is_some() || is_explained(&it.volumes)
+            })
     }
 
     /// A pool needs data before it takes a stock of slabs, and a moment to do so.

@@ -183,14 +183,31 @@ impl Group {
                 let (commit, floor) = (message.commit, self.floor);
                 Body::Append { previous: stamp(message.index), entries, commit, floor }
             }
+            MessageType::MsgAppendResponse if message.reject => {
+                self.appended(message.index, Some(stamp(message.reject_hint)))
+            }
             MessageType::MsgAppendResponse => {
-                self.appended(message.index, message.reject.then(|| stamp(message.reject_hint)))
+                self.appended(self.promotion_before(message.index).unwrap_or(message.index), None)
             }
             MessageType::MsgRequestPreVote => request(Round::PreVote),
             MessageType::MsgRequestVote => request(Round::Vote),
             MessageType::MsgRequestPreVoteResponse => ballot(Round::PreVote),
             MessageType::MsgRequestVoteResponse => ballot(Round::Vote),
             _ => return None,
+        })
+    }
+
+    /// The unapplied entry that gives this replica a vote with no joint configuration. It acknowledges
+    /// nothing beyond that until it has applied it. Otherwise it could have the only honest copy of a
+    /// write while no replica knows it for a voter, so that it can neither stand nor set a bar.
+    fn promotion_before(&self, end: Index) -> Option<Index> {
+        if self.member(self.me).is_some_and(Member::is_voter) {
+            return None;
+        }
+        let is_promoted = |it: &Member| it.id == self.me && it.role == MemberRole::Voter;
+        (self.applied + 1..end).find(|&index| {
+            matches!(self.log().get(index).map(|entry| &entry.record),
+                Some(Record::Members(members)) if members.iter().any(is_promoted))
         })
     }
 
