@@ -13,20 +13,22 @@ A shard looked at its budget only between turns, though one read of a socket bri
 
 Each direction now has a bound of its own (`net/src/endpoint/pushback.rs`).
 
-- **Shard to host.** A shard takes hosts' messages one at a time and in rotation, while its budget has room. A host with 8 MiB of answers unsent waits, and holds up no other. All wait at 96 MiB in total. Block status weighs as much as its longest answer.
+- **Shard to host.** A shard takes hosts' messages one at a time and in rotation, while its budget has room. A host with 8 MiB of answers unsent waits, and holds up no other. Once 48 MiB are unsent in all, each host gets 512 KiB, with its reads under way. All wait at 144 MiB. Block status weighs as much as its longest answer.
 - **Host to shard.** That connection is never closed for its backlog, whose data the agent holds anyway. Each time that it has grown by 96 MiB, the copies from earlier rounds and those already answered are dropped from it.
 - **Through a follower.** A host has at most 8 MiB under way through each. If many hosts together fill a connection between shards by half, relayed messages are dropped, and their hosts ask again.
 
-A host's connection is still closed if it takes no byte for 3 s while the shard has 48 MiB unsent. That host is stopped, not busy, and its answers would keep the room from the others.
+A host's connection is still closed if TCP can send it no byte for 3 s while the shard has 48 MiB unsent. That host is stopped, not busy, and its answers would keep the room from the others.
+
+The first version did not count reads under way, so hosts on narrow links took all the room, and a healthy one waited 8.5 s. It also took such hosts for stopped, since it went by writes to the socket.
 
 ## Tests
 
 `one_long_read_on_each_of_many_disks…`, `one_long_write_on_each_of_many_disks…` and `many_questions_about_the_status…` on real processes.
-In `net`: `a_host_that_asks_for_more_than_a_backlog_may_hold…`, `hosts_that_have_stopped…`, `requests_to_be_relayed_wait…`, `relayed_answers_never_close…` and `a_hosts_long_backlog_loses_its_stale_copies…`.
+In `net`: `a_host_that_asks_for_more_than_a_backlog_may_hold…`, `hosts_that_have_stopped…`, `beside_hosts_that_lag…`, `requests_to_be_relayed_wait…`, `relayed_answers_never_close…` and `a_hosts_long_backlog_loses_its_stale_copies…`.
 
 ## Cost
 
-While a host waits at a shard, all of its requests to that shard do, whichever volume they are for. A shard works on at most 32 questions about a whole GiB at once. The speed was not measured.
+While a host waits at a shard, all of its requests to that shard do, whichever volume they are for. A shard works on at most 32 questions about a whole GiB at once. A host whose link is so congested that TCP sends it nothing for 3 s is still cut off in a crowd, and asks again: up to four times a minute at each node, with six hosts at 2 Mbit/s. A healthy host beside them waited 0.1 s. The speed was not measured.
 
 ## Review
 

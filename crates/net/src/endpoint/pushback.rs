@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::peer::PeerMessage;
-use baton_proto::{Message, Party, Time};
+use baton_proto::{Message, Op, Party, Request, Time};
 use mio::Token;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -20,14 +20,16 @@ use crate::fault::Fault;
 
 /// A host with this much of its answers unsent waits. What the shard has begun comes on top.
 const UNSENT_BYTES_MAX: usize = BACKLOG_BYTES_MAX / 12;
-/// With this much unsent to all hosts together, only those that keep up are served.
+/// With this much unsent to all hosts together, each has a small share, against which the answers
+/// that are being worked out count too. So hosts on narrow links leave room for those that keep up.
 const CROWDED_BYTES: usize = BACKLOG_BYTES_MAX / 2;
-/// With this much, none is.
-const FULL_BYTES: usize = BACKLOG_BYTES_MAX;
+const CROWDED_SHARE_BYTES: usize = 2 * BATCH_BYTES;
+/// With this much, no host is served.
+const FULL_BYTES: usize = 3 * CROWDED_BYTES;
 /// What one host may have under way through one follower. No budget of the follower's counts it.
 const RELAYED_BYTES_MAX: usize = UNSENT_BYTES_MAX;
-/// A relayed request may be lost, or held for long, and must not keep its room for ever.
-const RELAY_PATIENCE: Duration = Duration::from_secs(1);
+/// A request may be lost, or held for long, and must not keep its room for ever.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 /// A host that takes no byte for this long is not busy, but stopped.
 const READER_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -38,12 +40,12 @@ pub(super) struct Pushback {
     inbox: VecDeque<Message>,
     /// They are from an earlier turn, so no more are read.
     pub is_held: bool,
-    /// The size of each request that may have been relayed and has no answer yet, by its tag.
-    relayed: FxHashMap<u64, (usize, Time)>,
-    relayed_bytes: usize,
+    /// The requests that may have been relayed, and those for data that were begun in a crowd.
+    relayed: Unanswered,
+    begun: Unanswered,
     /// Its backlog, as it stands in [`Hosts::unsent_bytes`].
     counted_bytes: usize,
-    /// When the backlog last shrank, or was empty.
+    /// When the host last took anything, or had nothing to take.
     moved_at: Time,
     /// On a host, what was left when stale requests were last dropped.
     pruned_to: usize,
@@ -95,7 +97,7 @@ impl Endpoint {
         self.hosts.asking.rotate_left(at);
         let token = self.hosts.asking.pop_front()?;
         let line = self.lines.get_mut(&token).expect("it was just found");
-        let message = line.pushback.take(self.now);
+        let message = line.pushback.take(self.now, self.hosts.is_crowded());
         if line.pushback.inbox.is_empty() {
             line.schedule(token, &mut self.readable, &mut self.writable);
         } else {
@@ -141,7 +143,7 @@ impl Endpoint {
 
     /// Hosts that have stopped must not keep the room that the others need.
     pub(super) fn shed_stopped_hosts(&mut self) {
-        if matches!(self.me, Party::Shard(_)) && self.hosts.unsent_bytes >= CROWDED_BYTES {
+        if matches!(self.me, Party::Shard(_)) && self.hosts.is_crowded() {
             let stopped = self.lines.iter().filter(|(_, line)| {
                 line.pushback.counted_bytes >= BATCH_BYTES
                     && self.now - line.pushback.moved_at >= READER_PATIENCE
@@ -154,18 +156,19 @@ impl Endpoint {
 
     /// The place in `asking` of the first host that may be served.
     fn next_asking(&self) -> Option<usize> {
-        let unsent_max = match self.hosts.unsent_bytes {
-            _ if self.hosts_paused => return None,
-            FULL_BYTES.. => return None,
-            CROWDED_BYTES.. => BATCH_BYTES,
-            _ => UNSENT_BYTES_MAX,
-        };
-        let may_ask = |line: &Line| line.pushback.may_ask(unsent_max);
+        if self.hosts_paused || self.hosts.unsent_bytes >= FULL_BYTES {
+            return None;
+        }
+        let may_ask = |line: &Line| line.pushback.may_ask(self.hosts.is_crowded());
         self.hosts.asking.iter().position(|it| self.lines.get(it).is_some_and(|it| may_ask(it)))
     }
 }
 
 impl Hosts {
+    fn is_crowded(&self) -> bool {
+        self.unsent_bytes >= CROWDED_BYTES
+    }
+
     /// Takes in a change of the line's backlog.
     pub fn count(&mut self, now: Time, line: &mut Line) {
         if let Some(Party::Host(_)) = line.party() {
@@ -184,27 +187,35 @@ impl Hosts {
 }
 
 impl Pushback {
-    fn may_ask(&self, unsent_max: usize) -> bool {
-        let waits_for_relays = self.relayed_bytes >= RELAYED_BYTES_MAX
-            && self.inbox.front().and_then(relayed_size).is_some();
-        self.counted_bytes < unsent_max && !waits_for_relays
+    /// TCP has sent some of what the kernel holds, though it may take no more from us for long.
+    pub fn note_moved(&mut self, now: Time) {
+        self.moved_at = now;
+    }
+
+    fn may_ask(&self, is_crowded: bool) -> bool {
+        let next = self.inbox.front();
+        let waits_for_relays =
+            self.relayed.bytes >= RELAYED_BYTES_MAX && next.and_then(relayed_size).is_some();
+        let has_room = match is_crowded {
+            true => {
+                let begun_bytes = next.and_then(answer_size).map_or(0, |_| self.begun.bytes);
+                self.counted_bytes + begun_bytes < CROWDED_SHARE_BYTES
+            }
+            false => self.counted_bytes < UNSENT_BYTES_MAX,
+        };
+        has_room && !waits_for_relays
     }
 
     fn hold_over(&mut self, now: Time) {
         self.is_held = true;
-        if self.relayed_bytes >= RELAYED_BYTES_MAX {
-            self.relayed.retain(|_, (_, at)| now - *at < RELAY_PATIENCE);
-            self.relayed_bytes = self.relayed.values().map(|(bytes, _)| bytes).sum();
-        }
+        self.relayed.expire(now);
+        self.begun.expire(now);
     }
 
-    fn take(&mut self, now: Time) -> Message {
+    fn take(&mut self, now: Time, is_crowded: bool) -> Message {
         let message = self.inbox.pop_front().expect("a line that asks has a message");
-        if let Some((tag, bytes)) = relayed_size(&message) {
-            self.note_answered(tag);
-            self.relayed.insert(tag, (bytes, now));
-            self.relayed_bytes += bytes;
-        }
+        self.relayed.add(now, relayed_size(&message));
+        self.begun.add(now, answer_size(&message).filter(|_| is_crowded));
         if self.inbox.is_empty() {
             self.is_held = false;
             self.inbox.shrink_to(BATCH_BYTES / BLOCK_BYTES);
@@ -213,15 +224,51 @@ impl Pushback {
     }
 
     fn note_answered(&mut self, tag: u64) {
-        if self.relayed_bytes > 0 {
-            self.relayed_bytes -= self.relayed.remove(&tag).map_or(0, |(bytes, _)| bytes);
+        self.relayed.remove(tag);
+        self.begun.remove(tag);
+    }
+}
+
+/// The size of each of some requests, and when it was handed out, by its tag.
+#[derive(Default)]
+struct Unanswered {
+    requests: FxHashMap<u64, (usize, Time)>,
+    bytes: usize,
+}
+
+impl Unanswered {
+    fn add(&mut self, now: Time, request: Option<(u64, usize)>) {
+        if let Some((tag, bytes)) = request {
+            self.remove(tag);
+            self.requests.insert(tag, (bytes, now));
+            self.bytes += bytes;
         }
+    }
+
+    fn remove(&mut self, tag: u64) {
+        if self.bytes > 0 {
+            self.bytes -= self.requests.remove(&tag).map_or(0, |(bytes, _)| bytes);
+        }
+    }
+
+    fn expire(&mut self, now: Time) {
+        let expired = self.requests.extract_if(|_, (_, at)| now - *at >= ANSWER_PATIENCE);
+        self.bytes -= expired.map(|(_, (bytes, _))| bytes).sum::<usize>();
     }
 }
 
 /// The tag and the size of a request for data that asks to be relayed.
 fn relayed_size(message: &Message) -> Option<(u64, usize)> {
+    size(message, |request| request.relay)
+}
+
+/// Likewise, of one whose answer may be long.
+fn answer_size(message: &Message) -> Option<(u64, usize)> {
+    size(message, |request| !matches!(request.op, Op::Commit(_)))
+}
+
+fn size(message: &Message, counts: fn(&Request) -> bool) -> Option<(u64, usize)> {
     let Message::Request(request) = message else { return None };
     let bytes = request.op.data_bytes_max();
-    (request.relay && bytes >= BLOCK_BYTES).then_some((request.tag, bytes.min(RELAYED_BYTES_MAX)))
+    (counts(request) && bytes >= BLOCK_BYTES).then_some((request.tag, bytes.min(RELAYED_BYTES_MAX)))
 }

@@ -61,6 +61,9 @@ impl Endpoint {
             let Some(line) = self.lines.get_mut(&token) else { continue };
             line.watch.listed = false;
             let inspection = line.connection.inspect();
+            if inspection.as_ref().is_ok_and(|(_, sample)| sample.segments.sent > 0) {
+                line.pushback.note_moved(self.now);
+            }
             if let (Party::Shard(_), Some(Party::Shard(peer)), Ok((_, sample))) =
                 (self.me, line.party(), &inspection)
             {

@@ -153,16 +153,31 @@ fn a_host_that_asks_for_more_than_a_backlog_may_hold_waits_alone_and_gets_it_all
 fn hosts_that_have_stopped_do_not_keep_the_room_that_another_needs() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);
-    let mut stopped = ["h2", "h3"].map(|name| cluster.start(Role::Host, name));
+    let mut stopped = ["h2", "h3", "h4"].map(|name| cluster.start(Role::Host, name));
     stopped.iter_mut().for_each(|it| connect(it, &mut node));
     let answer = data(0, 256);
     for it in &stopped {
-        (0..70).for_each(|_| node.endpoint.send(it.party, answer.clone()));
+        (0..60).for_each(|_| node.endpoint.send(it.party, answer.clone()));
     }
     host.endpoint.send(node.party, Message::Ping);
     run_until([&mut host, &mut node], |[_, node]| node.messages == [Message::Ping]);
     assert!(node.endpoint.stats().overflowed > 0);
     assert_eq!(host.links, [Link::Up]);
+}
+
+#[test]
+fn beside_hosts_that_lag_another_is_served_a_little_at_a_time() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    let mut lagging = ["h2", "h3"].map(|name| cluster.start(Role::Host, name));
+    lagging.iter_mut().for_each(|it| connect(it, &mut node));
+    let answer = data(0, 256);
+    for it in &lagging {
+        (0..60).for_each(|_| node.endpoint.send(it.party, answer.clone()));
+    }
+    (0..100).for_each(|tag| host.endpoint.send(node.party, read(tag, false)));
+    run_until([&mut host, &mut node], |[_, node]| !node.messages.is_empty());
+    assert_eq!((node.messages.len(), node.endpoint.stats().overflowed), (2, 0));
 }
 
 #[test]
