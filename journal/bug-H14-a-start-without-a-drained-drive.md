@@ -25,4 +25,8 @@ A drained drive that is absent at a start is given up, as if it had been removed
 
 ## Review
 
-Not yet reviewed.
+A reviewer found a silent loss in the fix, and mended it. If the drained drive was undrained, and the other was drained and took no root, no drive counted as staying, and so a root counted on the first alone.
+A start without that one then asked nothing, and lacked flushed writes. Now such a root must be on every drive, or the log waits for a write-off.
+`a_start_knows_what_it_lacks_after_two_drives_have_been_drained_by_turns` fails without that.
+
+Starts without one drive, at random moments in 400 seeds of the wider model, lost nothing unasked.

@@ -29,4 +29,4 @@ On real processes: `nodes_that_were_once_full_and_are_half_empty_serve_on_with_m
 
 ## Review
 
-Not yet reviewed.
+A reviewer read the rationing, and ran the seeds of [H1](bug-H1-a-store-deadlocks-on-space.md#review), some of which add cores or fill the file system. Nothing was found. `capacity` was not attacked at run time.

@@ -28,4 +28,4 @@ On a node with no slab to spare, a sector that takes no writes holds a commit up
 
 ## Review
 
-Not yet reviewed.
+A reviewer checked by reading that no start can need a slab that a detour has freed, and ran the seeds of [H1](bug-H1-a-store-deadlocks-on-space.md#review), in which drives take only roots. Nothing was found.

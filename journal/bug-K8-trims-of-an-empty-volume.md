@@ -28,4 +28,7 @@ A trim looks at each layer of each extent that it covers.
 
 ## Review
 
-Not yet reviewed.
+A reviewer found no wrong byte: by reading, and in 1,600 new seeds of `three_replicas.rs`, of which 1,200 had three times the trims and the rot. The test of the lost page fails without the change to patches.
+
+It widens W21: `since` no longer marks a block that was trimmed while it was zeros. Backups are right all the same.
+And a trim still makes a row for each extent with a gap, which can stop a full replica: [H28](bug-H28-trims-outgrow-the-leap.md).

@@ -713,8 +713,8 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The store's model (`model.rs`) | It demanded a new version for each trimmed block of an extent that was ever written, which was the bug. | It demands the old version where the block was zeros, unless the extent has a gap or goes whole. It is still exact. | Not yet reviewed |
-| The stand-in for other replicas in `everything.rs` | It chose a patch's blocks as the store used to. | It adds the zeros between gaps, as the store does. Reads are judged as before. | Not yet reviewed |
+| The store's model (`model.rs`) | It demanded a new version for each trimmed block of an extent that was ever written, which was the bug. | It demands the old version where the block was zeros, unless the extent has a gap or goes whole. It is still exact. | As strict, by reading: it still demands one version and one content for each block. |
+| The stand-in for other replicas in `everything.rs` | It chose a patch's blocks as the store used to. | It adds the zeros between gaps, as the store does. Reads are judged as before. | As strict, by reading: it makes patches, and judges nothing. `three_replicas.rs` checks those of the store. |
 
 ## The name of a Cinder VM's attachment
 

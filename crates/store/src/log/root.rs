@@ -169,9 +169,11 @@ impl RootWriter {
     pub fn is_durable<D: Device>(&self, revision: u64, lease: &Lease<D>) -> bool {
         let has_it =
             |it: &&DriveView<D>| self.copies.get(&it.id).is_some_and(|it| it.revision >= revision);
-        let staying = || lease.drives().iter().filter(|it| !self.leaving.contains(it.number.get()));
+        let mut staying =
+            lease.drives().iter().filter(|it| !self.leaving.contains(it.number.get()));
+        // If none stays, any that lacks it may have an earlier one that lets all the others go.
         lease.drives().iter().filter(has_it).count() >= root_quorum(lease.drives().len())
-            && (staying().next().is_none() || staying().any(|it| has_it(&it)))
+            && (staying.any(|it| has_it(&it)) || lease.drives().iter().all(|it| has_it(&it)))
     }
 
     /// Whether some drive lacks the latest revision. Until it has it, no other may be removed.

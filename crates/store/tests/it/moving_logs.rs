@@ -77,6 +77,7 @@ fn start_without_the_first(rig: Rig) -> (bool, bool) {
     roster.expect(rig.pool.drive_ids());
     let disk = rig.disks[1].clone();
     drop(rig);
+    disk.drive().is_dead = false;
     let pool = Pool::open(vec![spec(1, disk)], &roster, 1, 1, Config::tiny(), 9).unwrap();
     let shard = [Replayed::new(&pool, 0).unwrap()];
     let asks = shard[0].lacks().is_some() || Replayed::is_any_drive_missed(&shard, &roster, &pool);
@@ -113,5 +114,30 @@ fn a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained()
     run(&mut rig, 1000);
     assert!(rig.store.flushed() < position);
     rig.disks[1].drive().has_bad_header = false;
+    rig.flush();
+}
+
+/// As an operator would, to get off a drive that has begun to fail.
+#[test]
+fn a_start_knows_what_it_lacks_after_two_drives_have_been_drained_by_turns() {
+    let mut rig = with_the_first_drained();
+    rig.pool.set_draining("0", false).unwrap();
+    rig.pool.set_draining("1", true).unwrap();
+    rig.disks[1].drive().is_dead = true;
+    let position = rig.store.save_notes(vec![1]);
+    run(&mut rig, 1000);
+    let is_flushed = rig.store.flushed() >= position;
+    assert_eq!(start_without_the_first(rig), (is_flushed, is_flushed));
+}
+
+#[test]
+fn a_log_that_waits_for_the_drive_that_was_to_stay_goes_on_once_that_is_written_off() {
+    let mut rig = with_the_first_drained();
+    rig.pool.set_draining("0", false).unwrap();
+    rig.pool.set_draining("1", true).unwrap();
+    rig.disks[1].drive().is_dead = true;
+    rig.store.save_notes(vec![1]);
+    let wanted = rig.wait_for("a request", |it| it.pool.wanted_write_off());
+    rig.pool.write_off(wanted.id);
     rig.flush();
 }
