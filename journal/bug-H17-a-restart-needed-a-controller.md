@@ -1,5 +1,7 @@
 # H17: a node that restarted while another was down waited for a controller
 
+Partly fixed. The stall and the refused rebuild are gone. A node that missed the rebuild, and has lost the drive with a shard's log, still needs an operator's word for its write-off.
+
 ## How it showed
 
 With one node and the controllers down, a restart of a second node stopped their volumes. If the catalog was lost instead, its rebuild was refused, since those volumes had no majority.
@@ -15,6 +17,7 @@ After a reboot it waits for the absent node or an operator, whose word needs no 
 
 In one of the cases the absent node waits for a write-off, and so can't answer the rebuild. It now lists its volumes in its request. The leader may approve that if the rebuild was complete, and each of
 them is placed there and whole elsewhere. A node that has lost a shard's log can't list them, and one that holds a salvaged volume may have the only copy of its history. Those still need an operator.
+A list of its volumes that each node kept outside its drives would let the first of those go on too.
 
 ## Tests
 

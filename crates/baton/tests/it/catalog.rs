@@ -366,23 +366,36 @@ fn members_that_are_away_from_a_rebuild_fit_in_when_they_return() {
     load.stop().assert_on(disk);
 }
 
-#[test]
-fn a_node_that_waits_for_a_write_off_through_a_rebuild_gets_it() {
+/// n1 starts without one of its three drives, and the catalog is rebuilt meanwhile.
+fn lose_a_drive_and_the_catalog(has_log: bool) {
     let cluster = TestCluster::with(Shape { drives_per_node: 3, ..Shape::default() });
     let (api, node) = (&cluster.api, cluster.process("n1"));
     let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
     write(&uri, 1);
     api.wait_healthy("disk");
     let drives = || api.get("nodes/n1/drives").ok::<Page<baton_api::Drive>>().items;
-    let without_log = drives().into_iter().find(|it| it.log_bytes == 0).expect("it has one log");
+    let lost =
+        drives().into_iter().find(|it| (it.log_bytes > 0) == has_log).expect("it has one log");
     node.kill().unwrap();
     lose_catalog(&cluster);
-    fs::remove_dir_all(&without_log.path).unwrap();
+    fs::remove_dir_all(&lost.path).unwrap();
     node.start().unwrap();
     assert_held(api);
     assert_eq!(rebuild(api).absent, ["node n1"]);
+    assert!(node.wait_ready(std::time::Duration::from_secs(15)).is_ok(), "it got no write-off");
     api.wait_healthy("disk");
     assert_eq!(first_byte(&uri), 1);
+}
+
+#[test]
+fn a_node_that_waits_for_a_write_off_through_a_rebuild_gets_it() {
+    lose_a_drive_and_the_catalog(false);
+}
+
+#[test]
+fn a_node_that_has_lost_its_log_and_missed_a_rebuild_gets_its_write_off() {
+    baton_known_bug::known_bug!("H17" fails with "it got no write-off");
+    lose_a_drive_and_the_catalog(true);
 }
 
 #[test]
@@ -444,6 +457,7 @@ fn a_rebuilt_catalog_is_a_witness_against_an_old_disk_and_shuts_out_the_revoked(
     ["n1", "n2"].into_iter().for_each(|name| cluster.process(name).kill().unwrap());
     run(&format!("rm -r {data}")).ok();
     run(&format!("mv {old} {data}")).ok();
+    cluster.forget_boot("n3");
     cluster.revive("n3");
     let metrics = cluster.process("n3").url("/metrics");
     let is_found_out = |line: &str| line.contains("quarantines_total") && line.ends_with(" 1");

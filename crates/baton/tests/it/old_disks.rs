@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use baton_api::{Doubts, Status};
+use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::json;
 
@@ -129,4 +130,35 @@ fn a_disk_that_goes_back_in_a_restart_loses_nothing() {
 #[test]
 fn a_disk_that_goes_back_in_a_reboot_loses_nothing() {
     go_back_beside_a_laggard(true);
+}
+
+/// Every node reboots, and n3 comes back without one of its drives.
+fn lose_a_drive_in_a_power_cut() -> (TestCluster, Receiver<Option<u8>>) {
+    let cluster = TestCluster::with(Shape { drives_per_node: 3, ..Shape::default() });
+    let (uri, nodes) = (attach(&cluster), ["n1", "n2", "n3"]);
+    kill(&cluster, &nodes);
+    fs::remove_dir_all(&cluster.process("n3").entry().drives[0]).unwrap();
+    for node in nodes {
+        cluster.forget_boot(node);
+        cluster.process(node).start().unwrap();
+    }
+    (cluster, begin_read(&uri))
+}
+
+#[test]
+fn a_power_cut_that_kills_a_drive_needs_no_operator() {
+    baton_known_bug::known_bug!("H27" fails with "the read waits");
+    let (_cluster, read) = lose_a_drive_in_a_power_cut();
+    assert_eq!(read.recv_timeout(IN_TIME).expect("the read waits"), Some(1));
+}
+
+#[test]
+fn one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive() {
+    let (cluster, read) = lose_a_drive_in_a_power_cut();
+    wait_until("both say that they wait", || {
+        cluster.api.get("doubts").ok::<Doubts>().nodes == ["n1", "n2"]
+    });
+    cluster.baton("node trust-disks --accept-data-loss").ok();
+    assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(1)));
+    cluster.api.wait_healthy("disk");
 }

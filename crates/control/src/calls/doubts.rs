@@ -61,7 +61,8 @@ impl Controller {
                     "{count} volumes wait, with their I/O held, since {nodes} rebooted and may have \
                      lost writes that only an absent node has: {names}"
                 ),
-                "Bring back the absent node, and they go on by themselves. If it is gone, \
+                "Bring back the absent node, and they go on by themselves. If it is gone, or waits for a \
+                 write-off of a drive that is dead, \
                  `baton node trust-disks` says what it risks, and lets them go on with their VMs \
                  attached.",
             )
