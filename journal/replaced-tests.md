@@ -708,7 +708,7 @@ and that nothing is answered, with an error or otherwise, for a second more.
 | `a_controller_that_has_lost_its_catalog_vouches_for_no_disk` | It demanded a wait after a mere restart, which is H17. | The node reboots. | Rightly changed, but **it proves less:** a rebooted node waits for the absent one whatever the catalog says. That an empty catalog vouches for nothing now matters only beside an emptied disk, or for a lone voter. |
 | `acknowledged_writes_survive_power_loss…` | The machines' memory was not modelled. | Each power cut removes `runtime`. | As strict, by reading, and truer: all three return, and nobody is asked. |
 | The simulator's progress with one node off | It healed all faults and switched a node off at the same instant. | If that demand fails while nodes that have rebooted report the wait, the node returns or the operator trusts the disks. The same demand is then made again, with its 10 s. | Not yet reviewed |
-| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down. It also demands that every doubt ends. | Not yet reviewed |
+| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down or wants a write-off. It also demands that every doubt ends. | Not yet reviewed |
 | `a_node_that_missed_a_volumes_creation_makes_a_majority…`, `a_leftover_is_kept_while_a_power_cut…`, `a_salvage_that_reaches_its_node_after_the_others_are_back…`, `a_salvage_that_reaches_its_node_after_a_reboot…` | Two rebooted nodes served without the third. | `wait_in_doubt`, the operator's word, and then the same demand and limit. The first has a twin with no reboot, which needs no word. | Not yet reviewed |
 | `a_new_target_that_lacks_what_the_owner_has_seen…`, `one_that_has_begun_a_history_of_its_own…` | An old disk was elected, and the owner's word stopped it. | It is elected only after `wait_in_doubt` and the operator's word, so the target is off for 5 s more. The rest is as before. | Not yet reviewed |
 | `damage_that_is_found_before_the_disk_is_vouched_for…` | A restart kept the replica inactive for 15 s. Now it repairs itself meanwhile, so the test's premise failed. | A reboot keeps it inactive. | Not yet reviewed |

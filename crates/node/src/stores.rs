@@ -115,7 +115,7 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
 
 /// As in [`WriteOff`]. A copy of a salvaged volume may be the only one of its history.
 fn held(shards: &[Replayed<FileDevice>]) -> Option<Vec<VolumeId>> {
-    if shards.iter().any(|shard| shard.lacks() == Some(Lack::All)) {
+    if !shards.iter().all(Replayed::has_whole_log) {
         return None;
     }
     let copies = shards.iter().flat_map(Replayed::states);

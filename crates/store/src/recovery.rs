@@ -144,6 +144,12 @@ impl<D: Device> Replayed<D> {
         self.recovery.is_replaced.then_some(Lack::All).or(self.has_lost_data.then_some(Lack::Part))
     }
 
+    /// Whether the log has been read to its true end, so that [`Self::states`] lacks no volume.
+    pub fn has_whole_log(&self) -> bool {
+        let Recovery { is_replaced, cut_short, may_be_cut_short, .. } = self.recovery;
+        !(is_replaced || cut_short || may_be_cut_short)
+    }
+
     pub fn states(&self) -> impl Iterator<Item = (baton_proto::VolumeId, &baton_proto::State)> {
         self.index.volumes().map(|(id, volume)| (id, &volume.replica().state))
     }

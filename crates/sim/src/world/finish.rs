@@ -24,8 +24,12 @@ impl World {
     pub fn finish(mut self) -> Verdict<Self> {
         self.breach.clone()?;
         self.heal()?;
-        // A node that lacks a drive stays down until its volumes are served without it.
-        let is_any_down = |world: &Self| world.node_pids().any(|node| world.shard(node).is_none());
+        // A node that lacks a drive stays down, or can't flush, until that is written off.
+        let is_any_down = |world: &Self| {
+            world
+                .node_pids()
+                .any(|it| world.shard(it).is_none() || world.node(it).wants_write_off())
+        };
         match self.demand_progress() {
             Err(Violation { promise: Promise::Progress, .. })
                 if is_any_down(&self) && self.is_waiting_after_a_reboot() =>
