@@ -1,4 +1,4 @@
-# H10: Beside a full node, reads hung though a replica that could answer them was up
+# H10: Beside a full node, reads hung though a replica that could answer them was up (partly fixed)
 
 ## How it showed
 
@@ -16,12 +16,15 @@ A full target that lacks data hands over to any current follower, one with room 
 
 - `a_read_is_answered_though_the_target_lacks_the_block_and_has_no_room_for_it`
 - `a_target_whose_drive_hangs_gives_way_though_one_follower_is_full`
-- The hand-over to a follower that is full too has no test in the project yet.
+- `a_full_target_gives_way_to_a_follower_that_is_full_too_and_lacks_nothing`
 
 ## Cost
 
-Beside a full follower, a target that takes over 3 s is replaced, and writes may then get ENOSPC where they would have waited. If no follower is current either, the read still waits for room.
+Beside a full follower, a target that takes over 3 s is replaced, and writes may then get ENOSPC where they would have waited. If the follower is full and lacks data too, the read still waits for room.
 
 ## Review
 
-Not yet reviewed.
+One rotten block on the follower that had room made all the reads hang again. Once a read has waited for a second, a full target now hands over to such a follower:
+`a_full_target_gives_way_to_a_follower_that_lacks_another_block` fails without that. It has had no second reader.
+
+Still open: `a_read_is_answered_though_both_replicas_are_full_and_each_lacks_a_block`. It needs a read that is answered from a patch without storing it, which has not been tried.

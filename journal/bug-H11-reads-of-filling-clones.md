@@ -27,4 +27,4 @@ None beyond that of L6.
 
 ## Review
 
-Not yet reviewed.
+`a_target_that_cannot_reach_its_source…` fails without the fill from other members. By reading, each way in which a loan ends wakes the job or the read that waits for it. Nothing was found.

@@ -25,4 +25,4 @@ The removal of the dead node needs an operator's word for each such volume.
 
 ## Review
 
-Not yet reviewed.
+By reading: the absent member stays demoted until the others are whole or written off, and `Away` never makes a loan final. Nothing was found.

@@ -25,4 +25,4 @@ A volume is degraded while any damage is repaired. A write-off may wait for anot
 
 ## Review
 
-Not yet reviewed.
+By reading: every path that makes a flaw lowers both flags, and a follower that has restarted counts for nothing until it has answered again. Nothing was found.

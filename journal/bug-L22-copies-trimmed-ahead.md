@@ -24,4 +24,4 @@ A salvage from such a copy needs `--accept-part-built`. If it is the only copy, 
 
 ## Review
 
-Not yet reviewed.
+By reading: the salvage's choice, its order and a write-off's bar all ask the one definition. Nothing was found.

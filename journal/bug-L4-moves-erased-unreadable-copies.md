@@ -33,4 +33,6 @@ A follower that is not whole is probed once a second. Messages, records and the 
 
 ## Review
 
-Not yet reviewed.
+With the old rule for retirement put back, `a_move_keeps_the_only_member…` fails, and `a_move_erases_no_copy…` does not: that one does not guard this rule. By reading, the test of `Finish` fails without its condition.
+By reading too: a member on a lost disk is removed with no question, but its data is not erased until the placed copies are whole. A report of wholeness can be stale, but the newest member has just written every block.
+The command line's write-off names the volume's id and the placement. Nothing was found. The judges' changes have [verdicts of their own](replaced-tests.md#one-meaning-of-whole).

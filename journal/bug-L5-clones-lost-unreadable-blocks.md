@@ -11,7 +11,7 @@ Repair had one verdict for a block that is lost and for one that can't be read j
 ## Fix
 
 A patch says whether its sender has only failed to read something, and repair has the verdicts `Unreadable` and `Lost`. A loan is final only on the second.
-The background takes no other loan, and the extent stays unfilled. A read takes it, so that the extent's good blocks are served and the rest get EIO. Repair then borrows those again.
+The background takes another only if it has some data, and otherwise the extent stays unfilled. A read takes it, so that the extent's good blocks are served and the rest get EIO. Repair then borrows those again.
 A member reports that it is filled only when it is whole, but for what the origin has finally said that it lacks.
 
 A fill that has got no further for 10 s is in `baton status` and in the volume's health, and goes on to its other extents. `baton volume write-off --fill` ends it.
@@ -28,4 +28,10 @@ The source's snapshot is kept for as long as its drives fail, or until an operat
 
 ## Review
 
-Not yet reviewed.
+Two losses were found, and mended.
+
+- A lender's answer was final after a salvage that could be undone: [L26](bug-L26-clones-and-undone-salvages.md).
+- One block that could not be had kept its whole extent unfilled, so a write-off lost 255 good blocks with it. The background now takes a loan that is not final if it has any data.
+  `a_fill_that_is_written_off_for_one_block_has_all_the_others` fails without that. It has had no second reader.
+
+By reading, a lender from before a salvage gives no final answer for a later snapshot, since the index leaps.

@@ -26,4 +26,4 @@ While a clone's source is away, a read of a block that is bad on all of the clon
 
 ## Review
 
-Not yet reviewed.
+By reading: new damage clears what was found before, a job asks again when its want changes, and a fill and a repair never wait for each other. Nothing was found. The random runs, which rot fills, pass.

@@ -29,4 +29,5 @@ Moves and write-offs wait for a fill. The copies that such a salvage sets aside 
 
 ## Review
 
-Not yet reviewed.
+The tests of the replaced disk, of the salvage and of the move each fail with their part of the fix taken out. By reading, a move and a node's removal wait for an unfilled member.
+The lender's final answer for a missing snapshot lost data: [L26](bug-L26-clones-and-undone-salvages.md).

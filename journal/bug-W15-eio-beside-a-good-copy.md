@@ -1,4 +1,4 @@
-# W15: EIO for blocks of which a replica had a good copy
+# W15: EIO for blocks of which a replica had a good copy (partly fixed)
 
 ## How it showed
 
@@ -21,8 +21,13 @@ Repair asks learners, last. A read waits for one that is away, but no rebuild do
 
 ## Cost
 
-A read of a block that all voters have lost waits for a learner that is away. An extent that also has a gap is still refused whole, since such a patch closes none.
+A read of a block that all voters have lost waits for a learner that is away. An extent is still refused whole in the cases below.
 
 ## Review
 
-Not yet reviewed.
+The learner's test passed without the fix, since the learner was back before the voters had all answered. It is now away for longer.
+
+Any gap in the extent still cost all of it. Such a patch now closes the gaps, and marks a bad block that is later than the page: `a_page_that_is_kept_for_one_block_keeps_no_gap_open`, and the two tests after it. That has had no second reader.
+
+Still open, if the bad block is from the gap and the page is later: `a_bad_block_from_a_gap_costs_no_other_though_the_unreadable_page_is_later`. The page may then hold an older version, which only the gap hides,
+or the last copy, which a mark of damage would hide. By reading, a lender with such a page also gives a clone's read none of the extent, and the next lender is not asked.

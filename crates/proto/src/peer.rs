@@ -34,7 +34,8 @@ pub enum PeerMessage {
     Lent {
         loan: Loan,
         blocks: Vec<Content>,
-        /// No replica will ever have those that are damaged. Otherwise some drive fails to read them.
+        /// No replica will ever have those that are damaged. Otherwise some drive fails to read them,
+        /// or a salvage that may be undone has given them up.
         is_final: bool,
     },
     /// The answer to a loan is on the borrower's disk, or was of no use. That returns its credit.

@@ -63,11 +63,15 @@ fn a_seed_replays_exactly() {
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {
-    Bug::plant_in_thread(Some(bug));
-    let breaks =
-        |&seed: &u64| swarm::run(seed, Trace::default()).is_err_and(|v| v.promise == promise);
-    let seed = (0..2000).find(breaks).expect("no seed caught it");
-    Bug::plant_in_thread(None);
+    let breaks = |&seed: &u64| {
+        Bug::plant_in_thread(Some(bug));
+        let verdict = swarm::run(seed, Trace::default());
+        Bug::plant_in_thread(None);
+        verdict.is_err_and(|v| v.promise == promise)
+    };
+    // A rare bug takes minutes to find on one core, and a common one needs only the first few seeds.
+    let search = |first| (first..first + 8).into_par_iter().find_first(breaks);
+    let seed = (0..2000).step_by(8).find_map(search).expect("no seed caught it");
     assert!(swarm::run(seed, Trace::default()).is_ok(), "seed {seed} fails without the bug too");
 }
 

@@ -153,8 +153,9 @@ impl<S: Store + 'static> Shard<S> {
         // An answer that comes after its time is as good, or none might ever be in time.
         let is_wanted = self.origin(volume).is_some_and(|origin| origin.version == version)
             && borrowing.is_none_or(|it| it.deadline().is_some())
-            // What the origin only fails to read is left unfilled, unless a read needs the rest.
-            && (is_final || is_awaited)
+            // What the origin may yet give is left unfilled, unless it comes with data that a
+            // write-off would lose, or a read waits.
+            && (is_final || is_awaited || blocks.iter().any(|it| matches!(it, Content::Data(_))))
             && self.may_fill(volume, extent, version);
         if !is_wanted || blocks.len() != EXTENT_BLOCKS as usize {
             self.repay(lender, loan);

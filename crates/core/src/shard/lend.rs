@@ -84,7 +84,15 @@ impl<S: Store + 'static> Shard<S> {
         let mut verdict = Verdict::Postponed;
         self.with(loan.source, |replica, cx| verdict = replica.mend(cx, loan.extent, loan.index));
         let blocks = if verdict.is_hopeless() { blocks } else { Vec::new() };
-        self.answer_loan(borrower, loan, blocks, verdict == Verdict::Lost && !patch.has_unread);
+        let is_final = verdict == Verdict::Lost && !patch.has_unread && !self.may_come_back(loan);
+        self.answer_loan(borrower, loan, blocks, is_final);
+    }
+
+    /// Whether a salvage may have given up what a clone asks for. Another may then go back to a copy
+    /// that has it, so only an operator ends that fill.
+    fn may_come_back(&self, loan: Loan) -> bool {
+        let salvaged_at = self.cx.store.state(loan.source).map_or(0, |state| state.salvaged_at);
+        loan.source != loan.borrower && salvaged_at > loan.index
     }
 
     pub(super) fn handle_repaid(&mut self, borrower: ShardId, loan: Loan) {
@@ -117,7 +125,7 @@ impl<S: Store + 'static> Shard<S> {
             // The pin has ended, or was lost in a salvage. The borrower's peers may have the blocks.
             // A revert that is over needs no such answer: its borrower will read that in its log.
             Some(state) if state.applied.index >= loan.index && loan.source != loan.borrower => {
-                self.answer_loan(borrower, loan, lost(), true)
+                self.answer_loan(borrower, loan, lost(), !self.may_come_back(loan))
             }
             None if self.cx.store.tombstone(loan.source) == DELETED_TOMBSTONE => {
                 self.answer_loan(borrower, loan, lost(), true)

@@ -1,5 +1,6 @@
 //! The two ends of a repair: choosing a patch's blocks, and merging one.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use baton_proto::limits::EXTENT_BLOCKS;
@@ -82,7 +83,8 @@ fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
 ///
 /// A page that is not given may only be unreadable for now. The patch must replace it, and it goes
 /// last: a crash at any point leaves the replica with all that it had. A patch that covers it, but
-/// has a bad block, gives just its good ones. Those then need no page, and the page stays for the rest.
+/// has a bad block that the page may have, gives just the others. Those then need no page, and the page
+/// stays for the rest.
 pub fn merge<Q: Queue>(
     engine: &mut Engine<Q>,
     id: VolumeId,
@@ -96,18 +98,27 @@ pub fn merge<Q: Queue>(
     if !pageless.iter().all(|row| covers_page(volume, *row, patch)) {
         return;
     }
-    if !pageless.iter().all(|row| replaces_page(volume, *row, patch)) {
-        let mut good = patch.clone();
-        good.blocks.retain(|block| match &block.content {
-            Content::Data(payload) => payload.blocks() == 1 && payload.is_intact(),
-            content => *content == Content::Zeros,
+    let keeps_pages = !pageless.iter().all(|row| replaces_page(volume, *row, patch));
+    let (mut taken, mut may_close_gaps) = (Cow::Borrowed(patch), true);
+    if keeps_pages {
+        let is_withheld = |it: &PatchBlock| {
+            let row = volume.row_for(extent, it.version);
+            from_patch(it).1.place == Place::Damaged
+                && pageless.contains(&row)
+                && volume.span_of_page(row).contains(&it.version)
+        };
+        // If we have missed that block's write, only the gap keeps an older version from being read.
+        let gaps = volume.replica().flaws.gaps(extent);
+        may_close_gaps = patch.blocks.iter().filter(|it| is_withheld(it)).all(|it| {
+            it.version <= volume.applied() && !gaps.iter().any(|gap| gap.contains(&it.version))
         });
-        return rows
-            .into_iter()
-            .for_each(|row| merge_row(engine, id, row, pages, unreadable, &good));
+        taken.to_mut().blocks.retain(|it| !is_withheld(it));
     }
     for row in rows {
-        merge_row(engine, id, row, pages, unreadable, patch);
+        merge_row(engine, id, row, pages, unreadable, &taken);
+    }
+    if !may_close_gaps {
+        return;
     }
 
     // This comes after the blocks in the log, so no crash closes a gap without them.
@@ -124,7 +135,7 @@ pub fn merge<Q: Queue>(
     if gaps != before {
         engine.record(Change::Gaps { volume: id, extent, gaps });
     }
-    for row in pageless {
+    for row in pageless.into_iter().filter(|_| !keeps_pages) {
         engine.record(Change::DropPage { key: (id, row), is_replaced: true });
     }
 }

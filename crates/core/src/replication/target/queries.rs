@@ -204,6 +204,7 @@ impl Target {
         let lacks_room =
             cx.health().space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
         let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away);
+        let cannot_fetch = must_wait && !group.repaired && cx.health().space >= Space::Scarce;
         let mut is_drive_at_fault = false;
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
@@ -212,8 +213,8 @@ impl Target {
             };
             if blocks.extent() == extent {
                 query.repairs = query.repairs.saturating_add((verdict == Verdict::Sound).into());
-                is_drive_at_fault |=
-                    query.repairs > REPAIRS_MAX && cx.now - query.asked_at >= LASTING;
+                is_drive_at_fault |= (cannot_fetch || query.repairs > REPAIRS_MAX)
+                    && cx.now - query.asked_at >= LASTING;
                 query.work = match () {
                     () if !must_wait => read(cx, group, grant, blocks, verdict.is_hopeless()),
                     () if lacks_room && cx.now - query.asked_at >= STUCK_AFTER => {
@@ -224,7 +225,7 @@ impl Target {
             }
         }
         if is_drive_at_fault {
-            self.begin_transfer(cx, group, None, |_, _| true);
+            self.leave_for_a_read(cx, group);
         }
         if must_wait {
             // A follower may have the block, and not know yet that it is committed.
