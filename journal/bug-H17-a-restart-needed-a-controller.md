@@ -31,4 +31,4 @@ Two that had never stopped always did (W13).
 ## Review
 
 The restart was reviewed by reading, with [L1](bug-L1-old-disks.md#review). It waits only if the run before it was still in doubt, or left no bookmark of its disk.
-The write-off after a rebuild is not yet reviewed.
+The write-off after a rebuild was only read: a list counts only from a whole log, and each volume on it must pass the usual check. Nothing was found.

@@ -703,20 +703,13 @@ and that nothing is answered, with an error or otherwise, for a second more.
 | Test | Before | Now | Verdict |
 | --- | --- | --- | --- |
 | The simulator's progress with one node off | It healed all faults and switched a node off at the same instant. | If that demand fails while nodes that have rebooted report the wait, the node returns or the operator trusts the disks. The same demand is then made again, with its 10 s. | **Was looser, and is tightened:** one volume's wait excused every VM's. Each VM that is held up must now have a volume that a node names. |
-| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down. It also demands that every doubt ends. | The same, and tightened likewise. |
+| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down. It also demands that every doubt ends. | The same, and tightened likewise. It excuses [H27](bug-H27-a-power-cut-that-kills-a-drive.md), which is open and has a test of its own. |
 | `a_node_that_missed_a_volumes_creation_makes_a_majority…`, `a_leftover_is_kept_while_a_power_cut…`, `a_salvage_that_reaches_its_node_after_the_others_are_back…`, `a_salvage_that_reaches_its_node_after_a_reboot…` | Two rebooted nodes served without the third. | `wait_in_doubt`, the operator's word, and then the same demand and limit. The first has a twin with no reboot, which needs no word. | As strict, by reading: the wait is demanded, and not merely allowed. |
 | `a_new_target_that_lacks_what_the_owner_has_seen…`, `one_that_has_begun_a_history_of_its_own…` | An old disk was elected, and the owner's word stopped it. | It is elected only after `wait_in_doubt` and the operator's word, so the target is off for 5 s more. The rest is as before. | As strict, by reading. |
 | `damage_that_is_found_before_the_disk_is_vouched_for…` | A restart kept the replica inactive for 15 s. Now it repairs itself meanwhile, so the test's premise failed. | A reboot keeps it inactive. | As strict, by reading: the replica is inactive for as long. |
 | `a_controller_that_has_lost_its_catalog_vouches_for_no_disk` | It demanded a wait after a mere restart, which is H17. | The node reboots. | Rightly changed, but **it proves less:** a rebooted node waits for the absent one whatever the catalog says. That an empty catalog vouches for nothing now matters only beside an emptied disk, or for a lone voter. |
 | `acknowledged_writes_survive_power_loss…` | The machines' memory was not modelled. | Each power cut removes `runtime`. | As strict, by reading, and truer: all three return, and nobody is asked. |
-| The simulator's progress with one node off | It healed all faults and switched a node off at the same instant. | If that demand fails while nodes that have rebooted report the wait, the node returns or the operator trusts the disks. The same demand is then made again, with its 10 s. | Not yet reviewed |
-| The simulator's progress at the end | A node that stays down for a write-off did not matter. | Likewise, with the operator's word, and only while some node is still down or wants a write-off. It also demands that every doubt ends. | Not yet reviewed |
-| `a_node_that_missed_a_volumes_creation_makes_a_majority…`, `a_leftover_is_kept_while_a_power_cut…`, `a_salvage_that_reaches_its_node_after_the_others_are_back…`, `a_salvage_that_reaches_its_node_after_a_reboot…` | Two rebooted nodes served without the third. | `wait_in_doubt`, the operator's word, and then the same demand and limit. The first has a twin with no reboot, which needs no word. | Not yet reviewed |
-| `a_new_target_that_lacks_what_the_owner_has_seen…`, `one_that_has_begun_a_history_of_its_own…` | An old disk was elected, and the owner's word stopped it. | It is elected only after `wait_in_doubt` and the operator's word, so the target is off for 5 s more. The rest is as before. | Not yet reviewed |
-| `damage_that_is_found_before_the_disk_is_vouched_for…` | A restart kept the replica inactive for 15 s. Now it repairs itself meanwhile, so the test's premise failed. | A reboot keeps it inactive. | Not yet reviewed |
-| `a_controller_that_has_lost_its_catalog_vouches_for_no_disk` | It demanded a wait after a mere restart, which is H17. | The node reboots. | Not yet reviewed |
-| `a_rebuilt_catalog_is_a_witness_against_an_old_disk…` | It would now pass by the bookmark, with no catalog. | The node reboots, so only the catalog can tell. | Not yet reviewed |
-| `acknowledged_writes_survive_power_loss…` | The machines' memory was not modelled. | Each power cut removes `runtime`. | Not yet reviewed |
+| `a_rebuilt_catalog_is_a_witness_against_an_old_disk…` | It would now pass by the bookmark, with no catalog. | The node reboots, so only the catalog can tell. | As strict, by reading: without the reboot it would have been weaker. |
 ## Trims of zeros
 
 Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-volume.md). No limit, workload or seed has changed.
