@@ -138,6 +138,10 @@ fn a_host_touches_no_volume_that_is_not_its_own() {
         match intruder.ask(&volume, op.clone()) {
             // Not `Committed`, even as fenced: that would have taken a turn in the volume's log.
             Answer::Refused(Refusal::Denied | Refusal::Fenced) => {}
+            // A later salvage might have granted that generation, so it is sent elsewhere (W12).
+            Answer::Route { .. }
+                if matches!(op, Op::Commit(Record::Claim(it) | Record::Open { grant: it, .. })
+                    if it.generation == next) => {}
             answer => panic!("{op:?} got {answer:?}"),
         }
     }
@@ -213,14 +217,25 @@ fn a_host_that_floods_a_controller_fills_neither_its_time_nor_its_log() {
         intruder.endpoint.send(controller(), joins(vec![Generation(generation)]));
     }
     // Each join that is heeded has the catalog read, and its unknown export closed.
-    let mut heeded = 0;
-    intruder.until("the last join was heeded", |event| match event? {
-        Event::Message(_, Message::Admin(AdminMessage::Command { command, .. })) => {
-            heeded += 1;
-            (command == admin::Command::Unexport { generation: Generation(FLOOD) }).then_some(())
+    let (mut heeded, generation) = (0, Generation(FLOOD));
+    loop {
+        let (tag, command) = intruder.until("the last join was heeded", |event| match event? {
+            Event::Message(_, Message::Admin(AdminMessage::Command { tag, command })) => {
+                Some((tag, command))
+            }
+            _ => None,
+        });
+        heeded += 1;
+        if command == (admin::Command::Unexport { generation }) {
+            break;
         }
-        _ => None,
-    });
+        // First the controller asks which volumes that export has.
+        assert_eq!(command, admin::Command::HeldExports);
+        let (attachment, socket, volumes) = Default::default();
+        let held = vec![admin::HeldExport { attachment, generation, socket, volumes }];
+        let result = Ok(admin::Done::HeldExports(held));
+        intruder.endpoint.send(controller(), Message::Admin(AdminMessage::Done { tag, result }));
+    }
     let log = fs::read_to_string(cluster.process("c1").log()).unwrap();
     let complaints = log.matches("out of place").count();
     assert!(heeded < 20 && (1..20).contains(&complaints), "{heeded} joins, {complaints} lines");
