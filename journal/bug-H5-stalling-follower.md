@@ -13,8 +13,8 @@ After each stall of its own, a shard began every peer's silence afresh. The same
 Only the first stall in a peer's silence begins it afresh (`Peers::discount_stall`). Later ones are credited with their length, up to 1.6 s in all.
 That cap matters to a shard that runs for a tenth of the time, which would otherwise need 20 s to gather 2 s of silence.
 
-A follower that is away for over a second each time is lost and found again by the candidate, which then disregards its pre-vote. With 1.2 s in each 1.5, one wait was 10.2 s.
-That is a rule of the election, and is not mended here.
+A follower that is away for over a second each time is also lost and found again by the candidate, which then disregarded its pre-vote. With 1.2 s in each 1.5, one wait was 10.2 s.
+A voter's time in touch now counts from when it was first found after the target's loss, and that wait is 4.2 s.
 
 ## Tests
 

@@ -103,6 +103,10 @@ impl Peer {
         self.latency
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.link.message_round_trip()
+    }
+
     pub fn to_echo(&self) -> Option<Heard> {
         self.to_echo
     }

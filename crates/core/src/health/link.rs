@@ -34,6 +34,11 @@ impl LinkMonitor {
         self.round_trip = round_trip;
     }
 
+    /// The last heartbeat's, with the queues that it met.
+    pub fn message_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     pub fn handle_tcp_sample(&mut self, sample: TcpSample) {
         self.tcp_round_trip = Some(sample.round_trip);
         self.untold += sample.segments;

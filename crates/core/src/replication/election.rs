@@ -22,6 +22,9 @@ use crate::health::is_far_slower;
 use crate::peers::{Life, Peer, Touch};
 use crate::tuning::{ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, STUCK_AFTER, backoff};
 
+/// The most that an election is allowed for slow drives and distant voters.
+const SLOWNESS_MAX: Duration = Duration::from_secs(4);
+
 /// The target that we last heard from.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Followed {
@@ -88,6 +91,10 @@ pub struct Election {
     escape: Option<Escape>,
     /// Since when we have wanted another target.
     orphaned_at: Option<Time>,
+    /// When we first found a voter again since then.
+    met_at: Option<Time>,
+    /// The end of the latest try to replace a target that is only sick.
+    still_until: Time,
     /// When there was last an entry or a request.
     active_at: Option<Time>,
     stand_at: Option<Time>,
@@ -133,9 +140,30 @@ impl Election {
 
     /// Whether to ignore the target's appends. While a sick one goes on sending them, each
     /// candidate's log is outgrown by its voter's. So both hold still, for the time of one election.
+    /// An append would also end a pre-vote before a distant voter could grant it.
     pub fn is_holding_still(&self, cx: &Context, group: &Group) -> bool {
-        self.orphaned_at.is_some_and(|since| cx.now - since < ELECTION_TIME)
-            && self.sickness(cx, group).is_some()
+        let is_first = self.orphaned_at.is_some_and(|since| cx.now - since < ELECTION_TIME);
+        (is_first || cx.now < self.still_until) && self.sickness(cx, group).is_some()
+    }
+
+    /// If the first try has failed, later ones hold still too. Writes get through in between.
+    fn hold_still(&mut self, cx: &Context, group: &Group) {
+        let has_lasted = self.orphaned_at.is_some_and(|since| cx.now - since >= LASTING);
+        if has_lasted && cx.now >= self.still_until + LASTING {
+            self.still_until = cx.now + self.election_time(cx, group);
+        }
+    }
+
+    /// An election takes two round trips. The candidate flushes its vote and then the voter does,
+    /// each behind a flush that is under way.
+    fn election_time(&self, cx: &Context, group: &Group) -> Duration {
+        let flush = |health: Health| Duration::from_micros(health.flush_us.into());
+        let voters =
+            group.other_voters().filter(|it| self.followed.is_none_or(|old| old.id != it.id));
+        let voters = voters.filter_map(|voter| cx.peers.reach(voter));
+        let quickest = voters.map(|peer| peer.round_trip() + flush(peer.health())).min();
+        let slowness = 2 * (flush(cx.health()) + quickest.unwrap_or_default());
+        ELECTION_TIME + cx.peers.monitor().slack() + slowness.min(SLOWNESS_MAX)
     }
 
     /// What ails the target, if it is sick and a majority would do far better without it.
@@ -198,6 +226,10 @@ impl Election {
         }
         let is_orphan = self.wants_target(cx, group);
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
+        self.met_at = self.orphaned_at.and_then(|since| {
+            let is_met = || group.reaches_majority(cx, |peer| peer.found_at() > since);
+            self.met_at.or_else(|| is_met().then_some(cx.now))
+        });
         if !self.should_stand(cx, group) && !self.should_resign(cx, group) {
             if is_orphan {
                 cx.await_steady_peers(group.volume);
@@ -248,6 +280,7 @@ impl Election {
         if !self.wants_target(cx, group) || !cx.peers.get(sender).is_some_and(can_elect) {
             return false;
         }
+        self.hold_still(cx, group);
         // Both survivors notice at about the same time. If each backed the other they would split
         // the vote, so the better placed one answers by standing itself.
         let is_healthy = cx.verdict() == Verdict::Healthy;
@@ -263,7 +296,7 @@ impl Election {
             if group.raft.state == StateRole::PreCandidate {
                 group.follow(cx, group.epoch(), ReplicaId(raft::INVALID_ID));
             }
-            self.be_patient(cx);
+            self.be_patient(cx, group);
         }
         true
     }
@@ -281,8 +314,8 @@ impl Election {
     }
 
     /// Gives a real election, which has just begun here, the time to finish.
-    pub fn be_patient(&mut self, cx: &mut Context) {
-        let time = ELECTION_TIME + cx.peers.monitor().slack();
+    pub fn be_patient(&mut self, cx: &mut Context, group: &Group) {
+        let time = self.election_time(cx, group);
         self.patient_until = cx.jittered(time..=time * 3 / 2);
     }
 
@@ -308,7 +341,9 @@ impl Election {
 
     /// Whether we have heard the peer well enough to know that it is the target that is missing.
     fn can_elect_with(&self, cx: &Context, group: &Group, peer: &Peer) -> bool {
-        let found_at = peer.found_at() + cx.peers.monitor().slack();
+        // One that stalls is lost and found again and again, and counts from the first time.
+        let found_at =
+            peer.found_at().min(self.met_at.unwrap_or(cx.now)) + cx.peers.monitor().slack();
         // An overloaded link may never be steady, so that is not waited for without end.
         let is_overdue = |since: Time| cx.now >= since.max(found_at) + LASTING;
         // A volume that has never had a target has none to wait for.
@@ -328,6 +363,7 @@ impl Election {
 
     fn stand(&mut self, cx: &mut Context, group: &mut Group) {
         self.back_off(cx);
+        self.hold_still(cx, group);
         self.cause = match self.followed {
             _ if group.log().last().index == 0 => Cause::Founded,
             Some(old) if cx.peers.life(old.shard) != old.life => Cause::TargetRestarted,

@@ -26,7 +26,7 @@ impl Replica {
             self.group.sender = Some((envelope.from, sender));
             self.dispatch(cx, sender, envelope);
             if !was_candidate && self.group.raft.state == StateRole::Candidate {
-                self.election.be_patient(cx);
+                self.election.be_patient(cx, &self.group);
             }
             self.settle(cx);
             self.group.sender = None;
@@ -160,7 +160,7 @@ impl Replica {
             (body @ Body::VoteRequest(request), _) => {
                 let envelope = Envelope { body, ..envelope };
                 if request.round == Round::Vote {
-                    election.be_patient(cx);
+                    election.be_patient(cx, group);
                 } else if !election.hear_pre_vote(cx, group, sender, &envelope, request) {
                     return;
                 }

@@ -474,7 +474,7 @@ impl Replica {
         }
         if self.target.as_ref().is_some_and(|target| !target.still_leads(&self.group)) {
             self.step_down(cx);
-            self.election.be_patient(cx);
+            self.election.be_patient(cx, &self.group);
         }
         if self.target.is_none() && self.group.leads() {
             self.step_up(cx);

@@ -1,0 +1,25 @@
+# H8: with slow flushes, each election is given up just before it is won
+
+## How it showed
+
+With 700 ms for each operation on every drive, a volume whose target had crashed elected no other for 47 s, and with 900 ms for over a minute.
+
+## Cause
+
+An election was allowed 300 to 450 ms, whatever its two flushes took. So the candidate had begun the next by the time that the vote came.
+
+## Fix
+
+An election is also allowed twice the replica's own flush, and twice the flush and the round trip of the quickest other voter, up to 4 s in all (`Election::election_time`). The last target does not count as that voter, since it may be the one that hangs.
+
+## Tests
+
+`a_target_that_dies_is_replaced_in_time_though_every_disk_is_slow`, with waits of up to 5.9 s, and `…though_every_drive_is_slow` on real processes.
+
+## Cost
+
+On slow drives, an election that does fail is tried again that much later.
+
+## Review
+
+Not yet reviewed.
