@@ -22,4 +22,4 @@ A timer each second for each connected host.
 
 ## Review
 
-Not yet reviewed.
+By reading. Nothing was found.

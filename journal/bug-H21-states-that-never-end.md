@@ -23,4 +23,4 @@ The deletion of a migrating disk asks every shard before it is refused.
 
 ## Review
 
-Not yet reviewed.
+By reading. A disk that had been salvaged to a node where it was not placed counted as lost for good while that node was down, and so could be deleted out of a migration. The mend under [L14](bug-L14-two-salvages.md) covers that too. Nothing else was found.

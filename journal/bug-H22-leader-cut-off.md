@@ -23,4 +23,4 @@ Repairs wait for about 15 s in that case.
 
 ## Review
 
-Not yet reviewed.
+By reading. Nothing was found.

@@ -23,4 +23,4 @@ A call that meets a hung node may take 5 s, or get one 503, twice a minute. A no
 
 ## Review
 
-Not yet reviewed.
+By reading, for what the new silence may be taken to mean. It approves no write-off, strikes off no copy and ends no removal. A salvage passes over a slow node's copy, but its plan says so, and that copy is kept.

@@ -23,4 +23,5 @@ A node that missed a rebuild, and returns [unable to list its volumes](bug-H17-a
 
 ## Review
 
-Not yet reviewed.
+A reviewer found two ways round it, with the tests under [L11](bug-L11-unplaced-last-copy.md), and both are mended. A node was struck off with no record of its leftovers.
+And the list in a write-off's request (H17) was believed though the end of the node's log was on the missing drive, so that it named no volume. Hung drives were examined by reading only.

@@ -28,4 +28,5 @@ A salvage from another node may be refused for up to 4 s after one that failed. 
 
 ## Review
 
-Not yet reviewed.
+A reviewer read the races between two calls, a repeat and the reconciler, and ran random salvages with rivals, crashes and lost catalogs for 150 s. No write was lost.
+One claim was untrue: the second plan did not name the first's node as silent if the volume was not placed there. That is mended, and `a_second_salvages_plan_names_the_silent_node…` failed before.

@@ -22,4 +22,4 @@ The order's format. A salvage that meets a restart gets 503, and must be repeate
 
 ## Review
 
-Not yet reviewed.
+By reading: the boot is drawn afresh at each start of a shard, with or without a bookmark, and the order is checked just before it is carried out. Nothing was found.

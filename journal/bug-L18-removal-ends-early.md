@@ -22,4 +22,4 @@ One more read in each round of a removal.
 
 ## Review
 
-Not yet reviewed.
+By reading: a creation and a move each depend on the node's row, and can't commit unless it has changed. Nothing was found.

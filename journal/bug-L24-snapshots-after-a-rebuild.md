@@ -23,4 +23,4 @@ A snapshot that was deleted before a rebuild comes back with a salvage from a co
 
 ## Review
 
-Not yet reviewed.
+By reading, with snapshots of several disks, names that have passed on, and repeated rebuilds in mind; and by the random salvages under L14. Nothing was found.

@@ -23,4 +23,4 @@ Such a VM can't be migrated, even off a dead host, until a later rebuild. It can
 
 ## Review
 
-Not yet reviewed.
+By reading: updates, new limits, changes of disks and connections, and each step of a migration heed the mark. Nothing was found.

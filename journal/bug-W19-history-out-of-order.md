@@ -22,4 +22,4 @@ The times in a history may be out of order.
 
 ## Review
 
-Not yet reviewed.
+By reading. Nothing was found.

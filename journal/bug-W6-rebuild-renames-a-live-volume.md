@@ -22,4 +22,4 @@ If both are in use, one's URI changes with its name. Connections that are open s
 
 ## Review
 
-Not yet reviewed.
+By reading. No VM that may be running loses its disk. A deleted volume that comes back (W17) while its last host is silent now takes the name from a namesake that is detached. The report names both, and no data goes.

@@ -23,4 +23,4 @@ Each controller reads a shard's placements when that comes up, and every 10 s wh
 
 ## Review
 
-Not yet reviewed.
+By reading, of `unheld.rs` and the claim to lead. Nothing was found.

@@ -23,4 +23,4 @@ More drains are refused while replicas move.
 
 ## Review
 
-Not yet reviewed.
+By reading, with a move that ends meanwhile, a volume with no target, and a mere leftover in mind. Nothing was found.

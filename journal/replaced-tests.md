@@ -734,3 +734,4 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 
 - `a_host_touches_no_volume_that_is_not_its_own` demanded a refusal of a claim under a generation that the volume has never heard of. That refusal was W12. It now also takes a route for just those two requests, which takes no turn in the log either. Not yet reviewed.
 - `a_host_that_floods_a_controller…` waited for an export to be closed on the catalog's word alone. The controller now asks the host about it first, and the test's host answers. Its limits are the same, and count those questions too. Not yet reviewed.
+| `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | As strict, by reading: every old demand stays, and the clock now points the other way, so a rebuild that heeds it fails |

@@ -302,7 +302,9 @@ impl Controller {
     async fn survey(&self, volume: &Volume) -> Result<Survey> {
         let roster = self.fleet.roster();
         let leaving = self.catalog.get::<Move>(&volume.id.to_string()).await?.map(|it| it.from);
-        let expected = [&volume.placement.shards[..], &leaving.unwrap_or_default()].concat();
+        let mut expected = [&volume.placement.shards[..], &leaving.unwrap_or_default()].concat();
+        // It may have been salvaged from a leftover, and written to there.
+        expected.extend(&volume.leaving);
         let shards: Vec<_> = roster.nodes.values().flat_map(|node| node.running_shards()).collect();
         let asked: Vec<_> = shards.iter().map(|&shard| self.copies_on(shard, volume.id)).collect();
         let mut survey = Survey { copies: Vec::new(), silent: BTreeSet::new() };

@@ -78,7 +78,7 @@ pub async fn write(
     rewrite.replace(&tables.unfinished).await?;
     let is_complete = contents.missing.is_empty();
     let awaited = if is_complete { BTreeSet::new() } else { surveyed.unheard.clone() };
-    let unlisted = surveyed.roster.absent().collect();
+    let unlisted = surveyed.roster.unlisted().collect();
     rewrite.put(&[Rebuilt { report: report.clone(), awaited, unlisted }]).await
 }
 

@@ -196,6 +196,7 @@ impl Survey {
             missing.is_empty(),
             &mut notes,
         );
+        snapshots::pin_other_clones(&mut snapshots, &volumes, era);
         // A host has made up any other, and its deletion would bar the numbers below it.
         snapshots.untaken.retain(|id, _| id.0 <= era);
         let mut marks = BTreeMap::<_, Vec<_>>::new();

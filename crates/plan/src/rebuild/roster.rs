@@ -78,16 +78,17 @@ impl Roster {
         !self.present.contains(&node)
     }
 
+    /// Those that have not said what they hold. Even one that was removed may have a last copy.
+    pub fn unlisted(&self) -> impl Iterator<Item = NodeId> {
+        let is_revoked =
+            |it: &Listing| self.revoked.contains(&Identity::new(Role::Node, &it.node_name));
+        let nodes = self.nodes.values();
+        nodes.filter(move |it| self.is_absent(it.node) && !is_revoked(it)).map(|it| it.node)
+    }
+
     /// The absent nodes that may hold something, and may come back.
     pub fn absent(&self) -> impl Iterator<Item = NodeId> {
-        let is_gone = |it: &Listing| {
-            it.site.mode == NodeMode::Removed
-                || self.revoked.contains(&Identity::new(Role::Node, &it.node_name))
-        };
-        self.nodes
-            .values()
-            .filter(move |it| self.is_absent(it.node) && !is_gone(it))
-            .map(|it| it.node)
+        self.unlisted().filter(|node| self.nodes[node].site.mode != NodeMode::Removed)
     }
 
     /// Why a volume could be hidden wholly, if one could. Each has been on at least two nodes, and in

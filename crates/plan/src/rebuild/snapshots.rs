@@ -81,6 +81,22 @@ pub(super) fn gather(
     all
 }
 
+/// A source's log may lack a clone's pin, if it is from a copy that is behind. Such a clone gets a
+/// new one, which holds its source, and which a salvage commits. The numbers just below the era are
+/// above all that were given out before it.
+pub(super) fn pin_other_clones(all: &mut Snapshots, volumes: &Volumes, era: u64) {
+    let mut number = era;
+    for (&id, clone) in volumes {
+        let origin = clone.state.snapshots.origin().and_then(|origin| origin.source.as_ref());
+        if let Some(&(source, _)) = origin.filter(|(source, _)| volumes.contains_key(source)) {
+            all.clones.entry(id).or_insert_with(|| {
+                number -= 1;
+                (source, Generation(number))
+            });
+        }
+    }
+}
+
 /// `Filled` is final, so even a replica that is behind can be believed when it has it.
 fn is_filling(clone: &Volume) -> bool {
     let has_source = clone.state.snapshots.origin().is_some_and(|it| it.source.is_some());
