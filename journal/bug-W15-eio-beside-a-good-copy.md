@@ -25,7 +25,7 @@ A read of a block that all voters have lost waits for a learner that is away. An
 
 ## Review
 
-The learner's test passed without the fix, since the learner was back before the voters had all answered. It is now away for longer.
+The learner's test passed without the fix, since the learner was promoted at once. It now stays a learner, and the test fails without the fix.
 
 Any gap in the extent still cost all of it. Such a patch now closes the gaps, and marks a bad block that is later than the page: `a_page_that_is_kept_for_one_block_keeps_no_gap_open`, and the two tests after it. That has had no second reader.
 
