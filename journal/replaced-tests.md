@@ -694,7 +694,7 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 | The simulator's judge of a replica's claim to be whole | That claim is now two: `repaired`, which is the old one, and `is_whole`. | `repaired` is judged as before, except while EIO is excused (next row): it may then have gaps that no source can read. `is_whole` has no excuse for that, for damage, a salvage or an origin. | **Sound, and now tightened.** Without the excuse, seeds 1035 and 1259 fail on `repaired` alone, over 30 s into a failure of all three drives. Nothing is erased on that flag. But the excuse also covered a gap that was closed and not yet flushed. The running store must now lack that extent too. |
 | The simulator's judge of EIO | Reads now fail for longer than a store's patience, and EIO is then the documented answer. | In those runs alone, EIO is excused from 6 s after the fault begins (30 s on the fastest clock) until 3 s after it ends, and only if several nodes are struck or one has been harmed. Every block must still be read back at the end. | **Sound, and wide.** It hides no loss. It covers every volume and starts at 6 s, so it would hide an early or needless EIO in those runs. The other runs judge EIO as before. |
 | `a_read_is_answered_from_a_learner…` | It passed without its fix. | The learner is cut off earlier, for 8 s and not 4, and must still be a learner while the read waits. The read has its 10 s. | Not yet reviewed |
-| The search for a seed that catches a planted bug | One took over five minutes, of the eight that a test may have. | The same seeds, eight at a time. | Not yet reviewed |
+| The search for a seed that catches a planted bug | One took over five minutes, of the eight that a test may have. | The same seeds, eight at a time. | **As strict,** by reading: it finds the same first seed, and still runs that without the bug. |
 ## The wait after a reboot
 
 A node that reboots while another is away [must wait](bug-L1-old-disks.md). These tests demanded progress in just that state. `wait_in_doubt` demands that a node reports the wait within 4 s,
@@ -735,3 +735,8 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 - `a_host_touches_no_volume_that_is_not_its_own` demanded a refusal of a claim under a generation that the volume has never heard of. That refusal was W12. It now also takes a route for just those two requests, which takes no turn in the log either. Not yet reviewed.
 - `a_host_that_floods_a_controller…` waited for an export to be closed on the catalog's word alone. The controller now asks the host about it first, and the test's host answers. Its limits are the same, and count those questions too. Not yet reviewed.
 | `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | As strict, by reading: every old demand stays, and the clock now points the other way, so a rebuild that heeds it fails |
+
+## The random runs' excuse for a wait after a reboot
+
+A second reader checked its two latest changes. That each stalled VM must have a volume which `status` names as waiting is **stricter**. That a running node which waits for a write-off counts as
+away is **looser:** it excuses [H27](../README.md#known-issues), which is open, and must go when that is fixed. Either way the run must go on after the operator's word, and lose nothing.

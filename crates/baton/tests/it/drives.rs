@@ -143,10 +143,10 @@ impl Drop for LoopDevice {
 }
 
 /// A small file system in memory, until this is dropped.
-struct SmallFileSystem(tempfile::TempDir);
+pub struct SmallFileSystem(pub tempfile::TempDir);
 
 impl SmallFileSystem {
-    fn new(bytes: u64) -> Self {
+    pub fn new(bytes: u64) -> Self {
         let folder = temporary_folder();
         run(&format!("mount -t tmpfs -o size={bytes} baton {}", folder.path().display())).ok();
         Self(folder)

@@ -312,3 +312,44 @@ fn assert_protected(site: &Site, uri: &str) {
     assert!(api.get("volumes/archive/protection").ok::<bool>());
     assert_eq!(api.get("volumes/archive").ok::<Volume>().owner.as_deref(), Some("h1"));
 }
+
+/// Their drives are elsewhere, and have room.
+#[test]
+fn finalising_stops_no_writes_on_nodes_whose_system_disks_are_full() {
+    baton_known_bug::known_bug!("H15" fails with "no write was answered");
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let disks = ["n1", "n2"].map(|name| (name, crate::drives::SmallFileSystem::new(1 << 20)));
+    let site = Site::start(folder.path(), &etcd);
+    let cluster = &site.cluster;
+    site.install(NEW);
+    for process in cluster.processes() {
+        process.stop().unwrap();
+        if let Some((_, disk)) = disks.iter().find(|(name, _)| *name == process.name()) {
+            crate::tight_pools::configure(process, |config| {
+                config.drives = config.drive_paths();
+                let files = fs::read_dir(&config.data).unwrap().map(|it| it.unwrap());
+                for file in files.filter(|it| it.path().is_file()) {
+                    fs::copy(file.path(), disk.0.path().join(file.file_name())).unwrap();
+                }
+                config.data = disk.0.path().into();
+            });
+        }
+        cluster.revive(process.name());
+    }
+    let all = cluster.processes().iter().map(|it| (it.name().into(), Some(NEW)));
+    site.assert_builds(OLD, &all.collect());
+    let mut disk = crate::tight_pools::disk(cluster, "disk", GIB);
+    for (_, disk) in &disks {
+        fs::write(disk.0.path().join("filler"), noise(1, 1 << 20)).unwrap_err();
+    }
+    disk.write(0, &[7; 4096]).unwrap();
+
+    site.baton(&format!("upgrade finalise {NEW}")).ok();
+    let (answer, answers) = std::sync::mpsc::channel();
+    thread::spawn(move || while answer.send(disk.write(0, &[8; 4096]).is_ok()).is_ok() {});
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(10) {
+        let answer = answers.recv_timeout(Duration::from_secs(10));
+        assert!(answer == Ok(true), "no write was answered for 10 s");
+    }
+}
