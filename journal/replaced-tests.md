@@ -693,7 +693,7 @@ up to some entry. The judge used to compare its disk's gaps with the origin that
 | `a_clone_follows_a_source_that_moves_away_from_all_that_it_knew` | Two of the clone's members shared shards with the source, and the third now fills from them, so the clone was full before the source had moved. | Six nodes, and no member on a shard of the source. All three must follow it, where one had to. The fault and the limits are the same. | **As strict.** It fails if the clone ignores the source's move. |
 | The simulator's judge of a replica's claim to be whole | That claim is now two: `repaired`, which is the old one, and `is_whole`. | `repaired` is judged as before, except while EIO is excused (next row): it may then have gaps that no source can read. `is_whole` has no excuse for that, for damage, a salvage or an origin. | **Sound, and now tightened.** Without the excuse, seeds 1035 and 1259 fail on `repaired` alone, over 30 s into a failure of all three drives. Nothing is erased on that flag. But the excuse also covered a gap that was closed and not yet flushed. The running store must now lack that extent too. |
 | The simulator's judge of EIO | Reads now fail for longer than a store's patience, and EIO is then the documented answer. | In those runs alone, EIO is excused from 6 s after the fault begins (30 s on the fastest clock) until 3 s after it ends, and only if several nodes are struck or one has been harmed. Every block must still be read back at the end. | **Sound, and wide.** It hides no loss. It covers every volume and starts at 6 s, so it would hide an early or needless EIO in those runs. The other runs judge EIO as before. |
-| `a_read_is_answered_from_a_learner…` | It passed without its fix. | The learner is cut off earlier, for 8 s and not 4, and must still be a learner while the read waits. The read has its 10 s. | Not yet reviewed |
+| `a_read_is_answered_from_a_learner…` | It passed without its fix. | The learner is cut off earlier, for 8 s and not 4, and must still be a learner while the read waits. The read has its 10 s. | **Stricter,** by reading: the fault is longer, and the read has 10 s in all, as before. |
 | The search for a seed that catches a planted bug | One took over five minutes, of the eight that a test may have. | The same seeds, eight at a time. | **As strict,** by reading: it finds the same first seed, and still runs that without the bug. |
 ## The wait after a reboot
 
