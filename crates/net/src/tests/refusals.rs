@@ -2,6 +2,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::thread;
 
+use baton_known_bug::known_bug;
 use baton_proto::BootId;
 use baton_proto::Version;
 use baton_proto::admin::AdminMessage;
@@ -250,6 +251,31 @@ fn with_no_controller_a_returning_node_takes_its_peers_word_over_a_revoked_nodes
     });
     assert!(node.messages.iter().all(|message| *message == Message::Ping));
     assert_eq!(node.directory.revoked(), []);
+}
+
+#[test]
+fn a_revoked_node_cannot_keep_out_the_peers_that_come_late_with_the_news() {
+    known_bug!("K15" fails with "is still believed");
+    let cluster = Cluster::new();
+    let (mut node, mut revoked) = returning_and_revoked(&cluster);
+    let to = node.party;
+    run_until([&mut node], |[node]| {
+        revoked.endpoint.send(to, revocation_of(&["n1", "n2"]));
+        revoked.endpoint.send(to, Message::Pong);
+        revoked.turn();
+        !node.messages.is_empty()
+    });
+
+    let [mut n1, mut n2] = ["n1", "n2"].map(|name| cluster.start(Role::Node, name));
+    for peer in [&mut n1, &mut n2] {
+        peer.endpoint.revoke(Identity::new(Role::Node, "n4"));
+        peer.dial(&node);
+    }
+    let start = Instant::now();
+    run_until([&mut node, &mut revoked, &mut n1, &mut n2], |[node, revoked, ..]| {
+        assert!(start.elapsed().as_secs() < 5, "n4 is still believed, against two that know");
+        !node.endpoint.is_up(revoked.party)
+    });
 }
 
 #[test]
