@@ -24,4 +24,4 @@ While the file is closed, reads of the catalog get 503 too.
 
 ## Review
 
-Not yet reviewed.
+By reading only. An error from an older handle closes no newer one, opening is tried until the old handle is gone, and the guard is tripped before the file is used again. The folder is flushed after the rename. Nothing was found.

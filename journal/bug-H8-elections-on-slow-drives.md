@@ -22,4 +22,5 @@ On slow drives, an election that does fail is tried again that much later.
 
 ## Review
 
-Not yet reviewed.
+By reading only. It changes timers alone, and a peer's figures can't stretch them past the cap. Nothing unsafe was found. Two things were not run:
+patience is up to 1.5 times the allowance, nearly 9 s at the caps, so one failed election on such drives can pass P4's 10 s. And a transfer still has a flat 300 ms (`target/transfer.rs`), in which a busy volume on such drives can't drain its log.

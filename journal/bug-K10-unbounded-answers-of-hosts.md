@@ -39,4 +39,4 @@ A rebuild with every node present no longer stops for an exported volume that th
 
 ## Review
 
-Not yet reviewed.
+By reading only, of the screen and the tags that a host owes. A second answer, or one to no call, is dropped, and each kind of answer has its bound. Nothing was found. The table was not checked against every message.

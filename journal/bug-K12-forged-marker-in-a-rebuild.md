@@ -22,4 +22,4 @@ None. The forged snapshot stays on the forger's own volume.
 
 ## Review
 
-Not yet reviewed.
+By reading only. The cut is 64 random bits, so another host can't match it. The host that ran the VM can, if a part has no label or is absent: its own volume then takes that place, or has the unlabelled part left out. That host had the VM's data anyway. Nothing else was found.

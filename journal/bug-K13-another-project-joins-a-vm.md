@@ -23,4 +23,4 @@ An instance's volumes of two projects no longer switch as one.
 
 ## Review
 
-Not yet reviewed.
+By reading only. The project comes from the volume's row, which the caller can't choose, and leftovers are cleared only within that project's attachment. Nothing was found.

@@ -23,4 +23,4 @@ The row has a new field, in version 18. A controller whose clock is fast ends op
 
 ## Review
 
-Not yet reviewed.
+By reading only. A late copy of any commit finds the row changed, a rebuild drops all invitations, and `expires_s - made_s` is not reached for a row that has ended. Nothing was found.

@@ -23,4 +23,4 @@ None that is known.
 
 ## Review
 
-Not yet reviewed.
+By reading only. Nothing is received before `open`, and the revocations are obeyed first. No way in was found. One edge is left: a node that is still believed can report exactly 2^47, and honest numbers that followed it would then be ignored.

@@ -35,4 +35,8 @@ A node or an agent that starts waits for a controller's welcome, or 2 s if there
 
 ## Review
 
-Not yet reviewed.
+Broken in part: **K15**, which is open. A revoked node that is the only one heard in the 2 s can accuse all the others. They are then refused at the greeting, before they can send their lists, so the revoked node is believed until a controller is back.
+So "only until one does" and "or a second peer" above are untrue of a peer that comes later. `a_revoked_node_cannot_keep_out_the_peers_that_come_late…` in `net` shows it. A node that is shut out on hearsay should still be heard out on its list.
+
+By reading: a running node that has missed a revocation and hears no controller can be treated the same way. And a revoked *controller* that still has its address can end the wait with `Welcomed`. No other way was found to shorten the wait.
+Shutting out by id also caused [K16](bug-K11-names-with-one-id.md).

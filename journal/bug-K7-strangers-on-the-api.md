@@ -23,4 +23,4 @@ No HTTP/2, and idle connections are closed. In such a crowd a join or a reader's
 
 ## Review
 
-Not yet reviewed.
+By reading only. Each place is given back once, whether by an admin's token, an eviction or the end of the connection, and a TLS handshake holds one too. Nothing was found beyond the cost above: at 2,048 places and 2 s, over 1,000 silent connections a second fill the backlog.

@@ -24,4 +24,4 @@ Clients that stop half-way through long requests can hold up their own VM's othe
 
 ## Review
 
-Not yet reviewed.
+By reading only, of the frames' limits and the agent's count, and not of block status. No way past the bounds was found. The client that is kept waiting may be the stopped one itself: a hypervisor that stalls for 3 s, with 64 MiB of replies unread and one more request sent, is closed.

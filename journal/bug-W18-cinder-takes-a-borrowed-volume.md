@@ -22,4 +22,4 @@ A forced detach with a hand-made connector leaves the connection until the volum
 
 ## Review
 
-Not yet reviewed.
+By reading only. Cinder's own connector differs from the VM's record, so the VM's connection stays, as it does while a record is reserved. It rests on Nova sending the very connector that was recorded, and errs towards keeping the connection. Nothing was found.

@@ -22,4 +22,4 @@ One more call after a failure.
 
 ## Review
 
-Not yet reviewed.
+By reading only. The id is compared too, so another volume of that name doesn't pass. If the call timed out and its commit lands after the driver has asked, Cinder still reports an error for an extension that happens. That was not run.

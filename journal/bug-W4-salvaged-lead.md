@@ -24,4 +24,5 @@ Such an abort needs a majority on every disk before it closes the destination's 
 
 ## Review
 
-Not yet reviewed.
+By reading only. A look, a claim and a withdrawal all come to the same check, and a claim that races with it is caught by `TooLate` before the export is closed. Nothing was found beyond what is open.
+After the lead's salvage, a hostile destination that has claimed another disk is taken to have switched.

@@ -723,7 +723,7 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 
 | Test | Change | Review |
 | --- | --- | --- |
-| `openstack/tests/test_cinder.py` | It looks for a VM's attachment under `INSTANCE.PROJECT` ([K13](bug-K13-another-project-joins-a-vm.md)). Nothing else differs. | Not yet reviewed |
+| `openstack/tests/test_cinder.py` | It looks for a VM's attachment under `INSTANCE.PROJECT` ([K13](bug-K13-another-project-joins-a-vm.md)). Nothing else differs. | As strict, by reading: only the name differs, and every assertion stays. |
 ## Two volumes with one name
 
 | Test | What was wrong | Now | Review |
@@ -732,8 +732,8 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 
 ## Two tests of hostile hosts (W1, W5, W12)
 
-- `a_host_touches_no_volume_that_is_not_its_own` demanded a refusal of a claim under a generation that the volume has never heard of. That refusal was W12. It now also takes a route for just those two requests, which takes no turn in the log either. Not yet reviewed.
-- `a_host_that_floods_a_controller…` waited for an export to be closed on the catalog's word alone. The controller now asks the host about it first, and the test's host answers. Its limits are the same, and count those questions too. Not yet reviewed.
+- `a_host_touches_no_volume_that_is_not_its_own` demanded a refusal of a claim under a generation that the volume has never heard of. That refusal was W12. It now also takes a route for just those two requests, which takes no turn in the log either. Reviewed and run: as strict. Only a claim and an `Open` under the unknown generation may get a route. `Committed` still fails it, and so does any change to the volume or its data.
+- `a_host_that_floods_a_controller…` waited for an export to be closed on the catalog's word alone. The controller now asks the host about it first, and the test's host answers. Its limits are the same, and count those questions too. Reviewed and run: as strict, or a little more so. The last export must still be closed, any other command now fails it, and the questions count towards the same 20.
 | `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | As strict, by reading: every old demand stays, and the clock now points the other way, so a rebuild that heeds it fails |
 
 ## The random runs' excuse for a wait after a reboot
