@@ -27,13 +27,18 @@ The pool is told of those at once. A follower takes only as many writes of one m
 A leap's size comes from the index, corrected by what the last checkpoint really took. A node with too few *whole* slabs for writes says that it is full, so that they get ENOSPC and don't wait.
 `baton status` calls a node that has committed nothing for 10 s critical, and says whether space or a drive is the reason.
 
+With the deadlock gone, flushes of a second still gave stalls of 47 s. Write-back freed 2 MiB for each flush, a folder's files were flushed one after another, and
+direct writes waited behind each of those flushes. Now a batch takes up to 64 MiB while writes wait for it, and files that are slow to flush are flushed side by side.
+For 30 s after a flush of over 200 ms, a batch makes each write durable by itself, if that is quicker.
+
 What the invariant does not cover: another program that takes a file system's room between a write's acceptance and its slabs' allocation, beyond the stock;
 and an index that grows fourfold after its node is full. That shard then commits nothing until one of its volumes is deleted. The others go on.
 
 ## Tests
 
 In `starved_logs.rs`: `a_nearly_full_node_goes_on_committing_though_each_flush_takes_a_second` and `a_full_node_commits_records_that_come_to_more_than_it_has_room_for`
-fail without the fix. `power_cuts_in_the_midst_of_leaps_cost_neither_space_nor_anything_that_was_flushed` guards the leap itself. On real processes: `a_node_that_cannot_commit_is_critical`.
+fail without the fix. `power_cuts_in_the_midst_of_leaps_cost_neither_space_nor_anything_that_was_flushed` guards the leap itself.
+For slow flushes: `write_back_does_without_flushes_that_take_a_second_and_loses_nothing_by_that`. On real processes: `a_node_that_cannot_commit_is_critical`.
 
 The wider model, `everything.rs`, now runs 20 seeds in CI, and 20 more in which flushes or roots hang under a flood of records, and the power fails during leaps.
 

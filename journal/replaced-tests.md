@@ -740,3 +740,9 @@ Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-vol
 
 A second reader checked its two latest changes. That each stalled VM must have a volume which `status` names as waiting is **stricter**. That a running node which waits for a write-off counts as
 away is **looser:** it excuses [H27](../README.md#known-issues), which is open, and must go when that is fixed. Either way the run must go on after the operator's word, and lose nothing.
+## A log that can't be read
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_header_that_cannot_be_read_is_not_taken_for_the_logs_end` | It demanded that the start fail, which was [the bug](bug-H13-an-unreadable-sector-in-a-log.md). | With the same fault, it demands that the store knows that it has lost writes. A new test demands that this needs a write-off. | Not yet reviewed |
+| The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure. | Not yet reviewed |

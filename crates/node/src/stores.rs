@@ -45,8 +45,9 @@ pub fn open(
         drives.expect(replayed.iter().flat_map(Replayed::known_drives));
         if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
             let wanted = WriteOff { id: entropy(), what, held: held(&replayed) };
+            let may_read = replayed.iter().any(Replayed::has_failed_reads);
             drop((replayed, drives));
-            approved = wait(config, credentials, owner, wanted, &ids)?.then_some(ids);
+            approved = wait(config, credentials, owner, wanted, &ids, may_read)?.then_some(ids);
             continue;
         }
         let with_queue = |shard| Ok((shard, FileQueue::new()?));
@@ -68,13 +69,15 @@ pub fn open(
     }
 }
 
-/// Returns true once the write-off is approved, and false if the drives change before that.
+/// Returns true once the write-off is approved, and false if the drives change before that. If
+/// they `may_read` what they have failed to, that is a change too.
 fn wait(
     config: &Config,
     credentials: &Credentials,
     owner: u64,
     wanted: WriteOff,
     ids: &BTreeSet<DriveId>,
+    may_read: bool,
 ) -> Result<bool, Error> {
     let what = &wanted.what;
     tracing::error!(what, "waiting for the drives to return, or for approval to write this off");
@@ -83,8 +86,13 @@ fn wait(
     while !approval.wait(LOOK_INTERVAL)? {
         // It would log the same complaints each time.
         let quiet = tracing::subscriber::NoSubscriber::new();
-        let drives = tracing::subscriber::with_default(quiet, || Drives::open(config, owner));
-        if drives.is_ok_and(|drives| drives.pool().drive_ids() != *ids) {
+        let reads_all =
+            |pool: &_| replay(pool).is_ok_and(|it| !it.iter().any(Replayed::has_failed_reads));
+        let has_changed =
+            |it: Drives| it.pool().drive_ids() != *ids || (may_read && reads_all(it.pool()));
+        if tracing::subscriber::with_default(quiet, || {
+            Drives::open(config, owner).is_ok_and(has_changed)
+        }) {
             return Ok(false);
         }
     }
@@ -101,6 +109,9 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
         drives.survey().into_iter().filter(|(_, it)| it.as_ref().is_none_or(|it| it.id.is_none()));
     let absent: Vec<_> = absent.map(|(entry, _)| entry.name()).collect();
     let cause = match absent.is_empty() {
+        true if shards.iter().any(Replayed::has_failed_reads) => {
+            "a drive fails to read a log".into()
+        }
         true => "a drive is empty, old, damaged or no longer listed".into(),
         false => format!("{} can't be opened", absent.join(" and ")),
     };

@@ -164,7 +164,6 @@ impl Node {
         Ok(Some(gone_back))
     }
 
-    /// A drive that is too damaged to open is replaced with an empty one.
     fn open(
         &mut self,
         may_write_off: bool,
@@ -203,13 +202,8 @@ impl Node {
                 self.open(may_write_off, dice)
             }
             Err(error) => {
-                let damaged = self.damaged.pop_first();
-                require!(FreshReads, damaged.is_some(), "{} can't open: {error}", self.id);
-                damaged
-                    .and_then(|bay| self.drive(bay))
-                    .into_iter()
-                    .for_each(|mut it| it.replace(Image::default()));
-                self.open(may_write_off, dice)
+                require!(FreshReads, false, "{} can't open: {error}", self.id);
+                Ok(None)
             }
         }
     }

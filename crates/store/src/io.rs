@@ -27,6 +27,10 @@ pub const OPERATION_BLOCKS_MAX: u64 = 64;
 /// clock, makes no drive look hung.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A flush that takes this long is worth avoiding, and is remembered for this long.
+const SLOW_FLUSH: Duration = Duration::from_millis(200);
+const SLOW_FLUSH_MEMORY: Duration = Duration::from_secs(30);
+
 /// Who waits for an operation, with that module's own number for it.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -101,6 +105,10 @@ pub struct Io<Q: Queue> {
     totals: DriveCounts,
     /// How many reads have finished, and what they took together.
     reads: (u64, Duration),
+    /// What the latest slow flush took, and when it ended.
+    slow_flush: (Duration, Time),
+    /// What a durable write takes that waits for no flush. It falls at once, and rises slowly.
+    durable_write: Duration,
     /// Since the pool was last told.
     untold: BTreeMap<DriveNumber, DriveCounts>,
     /// The drives whose data has changed since this was last taken.
@@ -121,6 +129,8 @@ impl<Q: Queue> Io<Q> {
             now,
             totals,
             reads,
+            slow_flush: Default::default(),
+            durable_write: SLOW_FLUSH,
             untold,
             changed,
         }
@@ -242,6 +252,14 @@ impl<Q: Queue> Io<Q> {
         if is_read {
             self.reads = (self.reads.0 + 1, self.reads.1 + took);
         }
+        match (&operation, &result) {
+            (Operation::Flush, Ok(())) if took >= SLOW_FLUSH => self.slow_flush = (took, self.now),
+            (Operation::Write { durable: true, .. }, Ok(())) => {
+                self.durable_write = took
+                    .min(self.durable_write + self.durable_write / 8 + Duration::from_micros(10))
+            }
+            _ => {}
+        }
         if let Err(error) = &result {
             tracing::debug!(?purpose, drive, %error, "a drive failed an operation");
         }
@@ -321,16 +339,25 @@ impl<Q: Queue> Io<Q> {
     }
 }
 
-/// A set of plain writes that are made durable together, by one flush of each drive.
+/// A set of plain writes that are made durable together, by one flush of each drive. Where that is
+/// slower than making each durable by itself, they are: a flush also holds up the commits behind it.
 #[derive(Default)]
 pub struct WriteBatch {
     /// Each drive written to, with its count of failed flushes before the first write.
     drives: BTreeMap<DriveNumber, Option<u64>>,
     in_flight: usize,
     is_flushed: bool,
+    writes_through: bool,
 }
 
 impl WriteBatch {
+    /// For about this many writes.
+    pub fn new<Q: Queue>(io: &Io<Q>, writes: usize) -> Self {
+        let (flush, ended) = io.slow_flush;
+        let is_quicker = io.durable_write.saturating_mul(writes as u32) < flush;
+        Self { writes_through: is_quicker && io.now - ended < SLOW_FLUSH_MEMORY, ..Self::default() }
+    }
+
     pub fn write<Q: Queue>(
         &mut self,
         io: &mut Io<Q>,
@@ -341,7 +368,7 @@ impl WriteBatch {
         assert!(!self.is_flushed, "a write would miss the batch's flush");
         self.drives.entry(at.drive).or_insert_with(|| io.failed_flushes(at.drive));
         self.in_flight += 1;
-        io.write(purpose, at, buffer.into(), false);
+        io.write(purpose, at, buffer.into(), self.writes_through);
     }
 
     pub fn in_flight(&self) -> usize {
@@ -359,6 +386,7 @@ impl WriteBatch {
     pub fn flush<Q: Queue>(&mut self, io: &mut Io<Q>, purpose: Purpose) -> bool {
         if self.in_flight == 0
             && !std::mem::replace(&mut self.is_flushed, true)
+            && !self.writes_through
             && !Bug::HomesNotFlushed.is_planted()
         {
             self.in_flight = self.drives.len();

@@ -8,6 +8,7 @@
 //! first asks each shard what it [`lacks`](Replayed::lacks), and waits for approval.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::io;
 
 use baton_proto::Position;
@@ -15,7 +16,7 @@ use baton_proto::Version;
 use baton_proto::limits::BLOCK_BYTES;
 use bytes::Bytes;
 
-use crate::drive::{Device, Queue, read_now};
+use crate::drive::{Device, Queue, read_now, with_retries};
 use crate::engine::{Engine, ImageSize, References, least_demand};
 use crate::index::{Change, Image, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::layout::{
@@ -81,6 +82,7 @@ pub struct Replayed<D> {
     has_lost_data: bool,
     /// The shard has never run on these drives.
     is_new: bool,
+    has_failed_reads: bool,
     recovery: Recovery,
 }
 
@@ -103,7 +105,7 @@ struct Replay<'a, D> {
 }
 
 impl<D: Device> Replayed<D> {
-    /// An error is a drive's, and trying again may help.
+    /// It fails if no copy of the root can be read, and trying again may help.
     pub fn new(pool: &Pool<D>, shard: u16) -> io::Result<Self> {
         let lease = pool.lease(shard);
         let (found, start) = (Root::read(&lease)?, lease.geometry().addresses(1).start);
@@ -120,13 +122,14 @@ impl<D: Device> Replayed<D> {
             is_in_doubt: false,
             has_lost_data: false,
             is_new: false,
+            has_failed_reads: false,
             recovery: Recovery::default(),
         };
         if let Some(root) = found {
-            replayed.replay(root)?;
+            replayed.replay(root);
             replayed.check_marks();
             replayed.recovery.may_be_cut_short = replayed.may_lack_latest_root(pool);
-            replayed.load_entries()?;
+            replayed.load_entries();
             replayed.survey();
             replayed.footprint.close();
         } else {
@@ -152,6 +155,11 @@ impl<D: Device> Replayed<D> {
 
     pub fn states(&self) -> impl Iterator<Item = (baton_proto::VolumeId, &baton_proto::State)> {
         self.index.volumes().map(|(id, volume)| (id, &volume.replica().state))
+    }
+
+    /// Whether it lacks something that a drive has failed to read, and may yet give.
+    pub fn has_failed_reads(&self) -> bool {
+        self.has_failed_reads
     }
 
     /// The drives that were in the pool when the shard last ran.
@@ -238,7 +246,7 @@ impl<D: Device> Replayed<D> {
         Ok(ShardStore::new(engine, recovery))
     }
 
-    fn replay(&mut self, mut root: Root) -> io::Result<()> {
+    fn replay(&mut self, mut root: Root) {
         for checkpoint in [root.checkpoint, root.previous] {
             let mut replay = Replay {
                 lease: &self.lease,
@@ -253,7 +261,8 @@ impl<D: Device> Replayed<D> {
                 image_size: ImageSize::default(),
             };
             let reader = Reader::new(&self.lease, &root, checkpoint);
-            let Tail { last, end, slabs, is_cut_short } = reader.replay(&mut replay)?;
+            let Tail { last, end, slabs, is_cut_short, is_unreadable } = reader.replay(&mut replay);
+            self.has_failed_reads |= is_unreadable;
             if replay.deferred.is_some() || replay.is_malformed {
                 continue;
             }
@@ -275,11 +284,10 @@ impl<D: Device> Replayed<D> {
             replay.earlier_slabs.extend(replay.cold_slabs);
             (self.root, self.index, self.slabs, self.end) =
                 (root, replay.index, replay.earlier_slabs, end);
-            return Ok(());
+            return;
         }
         tracing::error!(shard = self.lease.shard(), "the checkpoint is damaged or gone");
         self.recovery.is_replaced = true;
-        Ok(())
     }
 
     fn check_marks(&mut self) {
@@ -313,13 +321,14 @@ impl<D: Device> Replayed<D> {
             && lost.len() >= root_quorum(kept + 1)
     }
 
-    /// What can't be found reads as zeros, and so fails its checksum.
-    fn load_entries(&mut self) -> io::Result<()> {
+    /// What can't be found or read counts as zeros, and so fails its checksum.
+    fn load_entries(&mut self) {
         let mut segments = Segments::new(self.lease.geometry());
         self.slabs.iter().for_each(|(from, slab)| segments.insert(*from, *slab));
         let (lease, loss, damaged) = (&self.lease, &self.loss, &mut self.recovery.damaged_entries);
         let key = SumKey::new(self.root.salt);
-        self.index.load_entries(|logged: &Logged| {
+        let mut has_failed = false;
+        let Ok(()) = self.index.load_entries(|logged: &Logged| {
             let mut data = Vec::new();
             for (block, place) in logged.places() {
                 let location: Option<Location> = match place {
@@ -332,10 +341,11 @@ impl<D: Device> Replayed<D> {
                         .filter(|unit| !loss.has_unit(*unit))
                         .map(|it| it.start().plus(u64::from(block) % UNIT_BLOCKS)),
                 };
-                match location.and_then(|at| Some((lease.drive(at.drive)?, at.block))) {
-                    Some((drive, block)) => {
-                        data.extend_from_slice(&read_now(&drive.device, block, 1)?)
-                    }
+                let place = location.and_then(|at| Some((lease.drive(at.drive)?, at.block)));
+                let read = place.map(|(drive, at)| with_retries(|| read_now(&drive.device, at, 1)));
+                has_failed |= matches!(read, Some(Err(_)));
+                match read.and_then(Result::ok) {
+                    Some(block) => data.extend_from_slice(&block),
                     None => data.resize(data.len() + BLOCK_BYTES, 0),
                 }
             }
@@ -343,8 +353,10 @@ impl<D: Device> Replayed<D> {
             let is_intact =
                 Logged { data: data.clone(), ..logged.clone() }.whole(key).record.is_well_formed();
             *damaged += u64::from(logged.blocks().is_some() && !is_intact);
-            Ok(data)
-        })
+            Ok::<_, Infallible>(data)
+        });
+        self.has_failed_reads |= has_failed;
+        self.has_lost_data |= has_failed;
     }
 
     /// The one pass over the whole index.

@@ -38,6 +38,8 @@ const TURN_BLOCKS: usize = 16;
 /// A batch waits for two commits and a flush however small it is, and one commit can fill half a
 /// segment. So to catch up with long commits, it takes up to this many segments.
 const BATCH_SEGMENTS_MAX: u64 = 4;
+/// Writes that wait for room would get only that much for each flush. So then it takes this much.
+const URGENT_BATCH_BYTES: u64 = 64 << 20;
 /// Dead blocks that are read to save an operation: a frame's header, and one more.
 const READ_HOLES: u64 = 2;
 /// An extent with this many blocks in the log is written to often enough to be cheap to write back.
@@ -182,7 +184,12 @@ impl WriteBack {
             || self.stuck.contains_key(&oldest)
             || engine.is_leaving(oldest)
             || is_draining(engine);
-        is_wanted.then_some(oldest..oldest + 1)
+        let count =
+            if engine.has_spare_slabs(ADMISSION_SLABS) { 1 } else { urgent_segments(engine) };
+        let more = (oldest + 1..oldest + count).take_while(|it| {
+            engine.cold_segments().slabs_of(*it).next().is_some() && self.is_due(now, *it)
+        });
+        is_wanted.then(|| oldest..more.last().unwrap_or(oldest) + 1)
     }
 
     fn choose_in_log<Q: Queue>(&self, now: Time, engine: &mut Engine<Q>) -> Option<Range<u64>> {
@@ -197,9 +204,12 @@ impl WriteBack {
             || engine.is_leaving(oldest);
         if is_wanted && end <= log.written_end() {
             let debt = engine.live_segments().saturating_sub(engine.log_limits().target);
-            let more = (oldest + 1..oldest + debt.min(BATCH_SEGMENTS_MAX)).take_while(|it| {
+            let is_urgent = !engine.has_log_room();
+            let count =
+                if is_urgent { urgent_segments(engine) } else { debt.min(BATCH_SEGMENTS_MAX) };
+            let more = (oldest + 1..oldest + count).take_while(|it| {
                 *it < geometry.segment(log.written_end())
-                    && engine.is_referred_to(*it)
+                    && (is_urgent || engine.is_referred_to(*it))
                     && self.is_due(now, *it)
             });
             return Some(oldest..more.last().unwrap_or(oldest) + 1);
@@ -301,7 +311,7 @@ impl WriteBack {
 
 impl Batch {
     fn new<Q: Queue>(segments: Range<u64>, may_go_cold: bool, engine: &mut Engine<Q>) -> Self {
-        engine.close_cold_segment(segments.start);
+        engine.close_cold_segment(segments.end - 1);
         let start_of = |segment| engine.lease().geometry().addresses(segment).start;
         let addresses = start_of(segments.start)..start_of(segments.end);
         let keys = engine.referrers(segments.clone());
@@ -382,6 +392,8 @@ impl Batch {
                 return false;
             }
             self.survivors.sort_unstable_by_key(|it| (it.cold, it.home, it.block));
+            let units = self.survivors.chunk_by(Survivor::shares_unit).count();
+            self.writes = WriteBatch::new(engine.io(), units);
             (self.stage, self.next) = (Stage::Writing, 0);
         }
         if self.stage == Stage::Writing {
@@ -528,6 +540,10 @@ fn send_cold<Q: Queue>(survivors: &mut [Survivor], engine: &mut Engine<Q>) {
             survivor.cold = engine.take_cold_address(survivor.key);
         }
     }
+}
+
+fn urgent_segments<Q: Queue>(engine: &Engine<Q>) -> u64 {
+    URGENT_BATCH_BYTES / engine.lease().geometry().slab_bytes()
 }
 
 fn is_empty<Q: Queue>(segment: u64, engine: &Engine<Q>) -> bool {

@@ -8,6 +8,7 @@ use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use baton_proto::planted::Bug;
@@ -24,6 +25,8 @@ const HALF_BYTES: u64 = DEVICE_BYTES_MAX / 2;
 const STRIPE_BYTES: u64 = Geometry::SLAB_BYTES_MAX;
 /// The kernel holds a killed process's locks until its last write has landed.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// Once one file's flush has taken this long, the files are flushed side by side.
+const SLOW_FLUSH: Duration = Duration::from_millis(100);
 
 /// A handle, which can be cloned.
 #[derive(Clone)]
@@ -49,6 +52,7 @@ struct Files {
     /// that it failed to write only once, and to whichever flush comes first.
     turns: Option<Mutex<()>>,
     failed_flushes: AtomicU64,
+    was_flush_slow: AtomicBool,
     faults: Faults,
 }
 
@@ -136,6 +140,7 @@ impl FileDevice {
             size_bytes,
             turns: (!is_direct).then(Mutex::default),
             failed_flushes: AtomicU64::new(0),
+            was_flush_slow: AtomicBool::new(false),
             faults: Faults::default(),
         })))
     }
@@ -209,15 +214,30 @@ impl FileDevice {
 
     fn flush(&self) -> io::Result<()> {
         let _turn = self.0.turns.as_ref().map(Mutex::lock);
-        for part in &self.0.files {
-            let changes = part.changes.load(Ordering::SeqCst);
-            if part.flushed.load(Ordering::SeqCst) < changes {
-                sync(&part.file)
-                    .inspect_err(|_| _ = self.0.failed_flushes.fetch_add(1, Ordering::SeqCst))?;
-                part.flushed.fetch_max(changes, Ordering::SeqCst);
-            }
+        let is_changed =
+            |it: &&Part| it.flushed.load(Ordering::SeqCst) < it.changes.load(Ordering::SeqCst);
+        let mut changed = self.0.files.iter().filter(is_changed);
+        let flush = |part: &Part| {
+            let (changes, began) = (part.changes.load(Ordering::SeqCst), Instant::now());
+            sync(&part.file)
+                .inspect_err(|_| _ = self.0.failed_flushes.fetch_add(1, Ordering::SeqCst))?;
+            part.flushed.fetch_max(changes, Ordering::SeqCst);
+            self.0.was_flush_slow.store(began.elapsed() >= SLOW_FLUSH, Ordering::Relaxed);
+            io::Result::Ok(())
+        };
+        while !self.0.was_flush_slow.load(Ordering::Relaxed) {
+            let Some(part) = changed.next() else { return Ok(()) };
+            flush(part)?;
         }
-        Ok(())
+        thread::scope(|scope| {
+            let begin =
+                |part| (part, thread::Builder::new().spawn_scoped(scope, move || flush(part)));
+            let begun: Vec<_> = changed.map(begin).collect();
+            begun.into_iter().try_for_each(|(part, thread)| match thread {
+                Ok(thread) => thread.join().expect("a flush does not panic"),
+                Err(_) => flush(part),
+            })
+        })
     }
 }
 

@@ -131,3 +131,8 @@ pub(crate) fn read_now(device: &impl Device, block: u64, blocks: u64) -> io::Res
     }
     Ok(first)
 }
+
+/// For a read at start-up whose failure would cost data.
+pub(crate) fn with_retries<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    read().or_else(|_| read()).or_else(|_| read())
+}

@@ -13,7 +13,7 @@ use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 
 use super::frame::{Header, Prefix, contents_sum};
 use super::root::{Checkpoint, Root};
-use crate::drive::{Buffer, Device, read_now};
+use crate::drive::{Buffer, Device, read_now, with_retries};
 use crate::layout::{Address, DriveNumber, Geometry, Slab, UNIT_BLOCKS, blocks, bytes, unseal};
 use crate::space::Lease;
 use crate::sums::SumKey;
@@ -26,6 +26,8 @@ pub struct Tail {
     pub slabs: Vec<(Address, Slab)>,
     /// The log once went further.
     pub is_cut_short: bool,
+    /// It ends at a frame that can't be read, and so may have gone further.
+    pub is_unreadable: bool,
 }
 
 /// Whoever the log is read for.
@@ -47,6 +49,7 @@ pub struct Reader<'a, D> {
     /// Where the next frame should be, and whether it has proved to be missing.
     expected: Address,
     is_missing: bool,
+    is_unreadable: bool,
     /// Of the latest frame. Runs never go back, but an earlier one may have left frames ahead.
     run: u64,
     attested: Position,
@@ -72,6 +75,7 @@ impl<'a, D: Device> Reader<'a, D> {
             faulty: 0..0,
             expected: from.start,
             is_missing: false,
+            is_unreadable: false,
             run: 0,
             attested: root.inherited.max(root.checkpoint.last),
             unconfirmed: VecDeque::new(),
@@ -81,8 +85,8 @@ impl<'a, D: Device> Reader<'a, D> {
         }
     }
 
-    pub fn replay(mut self, sink: &mut impl Sink) -> io::Result<Tail> {
-        while let Some((header, records)) = self.next_frame(sink)? {
+    pub fn replay(mut self, sink: &mut impl Sink) -> Tail {
+        while let Some((header, records)) = self.next_frame(sink) {
             (self.last, self.end) = (Position(header.address), self.after(&header));
             // A run may have ended in the middle of a record.
             if header.is_aligned {
@@ -102,19 +106,22 @@ impl<'a, D: Device> Reader<'a, D> {
         let is_head_gone = self
             .slab(self.expected)
             .is_some_and(|it| self.lease.device_of(it).is_none() || sink.is_lost(it.drive));
-        Ok(Tail {
+        Tail {
             last: self.last,
             end: self.end,
             slabs: self.slabs.into_iter().take_while(|(from, _)| *from <= self.end).collect(),
-            is_cut_short: is_head_gone || self.attested > self.last,
-        })
+            is_cut_short: is_head_gone || self.attested > self.last || self.is_unreadable,
+            is_unreadable: self.is_unreadable,
+        }
     }
 
-    fn next_frame(&mut self, sink: &impl Sink) -> io::Result<Option<(Header, Vec<u8>)>> {
+    fn next_frame(&mut self, sink: &impl Sink) -> Option<(Header, Vec<u8>)> {
         while !self.is_missing
             && self.unconfirmed.front().is_none_or(|(header, _)| header.address > self.attested.0)
         {
-            match self.frame_at(self.expected)? {
+            let frame = with_retries(|| self.frame_at(self.expected));
+            self.is_unreadable |= frame.is_err();
+            match frame.ok().flatten() {
                 Some(frame) => {
                     self.learn_from(&frame.0);
                     (self.expected, self.run) = (self.after(&frame.0), frame.0.stamp.run);
@@ -123,9 +130,13 @@ impl<'a, D: Device> Reader<'a, D> {
                 None => self.look_beyond(self.expected),
             }
         }
-        let Some(frame) = self.unconfirmed.pop_front() else { return Ok(None) };
-        Ok((frame.0.address <= self.attested.0 || self.is_whole(&frame.0, &frame.1, sink)?)
-            .then_some(frame))
+        let frame = self.unconfirmed.pop_front()?;
+        if frame.0.address <= self.attested.0 {
+            return Some(frame);
+        }
+        let is_whole = with_retries(|| self.is_whole(&frame.0, &frame.1, sink));
+        self.is_unreadable |= is_whole.is_err();
+        is_whole.unwrap_or(false).then_some(frame)
     }
 
     fn after(&self, header: &Header) -> Address {

@@ -1,0 +1,28 @@
+# H13: one unreadable sector in a log stops the whole node from starting
+
+## How it showed
+
+With a bad sector under any header since the checkpoint, or just after the log's end, the node exited at each start: "can't open the store". It asked for no write-off.
+
+## Cause
+
+Replay passed every failed read up, and the node gave up. The simulator hid that, by erasing a damaged drive that would not open.
+
+## Fix
+
+After three tries, a frame that can't be read ends the log, which then counts as cut short. So it does if the frame may only have been torn, since it may as well have been acknowledged.
+An unapplied write that can't be read counts as damaged. Either way the node overwrites nothing, and asks for a write-off. While it waits it reads the log again every 2 s, and starts whole if it then can.
+
+The simulator no longer erases such a drive.
+
+## Tests
+
+The three in `bad_sectors_at_start.rs`, and on real processes `a_node_with_one_unreadable_sector_in_its_log_starts_and_is_repaired`.
+
+## Cost
+
+That shard rejoins its volumes as a new member. If a power cut leaves such a sector on two of a volume's nodes, they wait for an operator.
+
+## Review
+
+Not yet reviewed.
