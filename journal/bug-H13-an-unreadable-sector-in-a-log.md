@@ -11,9 +11,9 @@ Replay passed every failed read up, and the node gave up. The simulator hid that
 ## Fix
 
 After three tries, a frame that can't be read ends the log, which then counts as cut short. So it does if the frame may only have been torn, since it may as well have been acknowledged.
-An unapplied write that can't be read counts as damaged. Either way the node overwrites nothing, and asks for a write-off. While it waits it reads the log again every 2 s, and starts whole if it then can.
+An unapplied write that can't be read counts as damaged, and a shard with no readable root as lost. In each case the node overwrites nothing, and asks for a write-off. While it waits it reads the log again every 2 s, and starts whole if it then can.
 
-The simulator no longer erases such a drive.
+The simulator no longer erases such a drive. A drive that has lost *both* labels still stops the start, with a message, since nothing says whose it is. Only that one the simulated operator erases.
 
 ## Tests
 

@@ -745,4 +745,4 @@ away is **looser:** it excuses [H27](../README.md#known-issues), which is open, 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_header_that_cannot_be_read_is_not_taken_for_the_logs_end` | It demanded that the start fail, which was [the bug](bug-H13-an-unreadable-sector-in-a-log.md). | With the same fault, it demands that the store knows that it has lost writes. A new test demands that this needs a write-off. | Not yet reviewed |
-| The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure. | Not yet reviewed |
+| The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure, but for a damaged drive of which neither label is left. The node names that one and asks the operator, who erases it. | Not yet reviewed |

@@ -201,6 +201,15 @@ impl Node {
                 self.replace_drive(bay, None);
                 self.open(may_write_off, dice)
             }
+            // With both labels destroyed, only the operator can tell whose drive it is, as the error asks.
+            Err(error)
+                if let Some(PoolError::Foreign(name) | PoolError::MayHoldPool(name)) =
+                    error.downcast_ref()
+                    && let Some(bay) = name.parse().ok().filter(|bay| self.damaged.remove(bay)) =>
+            {
+                self.drive(bay).into_iter().for_each(|mut it| it.replace(Image::default()));
+                self.open(may_write_off, dice)
+            }
             Err(error) => {
                 require!(FreshReads, false, "{} can't open: {error}", self.id);
                 Ok(None)

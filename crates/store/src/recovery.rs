@@ -29,6 +29,9 @@ use crate::space::{Footprint, Lease};
 use crate::sums::SumKey;
 use crate::{Config, Pool, Roster, ShardStore};
 
+/// A root that replaces one which can't be read must still be the newer, should a copy of that come back.
+const RUN_PAST_ANY: u64 = 1 << 32;
+
 /// What opening a store found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Recovery {
@@ -105,13 +108,16 @@ struct Replay<'a, D> {
 }
 
 impl<D: Device> Replayed<D> {
-    /// It fails if no copy of the root can be read, and trying again may help.
+    /// What a drive fails to read is [lacking](Self::lacks), and no error.
     pub fn new(pool: &Pool<D>, shard: u16) -> io::Result<Self> {
         let lease = pool.lease(shard);
-        let (found, start) = (Root::read(&lease)?, lease.geometry().addresses(1).start);
+        let (found, start) =
+            (with_retries(|| Root::read(&lease)), lease.geometry().addresses(1).start);
+        let (is_unreadable, found) = (found.is_err(), found.unwrap_or(None));
+        let run = found.as_ref().map_or(u64::from(is_unreadable) * RUN_PAST_ANY, |it| it.head.run);
         let mut replayed = Self {
             config: pool.config().clone(),
-            root: Root::new(found.as_ref().map_or(0, |root| root.head.run), pool.random(), start),
+            root: Root::new(run, pool.random(), start),
             lease,
             index: Index::default(),
             slabs: Vec::new(),
@@ -122,7 +128,7 @@ impl<D: Device> Replayed<D> {
             is_in_doubt: false,
             has_lost_data: false,
             is_new: false,
-            has_failed_reads: false,
+            has_failed_reads: is_unreadable,
             recovery: Recovery::default(),
         };
         if let Some(root) = found {
@@ -133,7 +139,7 @@ impl<D: Device> Replayed<D> {
             replayed.survey();
             replayed.footprint.close();
         } else {
-            replayed.recovery.is_replaced = Root::has_remains(&replayed.lease);
+            replayed.recovery.is_replaced = is_unreadable || Root::has_remains(&replayed.lease);
             replayed.is_new = !replayed.recovery.is_replaced;
         }
         let RootHead { run, revision, .. } = replayed.root.head;
