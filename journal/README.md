@@ -83,6 +83,41 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 - [Replaced tests](replaced-tests.md): each test that was changed after it failed, and the verdict on it.
 - [Fresh readers](review.md): what those who wrote none of the code found in it.
 
+## Bugs
+
+One file for each: how it showed, its cause, the fix, its tests, its cost, and what a reviewer found. [The README](../README.md#known-issues) lists those that are open, wholly or in part.
+
+- **Lost data:** [L1](bug-L1-old-disks.md), [L2](bug-L2-diverged-replicas.md), [L3](bug-L3-the-whole-replica-never-took-over.md),
+  [L4](bug-L4-moves-erased-unreadable-copies.md), [L5](bug-L5-clones-lost-unreadable-blocks.md), [L6](bug-L6-rot-in-a-filling-clone.md),
+  [L7](bug-L7-blocks-with-like-sums.md), [L8](bug-L8-late-calls.md), [L9](bug-L9-unfilled-copies-passed-for-whole.md),
+  [L10](bug-L10-repairing-copies-passed-for-whole.md), [L11](bug-L11-unplaced-last-copy.md), [L12](bug-L12-hung-through-a-rebuild.md),
+  [L13](bug-L13-forgotten-epochs.md), [L14](bug-L14-two-salvages.md), [L15](bug-L15-late-salvage-order.md),
+  [L16](bug-L16-overlapping-copies.md), [L17](bug-L17-a-node-gives-up-its-copy.md), [L18](bug-L18-removal-ends-early.md),
+  [L19](bug-L19-cinder-deletes-a-new-volume.md), [L20](bug-L20-disks-swapped-after-a-replacement.md), [L21](bug-L21-volume-copied-onto-itself.md),
+  [L22](bug-L22-copies-trimmed-ahead.md), [L23](bug-L23-deletion-overtakes-salvage.md), [L24](bug-L24-snapshots-after-a-rebuild.md),
+  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md).
+- **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
+  [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
+  [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),
+  [W11](bug-W11-a-lone-voters-backup.md), [W12](bug-W12-old-replicas-fenced-the-owner.md), [W15](bug-W15-eio-beside-a-good-copy.md),
+  [W16](bug-W16-old-saved-export.md), [W17](bug-W17-rebuild-answers.md), [W18](bug-W18-cinder-takes-a-borrowed-volume.md),
+  [W19](bug-W19-history-out-of-order.md), [W20](bug-W20-the-benchmark-passed-errors.md), [W22](bug-W22-recipes-strand-the-living-guest.md),
+  [W23](bug-W23-stale-source-connection.md), [W24](bug-W24-failed-extension-has-happened.md).
+- **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
+  [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
+  [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
+  [K10](bug-K10-unbounded-answers-of-hosts.md), [K11](bug-K11-names-with-one-id.md), [K12](bug-K12-forged-marker-in-a-rebuild.md),
+  [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md).
+- **Hangs and crashes:** [H1](bug-H1-a-store-deadlocks-on-space.md), [H2](bug-H2-floors-exceed-the-free-slabs.md), [H3](bug-H3-detours-use-up-the-slabs.md),
+  [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
+  [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),
+  [H10](bug-H10-reads-beside-a-full-node.md), [H11](bug-H11-reads-of-filling-clones.md), [H12](bug-H12-a-lost-block-stopped-rebuilds.md),
+  [H14](bug-H14-a-start-without-a-drained-drive.md), [H16](bug-H16-a-demoted-target-blocked-elections.md), [H17](bug-H17-a-restart-needed-a-controller.md),
+  [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md), [H21](bug-H21-states-that-never-end.md),
+  [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md), [H24](bug-H24-lost-exports-and-a-fenced-disk.md),
+  [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md),
+  [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md).
+
 ## Replaced
 
 - [A pure log](pure-log.md) and [its cleaner](cleaner.md), by a log with homes.
