@@ -24,5 +24,5 @@ Each invitation and join reads the lists of members.
 
 By reading, two invitations at once, a join and a revoked namesake are all caught. `baton cert issue` is not, as is said above.
 
-One new bug, which is open: **K16**. Since the fix of K6, members are shut out by id, and no longer by name, and `revoke` doesn't look for a namesake. So revoking an impostor's name shuts the real h1 out for good.
+One new bug, since fixed: [K16](bug-K16-revoking-a-namesake.md). Since the fix of K6, members are shut out by id, and no longer by name, and `revoke` doesn't look for a namesake. So revoking an impostor's name shuts the real h1 out for good.
 `revoking_a_name_does_not_shut_out_another_host…` shows it on real processes.

@@ -1,4 +1,4 @@
-# W12: partly fixed: after a salvage, the old replicas fenced the rightful owner for good
+# W12: after a salvage, the old replicas fenced the rightful owner for good
 
 ## How it showed
 
@@ -24,4 +24,4 @@ If a salvage has lost a grant, and that owner's agent restarts, it waits until t
 ## Review
 
 Broken: the new answer is given only by a target that has applied its first entry. One that the old two have just elected puts the `Open` in its log, where it is fenced as before. The agent keeps asking, so it is likely to meet that moment if there is an election.
-`two_that_outlive_a_salvage_do_not_fence_its_new_owner_as_they_elect_a_target` shows the old target serving it, and is expected to fail. That the answer is `Fenced` is by reading. A target that is not ready should hold such a request back, or answer with a route.
+`two_that_outlive_a_salvage_do_not_fence_its_new_owner_as_they_elect_a_target` showed the old target serving it. That the answer is `Fenced` is by reading. A target that is not ready now answers with a route too, as the reviewer proposed, and that test passes. Nobody has tried to break that.

@@ -139,6 +139,8 @@ pub enum Failure {
     OwnRevocation(String),
     #[error("the id of {0} is that of {1} too: have it join under another name")]
     Collision(Identity, String),
+    #[error("{0} has the id of {1}, which would be shut out too; replace the authority instead")]
+    RevokesNamesake(Identity, String),
     #[error(
         "{0} holds volumes that this catalog has no record of: run `baton catalog rebuild --force`, \
          or empty the member's data folder"
@@ -270,7 +272,7 @@ impl Failure {
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
-            NoStake(..) => Code::Conflict,
+            NoStake(..) | RevokesNamesake(..) => Code::Conflict,
             WriteOffNotAccepted(_) => Code::Malformed,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
             Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {

@@ -284,6 +284,7 @@ impl Controller {
         }
         let mut transaction = self.catalog.transaction();
         let member = Identity::new(role, &revocation.name);
+        self.keys.invitations.check_revocable(&member).await?;
         // Or a late copy of this commit would put back an old version of the roster.
         transaction.get::<Identity>(&member.key()).await?;
         transaction.put(&member);

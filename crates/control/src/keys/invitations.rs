@@ -218,6 +218,16 @@ impl Invitations {
         }
     }
 
+    /// Members are shut out by id, so revoking a stranger's name must not take a namesake with it.
+    pub async fn check_revocable(&self, member: &Identity) -> Result<()> {
+        match self.namesake(member).await? {
+            Some(other) if self.catalog.get::<Holding>(&member_key(member)).await?.is_none() => {
+                Err(Failure::RevokesNamesake(member.clone(), other))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Another name with the same id, which is all that nodes know a member by. Of two that are
     /// invited at once, each finds the other's invitation when it joins.
     async fn namesake(&self, member: &Identity) -> Result<Option<String>> {

@@ -135,9 +135,9 @@ impl Target {
         }
         match request.op {
             // A later salvage may have granted it, and a refusal would end that grant for good.
+            // A new target may only have yet to apply the offer, and is asked again.
             Op::Commit(Record::Open { grant, .. } | Record::Claim(grant))
                 if matches!(caller.party, Party::Host(_))
-                    && self.is_ready(group)
                     && grant.generation > group.state(cx).ownership.highest =>
             {
                 group.route(cx, caller, None);
