@@ -112,11 +112,11 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
   [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),
   [H10](bug-H10-reads-beside-a-full-node.md), [H11](bug-H11-reads-of-filling-clones.md), [H12](bug-H12-a-lost-block-stopped-rebuilds.md),
-  [H14](bug-H14-a-start-without-a-drained-drive.md), [H16](bug-H16-a-demoted-target-blocked-elections.md), [H17](bug-H17-a-restart-needed-a-controller.md),
-  [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md), [H21](bug-H21-states-that-never-end.md),
-  [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md), [H24](bug-H24-lost-exports-and-a-fenced-disk.md),
-  [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md),
-  [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md).
+  [H13](bug-H13-an-unreadable-sector-in-a-log.md), [H14](bug-H14-a-start-without-a-drained-drive.md), [H16](bug-H16-a-demoted-target-blocked-elections.md),
+  [H17](bug-H17-a-restart-needed-a-controller.md), [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md),
+  [H21](bug-H21-states-that-never-end.md), [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md),
+  [H24](bug-H24-lost-exports-and-a-fenced-disk.md), [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md),
+  [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md).
 
 ## Replaced
 

@@ -1,34 +1,34 @@
 # K8: snapshots and trims of an empty volume fill its nodes and their memory
 
+**Open.** A fix was made, and undone. Such rows can no longer stop a node from committing ([H1](bug-H1-a-store-deadlocks-on-space.md)), but for [H28](bug-H28-trims-outgrow-the-leap.md).
+
 ## How it showed
 
 An empty volume of 16 GiB, with 65 snapshots and a whole trim after each, took 784 MiB of each node's memory. The nodes then said "full", with 6 MiB used.
 
 ## Cause
 
-After each snapshot, a trim made a row for every extent that had ever been written, and a trim of part of one made a delta for each block. Trims need no room, so nothing bounded that.
+After each snapshot, a trim makes a row for every extent that has ever been written, and a trim of part of one makes a delta for each block. Trims need no room, so nothing bounds that.
 
-## Fix
+## What was tried
 
-A trim leaves no record of a block that is zeros already, unless the extent has a gap that may hide a write to it. So each row or delta that a trim adds hides data that a write has paid for.
+1. **Record no trim of a block that is zeros already.** The tests below passed, and a reviewer found no wrong byte in 1,600 seeds of `three_replicas.rs`. But `since` must mark every block that was trimmed,
+   and the independent check failed on that.
+2. **Skip only where an earlier layer trimmed the extent whole, and have `since` mark all of such an extent.** The guide allows that, but the store's models demand exact marks and versions, and every incremental backup would list those extents.
 
-Replicas can now have different versions for the same zeros. That matters to one that loses a page, and has a later gap too: the trim that it had recorded may be gone from its source,
-replaced by one between the two gaps. So a patch now also has the zeros between gaps. The wider model found wrong answers without that, in 4 seeds of 900.
+Left to try: keep each layer's trims as ranges, apart from the rows, and send those in a catch-up.
 
-A tenant who *writes* and trims every extent after each snapshot still makes rows with no data. They count against the node's room, and can no longer stop it from committing ([H1](bug-H1-a-store-deadlocks-on-space.md)).
+One part stays: a patch also has the zeros between gaps. Either try needs that, since replicas then have different versions for the same zeros.
 
 ## Tests
 
-`snapshots_and_trims_of_an_empty_volume_do_not_fill_its_node`, `trims_of_blocks_that_are_zeros_add_nothing_to_the_index`, `a_lost_page_brings_back_no_data_that_was_trimmed_twice`,
-and on real processes `snapshots_and_trims_of_an_empty_volume_take_no_room_from_others`.
+Expected to fail: the three `snapshots_and_trims_of_an_empty_volume…`, and `trims_of_blocks_that_are_zeros_add_nothing_to_the_index`.
+Any fix must keep `since_marks_trims_of_zeros_in_any_extent_that_was_ever_written`, `a_lost_page_brings_back_no_data_that_was_trimmed_twice` and `make check`.
 
 ## Cost
 
-A trim looks at each layer of each extent that it covers.
+None so far.
 
 ## Review
 
-A reviewer found no wrong byte: by reading, and in 1,600 new seeds of `three_replicas.rs`, of which 1,200 had three times the trims and the rot. The test of the lost page fails without the change to patches.
-
-It widens W21: `since` no longer marks a block that was trimmed while it was zeros. Backups are right all the same.
-And a trim still makes a row for each extent with a gap, which can stop a full replica: [H28](bug-H28-trims-outgrow-the-leap.md).
+See the first try.

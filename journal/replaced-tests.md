@@ -712,11 +712,10 @@ and that nothing is answered, with an error or otherwise, for a second more.
 | `a_rebuilt_catalog_is_a_witness_against_an_old_disk…` | It would now pass by the bookmark, with no catalog. | The node reboots, so only the catalog can tell. | As strict, by reading: without the reboot it would have been weaker. |
 ## Trims of zeros
 
-Such a trim [no longer gives a block a new version](bug-K8-trims-of-an-empty-volume.md). No limit, workload or seed has changed.
+This was for [a fix of K8 that has been undone](bug-K8-trims-of-an-empty-volume.md), and `model.rs` is as it was. No limit, workload or seed has changed.
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The store's model (`model.rs`) | It demanded a new version for each trimmed block of an extent that was ever written, which was the bug. | It demands the old version where the block was zeros, unless the extent has a gap or goes whole. It is still exact. | As strict, by reading: it still demands one version and one content for each block. |
 | The stand-in for other replicas in `everything.rs` | It chose a patch's blocks as the store used to. | It adds the zeros between gaps, as the store does. Reads are judged as before. | As strict, by reading: it makes patches, and judges nothing. `three_replicas.rs` checks those of the store. |
 
 ## The name of a Cinder VM's attachment
@@ -744,5 +743,5 @@ away is **looser:** it excuses [H27](../README.md#known-issues), which is open, 
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_header_that_cannot_be_read_is_not_taken_for_the_logs_end` | It demanded that the start fail, which was [the bug](bug-H13-an-unreadable-sector-in-a-log.md). | With the same fault, it demands that the store knows that it has lost writes. A new test demands that this needs a write-off. | Not yet reviewed |
-| The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure, but for a damaged drive of which neither label is left. The node names that one and asks the operator, who erases it. | Not yet reviewed |
+| `a_header_that_cannot_be_read_is_not_taken_for_the_logs_end` | It demanded that the start fail, which was [the bug](bug-H13-an-unreadable-sector-in-a-log.md). | With the same fault, it demands that the store knows that it has lost writes. A new test demands that this needs a write-off. | As strict, by reading: a start that took the sector for the end still fails it. |
+| The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure, but for a damaged drive of which neither label is left. The node names that one and asks the operator, who erases it. | Stricter, by reading: it excuses fewer errors. |

@@ -147,6 +147,27 @@ fn an_export_is_read_only_and_unchanging_on_any_host_until_it_is_closed() {
     wait_until("the stale export was closed", || Client::connect(export).is_err());
 }
 
+#[test]
+fn since_marks_trims_of_zeros_in_any_extent_that_was_ever_written() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let mut live = disk(&api.vm("vm", "h1", &["disk"], GIB), "disk");
+    [0, MIB].into_iter().for_each(|at| live.write(at, &noise(1, 4096)).unwrap());
+    live.trim(MIB, MIB as u32).unwrap();
+    api.snapshot("monday", &["disk"]);
+    let trimmed = [8 * KIB, MIB + 8 * KIB];
+    trimmed.into_iter().for_each(|at| live.trim(at, 4096).unwrap());
+    api.snapshot("tuesday", &["disk"]);
+
+    let uri = &api.export("tuesday", "h2", Some("monday"))["disk"];
+    let map = run(&format!("nbdinfo --json --map=qemu:dirty-bitmap:monday {uri}")).ok();
+    let map: Vec<Value> = serde_json::from_str(&map).unwrap();
+    for at in trimmed {
+        let run = map.iter().rfind(|run| run["offset"].as_u64().unwrap() <= at);
+        assert_eq!(run.unwrap()["description"], "dirty", "at {at}");
+    }
+}
+
 /// Neither changes a byte, so backups are right all the same.
 #[test]
 fn since_marks_a_write_of_the_same_bytes_and_a_trim_of_zeros() {

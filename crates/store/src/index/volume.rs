@@ -386,8 +386,6 @@ impl Volume {
         });
     }
 
-    /// Blocks that are zeros already keep their versions, unless the extent may lack a write.
-    /// Otherwise a trim, which needs no room, could make the index grow without any data behind it.
     pub fn zero(&mut self, blocks: Blocks, version: Index, garbage: &mut Vec<Garbage>) {
         let mut known = self.known_extents(extents_of(blocks), ALL_VERSIONS);
         if Bug::TrimExposesOrigin.is_planted() {
@@ -396,12 +394,6 @@ impl Volume {
         for extent in known {
             let row = self.row_for(extent, version);
             let is_whole = within(blocks, extent).len() == EXTENT_BLOCKS as usize;
-            let may_lack = self.may_lack(extent, &(self.trimmed_below(row)..Index::MAX));
-            let data = if may_lack { Bits::ALL } else { self.data(extent, ALL_VERSIONS) };
-            let changed = within(blocks, extent).collect::<Bits>() & data;
-            if changed.is_empty() && !(is_whole && self.map.get(row).is_some()) {
-                continue;
-            }
             if is_whole && self.map.extent(row).version() <= version {
                 self.edit(row, garbage, |extent, _, garbage| {
                     extent.drop_deltas(Bits::ALL);
@@ -410,7 +402,12 @@ impl Volume {
                     *extent.held = Bits::ALL;
                 });
             } else {
-                self.put(row, None, changed.iter().map(|it| (it, Slot::zeros(version))), garbage);
+                self.put(
+                    row,
+                    None,
+                    within(blocks, extent).map(|it| (it, Slot::zeros(version))),
+                    garbage,
+                );
             }
         }
     }
@@ -580,14 +577,6 @@ impl Volume {
     fn mapped_extents(&self, range: Range<Extent>, versions: Range<Index>) -> RoaringBitmap {
         let layers = self.replica.layers.within(versions);
         layers.flat_map(|layer| self.map.extents_in(layer, range.clone())).collect()
-    }
-
-    /// For a row that does not exist yet: the version at which the one that it would hide was trimmed
-    /// whole, or else 0. No gap before that can hide anything.
-    fn trimmed_below(&self, row: RowId) -> Index {
-        let top = self.rows(row.extent(), ALL_VERSIONS).next().filter(|(top, _)| *top < row);
-        let trimmed = top.filter(|(_, it)| it.row.page.is_none() && *it.held == Bits::ALL);
-        trimmed.map_or(0, |(_, it)| it.row.version)
     }
 
     fn may_lack(&self, extent: Extent, versions: &Range<Index>) -> bool {
