@@ -104,12 +104,14 @@ impl World {
         }
     }
 
-    /// One volume's wait excuses no other VM's.
+    /// One volume's wait excuses no other VM's, but for a clone that still fills from it.
     fn is_waiting_after_a_reboot(&self) -> bool {
         let waiting = self.waiting_in_doubt();
         let reports = waiting.iter().filter_map(|&pid| Some(self.shard(pid)?.report()));
         let named = Vec::from_iter(reports.flat_map(|it| it.in_doubt.first.iter().copied()));
-        let is_explained = |volumes: &[VolumeId]| volumes.iter().any(|it| named.contains(it));
+        let source = |it: &VolumeId| Some(self.state(*it)?.snapshots.origin()?.source.as_ref()?.0);
+        let waits = |it| std::iter::successors(Some(it), source).any(|it| named.contains(&it));
+        let is_explained = |volumes: &[VolumeId]| volumes.iter().copied().any(waits);
         let is_long = |since| self.now - since > PROGRESS / 2;
         let mut guests = self.hosts.iter().flat_map(|host| host.guests.values());
         let catalog = self.controller.catalog();
