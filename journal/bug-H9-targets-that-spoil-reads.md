@@ -1,8 +1,8 @@
-# H9: A target whose drive spoiled half of its reads never answered, and was never replaced (partly fixed)
+# H9: A target whose drive spoiled half of its reads never answered
 
 ## How it showed
 
-A read of 256 blocks still waited after 10 s, in which 33,000 blocks had been fetched for it.
+A read of 256 blocks still waited after 10 s, in which 33,000 blocks had been fetched for it. The review that made the list found it.
 
 ## Cause
 
@@ -10,20 +10,25 @@ The target repaired the bad blocks, read them all again from the same drive, and
 
 ## Fix
 
-A target hands over once a read has waited for a second, and its extent has been made sound more than eight times.
+A read that fails again after a repair, or has waited half a second for one, asks every member for its blocks, the target included (`replication/gleaning.rs`).
+They are read one by one, each good one is kept until all are there, and nothing is stored. A member reads only if it has applied all that the target had, in the target's epoch.
+EIO is given only once that has failed too.
+
+The first fix had the target hand over. A reviewer showed that this hung when every drive in reach was as bad. It is gone.
 
 ## Tests
 
-- `a_read_is_answered_though_the_targets_drive_fails_half_of_its_reads`
-- `a_read_is_answered_though_the_targets_drive_garbles_half_of_its_reads`
+- `a_read_is_answered_though_the_targets_drive_fails_half_of_its_reads`, and `…garbles_half_of_its_reads`
+- `a_read_is_answered_though_every_drive_fails_half_of_its_reads`, which failed with the first fix
+- `a_read_is_answered_though_the_target_spoils_reads_and_a_follower_lacks_another_block`
+- `drives_that_all_fail_half_of_their_reads_move_no_target`
+- `a_read_takes_no_block_from_a_follower_that_has_missed_its_last_write`
 
 ## Cost
 
-Such a read waits for about a second. The node is not marked as sick, so each of its volumes finds out for itself. If every drive in reach is like that, or the only good one is full and lacks data, the read still goes round.
+Two new messages between replicas. Such a read is done on each member, block by block, and outside the scheduler. An EIO may come up to 3 s later.
+The target stays on its bad drive, and the node is not marked as sick.
 
 ## Review
 
-One rotten block on the follower, with the third node down, made the read hang again. A target now hands over to a follower that lacks data, if that has room and no other will do:
-`a_target_that_spoils_reads_gives_way_to_a_follower_that_lacks_another_block` fails without that. It has had no second reader.
-
-Still open: `a_read_is_answered_though_every_drive_fails_half_of_its_reads`. It needs a read that keeps its good blocks from one try to the next, which has not been tried.
+Not yet reviewed.

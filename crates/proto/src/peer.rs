@@ -193,6 +193,27 @@ pub enum Body {
     Recalled(Box<Recalled>),
     /// From the target: the receiver has applied entries that are not the volume's.
     Diverged,
+    /// From the target, for a read that its own copy has failed to answer.
+    Glean(Glean),
+    Gleaned(Gleaned),
+}
+
+/// A request for blocks of the volume, or of a snapshot, that are not to be stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Glean {
+    /// No other read has had it in this epoch.
+    pub tag: u64,
+    /// Only a copy that has applied this entry will do.
+    pub applied: Index,
+    pub snapshot: Option<SnapshotId>,
+    pub blocks: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gleaned {
+    pub tag: u64,
+    /// Those that the sender could read; or `None` if it can't try now.
+    pub blocks: Option<Vec<(u32, Payload)>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -94,6 +94,7 @@ pub fn data_bytes(message: &Message) -> usize {
             Body::Patch(patch) => (patch.blocks.iter())
                 .map(|block| if let Content::Data(p) = &block.content { p.data.len() } else { 0 })
                 .sum(),
+            Body::Gleaned(it) => it.blocks.iter().flatten().map(|(_, it)| it.data.len()).sum(),
             _ => 0,
         },
         _ => 0,

@@ -2,7 +2,7 @@
 //! election, repair, catch-up or the target.
 
 use baton_proto::limits::SILENCE;
-use baton_proto::peer::{Body, Envelope, Recalled, Round, Space, VoteRequest};
+use baton_proto::peer::{Body, Envelope, Gleaned, Recalled, Round, Space, VoteRequest};
 use baton_proto::{Entry, Index, Member, MemberRole, Record, ReplicaId, ShardId, Stamp};
 use raft::StateRole;
 
@@ -94,6 +94,16 @@ impl Replica {
             (Body::Fetch { want, is_awaited }, _) => {
                 self.source.handle_fetch(cx, group, (from, sender), want, is_awaited);
             }
+            (Body::Glean(glean), _) => {
+                if !self.gleaner.begin(cx, group, (from, epoch), &glean) {
+                    let declined = Body::Gleaned(Gleaned { tag: glean.tag, blocks: None });
+                    group.send(cx, Envelope { epoch, ..group.envelope(from, declined) });
+                }
+            }
+            (Body::Gleaned(answer), Some(target)) if epoch == group.epoch() => {
+                target.handle_gleaned(cx, group, from, answer);
+            }
+            (Body::Gleaned(_), _) => {}
             (Body::Patched(extent), _) => Source::handle_patched(cx, group, sender, extent),
             (Body::Patch(patch), _) => self.repairing(cx, |repair, cx, group| {
                 repair.handle_patch(cx, group, from, patch);

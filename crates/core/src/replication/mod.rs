@@ -12,6 +12,7 @@
 mod catch_up;
 mod doubt;
 mod election;
+mod gleaning;
 mod group;
 mod inbox;
 mod log;
@@ -21,13 +22,14 @@ mod source;
 mod target;
 
 use baton_proto::admin::{Busy, Report, Takeover};
-use baton_proto::peer::{Body, PeerMessage};
+use baton_proto::peer::{Body, Envelope, PeerMessage};
 use baton_proto::{DiskId, Extent, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
 use self::doubt::Doubt;
 pub use self::doubt::answer_without_replica;
 use self::election::Election;
+use self::gleaning::Gleaner;
 use self::group::Group;
 use self::repair::Repair;
 pub use self::repair::Verdict;
@@ -54,6 +56,7 @@ pub struct Replica {
     election: Election,
     repair: Repair,
     source: Source,
+    gleaner: Gleaner,
     target: Option<Box<Target>>,
     /// It has heard enough of the others since the start. Until then it neither votes nor answers.
     vouched_for: bool,
@@ -95,6 +98,7 @@ impl Replica {
             group,
             repair: Repair::default(),
             source: Source::default(),
+            gleaner: Gleaner::default(),
             target: None,
             vouched_for: false,
             doubt,
@@ -167,6 +171,11 @@ impl Replica {
         let is_active = self.is_active();
         let Self { group, repair, target, .. } = self;
         match event {
+            StoreEvent::Read { ticket, result, .. } if self.gleaner.awaits(ticket) => {
+                if let Some(((asker, epoch), it)) = self.gleaner.handle_read(ticket, result.ok()) {
+                    group.send(cx, Envelope { epoch, ..group.envelope(asker, Body::Gleaned(it)) });
+                }
+            }
             StoreEvent::Read { ticket, result, .. } => {
                 let flawed = target.as_mut().and_then(|t| t.handle_read(cx, group, ticket, result));
                 match flawed {

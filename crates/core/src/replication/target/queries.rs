@@ -6,24 +6,21 @@
 
 use std::cmp::Reverse;
 
-use baton_proto::peer::{Body, Space};
+use baton_proto::peer::{Body, Gleaned, Space};
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Access, Answer, Blocks, Description, Extent, Extents, Grant, Payload, Refusal, Snapshot,
-    SnapshotId, State, Time,
+    Access, Answer, Blocks, Description, Extent, Extents, Grant, Payload, Refusal, ReplicaId,
+    Snapshot, SnapshotId, State, Time,
 };
 
 use super::Target;
 use super::followers::Follower;
 use crate::context::{Caller, Context};
+use crate::replication::gleaning::{Gleaner, Gleaning};
 use crate::replication::group::Group;
 use crate::replication::repair::Verdict;
 use crate::store::{Flawed, Ticket};
-use crate::tuning::{JITTER, LASTING, SMALL_REQUESTS_MAX, STUCK_AFTER};
-
-/// A read may need a gap closed, a fill, and damage mended. If it fails after far more repairs than
-/// that, the target's drive spoils whatever it is given.
-const REPAIRS_MAX: u8 = 8;
+use crate::tuning::{JITTER, SMALL_REQUESTS_MAX, STUCK_AFTER};
 
 #[derive(Clone, Copy)]
 pub enum Question {
@@ -60,6 +57,8 @@ enum Work {
     Repairing,
     /// For a replica that may have a good copy.
     Postponed,
+    /// Repair has done all that it can. The read is refused unless a member can read its blocks.
+    Hopeless,
     Done(Answer),
 }
 
@@ -69,8 +68,8 @@ struct Query {
     /// The first round of confirmation that began after it came.
     round: u64,
     asked_at: Time,
-    /// How often its extent has been made sound for it.
-    repairs: u8,
+    /// Since it first met a flaw.
+    gleaning: Option<Box<Gleaning>>,
     /// What it holds of the shard's budget.
     weight: usize,
     work: Work,
@@ -86,6 +85,8 @@ pub struct Queries {
     unanswered_since: Option<Time>,
     /// Some have been dropped for waiting too long, and none has been answered since.
     are_stuck: bool,
+    /// Reads the target's own copy for them.
+    gleaner: Gleaner,
 }
 
 impl Question {
@@ -102,6 +103,25 @@ impl Question {
 
     fn extent(self) -> Option<Extent> {
         if let Self::Read { blocks, .. } = self { Some(blocks.extent()) } else { None }
+    }
+}
+
+impl Query {
+    /// Asks the members that are due for the blocks of a read that has met a flaw, or gives it up.
+    fn glean(&mut self, cx: &mut Context, group: &mut Group, own: &mut Gleaner) {
+        self.gleaning.take_if(|_| matches!(self.work, Work::Done(_)));
+        let Some(gleaning) = &mut self.gleaning else { return };
+        if matches!(self.work, Work::Hopeless) && gleaning.is_in_vain(cx, group) {
+            cx.stats.damaged_reads += 1;
+            (self.work, self.gleaning) = (Work::Done(Answer::Refused(Refusal::Damaged)), None);
+            return;
+        }
+        for (member, glean) in gleaning.poll(cx, group) {
+            match member == group.me {
+                true => _ = own.begin(cx, group, (member, group.epoch()), &glean),
+                false => group.tell(cx, member, Body::Glean(glean)),
+            }
+        }
     }
 }
 
@@ -160,7 +180,7 @@ impl Target {
             question,
             round,
             asked_at: cx.now,
-            repairs: 0,
+            gleaning: None,
             weight,
             work: Work::NotBegun,
         };
@@ -172,10 +192,15 @@ impl Target {
     pub fn handle_read(
         &mut self,
         cx: &mut Context,
-        group: &Group,
+        group: &mut Group,
         ticket: Ticket,
         result: Result<Payload, Flawed>,
     ) -> Option<Extent> {
+        if self.queries.gleaner.awaits(ticket) {
+            let ((me, _), answer) = self.queries.gleaner.handle_read(ticket, result.ok())?;
+            self.handle_gleaned(cx, group, me, answer);
+            return None;
+        }
         let (query, last_try) =
             self.queries.pending.iter_mut().find_map(|query| match query.work {
                 Work::Reading { ticket: its, last_try } if its == ticket => Some((query, last_try)),
@@ -185,12 +210,47 @@ impl Target {
         query.work = match result {
             Ok(payload) => Work::Done(Answer::Data(payload)),
             Err(Flawed) if last_try && !query.question.extent().is_some_and(is_unfilled) => {
-                cx.stats.damaged_reads += 1;
-                Work::Done(Answer::Refused(Refusal::Damaged))
+                Work::Hopeless
             }
             Err(Flawed) => Work::Repairing,
         };
+        if let (Work::Repairing | Work::Hopeless, Question::Read { grant, blocks }) =
+            (&query.work, query.question)
+        {
+            match (&mut query.gleaning, access(group.state(cx), grant, blocks).map(snapshot_of)) {
+                (_, Err(refusal)) => query.work = Work::Done(Answer::Refused(refusal)),
+                (Some(gleaning), _) => gleaning.hurry(cx.now),
+                (none, Ok(snapshot)) => {
+                    *none = Some(Box::new(Gleaning::new(cx, group, snapshot, blocks)));
+                }
+            }
+        }
+        query.glean(cx, group, &mut self.queries.gleaner);
         query.question.extent().filter(|_| matches!(query.work, Work::Repairing))
+    }
+
+    pub fn handle_gleaned(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        from: ReplicaId,
+        answer: Gleaned,
+    ) {
+        let is_its =
+            |it: &&mut Query| it.gleaning.as_ref().is_some_and(|it| it.tag() == answer.tag);
+        let Some(query) = self.queries.pending.iter_mut().find(is_its) else { return };
+        if answer.blocks.is_none() {
+            // It may not know yet what is committed.
+            self.followers.remind(cx, group, Some(from));
+        }
+        if let Some(data) = query.gleaning.as_mut().and_then(|it| it.take(cx.now, from, answer))
+            && let Question::Read { grant, blocks } = query.question
+        {
+            // Some of the blocks may be a later owner's.
+            let refusal = access(group.state(cx), grant, blocks).err();
+            query.work = Work::Done(refusal.map_or(Answer::Data(data), Answer::Refused));
+        }
+        query.glean(cx, group, &mut self.queries.gleaner);
     }
 
     pub fn handle_repaired(
@@ -204,17 +264,12 @@ impl Target {
         let lacks_room =
             cx.health().space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
         let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away);
-        let cannot_fetch = must_wait && !group.repaired && cx.health().space >= Space::Scarce;
-        let mut is_drive_at_fault = false;
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
             else {
                 continue;
             };
             if blocks.extent() == extent {
-                query.repairs = query.repairs.saturating_add((verdict == Verdict::Sound).into());
-                is_drive_at_fault |= (cannot_fetch || query.repairs > REPAIRS_MAX)
-                    && cx.now - query.asked_at >= LASTING;
                 query.work = match () {
                     () if !must_wait => read(cx, group, grant, blocks, verdict.is_hopeless()),
                     () if lacks_room && cx.now - query.asked_at >= STUCK_AFTER => {
@@ -223,9 +278,6 @@ impl Target {
                     () => Work::Postponed,
                 };
             }
-        }
-        if is_drive_at_fault {
-            self.leave_for_a_read(cx, group);
         }
         if must_wait {
             // A follower may have the block, and not know yet that it is committed.
@@ -280,6 +332,7 @@ impl Target {
             {
                 self.queries.pending[at].work = self.begin(cx, group, question);
             }
+            self.queries.pending[at].glean(cx, group, &mut self.queries.gleaner);
         }
         if self.confirmed_round(group) < self.queries.round {
             self.send_confirms(cx, group, true);
@@ -373,6 +426,10 @@ fn access(state: &State, grant: Grant, blocks: Blocks) -> Result<Access<'_>, Ref
         Access::Snapshot { snapshot, .. } => snapshot.size_blocks,
     };
     if blocks.range().end <= size_blocks { Ok(access) } else { Err(Refusal::Invalid) }
+}
+
+fn snapshot_of(access: Access) -> Option<SnapshotId> {
+    if let Access::Snapshot { snapshot, .. } = access { Some(snapshot.id) } else { None }
 }
 
 fn read(cx: &mut Context, group: &Group, grant: Grant, blocks: Blocks, last_try: bool) -> Work {

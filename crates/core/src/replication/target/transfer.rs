@@ -63,26 +63,6 @@ impl Target {
         caller: Option<Caller>,
         suits: impl Fn(&Member, &Peer) -> bool,
     ) -> bool {
-        self.begin_transfer_among(cx, group, caller, Condition::Current, suits)
-    }
-
-    /// A read waits that our drive spoils, or has no room for. A follower with room serves it better
-    /// even if it lacks data too, since it can fetch whatever we have.
-    pub(super) fn leave_for_a_read(&mut self, cx: &mut Context, group: &mut Group) {
-        let has_room = |_: &Member, peer: &Peer| peer.health().space == Space::Ample;
-        _ = self.begin_transfer(cx, group, None, has_room)
-            || self.begin_transfer(cx, group, None, |_, _| true)
-            || self.begin_transfer_among(cx, group, None, Condition::CatchingUp, has_room);
-    }
-
-    fn begin_transfer_among(
-        &mut self,
-        cx: &mut Context,
-        group: &mut Group,
-        caller: Option<Caller>,
-        condition: Condition,
-        suits: impl Fn(&Member, &Peer) -> bool,
-    ) -> bool {
         if self.transfer.is_some() || cx.now < self.next_transfer {
             return false;
         }
@@ -91,9 +71,7 @@ impl Target {
             let member = &follower.member;
             member.is_new_voter()
                 && placed.contains(&member.shard)
-                && follower.condition(cx, group) == condition
-                && (condition == Condition::Current
-                    || follower.progress(group).matched >= group.committed())
+                && follower.condition(cx, group) == Condition::Current
                 && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))
         });
         let mut candidates: Vec<_> = candidates.map(|follower| follower.member).collect();
