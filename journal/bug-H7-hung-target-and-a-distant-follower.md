@@ -23,7 +23,8 @@ While a sick target can't be replaced, its writes wait through each hold: 0.3 s 
 ## Review
 
 By reading only. Safety is Raft's: a hold only drops appends, as a network may, and changes no vote. It starts no election either, since it needs the same sickness as before. No way to make targets flap was found.
-The cost above is in no user's document. In the worst case writes wait for 6 s of every 7.
+In the worst case writes wait for 6 s of every 7. LIMITS.md now says so.
 
 The same commit has a change that neither file tells of: a voter now counts from when it was first found again (`met_at`), and not last. So if the whole network stops twice, and in between the followers hear each other but not the target, they may
-replace a sound target as soon as it is back. That is one needless move, and was not run.
+replace a sound target as soon as it is back. `a_network_that_stops_twice_moves_a_target_once_at_most` shows that one move, in five seeds of eight. It stays: a follower sees just the same
+when its target is dead and its voter stalls ([H5](bug-H5-stalling-follower.md)), and must then elect.

@@ -24,3 +24,12 @@ On slow drives, an election that does fail is tried again that much later.
 
 By reading only. It changes timers alone, and a peer's figures can't stretch them past the cap. Nothing unsafe was found. Two things were not run:
 patience is up to 1.5 times the allowance, nearly 9 s at the caps, so one failed election on such drives can pass P4's 10 s. And a transfer still has a flat 300 ms (`target/transfer.rs`), in which a busy volume on such drives can't drain its log.
+
+Both were then run, and showed:
+
+- One vote that was lost with its connection cost a whole new election, and over 10 s. A candidate now asks again twice a second, and a slow election has a second more for that.
+  One that is refused, and so can't win, is tried again at once. The random part of the patience is at most 0.3 s. `a_target_is_replaced_in_time_though_every_disk_is_slow_and_a_vote_is_lost`.
+- With flushes of 200 ms, a busy target did not hand over. A transfer is now also allowed four of its successor's flushes and round trips, up to 4 s, and I/O waits meanwhile.
+  `a_busy_target_hands_over_though_every_disk_is_slow`.
+
+Those two changes are not yet reviewed.

@@ -22,8 +22,8 @@ use crate::health::is_far_slower;
 use crate::peers::{Life, Peer, Touch};
 use crate::tuning::{ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, STUCK_AFTER, backoff};
 
-/// The most that an election is allowed for slow drives and distant voters.
-const SLOWNESS_MAX: Duration = Duration::from_secs(4);
+/// The most that an election or a transfer is allowed for slow drives and distant voters.
+pub const SLOWNESS_MAX: Duration = Duration::from_secs(4);
 
 /// The target that we last heard from.
 #[derive(Clone, Copy, PartialEq)]
@@ -100,6 +100,8 @@ pub struct Election {
     stand_at: Option<Time>,
     /// Until then an election is under way, ours or one that we back, and we start no other.
     patient_until: Time,
+    /// When to repeat a request for votes, which may have been lost with a connection.
+    repeat_at: Time,
     tries: u32,
     /// Why we last stood. A replica that wins without having stood was told to take over.
     pub cause: Cause,
@@ -246,9 +248,16 @@ impl Election {
             || if is_urgent { cx.now } else { cx.jittered(HEARTBEAT_INTERVAL..=ELECTION_TIME) };
         let at = *self.stand_at.get_or_insert_with(choose);
         group.wake_by(cx, at.max(self.patient_until));
+        if group.raft.state == StateRole::Candidate && self.repeat_at < self.patient_until {
+            group.wake_by(cx, self.repeat_at);
+        }
     }
 
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
+        if group.raft.state == StateRole::Candidate && self.repeat_at <= cx.now {
+            self.repeat_at = cx.now + LASTING / 2;
+            group.repeat_vote_request(cx);
+        }
         let is_due = self.stand_at.is_some_and(|at| at.max(self.patient_until) <= cx.now);
         if is_due && self.should_stand(cx, group) {
             self.stand(cx, group);
@@ -303,12 +312,18 @@ impl Election {
 
     /// Decides whether a vote goes on to the Raft library.
     pub fn hear_vote_reply(
-        &self,
-        cx: &Context,
+        &mut self,
+        cx: &mut Context,
         group: &Group,
+        (voter, epoch): (ReplicaId, Epoch),
         round: Round,
         granted: bool,
     ) -> bool {
+        let is_ours = group.raft.state == StateRole::Candidate && epoch == group.epoch();
+        let may_win = group.has_majority(|it| it.id != voter && cx.peers.reach(it).is_some());
+        if is_ours && round == Round::Vote && !granted && !may_win {
+            self.patient_until = self.patient_until.min(cx.jittered(JITTER..=ELECTION_TIME));
+        }
         // The target may have come back while the pre-vote was on its way.
         round == Round::Vote || !granted || self.should_stand(cx, group)
     }
@@ -316,7 +331,10 @@ impl Election {
     /// Gives a real election, which has just begun here, the time to finish.
     pub fn be_patient(&mut self, cx: &mut Context, group: &Group) {
         let time = self.election_time(cx, group);
-        self.patient_until = cx.jittered(time..=time * 3 / 2);
+        // A slow election is worth the time to ask again for a vote that was lost at its very end.
+        let time = time + if time >= LASTING { LASTING } else { Duration::ZERO };
+        self.patient_until = cx.jittered(time..=time + ELECTION_TIME.min(time / 2));
+        self.repeat_at = cx.now + LASTING / 2;
     }
 
     fn should_stand(&self, cx: &Context, group: &Group) -> bool {

@@ -169,15 +169,17 @@ impl Replica {
             (Body::VoteRequest(request), _) if !may_back(group, from, request) => {}
             (body @ Body::VoteRequest(request), _) => {
                 let envelope = Envelope { body, ..envelope };
-                if request.round == Round::Vote {
+                if request.round == Round::PreVote {
+                    if !election.hear_pre_vote(cx, group, sender, &envelope, request) {
+                        return;
+                    }
+                } else if epoch > group.epoch() {
                     election.be_patient(cx, group);
-                } else if !election.hear_pre_vote(cx, group, sender, &envelope, request) {
-                    return;
                 }
                 group.receive(cx, envelope);
             }
             (Body::VoteReply { round, granted, .. }, _)
-                if !election.hear_vote_reply(cx, group, round, granted) => {}
+                if !election.hear_vote_reply(cx, group, (from, epoch), round, granted) => {}
 
             (body, Some(target)) if epoch == group.epoch() => {
                 target.handle_answer(cx, group, Envelope { body, ..envelope });

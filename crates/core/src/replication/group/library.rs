@@ -139,6 +139,21 @@ impl Group {
         self.step(cx, message, Vec::new());
     }
 
+    /// The library asks only once in each epoch. A voter answers a repeat as it did before.
+    pub fn repeat_vote_request(&self, cx: &mut Context) {
+        let (commit, commit_epoch) = self.raft.raft_log.commit_info();
+        let committed = Stamp { epoch: Epoch(commit_epoch), index: commit };
+        for voter in self.other_voters() {
+            let request = self.vote_request(cx, Round::Vote, self.log().last(), committed);
+            self.tell(cx, voter.id, request);
+        }
+    }
+
+    fn vote_request(&self, cx: &Context, round: Round, last: Stamp, committed: Stamp) -> Body {
+        let (repaired, healthy) = (self.repaired, cx.verdict() == Verdict::Healthy);
+        Body::VoteRequest(VoteRequest { round, last, repaired, healthy, committed })
+    }
+
     /// Queues an append of about `bytes` at most, and returns its last entry and its weight.
     pub fn append_to(&mut self, follower: ReplicaId, bytes: usize) -> (Index, usize) {
         self.raft.mut_store().allowance = bytes;
@@ -164,15 +179,7 @@ impl Group {
     fn translate(&self, cx: &Context, message: &eraftpb::Message) -> Option<Body> {
         let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
         let committed = Stamp { epoch: Epoch(message.commit_term), index: message.commit };
-        let request = |round| {
-            Body::VoteRequest(VoteRequest {
-                round,
-                last: stamp(message.index),
-                repaired: self.repaired,
-                healthy: cx.verdict() == Verdict::Healthy,
-                committed,
-            })
-        };
+        let request = |round| self.vote_request(cx, round, stamp(message.index), committed);
         let ballot = |round| Body::VoteReply { round, granted: !message.reject, committed };
         Some(match message.msg_type {
             MessageType::MsgAppend => {

@@ -3,6 +3,8 @@
 //! The target stops admitting records, waits until its successor has the whole log, and tells it
 //! to stand. If that takes too long it goes on serving.
 
+use std::time::Duration;
+
 use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Space};
 use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
@@ -10,6 +12,7 @@ use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
 use super::Target;
 use crate::context::{Caller, Context};
 use crate::peers::Peer;
+use crate::replication::election::SLOWNESS_MAX;
 use crate::replication::group::Group;
 use crate::tuning::ELECTION_TIME;
 
@@ -85,10 +88,13 @@ impl Target {
             return false;
         }
         // Spreads the shard's volumes over the candidates, and tries another after each failure.
-        let to =
-            candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()].id;
-        let until = cx.now + ELECTION_TIME;
-        self.transfer = Some(Transfer { to, until, told: false, caller });
+        let to = &candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()];
+        // It flushes the log and then its vote, each behind a flush that is under way.
+        let slowness = cx.peers.reach(to).map_or(Duration::ZERO, |peer| {
+            4 * (Duration::from_micros(peer.health().flush_us.into()) + peer.round_trip())
+        });
+        let until = cx.now + ELECTION_TIME + slowness.min(SLOWNESS_MAX);
+        self.transfer = Some(Transfer { to: to.id, until, told: false, caller });
         group.wake_by(cx, until);
         true
     }
