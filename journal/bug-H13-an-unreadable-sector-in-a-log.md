@@ -28,4 +28,4 @@ That shard rejoins its volumes as a new member. If a power cut leaves such a sec
 A reviewer found no way for one unreadable sector to pass for the log's end: by reading, and by starts with a random unreadable block in 400 seeds of the wider model.
 The node's wait and the case of no readable root were checked only by reading.
 
-If the latest root's copies are all unreadable and an older one, which failed writes have left, is not, a start still takes that one, as it did before.
+If the latest root's copies are all unreadable and an older one, which failed writes have left, is not, a start took that one. That is [L28](bug-L28-an-older-root.md).

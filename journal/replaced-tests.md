@@ -747,3 +747,9 @@ away is **looser:** it excuses [H27](../README.md#known-issues), which is open, 
 | The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure, but for a damaged drive of which neither label is left. The node names that one and asks the operator, who erases it. | Stricter, by reading: it excuses fewer errors. |
 
 Seed 1643 then failed on the stricter form. A clone's reads waited for its source, which `status` named as waiting. The judge now follows a clone to the volume that it still fills from. A reviewer, by reading: **the test was wrong,** and the change is narrow. The clone's writes queue behind partial ones that must read its unfilled blocks. But `status` names only the source, and should name the clone too.
+
+## A root's third place (L28)
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained` | It needs the second drive to keep an old root. But its failed writes landed by chance, and its seed happened to lose them. With one more place, they landed. | Those writes never land. The demand is the same. | Not yet reviewed |

@@ -8,7 +8,7 @@ use baton_proto::{NAME_RULE, is_valid_name};
 use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 
-pub const CORES_MAX: u16 = 256;
+pub const CORES_MAX: u16 = 254;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

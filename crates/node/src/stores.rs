@@ -38,6 +38,8 @@ pub fn open(
 ) -> Result<(Drives, Vec<Store>), Error> {
     // The drives with which the node may go on, whatever it then lacks.
     let mut approved = None;
+    // A shard whose roots can't be read stays, however often it is dropped.
+    let mut has_dropped = false;
     loop {
         let mut drives = Drives::open(config, owner)?;
         let ids = drives.pool().drive_ids();
@@ -59,7 +61,7 @@ pub fn open(
         let is_needed =
             |(store, index): &(&Store, u16)| *index < config.cores || !store.volumes().is_empty();
         let needed = stores.iter().zip(0..pool.shards()).rfind(is_needed).map_or(0, |it| it.1 + 1);
-        if needed == pool.shards() {
+        if needed == pool.shards() || std::mem::replace(&mut has_dropped, true) {
             return Ok((drives, stores));
         }
         tracing::info!(from = pool.shards(), to = needed, "dropping the shards that have retired");

@@ -35,7 +35,7 @@ const SLOW_FLUSH_MEMORY: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Commit(usize),
-    Root(DriveId, u64),
+    Root(DriveId, usize, u64),
     Provision,
     Prezero,
     Job(usize),

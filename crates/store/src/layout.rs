@@ -161,17 +161,22 @@ pub struct RootHead {
 /// The blocks at the start of each drive. Each uses one sector, so that none is ever torn. The two
 /// copies lie apart, so that one bad patch of the drive is unlikely to take both.
 pub mod header {
-    pub const SHARDS_MAX: u64 = 256;
-    const SECOND_COPY: u64 = 1 + 2 * SHARDS_MAX;
-    pub const BLOCKS: u64 = 4 * SHARDS_MAX;
+    /// The blocks of one kind lie in a row, with one for each shard.
+    const ROW: u64 = 256;
+    const SECOND_COPY: u64 = 1 + 2 * ROW;
+    const SPARES: u64 = SECOND_COPY + 1 + ROW;
+    pub const BLOCKS: u64 = 4 * ROW;
+    /// The last row is the shortest.
+    pub const SHARDS_MAX: u64 = BLOCKS - SPARES;
     pub const LABELS: [u64; 2] = [0, SECOND_COPY];
 
-    pub fn roots(shard: u16) -> [u64; 2] {
-        LABELS.map(|label| label + 1 + u64::from(shard))
+    /// The last is a spare, which is written only when one of the others can't be.
+    pub fn roots(shard: u16) -> [u64; 3] {
+        [1, SECOND_COPY + 1, SPARES].map(|row| row + u64::from(shard))
     }
 
     pub fn mark(shard: u16) -> u64 {
-        1 + SHARDS_MAX + u64::from(shard)
+        1 + ROW + u64::from(shard)
     }
 }
 

@@ -23,14 +23,18 @@ use crate::layout::{
     Address, BOTTOM, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab,
     UNIT_BLOCKS, bytes, header, unseal_sector,
 };
-use crate::log::{ColdLog, Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum};
+use crate::log::{
+    ColdLog, Found, Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum,
+};
 use crate::probe::StoredMark;
 use crate::space::{Footprint, Lease};
 use crate::sums::SumKey;
 use crate::{Config, Pool, Roster, ShardStore};
 
 /// A root that replaces one which can't be read must still be the newer, should a copy of that come back.
-const RUN_PAST_ANY: u64 = 1 << 32;
+const RUN_PAST_ANY: u64 = 1 << 40;
+/// The same, if that can only be from a start that was cut short. Many of these are less than one of the other.
+const RUN_PAST_UNFINISHED: u64 = 1 << 16;
 
 /// What opening a store found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,7 +44,7 @@ pub struct Recovery {
     /// The log is damaged before its end, so changes that were reported flushed are lost. The store
     /// is as it was at some earlier time, and its flushed position says when: an old disk.
     pub cut_short: bool,
-    /// The drives that are lost may have had the only copies of a later root, and the log's true end.
+    /// Drives or sectors that are lost may have had the only copies of a later root, and the log's true end.
     /// A log leaves a drive that fails, and can't say so on that drive.
     pub may_be_cut_short: bool,
     /// Unapplied writes whose data fails its checksums. They keep their place in the log, and
@@ -111,10 +115,9 @@ impl<D: Device> Replayed<D> {
     /// What a drive fails to read is [lacking](Self::lacks), and no error.
     pub fn new(pool: &Pool<D>, shard: u16) -> io::Result<Self> {
         let lease = pool.lease(shard);
-        let (found, start) =
-            (with_retries(|| Root::read(&lease)), lease.geometry().addresses(1).start);
-        let (is_unreadable, found) = (found.is_err(), found.unwrap_or(None));
-        let run = found.as_ref().map_or(u64::from(is_unreadable) * RUN_PAST_ANY, |it| it.head.run);
+        let Found { newest, unsure, has_unknown, has_failed_reads } = Root::find(&lease);
+        let start = lease.geometry().addresses(1).start;
+        let run = newest.as_ref().map_or(0, |it| it.head.run);
         let mut replayed = Self {
             config: pool.config().clone(),
             root: Root::new(run, pool.random(), start),
@@ -128,22 +131,30 @@ impl<D: Device> Replayed<D> {
             is_in_doubt: false,
             has_lost_data: false,
             is_new: false,
-            has_failed_reads: is_unreadable,
+            has_failed_reads: false,
             recovery: Recovery::default(),
         };
-        if let Some(root) = found {
+        let is_hidden;
+        if let Some(root) = newest {
             replayed.replay(root);
             replayed.check_marks();
-            replayed.recovery.may_be_cut_short = replayed.may_lack_latest_root(pool);
+            is_hidden = replayed.may_lack_latest_root(pool, &unsure)
+                && unsure.iter().any(|id| !replayed.has_left(*id));
+            replayed.recovery.may_be_cut_short =
+                is_hidden || replayed.may_lack_latest_root(pool, &[]);
+            replayed.has_lost_data |= is_hidden;
             replayed.load_entries();
             replayed.survey();
             replayed.footprint.close();
         } else {
-            replayed.recovery.is_replaced = is_unreadable || Root::has_remains(&replayed.lease);
-            replayed.is_new = !replayed.recovery.is_replaced;
+            is_hidden = has_failed_reads || !unsure.is_empty();
+            (replayed.recovery.is_replaced, replayed.is_new) = (is_hidden, !is_hidden);
         }
+        replayed.has_failed_reads |= is_hidden && has_failed_reads;
         let RootHead { run, revision, .. } = replayed.root.head;
-        replayed.root.head = RootHead { run: run + 1, revision: revision + 1, is_in_use: true };
+        let run = run + 1 + u64::from(has_unknown) * RUN_PAST_UNFINISHED;
+        let run = run + u64::from(is_hidden) * RUN_PAST_ANY;
+        replayed.root.head = RootHead { run, revision: revision + 1, is_in_use: true };
         replayed.root.has_lost_writes |= replayed.recovery.has_lost_writes();
         Ok(replayed)
     }
@@ -189,7 +200,9 @@ impl<D: Device> Replayed<D> {
     /// Drops the shard's store, so that the pool can be opened without it.
     pub fn erase(pool: &Pool<D>, shard: u16) -> io::Result<()> {
         let lease = pool.lease(shard);
-        let run = Root::read(&lease)?.map_or(0, |root| root.head.run) + 1;
+        let Found { newest, has_unknown, .. } = Root::find(&lease);
+        let run = newest.map_or(0, |root| root.head.run) + 1;
+        let run = run + u64::from(has_unknown) * RUN_PAST_ANY;
         let mut root = Root::new(run, pool.random(), lease.geometry().addresses(1).start);
         root.head = RootHead { run, revision: 1, is_in_use: false };
         RootWriter::open(root, &lease).map(drop)
@@ -316,15 +329,16 @@ impl<D: Device> Replayed<D> {
         self.recovery.lost_drives = self.loss.drives.len() as u64;
     }
 
-    /// Whether a quorum for a root could be made of lost drives alone. The smallest pool in which one
-    /// of them could have taken a root is itself and the drives that the index knows and still has.
-    fn may_lack_latest_root(&self, pool: &Pool<D>) -> bool {
+    /// Whether a quorum for a root could be made of lost and `unsure` drives alone. The smallest pool in
+    /// which one of them could have taken a root is itself and the drives that the index knows and still has.
+    fn may_lack_latest_root(&self, pool: &Pool<D>, unsure: &[DriveId]) -> bool {
         let (known, roster) = (self.index.drives(), pool.roster());
         let mut lost = roster.absent(&pool.drive_ids());
         lost.extend(self.loss.drives.iter().map(|number| known[number].id));
+        lost.extend(unsure);
         let kept = known.len() - self.loss.drives.len();
         lost.iter().any(|id| !roster.is_former(*id) && !self.has_left(*id))
-            && lost.len() >= root_quorum(kept + 1)
+            && lost.len() >= root_quorum(kept + usize::from(unsure.is_empty()))
     }
 
     /// What can't be found or read counts as zeros, and so fails its checksum.

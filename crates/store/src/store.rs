@@ -111,8 +111,8 @@ impl<Q: Queue> ShardStore<Q> {
         let Self { engine, .. } = self;
         match done.purpose {
             Purpose::Commit(number) => engine.finish_commit_write(number, done, now),
-            Purpose::Root(drive, revision) => {
-                engine.log_mut().finish_root(drive, revision, &done, now)
+            Purpose::Root(drive, at, revision) => {
+                engine.log_mut().finish_root(drive, at, revision, &done, now)
             }
             Purpose::Provision => engine.lease_mut().finish_provision(&done),
             Purpose::Prezero => self.prezero.finish(engine, &done),

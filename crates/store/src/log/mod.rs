@@ -29,7 +29,7 @@ pub use frame::DirectWrite;
 #[cfg(test)]
 pub use frame::{Header, Prefix};
 pub use reader::{Reader, Sink, Tail};
-pub use root::{Checkpoint, Root, RootWriter, root_quorum};
+pub use root::{Checkpoint, Found, Root, RootWriter, root_quorum};
 pub use segments::Segments;
 pub use writer::Log;
 

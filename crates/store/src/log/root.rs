@@ -1,4 +1,7 @@
 //! The root, from which a shard's log is found. Every drive has two copies of it.
+//!
+//! A drive has a revision once two of its three places do. The third is a spare, for when a copy can't
+//! be written. So any two places that can be read include the latest, and one alone may not.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RETRY_PAUSE;
 use crate::bits::Bits;
-use crate::drive::{Device, Operation, Queue, read_now};
+use crate::drive::{Device, Operation, Queue, read_now, with_retries};
 use crate::io::{Finished, Io, Purpose};
 use crate::layout::{Address, DriveId, RootHead, Slab, header, unseal_sector};
 use crate::space::{DriveView, Lease};
@@ -48,6 +51,17 @@ pub struct Checkpoint {
     pub last: Position,
 }
 
+/// What the drives have of a shard's root.
+#[derive(Default)]
+pub struct Found {
+    pub newest: Option<Root>,
+    /// The drives with two places that are damaged or can't be read, and so may have a later one.
+    pub unsure: Vec<DriveId>,
+    /// Whether any place is. It may have a later one that never came to count.
+    pub has_unknown: bool,
+    pub has_failed_reads: bool,
+}
+
 impl Root {
     pub fn new(run: u64, salt: u64, start: Address) -> Self {
         let checkpoint = Checkpoint { start, slab: None, last: Position(0) };
@@ -65,34 +79,27 @@ impl Root {
         }
     }
 
-    /// The newest copy. It fails if there may be one, but none can be read.
-    pub fn read<D: Device>(lease: &Lease<D>) -> io::Result<Option<Self>> {
-        let (mut newest, mut failure) = (None::<Self>, None);
+    pub fn find<D: Device>(lease: &Lease<D>) -> Found {
+        let mut found = Found::default();
         for drive in lease.drives() {
-            for copy in header::roots(lease.shard()) {
-                match read_now(&drive.device, copy, 1) {
-                    Ok(block) => {
-                        newest = newest
-                            .into_iter()
-                            .chain(unseal_sector(&block))
-                            .max_by_key(|root| root.head)
-                    }
-                    Err(error) => failure = Some(error),
-                }
+            let mut unknown = 0;
+            for place in header::roots(lease.shard()) {
+                let read = with_retries(|| {
+                    let block = read_now(&drive.device, place, 1)?;
+                    let root = unseal_sector::<Self>(&block);
+                    let is_known = root.is_some() || block.iter().all(|byte| *byte == 0);
+                    is_known.then_some(root).ok_or(io::ErrorKind::InvalidData.into())
+                });
+                unknown += u32::from(read.is_err());
+                found.has_failed_reads |=
+                    read.as_ref().is_err_and(|it| it.kind() != io::ErrorKind::InvalidData);
+                let roots = found.newest.into_iter().chain(read.ok().flatten());
+                found.newest = roots.max_by_key(|root| root.head);
             }
+            found.has_unknown |= unknown > 0;
+            found.unsure.extend((unknown > 1).then_some(drive.id));
         }
-        failure.filter(|_| newest.is_none()).map_or(Ok(newest), Err)
-    }
-
-    /// For a shard that has no root to be read: whether it once had one. A root is never torn, and
-    /// damage that makes both copies of a blank one look written is far less likely.
-    pub fn has_remains<D: Device>(lease: &Lease<D>) -> bool {
-        lease.drives().iter().any(|drive| {
-            let is_written = |copy| {
-                read_now(&drive.device, copy, 1).is_ok_and(|it| it.iter().any(|byte| *byte != 0))
-            };
-            header::roots(lease.shard()).into_iter().all(is_written)
-        })
+        found
     }
 
     /// One that has been removed stays among them, since the log may not have recorded that yet.
@@ -125,35 +132,43 @@ pub struct RootWriter {
 
 #[derive(Default)]
 struct Copies {
-    /// The latest that either copy has taken, and the same once both writes have ended.
-    written: u64,
+    /// The latest that each place has taken, and that two have once all writes have ended.
+    written: [u64; 3],
     revision: u64,
     in_flight: usize,
+    /// Zero, unless a write of the last try has failed.
     retry_at: Time,
+}
+
+impl Copies {
+    fn conclude(&mut self) {
+        let mut written = self.written;
+        written.sort_unstable();
+        self.revision = written[1];
+    }
 }
 
 impl RootWriter {
     /// Writes the root to the drives, and waits for that.
     pub fn open<D: Device>(root: Root, lease: &Lease<D>) -> io::Result<Self> {
-        let (mut copies, mut failure) = (BTreeMap::new(), io::ErrorKind::NotFound.into());
-        let mut leaving = root.leaving;
+        let (mut all, mut failure) = (BTreeMap::new(), io::ErrorKind::NotFound.into());
+        let (revision, mut leaving) = (root.head.revision, root.leaving);
         for drive in lease.drives() {
-            for copy in header::roots(lease.shard()) {
-                let old = read_now(&drive.device, copy, 1).ok().and_then(|it| unseal_sector(&it));
+            let mut copies = Copies::default();
+            for (at, place) in header::roots(lease.shard()).into_iter().enumerate() {
+                let old = read_now(&drive.device, place, 1).ok().and_then(|it| unseal_sector(&it));
                 leaving = leaving | old.map_or(Bits::NONE, |old: Root| old.leaving);
-                match drive.device.run(&mut Operation::write_sector(copy, &root)) {
-                    Ok(()) => {
-                        let revision = root.head.revision;
-                        copies.insert(
-                            drive.id,
-                            Copies { written: revision, revision, ..Copies::default() },
-                        );
+                if copies.revision < revision {
+                    match drive.device.run(&mut Operation::write_sector(place, &root)) {
+                        Ok(()) => copies.written[at] = revision,
+                        Err(error) => failure = error,
                     }
-                    Err(error) => failure = error,
+                    copies.conclude();
                 }
             }
+            all.extend(copies.written.contains(&revision).then_some((drive.id, copies)));
         }
-        if copies.is_empty() { Err(failure) } else { Ok(Self { leaving, root, copies }) }
+        if all.is_empty() { Err(failure) } else { Ok(Self { leaving, root, copies: all }) }
     }
 
     pub fn get(&self) -> &Root {
@@ -208,24 +223,28 @@ impl RootWriter {
                 retry_at = Some(copies.retry_at);
                 continue;
             }
-            (copies.in_flight, copies.retry_at) = (header::LABELS.len(), Time(0));
-            for copy in header::roots(lease.shard()) {
-                let write = Operation::write_sector(copy, &self.root);
-                io.start(Purpose::Root(drive.id, revision), drive.number, write);
+            let has_failed = std::mem::take(&mut copies.retry_at) > Time(0);
+            let places = header::roots(lease.shard()).into_iter().enumerate();
+            for (at, place) in places.take(2 + usize::from(has_failed)) {
+                if copies.written[at] < revision {
+                    copies.in_flight += 1;
+                    let write = Operation::write_sector(place, &self.root);
+                    io.start(Purpose::Root(drive.id, at, revision), drive.number, write);
+                }
             }
         }
         retry_at
     }
 
-    pub fn finish(&mut self, drive: DriveId, revision: u64, done: &Finished, now: Time) {
+    pub fn finish(&mut self, drive: DriveId, at: usize, revision: u64, done: &Finished, now: Time) {
         let copies = self.copies.get_mut(&drive).expect("it was written to");
         copies.in_flight -= 1;
         match done.result {
-            Ok(()) => copies.written = revision,
+            Ok(()) => copies.written[at] = revision,
             Err(_) => copies.retry_at = now + RETRY_PAUSE,
         }
         if copies.in_flight == 0 {
-            copies.revision = copies.written;
+            copies.conclude();
         }
     }
 }

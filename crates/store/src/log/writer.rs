@@ -435,8 +435,15 @@ impl Log {
         self.root.step(now, io, lease).into_iter().for_each(|at| self.wake_by(at));
     }
 
-    pub fn finish_root(&mut self, drive: DriveId, revision: u64, done: &Finished, now: Time) {
-        self.root.finish(drive, revision, done, now);
+    pub fn finish_root(
+        &mut self,
+        drive: DriveId,
+        at: usize,
+        revision: u64,
+        done: &Finished,
+        now: Time,
+    ) {
+        self.root.finish(drive, at, revision, done, now);
     }
 
     /// Returns the commit's direct writes that have failed, once it has ended. A rescue must follow.

@@ -6,7 +6,7 @@ use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{UnknownVersion, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::drive::{Device, Operation, Provisioning, read_now};
+use crate::drive::{Device, Operation, Provisioning, read_now, with_retries};
 use crate::layout::{
     DriveId, DriveNumber, Geometry, RootHead, blocks, bytes, header, unseal_sector,
 };
@@ -109,15 +109,21 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
 /// One more than the highest shard that may have data.
 pub fn shards_in_use<'a, D: Device + 'a>(devices: impl Iterator<Item = &'a D>) -> u16 {
     let found: Vec<_> = devices.map(|it| header::roots(0).map(|at| read_roots(it, at))).collect();
+    let places = |shard: usize| found.iter().map(move |rows| rows.each_ref().map(|row| row[shard]));
     let may_be_in_use = |shard: &usize| {
-        let pairs = found.iter().map(|[first, second]| [first[*shard], second[*shard]]);
-        match pairs.clone().flatten().max() {
+        let mut pairs = places(*shard).map(|[first, second, _]| [first, second]);
+        let spares = places(*shard).map(|[.., spare]| spare).filter(|it| *it > RootCopy::Blank);
+        match pairs.clone().flatten().chain(spares).max() {
             Some(RootCopy::Sound(latest)) => latest.is_in_use,
             Some(RootCopy::Unreadable) => true,
-            _ => pairs.into_iter().any(|pair| pair == [RootCopy::Damaged; 2]),
+            _ => pairs.any(|pair| pair == [RootCopy::Damaged; 2]),
         }
     };
-    (0..header::SHARDS_MAX as usize).rfind(may_be_in_use).map_or(0, |shard| shard as u16 + 1)
+    let count = (0..header::SHARDS_MAX as usize).rfind(may_be_in_use).map_or(0, |shard| shard + 1);
+    // The next may have its only roots in those places. To open it makes the start wait for them.
+    let is_unsure = |it: [RootCopy; 3]| it.iter().filter(|it| **it < RootCopy::Blank).count() > 1;
+    let may_be_hidden = count < header::SHARDS_MAX as usize && places(count).any(is_unsure);
+    count as u16 + u16::from(may_be_hidden)
 }
 
 /// In the order of how much they tell.
@@ -136,7 +142,9 @@ fn read_roots(device: &impl Device, first: u64) -> Vec<RootCopy> {
         None if block == [0; BLOCK_BYTES] => RootCopy::Blank,
         None => RootCopy::Damaged,
     };
-    let alone = |at| read_now(device, at, 1).map_or(RootCopy::Unreadable, |block| judge(&block));
+    let alone = |at| {
+        with_retries(|| read_now(device, at, 1)).map_or(RootCopy::Unreadable, |block| judge(&block))
+    };
     match read_now(device, first, header::SHARDS_MAX) {
         Ok(all) => all.chunks(BLOCK_BYTES).map(judge).collect(),
         Err(_) => (first..first + header::SHARDS_MAX).map(alone).collect(),

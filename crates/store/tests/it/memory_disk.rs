@@ -59,6 +59,8 @@ pub struct Drive {
     pub unwritable: Option<u64>,
     /// And all writes from this one on.
     pub refuses_writes_from: Option<u64>,
+    /// Operations that it picks out fail.
+    pub refuses: Option<Box<Filter>>,
     /// Otherwise a write that fails may land all the same.
     pub loses_failed_writes: bool,
     /// The next read of this block has a bit wrong.
@@ -111,6 +113,7 @@ impl Drive {
             unreadable: None,
             unwritable: None,
             refuses_writes_from: None,
+            refuses: None,
             loses_failed_writes: false,
             misread: None,
             reads_before_misread: 0,
@@ -160,6 +163,16 @@ impl Drive {
         }));
     }
 
+    /// Reads that cover one of the first blocks fail, and writes that cover one of the others.
+    pub fn spoil(&mut self, unreadable: &[u64], unwritable: &[u64]) {
+        let (unreadable, unwritable) = (unreadable.to_vec(), unwritable.to_vec());
+        self.loses_failed_writes = true;
+        self.refuses = Some(Box::new(move |it| {
+            let bad = if let Operation::Read { .. } = it { &unreadable } else { &unwritable };
+            bad.iter().any(|block| covered(it).contains(block))
+        }));
+    }
+
     fn is_held(&self, operation: &Operation) -> bool {
         self.holds.as_ref().is_some_and(|holds| holds(operation))
     }
@@ -201,6 +214,7 @@ impl Drive {
         };
         let is_refused = matches!(operation, Operation::Write { .. })
             && self.refuses_writes_from.is_some_and(|first| covered(operation).end > first);
+        let is_refused = is_refused || self.refuses.as_ref().is_some_and(|it| it(operation));
         self.is_dead || is_refused || bad.is_some_and(|block| covered(operation).contains(&block))
     }
 

@@ -107,6 +107,7 @@ fn a_start_without_a_drained_drive_lacks_nothing_unless_it_has_been_undrained() 
 fn a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained() {
     let mut rig = with_the_first_drained();
     rig.disks[1].drive().has_bad_header = true;
+    rig.disks[1].drive().loses_failed_writes = true;
     rig.pool.set_draining("0", false).unwrap();
     run(&mut rig, 100);
     let mut rig = rig.lose_power();
