@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use baton_daemon::write_atomically;
 use baton_net::entropy;
 use baton_proto::admin::{CommandError, DriveCommand};
-use baton_store::drive::FileDevice;
+use baton_store::drive::{FileDevice, side_by_side};
 use baton_store::{DriveId, DriveSpec, DriveState, DriveStatus, Pool, PoolError, Replayed, Roster};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
@@ -210,8 +210,9 @@ impl List {
         let capacity_bytes = config.capacity.map(|bytes| bytes / configured.len() as u64);
         let mut list =
             Self { data: config.data.clone(), configured, capacity_bytes, entries: Vec::new() };
-        for (path, number) in paths.iter().zip(1..) {
-            let opened = match open_device(path, &list.data) {
+        let devices = side_by_side(&paths, |path| open_device(path, &config.data));
+        for ((path, device), number) in paths.iter().zip(devices).zip(1..) {
+            let opened = match device {
                 Err(error) if paths.len() == 1 && has_lost_a_file(path, &error) => {
                     set_aside(path).and_then(|()| FileDevice::open(path))
                 }

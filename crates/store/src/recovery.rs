@@ -205,7 +205,7 @@ impl<D: Device> Replayed<D> {
         let run = run + u64::from(has_unknown) * RUN_PAST_ANY;
         let mut root = Root::new(run, pool.random(), lease.geometry().addresses(1).start);
         root.head = RootHead { run, revision: 1, is_in_use: false };
-        RootWriter::open(root, &lease).map(drop)
+        RootWriter::open_all(vec![(root, &lease)]).map(drop)
     }
 
     /// Takes every shard of the pool, in order, each with its queue.
@@ -240,29 +240,29 @@ impl<D: Device> Replayed<D> {
         if shards.extract_if(.., |(it, _)| it.lease.shard() >= count).count() > 0 {
             tracing::error!(shards = count, "the drives have no room for the logs of more `cores`");
         }
-        shards
-            .into_iter()
-            .zip(segments)
-            .map(|((shard, queue), segments)| shard.open(queue, segments))
-            .collect()
+        let roots = shards.iter().map(|(it, _)| (it.root.clone(), &it.lease));
+        let roots = RootWriter::open_all(roots.collect())?;
+        let all = shards.into_iter().zip(roots).zip(segments);
+        Ok(all
+            .map(|(((shard, queue), root), segments)| shard.open(queue, root, segments))
+            .collect())
     }
 
     fn open<Q: Queue<Device = D>>(
         self,
         queue: Q,
+        root: RootWriter,
         mut segments: Segments,
-    ) -> io::Result<ShardStore<Q>> {
-        let Self {
-            config, lease, root, index, end, references, loss, is_in_doubt, recovery, ..
-        } = self;
+    ) -> ShardStore<Q> {
+        let Self { config, lease, index, end, references, loss, is_in_doubt, recovery, .. } = self;
         let cold = ColdLog::new(lease.geometry(), segments.split_off(COLD_START));
-        let log = Log::open(root, segments, end, config.commit_bytes_max, &lease)?;
+        let log = Log::new(root, segments, end, config.commit_bytes_max, lease.geometry());
         let mut engine = Engine::new(config, index, log, cold, queue, lease, references);
         engine.reconcile_drives(loss);
         if is_in_doubt {
             engine.record(Change::Distrust);
         }
-        Ok(ShardStore::new(engine, recovery))
+        ShardStore::new(engine, recovery)
     }
 
     fn replay(&mut self, mut root: Root) {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use baton_local::{Program, Role, Shape};
@@ -135,4 +135,22 @@ mod planted {
     fn threads_that_never_flush_are_caught() {
         is_caught("no-flush", Backend::Threads);
     }
+}
+
+/// One after another, the flushes of the drives' files would take 19 s, and those of the roots 9 s.
+#[test]
+fn writes_resume_within_ten_seconds_of_a_start_on_drives_whose_flushes_are_slow() {
+    let shape = Shape { hosts: 1, cores_per_node: 4, drives_per_node: 4, ..Shape::default() };
+    let shape = Shape { capacity_bytes: Some(4 * CAPACITY_BYTES), ..shape };
+    let cluster = TestCluster::on_volatile_disks(&shape, &Program::at(BATON));
+    let uri = cluster.api.vm("vm", "h1", &["disk"], VOLUME_BYTES).exports["disk"].clone();
+    let mut disk = Client::connect(&uri).unwrap();
+    disk.write(0, &noise(1, 4096)).unwrap();
+    NODES.iter().for_each(|node| cluster.process(node).kill().unwrap());
+    cluster.disks.iter().for_each(|disk| disk.delay_syncs(Duration::from_millis(300)));
+
+    let began = Instant::now();
+    NODES.iter().for_each(|node| cluster.process(node).start().unwrap());
+    disk.write(4096, &noise(2, 4096)).unwrap();
+    assert!(began.elapsed() < Duration::from_secs(10), "it took {:?}", began.elapsed());
 }

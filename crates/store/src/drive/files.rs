@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Seek, SeekFrom};
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -132,7 +133,7 @@ impl FileDevice {
             }
             false => (open_folder(path)?, None),
         };
-        files.iter().try_for_each(forget_cache)?;
+        side_by_side(&files, forget_cache).into_iter().collect::<io::Result<()>>()?;
         let is_direct = rustix::fs::fcntl_getfl(&files[0])?.contains(OFlags::DIRECT);
         let part = |file| Part { file, changes: AtomicU64::new(0), flushed: AtomicU64::new(0) };
         Ok(Self(Arc::new(Files {
@@ -229,15 +230,7 @@ impl FileDevice {
             let Some(part) = changed.next() else { return Ok(()) };
             flush(part)?;
         }
-        thread::scope(|scope| {
-            let begin =
-                |part| (part, thread::Builder::new().spawn_scoped(scope, move || flush(part)));
-            let begun: Vec<_> = changed.map(begin).collect();
-            begun.into_iter().try_for_each(|(part, thread)| match thread {
-                Ok(thread) => thread.join().expect("a flush does not panic"),
-                Err(_) => flush(part),
-            })
-        })
+        side_by_side(&Vec::from_iter(changed), |part| flush(part)).into_iter().collect()
     }
 }
 
@@ -269,6 +262,10 @@ impl Device for FileDevice {
             }
         };
         self.finish(operation, moved)
+    }
+
+    fn flush_all(devices: &[&Self]) -> Vec<io::Result<()>> {
+        side_by_side(devices, |device| device.run(&mut Operation::Flush))
     }
 
     fn provisioning(&self) -> Provisioning {
@@ -317,10 +314,24 @@ fn open_folder(folder: &Path) -> io::Result<Vec<File>> {
     }
     let flags = if is_new { OFlags::CREATE } else { OFlags::empty() };
     let files = paths.iter().map(|path| open_locked(path, flags)).collect::<io::Result<_>>()?;
-    for folder in fs::canonicalize(folder)?.ancestors().take(2) {
-        File::open(folder)?.sync_all()?;
-    }
-    Ok(files)
+    let folder = fs::canonicalize(folder)?;
+    let folders: Vec<_> = folder.ancestors().take(2).collect();
+    let synced = side_by_side(&folders, |folder| File::open(folder)?.sync_all());
+    synced.into_iter().collect::<io::Result<()>>().map(|()| files)
+}
+
+/// Gives each item a thread, so that all of their flushes take as long as one.
+pub fn side_by_side<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let work = &work;
+    thread::scope(|scope| {
+        let begin = |item| thread::Builder::new().spawn_scoped(scope, move || work(item));
+        let begun: Vec<_> = items.iter().map(begin).collect();
+        let results = begun.into_iter().zip(items).map(|(thread, item)| match thread {
+            Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+            Err(_) => work(item),
+        });
+        results.collect()
+    })
 }
 
 fn sync(file: &File) -> io::Result<()> {

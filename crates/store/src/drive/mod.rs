@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use baton_proto::limits::BLOCK_BYTES;
 pub use baton_proto::{Aligned, Buffer};
-pub use files::{Faults, FileDevice, Slowdown};
+pub use files::{Faults, FileDevice, Slowdown, side_by_side};
 pub use lockstep::Lockstep;
 pub use queue::FileQueue;
 use serde::Serialize;
@@ -32,6 +32,10 @@ pub type Tag = u64;
 pub trait Device: Clone {
     /// Does one operation and waits for it. Only opening a store and changing the pool use this.
     fn run(&self, operation: &mut Operation) -> io::Result<()>;
+    /// Flushes them all, side by side if it can, and waits for that.
+    fn flush_all(devices: &[&Self]) -> Vec<io::Result<()>> {
+        devices.iter().map(|device| device.run(&mut Operation::Flush)).collect()
+    }
     fn provisioning(&self) -> Provisioning;
     /// On a thin device, ranges outside of which nothing takes up room.
     fn allocated(&self) -> io::Result<Vec<Range<u64>>>;
@@ -99,9 +103,13 @@ impl Operation {
 
     /// A durable write of one of the drive's header blocks.
     pub(crate) fn write_sector(block: u64, value: &impl Serialize) -> Self {
+        Self::sector(block, value, true)
+    }
+
+    pub(crate) fn sector(block: u64, value: &impl Serialize, durable: bool) -> Self {
         let mut buffer = Buffer::zeroed(BLOCK_BYTES);
         seal(&mut buffer[..SECTOR_BYTES], value, &[]);
-        Self::Write { offset: bytes(block), buffer: buffer.into(), durable: true }
+        Self::Write { offset: bytes(block), buffer: buffer.into(), durable }
     }
 }
 

@@ -149,26 +149,58 @@ impl Copies {
 }
 
 impl RootWriter {
-    /// Writes the root to the drives, and waits for that.
-    pub fn open<D: Device>(root: Root, lease: &Lease<D>) -> io::Result<Self> {
-        let (mut all, mut failure) = (BTreeMap::new(), io::ErrorKind::NotFound.into());
-        let (revision, mut leaving) = (root.head.revision, root.leaving);
+    /// Writes some shards' roots to the drives, and waits for that. It takes the time of one flush,
+    /// however many shards and drives there are.
+    pub fn open_all<D: Device>(roots: Vec<(Root, &Lease<D>)>) -> io::Result<Vec<Self>> {
+        let drives = roots.first().map_or(&[][..], |(_, lease)| lease.drives());
+        let begun: Vec<_> =
+            roots.into_iter().map(|(root, it)| (Self::begin(root, it), it)).collect();
+        let flushes = D::flush_all(&Vec::from_iter(drives.iter().map(|drive| &drive.device)));
+        let complete = |(mut writer, lease): (Self, _)| {
+            for (drive, _) in drives.iter().zip(&flushes).filter(|(_, it)| it.is_err()) {
+                writer.copies.remove(&drive.id);
+            }
+            writer.complete(lease).map(|()| writer)
+        };
+        begun.into_iter().map(complete).collect()
+    }
+
+    /// What it counts as written has yet to be flushed.
+    fn begin<D: Device>(root: Root, lease: &Lease<D>) -> Self {
+        let (mut all, mut leaving) = (BTreeMap::<_, Copies>::new(), root.leaving);
         for drive in lease.drives() {
-            let mut copies = Copies::default();
-            for (at, place) in header::roots(lease.shard()).into_iter().enumerate() {
+            let places = header::roots(lease.shard());
+            for place in places {
                 let old = read_now(&drive.device, place, 1).ok().and_then(|it| unseal_sector(&it));
                 leaving = leaving | old.map_or(Bits::NONE, |old: Root| old.leaving);
-                if copies.revision < revision {
-                    match drive.device.run(&mut Operation::write_sector(place, &root)) {
+            }
+            let copies = all.entry(drive.id).or_default();
+            for (place, written) in places.into_iter().zip(&mut copies.written).take(2) {
+                if drive.device.run(&mut Operation::sector(place, &root, false)).is_ok() {
+                    *written = root.head.revision;
+                }
+            }
+            copies.conclude();
+        }
+        Self { leaving, root, copies: all }
+    }
+
+    /// Tries each place by itself, on the drives that lack the root. It fails if none has any copy.
+    fn complete<D: Device>(&mut self, lease: &Lease<D>) -> io::Result<()> {
+        let (revision, mut failure) = (self.root.head.revision, io::ErrorKind::NotFound.into());
+        for drive in lease.drives() {
+            let copies = self.copies.entry(drive.id).or_default();
+            for (at, place) in header::roots(lease.shard()).into_iter().enumerate() {
+                if copies.revision < revision && copies.written[at] < revision {
+                    match drive.device.run(&mut Operation::write_sector(place, &self.root)) {
                         Ok(()) => copies.written[at] = revision,
                         Err(error) => failure = error,
                     }
                     copies.conclude();
                 }
             }
-            all.extend(copies.written.contains(&revision).then_some((drive.id, copies)));
         }
-        if all.is_empty() { Err(failure) } else { Ok(Self { leaving, root, copies: all }) }
+        self.copies.values().any(|it| it.written.contains(&revision)).then_some(()).ok_or(failure)
     }
 
     pub fn get(&self) -> &Root {

@@ -4,7 +4,6 @@
 //! each run of its direct writes.
 
 use std::collections::VecDeque;
-use std::io;
 use std::time::Duration;
 
 use baton_proto::limits::EXTENT_BYTES;
@@ -111,19 +110,19 @@ enum Write {
 }
 
 impl Log {
-    /// Goes on from `end`, once the root is on the drives.
-    pub fn open<D: Device>(
-        root: Root,
+    /// Goes on from `end`.
+    pub fn new(
+        root: RootWriter,
         segments: Segments,
         end: Address,
         commit_bytes_max: u64,
-        lease: &Lease<D>,
-    ) -> io::Result<Self> {
-        let (last, needed_revision) = (root.inherited, root.head.revision);
-        Ok(Self {
-            geometry: lease.geometry(),
+        geometry: Geometry,
+    ) -> Self {
+        let (last, needed_revision) = (root.get().inherited, root.get().head.revision);
+        Self {
+            geometry,
             commit_blocks_max: blocks(commit_bytes_max),
-            root: RootWriter::open(root, lease)?,
+            root,
             segments,
             frames: VecDeque::new(),
             is_open: false,
@@ -152,7 +151,7 @@ impl Log {
             commits: 0,
             logged_blocks: 0,
             detours: 0,
-        })
+        }
     }
 
     // Adding to it.
