@@ -52,4 +52,4 @@ A leap encodes the whole index in one turn, which pauses a shard of many terabyt
 A reviewer found no loss in the leap: by reading, and in 400 new seeds of the wider model, with drives that refused data or roots, or died, in the midst of leaps,
 and with starts from copies that lacked a drive or a sector. `damage_to_a_leaps_checkpoint_does_not_go_unnoticed` is new. The bookmark across a leap was checked only by reading.
 
-Both cases that the invariant does not cover are real hangs, and are open: [H28](bug-H28-trims-outgrow-the-leap.md) and [H29](bug-H29-room-taken-from-accepted-writes.md).
+Both cases that the invariant does not cover are real hangs, and have files of their own: [H28](bug-H28-trims-outgrow-the-leap.md) and [H29](bug-H29-room-taken-from-accepted-writes.md).

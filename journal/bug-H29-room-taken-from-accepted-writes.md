@@ -1,10 +1,10 @@
 # H29: a shard commits nothing while another program has the room of writes that it accepted
 
-This bug is open.
-
 ## How it showed
 
 A shard had 128 MiB of writes in memory when its file system was filled. It committed nothing, not even a volume's deletion, until there was room again. With 96 MiB it went on.
+
+Found by the review of H1.
 
 ## Cause
 
@@ -12,16 +12,18 @@ A write is accepted against the file system's free room, and its slab is allocat
 
 ## Fix
 
-None yet. Writes could be accepted only against slabs that have been allocated.
+On a file system, a log takes data only against slabs that have been allocated already, beyond those of two leaps for each shard. Records without data leave those of one.
+The pool keeps two more for each shard, and allocates on another drive if one can't.
 
 ## Tests
 
-`a_volume_can_be_deleted_though_another_program_fills_the_file_system_under_a_burst_of_writes`, which is expected to fail.
+`a_volume_can_be_deleted_though_another_program_fills_the_file_system_under_a_burst_of_writes`, which fails without the fix.
+`all_that_was_accepted_is_committed_whenever_another_program_fills_the_file_systems` guards three shards on two drives.
 
 ## Cost
 
-None.
+A busy shard keeps two more slabs allocated, which is 16 MiB. A burst that outruns the allocation waits for it, and a follower then has its writes sent again. That has not been timed.
 
 ## Review
 
-Found by the review of H1.
+Not yet reviewed.

@@ -455,15 +455,17 @@ impl<Q: Queue> Store for ShardStore<Q> {
     /// They do wait for write-back, since one that ends within a block comes as a write.
     fn takes_writes(&self) -> bool {
         let engine = &self.engine;
-        engine.has_log_room()
+        engine.takes_data()
             || (engine.space() == Space::Exhausted
+                && engine.has_stock(1, 1)
                 && (engine.has_spare_slabs(0) || !engine.has_debt()))
     }
 
     /// Each may take a frame, its blocks, and homes for those with a part of a unit at each end.
     fn has_room_for(&self, writes: u64, blocks: u64) -> bool {
         let most = writes * (1 + 2 * UNIT_BLOCKS) + 2 * blocks;
-        self.engine.has_spare_slabs(most.div_ceil(self.engine.lease().geometry().slab_blocks))
+        let slabs = |blocks: u64| blocks.div_ceil(self.engine.lease().geometry().slab_blocks);
+        self.engine.has_spare_slabs(slabs(most)) && self.engine.has_stock(slabs(writes + blocks), 2)
     }
 
     fn usage(&self) -> Usage {

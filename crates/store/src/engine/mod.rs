@@ -427,6 +427,19 @@ impl<Q: Queue> Engine<Q> {
         self.lease.spare_slabs().is_some_and(|spare| spare >= self.unpromised_slabs() + count)
     }
 
+    /// Whether that many are backed too, and those of `leaps` for each shard, so that no other program
+    /// can take them. If not, they soon are.
+    pub fn has_stock(&self, count: u64, leaps: u64) -> bool {
+        let outlook = self.lease.outlook();
+        let needed = self.unpromised_slabs() + count + leaps * outlook.leap_slabs;
+        outlook.stock_slabs.is_none_or(|it| it >= needed)
+    }
+
+    /// Whether the log can take a write, a patch or a unit's blocks right now.
+    pub fn takes_data(&self) -> bool {
+        self.has_log_room() && self.has_stock(1, 2)
+    }
+
     /// Whether some data may move to the log's head, so that an older segment can go. That may take
     /// the slabs of the second leap, as far as this log has segments without data to stand for them.
     pub fn may_log_again(&self) -> bool {
@@ -435,6 +448,7 @@ impl<Q: Queue> Engine<Q> {
         let held = self.log.segments().count() + self.cold.segments().count();
         let empty = held.saturating_sub(referred).saturating_sub(1).min(outlook.leap_slabs);
         outlook.free_slabs + empty > self.unpromised_slabs() + 2 * outlook.leap_slabs
+            && self.has_stock(1, 1)
     }
 
     /// Whether a segment is waiting for write-back, which would make room.

@@ -710,7 +710,7 @@ fn covers_page<Q: Queue>(engine: &Engine<Q>, job: &Job, row: RowId) -> bool {
 }
 
 fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {
-    engine.has_log_room() || engine.space() == Space::Exhausted
+    engine.takes_data() || engine.space() == Space::Exhausted
 }
 
 /// Lets go of each of those homes whose blocks have all been read, and have not changed since.
@@ -738,7 +738,7 @@ fn vacate<Q: Queue>(
         Some((at, needed.map(with_data).collect::<Option<Vec<_>>>()?))
     });
     for (at, blocks) in moves.collect::<Vec<_>>() {
-        if engine.has_log_room() {
+        if engine.takes_data() {
             engine.put_unit(key, blocks, true, Some(at));
         }
     }

@@ -107,6 +107,10 @@ impl Allocator {
         self.is_thin
     }
 
+    pub fn is_bound_by_free_space(&self) -> bool {
+        self.is_thin && self.device_limit < self.quota
+    }
+
     pub fn capacity_slabs(&self) -> u64 {
         self.quota.min(self.device_limit.max(self.backed))
     }

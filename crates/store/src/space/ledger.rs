@@ -20,6 +20,9 @@
 //!
 //! A leap frees every segment that holds no data, those of the last leap among them. So the free
 //! slabs and such segments always come to two leaps for each shard, and each can leap for ever.
+//!
+//! Another program may take a thin device's room at any time, and no leap can skip data. So a log takes
+//! data only against the *stock*: the slabs that have been backed already. Those too must leave the leaps theirs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,6 +50,8 @@ const LOW: (u64, u64) = (8, 16);
 /// Free slabs kept for homes on thin devices. A stock runs a few over, and a node that has nothing
 /// else left must still be `Scarce`.
 const STOCK_SLABS: u64 = 8;
+/// The least that is kept so for each log, beyond two leaps and what it has been promised.
+const LOG_STOCK_SLABS: u64 = 2;
 /// A shard's data stays on its log's drive until that is this much fuller than another. A lost
 /// drive then touches few shards.
 const AFFINITY: f64 = 0.1;
@@ -151,6 +156,8 @@ pub struct Outlook {
     pub owed_slabs: u64,
     /// and how many it takes for each shard to leap once.
     pub leap_slabs: u64,
+    /// The logs' stock beyond what they have been promised, unless all that can be backed has been.
+    pub stock_slabs: Option<u64>,
 }
 
 /// An operation that keeps a thin device's stock.
@@ -398,6 +405,7 @@ impl<D: Device> Ledger<D> {
             free_slabs: self.free_slabs(),
             owed_slabs: self.owed_slabs(None),
             leap_slabs: self.leap_slabs(),
+            stock_slabs: self.stock_slabs(),
         }
     }
 
@@ -422,11 +430,15 @@ impl<D: Device> Ledger<D> {
         let capacity_units = capacity_slabs * self.geometry.slab_units();
         let floors: u64 = self.accounts.iter().map(|account| account.demand.log_floor_slabs).sum();
         let left = capacity_units.saturating_sub(self.data_units());
+        // The logs' stock must not pass for room on a file system that has nothing else left.
+        let is_shared = self.allocators(without).any(Allocator::is_bound_by_free_space);
+        let stock = u64::from(is_shared) * LOG_STOCK_SLABS * u64::from(self.shards());
+        let [scarce, low] = [SCARCE, LOW].map(|(percent, slabs)| (percent, slabs + stock));
         let is_within = |(percent, slabs): (u64, u64)| {
             left <= (capacity_units * percent / 100)
                 .max((floors + slabs) * self.geometry.slab_units())
         };
-        let levels = [((0, 0), Space::Exhausted), (SCARCE, Space::Scarce), (LOW, Space::Low)];
+        let levels = [((0, 0), Space::Exhausted), (scarce, Space::Scarce), (low, Space::Low)];
         levels
             .into_iter()
             .find(|(margin, _)| is_within(*margin))
@@ -440,6 +452,8 @@ impl<D: Device> Ledger<D> {
         let account = &self.accounts[usize::from(shard)];
         let (unclaimed, granted) = (self.unclaimed_slabs(), self.sum(|it| it.granted_slabs));
         let may_take = match claim {
+            Claim::Spare(Half::Logs) if self.is_stock_within(2 * self.leap_slabs() + 1) => false,
+            Claim::Records if self.is_stock_within(self.leap_slabs()) => false,
             Claim::Spare(_) => self.free_slabs() > self.kept_slabs(),
             Claim::Records => self.free_slabs() > self.leap_slabs(),
             // A device may shrink under what was promised. If that can't all be had, a leap still can.
@@ -501,8 +515,9 @@ impl<D: Device> Ledger<D> {
             true => backed > self.leap_slabs() && self.free_slabs() > 2 * self.leap_slabs(),
             false => backed > self.log_deficit() && self.free_slabs() > self.kept_slabs(),
         };
+        let is_promised = self.is_stock_within(2 * self.leap_slabs());
         let can_give = |it: &Allocator| {
-            let stock = if it.obtainable_slabs() > 0 {
+            let stock = if it.obtainable_slabs() > 0 || is_promised {
                 it.free_slabs_in(Half::Homes)
             } else {
                 it.free_slabs()
@@ -564,7 +579,9 @@ impl<D: Device> Ledger<D> {
         let drives = self.active().count().max(1) as u64;
         let owed_slabs = self.owed_units().div_ceil(self.geometry.slab_units());
         let homes = owed_slabs + if self.data_units() > 0 { STOCK_SLABS } else { 1 };
-        let (logs, promised) = (self.log_deficit(), self.sum(Account::promised_slabs));
+        let least = 2 * self.leap_slabs() + LOG_STOCK_SLABS * u64::from(self.shards());
+        let (logs, promised) = (self.log_deficit().max(least), self.sum(Account::promised_slabs));
+        let [is_short, has_just_enough] = [least - 1, least].map(|it| self.is_stock_within(it));
         let mut discardable = None;
         for drive in self
             .drives
@@ -578,6 +595,7 @@ impl<D: Device> Ledger<D> {
                 stock.least_surplus = stock.least_surplus.min(free.saturating_sub(wanted));
                 stock.to_discard = stock.to_discard.min(free.saturating_sub(wanted));
                 if stock.to_discard > 0
+                    && !(has_just_enough && half == Half::Logs)
                     && drive.allocator.free_slabs() > (logs + homes).div_ceil(drives)
                 {
                     discardable = Some((drive.label.number, half));
@@ -588,7 +606,22 @@ impl<D: Device> Ledger<D> {
                     return Some(Provision { slab: drive.slab(number), is_discard: false });
                 }
             }
-            if may_discard && let Some(number) = drive.allocator.begin_discard(None) {
+        }
+        // One drive may be unable to back its part.
+        let is_usable = |it: &&mut Drive<D>| !it.has_failed && !it.is_paused;
+        for drive in self.drives.values_mut().filter(is_usable) {
+            if is_short
+                && drive.is_active()
+                && !drive.is_suspect
+                && let Some(number) = drive.allocator.begin_backing(Half::Logs)
+            {
+                return Some(Provision { slab: drive.slab(number), is_discard: false });
+            }
+        }
+        for drive in self.drives.values_mut().filter(is_usable).filter(|_| may_discard) {
+            if drive.allocator.is_thin()
+                && let Some(number) = drive.allocator.begin_discard(None)
+            {
                 return Some(Provision { slab: drive.slab(number), is_discard: true });
             }
         }
@@ -657,6 +690,20 @@ impl<D: Device> Ledger<D> {
 
     fn free_slabs(&self) -> u64 {
         self.unclaimed_slabs().saturating_sub(self.sum(Account::promised_slabs))
+    }
+
+    /// See [`Outlook::stock_slabs`]. Until a device is full, homes may take all of their own half.
+    fn stock_slabs(&self) -> Option<u64> {
+        let stock = self.allocators(None).map(|it| match it.obtainable_slabs() {
+            0 => it.unclaimed_slabs(),
+            _ => it.free_slabs_in(Half::Logs),
+        });
+        let may_grow = self.allocators(None).any(|it| it.obtainable_slabs() > 0);
+        may_grow.then(|| stock.sum::<u64>().saturating_sub(self.sum(Account::promised_slabs)))
+    }
+
+    fn is_stock_within(&self, slabs: u64) -> bool {
+        self.stock_slabs().is_some_and(|stock| stock <= slabs)
     }
 
     /// The slabs that must be opened for the homes that are owed, and for what is on that drive.
