@@ -1,4 +1,4 @@
-# W15: EIO for blocks of which a replica had a good copy (partly fixed)
+# W15: EIO for blocks of which a replica had a good copy
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Repair asks learners, last. A read waits for one that is away, but no rebuild do
 
 ## Cost
 
-A read of a block that all voters have lost waits for a learner that is away. An extent is still refused whole in the cases below.
+A read of a block that all voters have lost waits for a learner that is away.
 
 ## Review
 
@@ -29,5 +29,16 @@ The learner's test passed without the fix, since the learner was promoted at onc
 
 Any gap in the extent still cost all of it. Such a patch now closes the gaps, and marks a bad block that is later than the page: `a_page_that_is_kept_for_one_block_keeps_no_gap_open`, and the two tests after it. That has had no second reader.
 
-Still open, if the bad block is from the gap and the page is later: `a_bad_block_from_a_gap_costs_no_other_though_the_unreadable_page_is_later`. The page may then hold an older version, which only the gap hides,
-or the last copy, which a mark of damage would hide. By reading, a lender with such a page also gives a clone's read none of the extent, and the next lender is not asked.
+## The rest
+
+Three cases still cost all of an extent. The review found the first two, and the author the third.
+
+- **The bad block is from the gap, and the page is later.** The page may then hold an older version, or the last copy. The gap now closes, and the block is marked as damaged.
+  If the page can be read again and has that very version, the mark is taken off.
+- **A lender with such a page** gave a clone none of the extent. It now lends every block that needs no page, which after its repair is all that any of its members can give.
+- **The source has a gap of its own,** so that its patch does not cover the page. The blocks that are later than that gap are now taken.
+
+The tests are `a_bad_block_from_a_gap_costs_no_other_though_the_unreadable_page_is_later` and those after it, in `unreadable_maps.rs`. They fail without the fix. The lender's is of the store alone.
+This work found [W29](bug-W29-an-earlier-version-beside-a-kept-page.md).
+
+Not yet reviewed.

@@ -249,6 +249,11 @@ impl Jobs {
             return;
         }
         self.review(volume, &job, &rows);
+        for row in rows {
+            if let Some(page) = job.pages.of(engine.index().volume(job.key.0), row) {
+                patch::uncover(engine, (job.key.0, row), page);
+            }
+        }
         self.proceed(engine, job);
     }
 
@@ -256,12 +261,14 @@ impl Jobs {
     /// has no data is zeros, whatever its version.
     fn can_spare_page(&self, volume: &Volume, job: &Job, row: RowId) -> bool {
         let (Task::Read(.., blocks), extent) = (&job.task, row.extent()) else { return false };
+        let hidden = patch::hidden(volume, row);
         let is_known = |block| {
             let extent = volume.map().extent(row);
             extent.delta(block).is_some() || !extent.row.data.contains(block)
         };
         self.unreadable.pages(job.key.0, extent).any(|unreadable| unreadable == row)
             && job.blocks.is_empty()
+            && !within(*blocks, extent).any(|block| hidden.contains(block))
             && volume.replica().flaws.gaps(extent).is_empty()
             && within(*blocks, extent).all(is_known)
     }
@@ -294,7 +301,7 @@ impl Jobs {
             let key = (job.key.0, row);
             if engine.index().extent(key).is_none_or(|extent| extent.row.page != Some(pointer)) {
                 self.resume(engine, job);
-            } else if page.is_some() || (data.is_none() && covers_page(engine, &job, row)) {
+            } else if page.is_some() {
                 job.pages.add(pointer, page.clone());
                 self.resume(engine, job);
             } else if data.is_some() {
@@ -306,7 +313,12 @@ impl Jobs {
                 if self.unreadable.add_page(key, pointer, self.uptime) {
                     self.report_unreadable(engine, key.0);
                 }
-                self.give_up(engine, job);
+                if let Task::GatherSnapshot(..) | Task::Merge(..) = job.task {
+                    job.pages.add(pointer, None);
+                    self.resume(engine, job);
+                } else {
+                    self.give_up(engine, job);
+                }
             }
         }
     }
@@ -445,8 +457,16 @@ impl Jobs {
         let chosen: Vec<_> = match &job.task {
             Task::Read(.., blocks) => read_through(within(*blocks, extent).collect()),
             Task::GatherSnapshot(..) => {
-                job.outline = Some(outline(Want { extent, ..Want::default() }, None));
-                read_through(Bits::ALL)
+                let mut chosen: Vec<(RowId, Bits)> = read_through(Bits::ALL);
+                let mut patch = outline(Want { extent, ..Want::default() }, None);
+                // Without a page, it can give only what is zeros or has a delta.
+                for (row, blocks) in chosen.iter_mut().filter(|it| job.pages.lack(volume, it.0)) {
+                    let extent = volume.map().extent(*row);
+                    let known = extent.deltas().map(|(block, _)| block).collect::<Bits>();
+                    (*blocks, patch.has_unread) = (*blocks & (known | !extent.row.data), true);
+                }
+                job.outline = Some(patch);
+                chosen
             }
             Task::Gather(_, want) => {
                 let (chosen, more_from) = patch::wanted(want, volume, &job.pages);
@@ -586,7 +606,7 @@ impl Jobs {
             Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, _) => {
                 let (mut patch, mut blocks) =
                     (job.outline.expect("its blocks were chosen"), job.blocks);
-                patch.has_unread = !is_all_read;
+                patch.has_unread |= !is_all_read;
                 if !is_all_read && self.may_yet_read(volume, row.extent()) {
                     blocks.retain(|block| !block.is_unreadable);
                     patch.applied = 0;
@@ -646,7 +666,9 @@ impl Job {
                 holders(*snapshot, within(*blocks, extent).collect())
                     .filter(|(row, share)| {
                         let extent = volume.map().extent(*row);
-                        !self.blocks.is_empty() || share.iter().any(|it| extent.delta(it).is_none())
+                        !self.blocks.is_empty()
+                            || !(*share & patch::hidden(volume, *row)).is_empty()
+                            || share.iter().any(|it| extent.delta(it).is_none())
                     })
                     .map(|(row, _)| row)
                     .collect()
@@ -702,11 +724,6 @@ impl Block {
             && self.data.is_none()
             && !self.is_unreadable
     }
-}
-
-fn covers_page<Q: Queue>(engine: &Engine<Q>, job: &Job, row: RowId) -> bool {
-    matches!(&job.task, Task::Merge(_, patch)
-        if patch::covers_page(engine.index().volume(job.key.0), row, patch))
 }
 
 fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {

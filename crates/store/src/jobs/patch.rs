@@ -13,8 +13,8 @@ use super::unreadable::Unreadable;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
-use crate::index::{Change, Place, Slot, Volume, difference, unit_of};
-use crate::layout::RowId;
+use crate::index::{Change, Page, Place, Slot, Volume, difference, unit_of};
+use crate::layout::{ExtentKey, RowId};
 
 /// The blocks of each row that go into a patch, and the first version that there is no room for.
 ///
@@ -67,13 +67,39 @@ pub fn to_patch(block: u8, slot: Slot, data: Option<Bytes>, crc: u32) -> PatchBl
 }
 
 /// Whether the patch has the latest version of every block that a row's page speaks for.
-pub fn covers_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
+fn covers_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
     difference(union(vec![volume.span_of_page(row)]), &spoken_for(patch)).is_empty()
+}
+
+/// The blocks that are damaged only on a patch's word, in a version that the row's page may have.
+/// Their slots have no sum.
+pub fn hidden(volume: &Volume, row: RowId) -> Bits {
+    let (extent, damaged) = (volume.map().extent(row), volume.replica().flaws.damaged(row));
+    let may_have = |slot: Slot| slot.sum == 0 && slot.version <= extent.row.version;
+    let is_hidden = |block: &u8| extent.row.page.and(extent.delta(*block)).is_some_and(may_have);
+    damaged.iter().filter(is_hidden).collect()
+}
+
+/// Brings back those of them that the page does have, now that it has been read.
+pub fn uncover<Q: Queue>(engine: &mut Engine<Q>, key @ (id, row): ExtentKey, page: &Page) {
+    let volume = engine.index().volume(id);
+    let (extent, blocks) = (volume.map().extent(row), hidden(volume, row));
+    let found = blocks.iter().filter_map(|block| {
+        let (version, sum) = page.slot(block);
+        let is_there = extent.delta(block)?.version == version
+            && sum != 0
+            && extent.row.homes[unit_of(block)].is_some();
+        is_there.then_some((block, Slot { version, place: Place::Home, sum }))
+    });
+    let slots: Vec<_> = found.collect();
+    if !slots.is_empty() {
+        engine.record(Change::Put { key, homes: Vec::new(), slots });
+    }
 }
 
 /// Whether merging the patch would bring back all that is lost with that page.
 fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
-    let damaged = volume.replica().flaws.damaged(row);
+    let damaged = volume.replica().flaws.damaged(row) & !hidden(volume, row);
     let is_no_worse =
         |(block, slot, _): (u8, Slot, _)| slot.place != Place::Damaged || damaged.contains(block);
     covers_page(volume, row, patch) && blocks_for(volume, row, patch).all(is_no_worse)
@@ -84,7 +110,9 @@ fn replaces_page(volume: &Volume, row: RowId, patch: &Patch) -> bool {
 /// A page that is not given may only be unreadable for now. The patch must replace it, and it goes
 /// last: a crash at any point leaves the replica with all that it had. A patch that covers it, but
 /// has a bad block that the page may have, gives just the others. Those then need no page, and the page
-/// stays for the rest.
+/// stays for the rest. If such a block is from a gap, the page may have an older version. So it is marked
+/// as damaged, until the page can be read and [shows otherwise](uncover). A patch that does not cover it
+/// gives only the blocks that are later than all that it leaves out.
 pub fn merge<Q: Queue>(
     engine: &mut Engine<Q>,
     id: VolumeId,
@@ -95,29 +123,36 @@ pub fn merge<Q: Queue>(
     let (volume, extent) = (engine.index().volume(id), patch.want.extent);
     let rows = rows(volume, patch);
     let pageless: Vec<_> = rows.iter().copied().filter(|row| pages.lack(volume, *row)).collect();
-    if !pageless.iter().all(|row| covers_page(volume, *row, patch)) {
-        return;
-    }
+    let covers_pages = pageless.iter().all(|row| covers_page(volume, *row, patch));
     let keeps_pages = !pageless.iter().all(|row| replaces_page(volume, *row, patch));
-    let (mut taken, mut may_close_gaps) = (Cow::Borrowed(patch), true);
+    let mut taken = Cow::Borrowed(patch);
     if keeps_pages {
-        let is_withheld = |it: &PatchBlock| {
-            let row = volume.row_for(extent, it.version);
-            from_patch(it).1.place == Place::Damaged
-                && pageless.contains(&row)
-                && volume.span_of_page(row).contains(&it.version)
+        let (gaps, spoken) = (volume.replica().flaws.gaps(extent), spoken_for(patch));
+        let row_of = |it: &PatchBlock| volume.row_for(extent, it.version);
+        // Whether the page may have a later version of the block, or a better copy of this one.
+        let is_withheld = |it: &&PatchBlock| {
+            let span = volume.span_of_page(row_of(it));
+            let is_missed =
+                it.version > volume.applied() || gaps.iter().any(|gap| gap.contains(&it.version));
+            let later = it.version.saturating_add(1)..span.end;
+            let is_bad = from_patch(it).1.place == Place::Damaged;
+            pageless.contains(&row_of(it))
+                && (!difference(union(vec![later]), &spoken).is_empty()
+                    || (is_bad && span.contains(&it.version) && !(is_missed && covers_pages)))
         };
-        // If we have missed that block's write, only the gap keeps an older version from being read.
-        let gaps = volume.replica().flaws.gaps(extent);
-        may_close_gaps = patch.blocks.iter().filter(|it| is_withheld(it)).all(|it| {
-            it.version <= volume.applied() && !gaps.iter().any(|gap| gap.contains(&it.version))
+        let withheld: Vec<_> = patch.blocks.iter().filter(is_withheld).collect();
+        taken.to_mut().blocks.retain(|it| {
+            !withheld.iter().any(|other| {
+                other.block == it.block
+                    && other.version >= it.version
+                    && row_of(other) == row_of(it)
+            })
         });
-        taken.to_mut().blocks.retain(|it| !is_withheld(it));
     }
     for row in rows {
         merge_row(engine, id, row, pages, unreadable, &taken);
     }
-    if !may_close_gaps {
+    if !covers_pages {
         return;
     }
 
