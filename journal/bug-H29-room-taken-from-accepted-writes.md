@@ -22,7 +22,7 @@ The pool keeps two more for each shard, and allocates on another drive if one ca
 
 ## Cost
 
-A busy shard keeps two more slabs allocated, which is 16 MiB. A burst that outruns the allocation waits for it, and a follower then has its writes sent again. That has not been timed.
+A busy shard keeps two more slabs allocated, which is 16 MiB. A node that is bound by its file system, and not by `capacity`, is low on space that much sooner. A burst that outruns the allocation waits for it, and a follower then has its writes sent again. That has not been timed.
 
 ## Review
 

@@ -748,8 +748,9 @@ away is **looser:** it excuses [H27](../README.md#known-issues), which is open, 
 
 Seed 1643 then failed on the stricter form. A clone's reads waited for its source, which `status` named as waiting. The judge now follows a clone to the volume that it still fills from. A reviewer, by reading: **the test was wrong,** and the change is narrow. The clone's writes queue behind partial ones that must read its unfilled blocks. But `status` names only the source, and should name the clone too.
 
-## A root's third place (L28)
+## Two tests that passed by chance
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained` | It needs the second drive to keep an old root. But its failed writes landed by chance, and its seed happened to lose them. With one more place, they landed. | Those writes never land. The demand is the same. | Not yet reviewed |
+| `an_answer_from_before_a_forgotten_acknowledgement_was_counted_is_not_relied_on` | It gave a write 93 ms after the end of a cut, where the simulated TCP waits for up to 200 ms, by chance. So any change that moved the dice could fail it. | The path holds everything back for the same 150 ms, with no chance wait. All limits and demands are the same. | Not yet reviewed |
