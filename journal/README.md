@@ -95,7 +95,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L16](bug-L16-overlapping-copies.md), [L17](bug-L17-a-node-gives-up-its-copy.md), [L18](bug-L18-removal-ends-early.md),
   [L19](bug-L19-cinder-deletes-a-new-volume.md), [L20](bug-L20-disks-swapped-after-a-replacement.md), [L21](bug-L21-volume-copied-onto-itself.md),
   [L22](bug-L22-copies-trimmed-ahead.md), [L23](bug-L23-deletion-overtakes-salvage.md), [L24](bug-L24-snapshots-after-a-rebuild.md),
-  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L28](bug-L28-an-older-root.md).
+  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L28](bug-L28-an-older-root.md),
+  [L29 to L31 and W25](bug-L29-holes-in-the-versions.md).
 - **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
   [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),
@@ -112,7 +113,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
   [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),
   [H10](bug-H10-reads-beside-a-full-node.md), [H11](bug-H11-reads-of-filling-clones.md), [H12](bug-H12-a-lost-block-stopped-rebuilds.md),
-  [H13](bug-H13-an-unreadable-sector-in-a-log.md), [H14](bug-H14-a-start-without-a-drained-drive.md), [H16](bug-H16-a-demoted-target-blocked-elections.md),
+  [H13](bug-H13-an-unreadable-sector-in-a-log.md), [H14](bug-H14-a-start-without-a-drained-drive.md), [H15](bug-H15-finalising-waits-for-labels.md), [H16](bug-H16-a-demoted-target-blocked-elections.md),
   [H17](bug-H17-a-restart-needed-a-controller.md), [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md),
   [H21](bug-H21-states-that-never-end.md), [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md),
   [H24](bug-H24-lost-exports-and-a-fenced-disk.md), [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md),

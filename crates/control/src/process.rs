@@ -73,7 +73,7 @@ async fn serve(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string())?;
-    let version = folder.cluster_version(|_| Ok(()));
+    let version = folder.cluster_version(None);
     let signer = Signer::open(&config, credentials.clone())?;
     let at = |port| SocketAddr::new(config.address, port);
     let listening = |port| move |error| Error::Listen(at(port), error);
@@ -90,13 +90,18 @@ async fn serve(config: Config) -> Result<(), Error> {
     baton_daemon::announce_start();
 
     let catalog = if config.etcd.is_empty() {
-        Catalog::embedded(&folder.path().join("catalog.redb"))?
+        let file = folder.path().join("catalog.redb");
+        folder.check_unlabelled(|| {
+            Catalog::version_in(&file).map(Version::check).transpose().map(drop)
+        })?;
+        Catalog::embedded(&file)?
     } else {
         let credentials = config.etcd_credentials.as_ref().unwrap_or(&config.credentials);
         Catalog::etcd(&config.etcd, &cluster, tls::for_etcd(credentials)?)
     };
     settle_version(&catalog, &version, config.founded_at_version.unwrap_or(Version::OLDEST))
         .await?;
+    folder.label()?;
     let mark = config.credentials.join("catalog.mark");
     let guard = Arc::new(Guard::new(&mark).map_err(|error| Error::Mark(mark, error))?);
     let catalog = catalog.guarded(guard)?;

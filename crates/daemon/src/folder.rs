@@ -2,15 +2,16 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use baton_proto::{UnknownVersion, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterVersion;
+use crate::{ClusterVersion, Labelled, Labelling};
 
 const LABEL_FILE: &str = "baton.toml";
 /// A process that has just been killed keeps its lock until the kernel has torn it down.
@@ -47,7 +48,7 @@ pub enum Problem {
 /// Says whose folder this is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Label {
-    /// The cluster's version. Nothing in the folder is of a later one.
+    /// The cluster's version.
     format: Version,
     cluster: String,
     member: String,
@@ -62,45 +63,89 @@ struct Format {
 /// The folder is this process's until the value is dropped.
 #[derive(Debug)]
 pub struct DataFolder {
-    path: PathBuf,
-    label: Label,
+    file: LabelFile,
+    /// What its label said when it was claimed, if it had one.
+    found: Option<Version>,
     _lock: File,
 }
 
+#[derive(Clone, Debug)]
+struct LabelFile {
+    folder: PathBuf,
+    /// The latest that was found, or is to be written. It is locked while the file is written.
+    label: Arc<Mutex<Label>>,
+}
+
 impl DataFolder {
-    /// Locks the folder and checks its label. A new folder is made and labelled.
+    /// Locks the folder and checks its label. A new folder is made, and nothing is written in it.
     pub fn claim(path: impl AsRef<Path>, cluster: &str, member: &str) -> Result<Self, FolderError> {
         let path = path.as_ref().to_owned();
         let ours =
             Label { format: Version::OLDEST, cluster: cluster.into(), member: member.into() };
-        match lock(&path).and_then(|lock| Ok((check_label(&path, ours)?, lock))) {
-            Ok((label, lock)) => Ok(Self { path, label, _lock: lock }),
+        match lock(&path).and_then(|lock| Ok((check_label(&path, &ours)?, lock))) {
+            Ok((found, lock)) => {
+                let label = Label { format: found.unwrap_or(ours.format), ..ours };
+                let file = LabelFile { folder: path, label: Arc::new(Mutex::new(label)) };
+                Ok(Self { file, found, _lock: lock })
+            }
             Err(problem) => Err(FolderError { path, problem }),
         }
     }
 
     pub fn path(&self) -> &Path {
-        &self.path
+        &self.file.folder
     }
 
-    /// The version that the label has, and keeps from now on. `also` records it wherever else the
-    /// process has data.
-    pub fn cluster_version(
+    /// If the folder has no label, refuses it on what `check` says of the files in it.
+    pub fn check_unlabelled(
         &self,
-        mut also: impl FnMut(Version) -> io::Result<()> + Send + 'static,
-    ) -> ClusterVersion {
-        let (folder, label) = (self.path.clone(), self.label.clone());
-        ClusterVersion::new(label.format, move |format| {
-            Label { format, ..label.clone() }.write(&folder)?;
-            also(format)
-        })
+        check: impl FnOnce() -> Result<(), UnknownVersion>,
+    ) -> Result<(), FolderError> {
+        if self.found.is_some() { Ok(()) } else { check().map_err(|it| self.error(it.into())) }
+    }
+
+    /// Labels a folder that had none. That comes once the process has found its data to be of a
+    /// version that it knows, or the label would shut out the build that wrote them.
+    pub fn label(&self) -> Result<(), FolderError> {
+        if self.found.is_none() {
+            // The folder itself may be new too.
+            let flush = |()| File::open(self.path().join(".."))?.sync_all();
+            self.file.write(Version::OLDEST).and_then(flush).map_err(|it| self.error(it.into()))?;
+        }
+        Ok(())
+    }
+
+    /// The version that the label has, and keeps from now on. The process may have data `elsewhere` too.
+    pub fn cluster_version(&self, elsewhere: Option<Box<dyn Labelled>>) -> ClusterVersion {
+        let places = elsewhere.into_iter().chain([Box::new(self.file.clone()) as _]);
+        ClusterVersion::new(self.found.unwrap_or(Version::OLDEST), places.collect())
+    }
+
+    fn error(&self, problem: Problem) -> FolderError {
+        FolderError { path: self.path().into(), problem }
     }
 }
 
-impl Label {
-    fn write(&self, folder: &Path) -> io::Result<()> {
-        let text = toml::to_string(self).expect("a label is plain TOML");
-        write_atomically(folder.join(LABEL_FILE), text.as_bytes())
+impl Labelled for LabelFile {
+    fn labellings(&self, version: Version) -> Vec<Labelling> {
+        let file = self.clone();
+        vec![Box::new(move || file.write(version))]
+    }
+}
+
+impl LabelFile {
+    fn write(&self, version: Version) -> io::Result<()> {
+        let mut label = self.label.lock().unwrap_or_else(PoisonError::into_inner);
+        label.format = label.format.max(version);
+        let text = toml::to_string(&*label).expect("a label is plain TOML");
+        let path = self.folder.join(LABEL_FILE);
+        write_atomically(&path, text.as_bytes()).or_else(|error| {
+            // A full file system still lets a file be overwritten. Only the first sector changes.
+            let file = File::options().write(true).open(&path).ok();
+            let fits = |file: &File| file.metadata().is_ok_and(|it| it.len() == text.len() as u64);
+            let file = file.filter(fits).ok_or(error)?;
+            file.write_all_at(text.as_bytes(), 0).and_then(|()| file.sync_data())
+        })
     }
 }
 
@@ -118,14 +163,9 @@ fn lock(path: &Path) -> Result<File, Problem> {
     }
 }
 
-fn check_label(folder: &Path, ours: Label) -> Result<Label, Problem> {
+fn check_label(folder: &Path, ours: &Label) -> Result<Option<Version>, Problem> {
     let text = match fs::read(folder.join(LABEL_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            ours.write(folder)?;
-            // The folder itself may be new too.
-            File::open(folder.join(".."))?.sync_all()?;
-            return Ok(ours);
-        }
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         text => text?,
     };
     let bad = |error: toml::de::Error| Problem::BadLabel(error.message().into());
@@ -133,12 +173,12 @@ fn check_label(folder: &Path, ours: Label) -> Result<Label, Problem> {
     format.check()?;
     let found: Label = toml::from_slice(&text).map_err(bad)?;
     if found.cluster != ours.cluster {
-        return Err(Problem::OtherCluster { found: found.cluster, ours: ours.cluster });
+        return Err(Problem::OtherCluster { found: found.cluster, ours: ours.cluster.clone() });
     }
     if found.member != ours.member {
-        return Err(Problem::OtherMember { found: found.member, ours: ours.member });
+        return Err(Problem::OtherMember { found: found.member, ours: ours.member.clone() });
     }
-    Ok(found)
+    Ok(Some(found.format))
 }
 
 /// Makes a folder and those above it, so that they outlast a power loss.
@@ -182,7 +222,7 @@ mod tests {
 
     fn second_claim(cluster: &str, member: &str) -> Result<DataFolder, Problem> {
         let folder = tempfile::tempdir().unwrap();
-        drop(DataFolder::claim(&folder, "c1", "n1").unwrap());
+        DataFolder::claim(&folder, "c1", "n1").unwrap().label().unwrap();
         DataFolder::claim(&folder, cluster, member).map_err(|error| error.problem)
     }
 

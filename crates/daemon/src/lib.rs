@@ -7,7 +7,7 @@ mod version;
 
 pub use folder::{DataFolder, FolderError, Problem, create_folder, write_atomically, write_secret};
 pub use monitor::{Monitor, Response};
-pub use version::ClusterVersion;
+pub use version::{ClusterVersion, Labelled, Labelling};
 
 /// Tells systemd, if it started this process, that the config is good, and that an agent's
 /// exports are open. It must not wait for any other member: they may start in any order.

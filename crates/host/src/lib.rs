@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use baton_daemon::{DataFolder, FolderError};
-use baton_net::{Credentials, PkiError};
+use baton_net::{Credentials, Directory, PkiError};
 use baton_proto::{Identity, Role};
 
 pub use crate::config::{Config, ConfigError};
@@ -65,7 +65,9 @@ pub fn run(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let cluster = credentials.cluster().to_string();
     let folder = DataFolder::claim(&config.data, &cluster, &config.name)?;
-    let mut server = Server::new(&config, &credentials, &folder.cluster_version(|_| Ok(())))?;
+    folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;
+    folder.label()?;
+    let mut server = Server::new(&config, &credentials, &folder.cluster_version(None))?;
     baton_daemon::announce_start();
     loop {
         server.turn()?;

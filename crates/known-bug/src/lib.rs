@@ -9,8 +9,8 @@ const UNMARKED: &str = "BATON_SHOW_KNOWN_BUGS";
 /// The first statement of a test, sync or async, that shows an open bug.
 ///
 /// ```text
-/// known_bug!("T1" fails with "waited for" | "gave up");
-/// known_bug!("K6" may fail with "was believed");
+/// known_bug!("X2" fails with "waited for" | "gave up");
+/// known_bug!("X3" may fail with "was believed");
 /// ```
 ///
 /// The test then passes only if it fails with one of those pieces in a panic's message, or in the

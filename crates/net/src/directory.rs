@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
 use baton_proto::admin::{CatalogMark, Listing, Recollection};
-use baton_proto::{Identity, NodeId, Party, Role, ShardId, checksum};
+use baton_proto::{Identity, NodeId, Party, Role, ShardId, UnknownVersion, Version, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -20,6 +20,9 @@ const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How many revocations one node is heard out on.
 const HEARSAY_MAX: usize = 64 * 1024;
+
+/// Begins the file, since version 18.
+const MAGIC: &[u8] = b"BatonDir";
 
 /// A handle that a process's threads share.
 #[derive(Clone)]
@@ -69,6 +72,15 @@ impl Directory {
             Contents::default()
         });
         Self(Arc::new(Shared { path, contents: Mutex::new(contents), file: Mutex::new(()) }))
+    }
+
+    /// Fails if the file is one that version 17 wrote, which no other file of a member's would show.
+    pub fn check_format(path: &Path) -> Result<(), UnknownVersion> {
+        let bytes = fs::read(path).unwrap_or_default();
+        match intact(&bytes).is_some_and(|body| !body.starts_with(MAGIC)) {
+            true => Err(UnknownVersion(Version(17))),
+            false => Ok(()),
+        }
     }
 
     pub fn address(&self, shard: ShardId) -> Option<SocketAddr> {
@@ -216,17 +228,22 @@ impl Contents {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("the directory is plain data");
+        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("it is plain data");
         bytes.extend(checksum(&bytes).to_le_bytes());
         bytes
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let intact =
-            bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
-        let (body, _) = intact.ok_or_else(|| io::Error::other("its checksum is wrong"))?;
+        let body = intact(bytes).and_then(|body| body.strip_prefix(MAGIC));
+        let body = body.ok_or_else(|| io::Error::other("its checksum or its format is wrong"))?;
         postcard::from_bytes(body).map_err(io::Error::other)
     }
+}
+
+/// The file without its checksum, if that holds.
+fn intact(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, sum) = bytes.split_last_chunk()?;
+    (!body.is_empty() && checksum(body).to_le_bytes() == *sum).then_some(body)
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ use std::net::{IpAddr, SocketAddr};
 use baton_proto::admin::AdminMessage;
 use baton_proto::health::TcpSample;
 use baton_proto::peer::PeerMessage;
-use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time};
+use baton_proto::{BootId, Identity, Link, Message, Output, Party, ShardId, Time, Version};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
@@ -99,6 +99,8 @@ struct Line {
     /// When the line came up. Until then, when we last took our turn in its handshake: the time that
     /// it waited for us must not count against it, or in a storm no handshake would ever end.
     since: Time,
+    /// The version that the other end last spoke.
+    heard: Version,
     watch: watch::Watch,
     pushback: pushback::Pushback,
     briefing: revocations::Briefing,
@@ -450,7 +452,7 @@ impl Endpoint {
         let line = self.lines.get_mut(&token).expect("only a fault closes the line being read");
         line.schedule(token, &mut self.readable, &mut self.writable);
         let Some(party) = line.party() else { return Ok(()) };
-        self.scratch.version.map_or(Ok(()), |heard| self.hear_version(party, heard))?;
+        self.hear_version(token, party)?;
         let mut messages = mem::take(&mut self.scratch.messages);
         self.stats.messages_received += messages.len() as u64;
         for message in messages.drain(..) {

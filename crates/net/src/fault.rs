@@ -3,7 +3,7 @@
 use std::io;
 
 use baton_proto::limits::BULK_BYTES_MIN;
-use baton_proto::{DecodeError, Identity, UnknownVersion};
+use baton_proto::{DecodeError, Identity, UnknownVersion, Version};
 
 use crate::greeting::Refusal;
 
@@ -33,8 +33,8 @@ pub(crate) enum Fault {
     Impostor(Identity),
     #[error("the other end speaks {0}")]
     Version(#[from] UnknownVersion),
-    #[error("can't record the cluster's new version: {0}")]
-    Unrecorded(io::Error),
+    #[error("a host has spoken version {0} before the cluster has come to it")]
+    Ahead(Version),
     #[error("we refused it: {0}")]
     Refusing(Refusal),
     #[error("the other end refused it: {0}")]
@@ -57,7 +57,7 @@ impl Fault {
             Closed | Io(_) | Lossy | SlowHandshake | Overflow | Replaced | Unwanted => false,
             Outdated => false,
             Refusing(refusal) | Refused(refusal) => *refusal != Refusal::Duplicate,
-            Tls(_) | Nameless | Impostor(_) | Version(_) | Unrecorded(_) => true,
+            Tls(_) | Nameless | Impostor(_) | Version(_) | Ahead(_) => true,
             HugeFrame(_) | SmallBulk(_) | BadGreeting | BadMessage(_) => true,
         }
     }

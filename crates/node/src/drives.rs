@@ -4,8 +4,9 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use baton_daemon::write_atomically;
+use baton_daemon::{Labelled, Labelling, write_atomically};
 use baton_net::entropy;
+use baton_proto::Version;
 use baton_proto::admin::{CommandError, DriveCommand};
 use baton_store::drive::{FileDevice, side_by_side};
 use baton_store::{DriveId, DriveSpec, DriveState, DriveStatus, Pool, PoolError, Replayed, Roster};
@@ -66,7 +67,9 @@ impl Drives {
                 return Err(PoolError::MayHoldPool(absent).into());
             }
             let has_another = specs.len() > 1;
-            match Pool::open(specs, &roster, owner, config.cores, Default::default(), entropy()) {
+            let store =
+                baton_store::Config { version_if_new: Version::OLDEST, ..Default::default() };
+            match Pool::open(specs, &roster, owner, config.cores, store, entropy()) {
                 Ok(pool) => return Ok(Self { pool, list, saved: roster.clone(), roster }),
                 Err(ref error @ (PoolError::Foreign(ref name) | PoolError::Former(ref name)))
                     if has_another =>
@@ -190,6 +193,23 @@ impl Drives {
             Ok(()) | Err(PoolError::Unknown(_)) => Ok(()),
             Err(error) => Err(refusal(error)),
         }
+    }
+}
+
+/// The drives' labels, each written by itself, so that one which hangs holds up no other.
+pub struct Labels(pub Pool<FileDevice>);
+
+impl Labelled for Labels {
+    fn labellings(&self, version: Version) -> Vec<Labelling> {
+        let labelling = |id| {
+            let pool = self.0.clone();
+            Box::new(move || pool.relabel(id, version)) as Labelling
+        };
+        self.0.drive_ids().into_iter().map(labelling).collect()
+    }
+
+    fn adopt(&self, version: Version) {
+        self.0.raise_version(version);
     }
 }
 

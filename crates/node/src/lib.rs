@@ -29,6 +29,7 @@ use baton_store::PoolError;
 
 pub use self::config::{Config, ConfigError};
 use self::driver::Driver;
+use self::drives::Labels;
 use self::keeper::Keeper;
 use self::stop::Stop;
 use self::uplink::Uplink;
@@ -69,13 +70,19 @@ pub fn run(config: Config) -> Result<(), Error> {
     let credentials = check(&config)?;
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string())?;
+    folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;
     let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
     let (drives, stores) = stores::open(&config, &credentials, owner)?;
-    let pool = drives.pool().clone();
-    let version = folder.cluster_version(move |version| pool.raise_version(version));
-    // The folder or the drives may be new, or a crash may have come between their labels.
-    version.raise(drives.pool().version()).map_err(Error::Store)?;
-    drives.pool().raise_version(version.get()).map_err(Error::Store)?;
+    folder.label()?;
+    let version = folder.cluster_version(Some(Box::new(Labels(drives.pool().clone()))));
+    // The folder or the drives may be new, or may have missed a rise.
+    version.raise(drives.pool().version()).map_err(|it| Error::Store(io::Error::other(it)))?;
+    drives.pool().raise_version(version.get());
+    drives
+        .pool()
+        .drive_ids()
+        .into_iter()
+        .for_each(|id| _ = drives.pool().relabel(id, version.get()));
     let (keeper, keep) = Keeper::new(drives);
 
     // Every port is taken before any shard dials, which might otherwise borrow one of them.

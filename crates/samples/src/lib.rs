@@ -4,6 +4,8 @@
 //! An [`archive`] has real files, and so also catches a change to what is laid out by hand, or to
 //! what it means. `docs/VERSIONS.md` says what to do when one fails.
 
+#[cfg(test)]
+mod histories;
 mod sheet;
 mod specimen;
 

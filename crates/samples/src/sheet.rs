@@ -79,6 +79,23 @@ impl<'a> Sheet<'a> {
         }
     }
 
+    /// What `run` makes of each input. An earlier version's inputs are those that it has pinned.
+    pub fn add_runs(
+        &mut self,
+        name: &str,
+        inputs: impl FnOnce() -> Vec<String>,
+        run: impl Fn(&str) -> String,
+    ) {
+        let inputs = match self.pinned {
+            Some(_) => self.pinned_lines(name).iter().map(|cells| cells[2].to_owned()).collect(),
+            None => self.version.coding(inputs),
+        };
+        for input in inputs {
+            let result = self.version.coding(|| run(&input));
+            self.push([name, "", &input, &result]);
+        }
+    }
+
     fn pinned_lines(&self, name: &str) -> Vec<[&'a str; 4]> {
         let cells = |line: &'a str| line.split('\t').collect::<Vec<_>>().try_into().ok();
         let lines = self.pinned.into_iter().flat_map(str::lines).filter_map(cells);

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use baton_proto::Version;
+
 use crate::layout::Geometry;
 
 const MIB: u64 = 1 << 20;
@@ -33,6 +35,8 @@ pub struct Config {
     pub operation_patience: Duration,
     /// The node asks to write off a drive that fails every write for this long.
     pub drive_patience: Duration,
+    /// The version at which a new pool begins. A node's can't know the cluster's, and takes the oldest.
+    pub version_if_new: Version,
 }
 
 impl Default for Config {
@@ -50,6 +54,7 @@ impl Default for Config {
             scrub_rest: Duration::from_secs(60),
             operation_patience: Duration::from_secs(5),
             drive_patience: Duration::from_secs(10),
+            version_if_new: Version::NEWEST,
         }
     }
 }

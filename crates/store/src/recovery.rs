@@ -11,9 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 
-use baton_proto::Position;
-use baton_proto::Version;
 use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::{Position, UnknownVersion, Version};
 use bytes::Bytes;
 
 use crate::drive::{Device, Queue, read_now, with_retries};
@@ -106,6 +105,8 @@ struct Replay<'a, D> {
     /// Where the shard last saved its notes, which is how it acts on a loss.
     noted: Position,
     is_malformed: bool,
+    /// The latest that any record is in.
+    version: Version,
     /// The image's bytes so far, and once it is whole its size.
     image_bytes: u64,
     image_size: ImageSize,
@@ -136,7 +137,9 @@ impl<D: Device> Replayed<D> {
         };
         let is_hidden;
         if let Some(root) = newest {
-            replayed.replay(root);
+            // The labels may have missed a rise. A store that went back would drop what is new.
+            let refusal = |it| io::Error::other(format!("it was left untouched: its log has {it}"));
+            pool.raise_version(replayed.replay(root).map_err(refusal)?);
             replayed.check_marks();
             is_hidden = replayed.may_lack_latest_root(pool, &unsure)
                 && unsure.iter().any(|id| !replayed.has_left(*id));
@@ -265,7 +268,9 @@ impl<D: Device> Replayed<D> {
         ShardStore::new(engine, recovery)
     }
 
-    fn replay(&mut self, mut root: Root) {
+    /// Returns the latest version in the log. One that this build doesn't know is no damage.
+    fn replay(&mut self, mut root: Root) -> Result<Version, UnknownVersion> {
+        let mut version = Version::OLDEST;
         for checkpoint in [root.checkpoint, root.previous] {
             let mut replay = Replay {
                 lease: &self.lease,
@@ -276,11 +281,13 @@ impl<D: Device> Replayed<D> {
                 cold_slabs: BTreeMap::new(),
                 noted: Position(0),
                 is_malformed: false,
+                version: Version::OLDEST,
                 image_bytes: 0,
                 image_size: ImageSize::default(),
             };
             let reader = Reader::new(&self.lease, &root, checkpoint);
             let Tail { last, end, slabs, is_cut_short, is_unreadable } = reader.replay(&mut replay);
+            version = version.max(replay.version).check()?;
             self.has_failed_reads |= is_unreadable;
             if replay.deferred.is_some() || replay.is_malformed {
                 continue;
@@ -303,10 +310,11 @@ impl<D: Device> Replayed<D> {
             replay.earlier_slabs.extend(replay.cold_slabs);
             (self.root, self.index, self.slabs, self.end) =
                 (root, replay.index, replay.earlier_slabs, end);
-            return;
+            return Ok(version);
         }
         tracing::error!(shard = self.lease.shard(), "the checkpoint is damaged or gone");
         self.recovery.is_replaced = true;
+        Ok(version)
     }
 
     fn check_marks(&mut self) {
@@ -474,6 +482,7 @@ impl<D: Device> Sink for Replay<'_, D> {
     }
 
     fn take(&mut self, record: &[u8], position: Position, address: Address) {
+        self.version = record.first().map_or(self.version, |it| self.version.max(Version(*it)));
         let Ok((_, Ok(change))) = Version::unstamp(record, |it| postcard::from_bytes(it)) else {
             return self.is_malformed = true;
         };

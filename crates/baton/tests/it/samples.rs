@@ -100,13 +100,13 @@ fn a_folder_a_drive_and_a_catalog_of_version_17_are_refused_and_left_untouched()
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples/refused/cluster.tar.gz");
     Ran::from(Command::new("tar").args(["-xzf", archive, "-C"]).arg(old.path())).ok();
     let cluster = Cluster::lay_out(new.path(), &shape(), &Program::at(BATON)).unwrap();
-    // Gives a member a copy of a part of its old folder.
-    let refuses = |name: &str, part: &str, why: &str| {
+    // Gives a member a copy of its old folder, without some files.
+    let refuses = |name: &str, without: &[&str], why: &str| {
         let entry = cluster.process(name).entry();
-        let (original, copy) = (old.path().join(name).join(part), entry.data.join(part));
-        let _ = fs::remove_dir_all(&entry.data);
-        fs::create_dir(&entry.data).unwrap();
-        Ran::from(Command::new("cp").arg("-aT").args([&original, &copy])).ok();
+        let (original, copy) = (old.path().join(name), &entry.data);
+        without.iter().for_each(|file| fs::remove_file(original.join(file)).unwrap());
+        let _ = fs::remove_dir_all(copy);
+        Ran::from(Command::new("cp").arg("-aT").args([&original, copy])).ok();
         let why = format!(
             "{why} version 17, and this build of Baton ({}) knows",
             env!("CARGO_PKG_VERSION")
@@ -114,12 +114,25 @@ fn a_folder_a_drive_and_a_catalog_of_version_17_are_refused_and_left_untouched()
         for mentions in [&why, "`baton volume export`"] {
             Ran::from(Command::new(BATON).args(&entry.argv[1..])).failed(1, mentions);
         }
-        Ran::from(Command::new("diff").arg("-r").args([&original, &copy]))
+        Ran::from(Command::new("diff").arg("-r").args([&original, copy])).ok();
     };
     for name in ["n1", "h1", "c1"] {
-        refuses(name, "", "was left untouched: it has format").ok();
+        refuses(name, &[], "was left untouched: it has format");
     }
-    refuses("n1", "drive", "/drive was left untouched: it has format").ok();
-    // Out of its folder it stands for etcd. Opening the file alters it, though no row is written.
-    refuses("c1", "catalog.redb", "the catalog is at");
+    for name in ["n1", "h1"] {
+        refuses(name, &["baton.toml"], "was left untouched: it has format");
+    }
+    refuses("n1", &["directory", "roster"], "/drive was left untouched: it has format");
+    refuses("c1", &["baton.toml"], "was left untouched: it has format");
+
+    // In a folder of this version it stands for etcd. Opening the file alters it, though no row is written.
+    let (control, entry) = (cluster.process("c1"), cluster.process("c1").entry());
+    fs::remove_dir_all(&entry.data).unwrap();
+    control.start().unwrap();
+    wait_until("the folder had a label", || entry.data.join("baton.toml").exists());
+    control.kill().unwrap();
+    fs::copy(old.path().join("c1/catalog.redb"), entry.data.join("catalog.redb")).unwrap();
+    for mentions in ["the catalog is at version 17, and this build", "`baton volume export`"] {
+        Ran::from(Command::new(BATON).args(&entry.argv[1..])).failed(1, mentions);
+    }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -15,6 +16,7 @@ use baton_nbd_client::{Client, Error};
 use baton_proto::Version;
 use serde_json::{Value, json};
 
+use crate::drives::SmallFileSystem;
 use crate::etcd::Etcd;
 use crate::harness::{Api, BATON, GIB, Load, Ran, TestCluster, baton, fetch, noise};
 use crate::harness::{temporary_folder, wait_until};
@@ -316,9 +318,8 @@ fn assert_protected(site: &Site, uri: &str) {
 /// Their drives are elsewhere, and have room.
 #[test]
 fn finalising_stops_no_writes_on_nodes_whose_system_disks_are_full() {
-    baton_known_bug::known_bug!("H15" fails with "no write was answered");
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let disks = ["n1", "n2"].map(|name| (name, crate::drives::SmallFileSystem::new(1 << 20)));
+    let disks = ["n1", "n2"].map(|name| (name, SmallFileSystem::new(1 << 20)));
     let site = Site::start(folder.path(), &etcd);
     let cluster = &site.cluster;
     site.install(NEW);
@@ -352,4 +353,91 @@ fn finalising_stops_no_writes_on_nodes_whose_system_disks_are_full() {
         let answer = answers.recv_timeout(Duration::from_secs(10));
         assert!(answer == Ok(true), "no write was answered for 10 s");
     }
+}
+
+/// Restarts every member on the new build, after `prepare` has had its way with each.
+fn roll_all(site: &Site, prepare: impl Fn(&Process)) {
+    site.install(NEW);
+    for process in site.cluster.processes() {
+        process.stop().unwrap();
+        prepare(process);
+        site.cluster.revive(process.name());
+    }
+    site.assert_builds(OLD, &everyone_on(site, NEW));
+}
+
+fn everyone_on(site: &Site, build: u8) -> BTreeMap<String, Option<u8>> {
+    site.cluster.processes().iter().map(|it| (it.name().into(), Some(build))).collect()
+}
+
+#[test]
+fn finalising_cuts_off_neither_a_node_with_a_hung_drive_nor_a_controller_with_a_full_disk() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let run = |words: &str| Ran::from(Command::new("sh").args(["-c", words]).current_dir(&folder));
+    run("truncate -s 300M image && mkfs.ext4 -q image && mkdir frozen").ok();
+    run("mount -o loop image frozen").ok();
+    let _unmount = scopeguard::guard((), |()| drop(run("umount --lazy frozen")));
+    let (site, small) = (Site::start(folder.path(), &etcd), SmallFileSystem::new(1 << 20));
+    let cluster = &site.cluster;
+    roll_all(&site, |process| match process.name() {
+        "n1" => crate::tight_pools::configure(process, |config| {
+            config.drives = [config.drive_paths(), vec![folder.path().join("frozen")]].concat();
+        }),
+        "c2" => {
+            let data = process.entry().data;
+            fs::remove_dir_all(&data).unwrap();
+            std::os::unix::fs::symlink(small.0.path(), data).unwrap();
+        }
+        _ => {}
+    });
+    let mut disk = crate::tight_pools::disk(cluster, "disk", GIB);
+    fs::write(small.0.path().join("filler"), noise(1, 1 << 20)).unwrap_err();
+    run("fsfreeze -f frozen").ok();
+    let _thaw = scopeguard::guard((), |()| drop(run("fsfreeze -u frozen")));
+
+    cluster.api.post("upgrade/finalise", json!({ "version": NEW })).ok::<Versions>();
+    site.assert_builds(NEW, &everyone_on(&site, NEW));
+    disk.write(0, &[7; 4096]).unwrap();
+}
+
+/// The labels are put back as they were, as if none of them could be written.
+#[test]
+fn a_node_that_has_missed_its_labels_goes_by_its_log_and_a_host_that_is_ahead_is_served() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let site = Site::start(folder.path(), &etcd);
+    let (cluster, node) = (&site.cluster, site.cluster.process("n1"));
+    roll_all(&site, |_| {});
+    let relabel = |process: &Process, from, to| {
+        let path = process.entry().data.join("baton.toml");
+        let [from, to] = [from, to].map(|it: u8| format!("format = {it}"));
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace(&from, &to)).unwrap();
+    };
+    let host = cluster.process("h1");
+    host.stop().unwrap();
+    relabel(host, OLD, NEW);
+    cluster.revive("h1");
+    let mut disk = crate::tight_pools::disk(cluster, "disk", GIB);
+    disk.write(0, &[7; 4096]).unwrap();
+    assert_eq!(cluster.api.get("upgrade").ok::<Versions>().cluster, OLD);
+
+    let drive = node.entry().data.join("drive/homes-0");
+    let drive = fs::File::options().read(true).write(true).open(drive).unwrap();
+    let mut header = vec![0; 4 << 20];
+    drive.read_exact_at(&mut header, 0).unwrap();
+    let blocks = (0..).step_by(4096).zip(header.chunks(4096));
+    let labels: Vec<_> = blocks.filter(|it| it.1.windows(8).any(|it| it == b"BatonLog")).collect();
+    assert_eq!(labels.len(), 2);
+    site.baton(&format!("upgrade finalise {NEW}")).ok();
+    disk.write(0, &[8; 4096]).unwrap();
+    cluster.api.wait_healthy("disk");
+    node.stop().unwrap();
+    cluster.processes().iter().for_each(|process| _ = process.kill());
+    relabel(node, NEW, OLD);
+    labels.iter().for_each(|(at, block)| drive.write_all_at(block, *at).unwrap());
+
+    site.assert_refuses(node, &format!("its log has version {NEW}"));
+    node.start().unwrap();
+    let mut metrics = None;
+    wait_until("the node had started", || metrics.insert(fetch(&node.url("/metrics"))).is_some());
+    assert!(metrics.flatten().unwrap().contains(&format!("baton_cluster_version {NEW}\n")));
 }

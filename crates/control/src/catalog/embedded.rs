@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use tokio::sync::mpsc;
 
 use super::backend::{Backend, CatalogError, Queued, Swap, Value, answer_all, enqueue};
@@ -99,6 +99,17 @@ impl Reopening {
             return;
         }
     }
+}
+
+/// Reads one value from a copy in memory, since redb writes to a file that it opens after a crash.
+pub fn peek(path: &Path, key: &str) -> Result<Option<Value>, redb::Error> {
+    let (bytes, copy) = (fs::read(path)?, redb::backends::InMemoryBackend::new());
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
+    drop(bytes);
+    let database = Database::builder().set_cache_size(0).create_with_backend(copy)?;
+    let table = database.begin_read()?.open_table(ROWS)?;
+    Ok(table.get(key)?.map(|it| it.value().to_vec()))
 }
 
 /// A new file gets its name once it is whole, since redb refuses one whose creation was cut short.

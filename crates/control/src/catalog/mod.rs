@@ -52,6 +52,12 @@ impl Catalog {
         Ok(Self { backend: Arc::new(embedded::Embedded::open(file)?), guard: None })
     }
 
+    /// That of an embedded catalog, if it has one that can be read. The file is left as it is.
+    pub fn version_in(file: &Path) -> Option<baton_proto::Version> {
+        let value = embedded::peek(file, &path::<rows::Format>("")).ok()??;
+        decode(&value).ok().map(|rows::Format(version)| version)
+    }
+
     /// Clusters that share one etcd keep apart by their `namespace`.
     pub fn etcd(urls: &[String], namespace: &str, tls: rustls::ClientConfig) -> Self {
         Self { backend: Arc::new(etcd::Etcd::new(urls, namespace, tls)), guard: None }

@@ -35,8 +35,6 @@ pub enum VersionError {
     Catalog(#[from] CatalogError),
     #[error("the catalog is at {0}")]
     Unknown(#[from] UnknownVersion),
-    #[error("can't record the cluster's version in the data folder: {0}")]
-    Unrecorded(#[from] std::io::Error),
 }
 
 pub struct Versions {
@@ -105,7 +103,6 @@ impl Versions {
                 match Self::settle(&self.catalog.unguarded(), &self.cluster, Version::OLDEST).await
                 {
                     Err(error @ VersionError::Unknown(_)) => return error,
-                    Err(error @ VersionError::Unrecorded(_)) => tracing::error!(%error),
                     // The catalog's troubles are reported elsewhere.
                     _ => drop(self.list_controllers().await),
                 }
@@ -152,8 +149,8 @@ impl Versions {
             transaction.put(&Format(version));
             transaction.commit().await?;
         }
-        // If this fails, `run` says so and tries again.
-        drop(self.cluster.raise(version));
+        // Every member knows it, and so does this build.
+        let _ = self.cluster.raise(version);
         Ok(self.show())
     }
 
@@ -206,7 +203,8 @@ impl Versions {
     }
 
     fn builds_here(&self) -> Builds {
-        let mut builds = BTreeMap::from([(Build::ours(self.in_force()), vec![self.me.clone()])]);
+        let mut builds =
+            BTreeMap::from([(Build::ours(self.cluster.recorded()), vec![self.me.clone()])]);
         for (member, build) in &self.heard.lock().here {
             builds.entry(build.clone()).or_default().push(member.clone());
         }

@@ -135,6 +135,7 @@ impl Endpoint {
             urgent: goal.is_some() || self.directory.as_ref().is_some_and(is_node),
             stage: Stage::Securing,
             since: self.now,
+            heard: Version::OLDEST,
             watch: Watch::default(),
             pushback: Default::default(),
             briefing: Default::default(),

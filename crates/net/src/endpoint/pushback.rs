@@ -124,7 +124,7 @@ impl Endpoint {
             }
             _ => {}
         }
-        line.connection.enqueue(self.version.spoken(), message)?;
+        line.connection.enqueue(self.version.spoken_on(self.me, line), message)?;
         line.schedule(token, &mut self.readable, &mut self.writable);
         let backlog = line.connection.backlog_bytes();
         match (self.me, line.party()) {

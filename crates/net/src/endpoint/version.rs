@@ -1,61 +1,37 @@
 //! How an endpoint follows the cluster's version.
 //!
 //! Every frame says which version it is in, and that is all the news of a finalisation that there
-//! is. A node or a controller records a later version before it takes the message, which may hold
-//! something that an older build must never find on its disk.
-
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+//! is. A node or a controller raises its own before it takes the message, so that its store keeps
+//! whatever is new in it.
+//!
+//! A host is not trusted with that news, and must not bring in a field that the store would drop. So
+//! it speaks a version on a line only once the other end has, and is cut off if it does so sooner.
 
 use baton_daemon::ClusterVersion;
 use baton_proto::admin::AdminMessage;
-use baton_proto::{Build, Message, Party, Time, Version};
-use tracing::warn;
+use baton_proto::{Build, Message, Party, Version};
+use mio::Token;
 
-use super::Endpoint;
+use super::{Endpoint, Line};
 use crate::fault::Fault;
-
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Following {
     cluster: ClusterVersion,
     /// What the controllers were last told. An endpoint that keeps no version tells them nothing.
     shown: Option<Version>,
-    /// A host's latest attempt to record a version, and when it began.
-    recording: Option<(JoinHandle<()>, Time)>,
 }
 
 impl Following {
     pub fn in_memory() -> Self {
-        Self {
-            cluster: ClusterVersion::new(Version::OLDEST, |_| Ok(())),
-            shown: None,
-            recording: None,
-        }
+        Self { cluster: ClusterVersion::new(Version::OLDEST, Vec::new()), shown: None }
     }
 
     pub fn spoken(&self) -> Version {
         self.cluster.spoken()
     }
 
-    fn in_force(&self) -> Version {
-        self.cluster.get()
-    }
-
-    /// None of a host's I/O may wait for its disk. It goes on in the old version meanwhile.
-    fn raise_in_background(&mut self, now: Time, to: Version) {
-        let is_over = |(thread, at): &(JoinHandle<()>, Time)| {
-            thread.is_finished() && now - *at >= RETRY_PAUSE
-        };
-        if self.recording.as_ref().is_none_or(is_over) {
-            let cluster = self.cluster.clone();
-            let raise = move || {
-                if let Err(error) = cluster.raise(to) {
-                    warn!(%error, "can't record the cluster's new version");
-                }
-            };
-            self.recording = thread::Builder::new().spawn(raise).ok().map(|it| (it, now));
-        }
+    pub fn spoken_on(&self, me: Party, line: &Line) -> Version {
+        if let Party::Host(_) = me { self.spoken().min(line.heard) } else { self.spoken() }
     }
 }
 
@@ -63,18 +39,23 @@ impl Endpoint {
     /// Speaks this version from now on, and raises it when another member is found to be ahead.
     /// Until this is called, the endpoint keeps a version in memory alone.
     pub fn follow(&mut self, version: ClusterVersion) {
-        self.version = Following { shown: Some(version.get()), cluster: version, recording: None };
+        self.version = Following { shown: Some(version.recorded()), cluster: version };
     }
 
-    pub(super) fn hear_version(&mut self, from: Party, heard: Version) -> Result<(), Fault> {
+    /// Takes in the version of what has just been read from a line.
+    pub(super) fn hear_version(&mut self, token: Token, from: Party) -> Result<(), Fault> {
+        let Some(heard) = self.scratch.version else { return Ok(()) };
+        self.line(token).heard = heard;
+        let cluster = &self.version.cluster;
         match (from, self.me) {
-            _ if heard <= self.version.in_force() => {}
-            // A host is not trusted to say that the operator has finalised.
-            (Party::Host(_), _) => {}
-            (_, Party::Host(_)) => self.version.raise_in_background(self.now, heard),
-            _ => self.version.cluster.raise(heard).map_err(Fault::Unrecorded)?,
+            _ if heard <= cluster.get() => Ok(()),
+            // Its hello comes before it can know our version.
+            (Party::Host(_), _) if self.scratch.messages.is_empty() => Ok(()),
+            (Party::Host(_), _) if heard > cluster.spoken() => Err(Fault::Ahead(heard)),
+            // None of a host's I/O may wait for its disk.
+            (_, Party::Host(_)) => Ok(cluster.raise_at_once(heard)?),
+            _ => Ok(cluster.raise(heard)?),
         }
-        Ok(())
     }
 
     pub(super) fn show_build(&mut self, to: Party) {
@@ -88,9 +69,9 @@ impl Endpoint {
 
     /// Tells the controllers of a rise, whichever of the process's threads has made it.
     pub(super) fn show_new_version(&mut self) {
-        let in_force = self.version.in_force();
-        if self.version.shown.is_some_and(|shown| shown != in_force) {
-            self.version.shown = Some(in_force);
+        let recorded = self.version.cluster.recorded();
+        if self.version.shown.is_some_and(|shown| shown != recorded) {
+            self.version.shown = Some(recorded);
             self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.show_build(it));
         }
     }

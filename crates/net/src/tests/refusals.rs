@@ -114,6 +114,22 @@ fn another_protocol_version_is_refused_and_told_ours() {
 }
 
 #[test]
+fn a_host_cannot_speak_a_version_that_the_node_has_not_come_to() {
+    let (cluster, later) = (Cluster::new(), Version::NEWEST);
+    let earlier = Version(later.0 - 1);
+    let mut node = cluster.start(Role::Node, "n1");
+    node.endpoint.follow(baton_daemon::ClusterVersion::new(earlier, Vec::new()));
+    let mut bytes = hello_in(later, [earlier, later]);
+    frame::append(&mut bytes, |frame| later.stamp(frame, |it| Message::Ping.encode(it)));
+    let name = server_name(Role::Node).try_into().unwrap();
+    let tls = ClientConnection::new(config_of(&cluster, "h1").into(), name).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(node.address()).unwrap());
+    let _host = thread::spawn(move || stream.write_all(&bytes).map(|()| stream));
+    run_until([&mut node], |[node]| node.rejected() > 0 || !node.messages.is_empty());
+    assert_eq!(node.messages, []);
+}
+
+#[test]
 fn a_members_garbage_or_huge_frame_costs_only_its_own_connection() {
     let huge = (FRAME_BYTES_MAX as u32 + 1).to_le_bytes();
     for bad in [&huge[..], &[3, 0, 0, 0, Version::OLDEST.0, 0x7f, 0x7f]] {

@@ -15,7 +15,7 @@ use crate::layout::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Format {
     pub magic: [u8; 8],
-    /// The cluster's version. Nothing on the drive is of a later one.
+    /// The cluster's version, unless the drive has missed a rise.
     pub version: Version,
 }
 

@@ -102,7 +102,7 @@ impl<D: Device> Lease<D> {
         lease
     }
 
-    /// The one to write in. The drives' labels have it already.
+    /// The one to write in.
     pub fn version(&self) -> Version {
         Version(self.version.load(Ordering::Acquire))
     }

@@ -25,17 +25,19 @@
 //! data only against the *stock*: the slabs that have been backed already. Those too must leave the leaps theirs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_proto::Time;
 use baton_proto::peer::Space;
+use parking_lot::Mutex;
 
 use super::allocator::{Allocator, Half};
-use super::label::{Format, Label};
+use super::label::Label;
 use crate::DriveCounts;
 use crate::bits::Bits;
 use crate::drive::{Device, Operation};
-use crate::layout::{DriveNumber, EXTENT_UNITS, Geometry, Slab, Unit};
+use crate::layout::{DriveId, DriveNumber, EXTENT_UNITS, Geometry, Slab, Unit};
 
 /// The slabs that are kept for any shard's log, however full the node.
 pub const LOG_FLOOR_SLABS: u64 = 8;
@@ -74,6 +76,8 @@ pub struct Drive<D> {
     pub name: String,
     pub device: D,
     pub label: Label,
+    /// Held while the label is written.
+    pub labelling: Arc<Mutex<()>>,
     pub has_failed: bool,
     /// It has failed operations, and made nothing durable since, so new data goes elsewhere.
     pub is_suspect: bool,
@@ -286,6 +290,7 @@ impl<D: Device> Ledger<D> {
             name,
             device,
             label,
+            labelling: Arc::default(),
             has_failed,
             is_suspect,
             is_lapsed,
@@ -298,8 +303,11 @@ impl<D: Device> Ledger<D> {
         assert!(self.drives.insert(label.number, drive).is_none(), "two drives have one number");
     }
 
-    pub fn set_format(&mut self, number: DriveNumber, format: Format) {
-        self.drives.entry(number).and_modify(|drive| drive.label.format = format);
+    pub fn change_label(&mut self, id: DriveId, change: impl Fn(&mut Label)) {
+        self.drives
+            .values_mut()
+            .filter(|it| it.label.id == id)
+            .for_each(|it| change(&mut it.label));
     }
 
     pub fn set_joins(&mut self, joins: u64) {

@@ -169,7 +169,7 @@ impl<D: Device> Pool<D> {
         let mut may_hold_pool = admin.unopened.first().cloned();
         let (roster, admin) = (roster.clone(), Arc::new(Mutex::new(admin)));
         let versions = found.iter().filter_map(|(label, _)| Some(label.as_ref()?.format.version));
-        let version = Arc::new(versions.fold(Version::OLDEST, Ord::max).0.into());
+        let version = Arc::new(versions.max().unwrap_or(config.version_if_new).0.into());
         let pool = Self { config, identity, boot, version, roster, ledger, admin };
         // Returns whether the drive has joined.
         let try_admit = |spec: DriveSpec<D>, label| {
@@ -246,10 +246,11 @@ impl<D: Device> Pool<D> {
         if is_leaving && ledger.space(Some(drive.label.number)) != Space::Ample {
             return Err(PoolError::NoRoom(name.into()));
         }
-        let (label, device) = (Label { is_draining, ..drive.label }, drive.device.clone());
+        let Label { id, number, .. } = drive.label;
         drop(ledger);
-        label.write(&device).map_err(|error| PoolError::Io(name.into(), error))?;
-        self.ledger.lock().set_draining(label.number, is_draining);
+        let written = self.rewrite_label(id, |label| label.is_draining = is_draining);
+        written.map_err(|error| PoolError::Io(name.into(), error))?;
+        self.ledger.lock().set_draining(number, is_draining);
         Ok(())
     }
 
@@ -258,28 +259,34 @@ impl<D: Device> Pool<D> {
         Version(self.version.load(Ordering::Acquire))
     }
 
-    /// Labels the drives with a version, after which the stores write in it. One drive that takes
-    /// the label is enough for an older build to refuse the pool, so a hung one is not waited for.
-    pub fn raise_version(&self, version: Version) -> io::Result<()> {
-        let _admin = self.admin.lock();
-        let format = Format::of(version.max(self.version()));
-        let ledger = self.ledger.lock();
-        let working = || ledger.drives().filter(|drive| !drive.has_failed);
-        let are_all_suspect = working().all(|drive| drive.is_suspect);
-        let behind = working().filter(|it| it.label.format != format);
-        let behind = behind.filter(|it| are_all_suspect || !it.is_suspect);
-        let behind: Vec<_> =
-            behind.map(|it| (Label { format, ..it.label }, it.device.clone())).collect();
-        drop(ledger);
-        for (label, device) in behind {
-            if label.write(&device).is_ok() {
-                self.ledger.lock().set_format(label.number, format);
-            }
+    /// The stores write in this version from now on. It waits for nothing, since each record states
+    /// its version. The labels only let an older build refuse the pool before it reads any.
+    pub fn raise_version(&self, version: Version) {
+        self.version.fetch_max(version.0, Ordering::AcqRel);
+    }
+
+    /// Brings a drive's label up to a version, unless it has left. It holds up no other drive.
+    pub fn relabel(&self, id: DriveId, version: Version) -> io::Result<()> {
+        let is_behind = |it: &Drive<D>| it.label.id == id && it.label.format.version < version;
+        if !self.ledger.lock().drives().any(is_behind) {
+            return Ok(());
         }
-        if !self.ledger.lock().drives().any(|drive| drive.label.format == format) {
-            return Err(io::Error::other("no drive's label can be written"));
-        }
-        self.version.store(format.version.0, Ordering::Release);
+        self.rewrite_label(id, |label| label.format = Format::of(label.format.version.max(version)))
+    }
+
+    /// Changes a label on its drive, and then in the ledger.
+    fn rewrite_label(&self, id: DriveId, change: impl Fn(&mut Label)) -> io::Result<()> {
+        let current = || {
+            let ledger = self.ledger.lock();
+            let drive = ledger.drives().find(|it| it.label.id == id && !it.has_failed)?;
+            Some((drive.label, drive.device.clone(), drive.labelling.clone()))
+        };
+        let Some((.., labelling)) = current() else { return Ok(()) };
+        let _turn = labelling.lock();
+        let Some((mut label, device, _)) = current() else { return Ok(()) };
+        change(&mut label);
+        label.write(&device)?;
+        self.ledger.lock().change_label(id, change);
         Ok(())
     }
 
@@ -408,9 +415,9 @@ impl<D: Device> Pool<D> {
                 ledger.set_joins(label.joins);
                 // One that is failing or hung must not keep its replacement out.
                 let others = ledger.drives().filter(|it| !it.has_failed && !it.is_suspect);
-                let others: Vec<_> = others.map(|it| (it.label, it.device.clone())).collect();
+                let others: Vec<_> = others.map(|it| it.label.id).collect();
                 drop(ledger);
-                others.iter().for_each(|(label, device)| drop(label.write(device)));
+                others.into_iter().for_each(|id| drop(self.rewrite_label(id, |_| {})));
                 label.write(&device).map_err(failure)?;
                 label
             }

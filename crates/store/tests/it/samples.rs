@@ -58,7 +58,6 @@ fn open(folder: &Path) -> Rig<FileQueue> {
 
 fn make(folder: &Path) {
     let mut rig = open(folder);
-    rig.pool.raise_version(Version::NEWEST).unwrap();
     rig.create(VOLUME);
     rig.create(REMOVED);
     rig.store.remove(REMOVED, ReplicaId(9));
@@ -131,4 +130,18 @@ fn check(folder: &Path, version: Version) {
 #[test]
 fn the_blocks_of_a_store_match_the_samples() {
     baton_samples::archive("store", make, check);
+}
+
+#[test]
+fn a_record_of_a_later_version_stops_the_start_and_is_not_taken_for_damage() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut rig = open(folder.path());
+    rig.pool.raise_version(Version(Version::NEWEST.0 + 1));
+    rig.create(VOLUME);
+    rig.flush();
+    drop(rig);
+    let drives = ["a", "b"].map(|name| FileDevice::open(&folder.path().join(name)).unwrap());
+    let opened = Rig::open_with(drives.into(), || FileQueue::new().unwrap(), Setup::default());
+    let error = format!("{:?}", opened.err().expect("the store has been replaced"));
+    assert!(error.contains("no way back"), "{error}");
 }
