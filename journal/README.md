@@ -108,7 +108,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
   [K10](bug-K10-unbounded-answers-of-hosts.md), [K11](bug-K11-names-with-one-id.md), [K12](bug-K12-forged-marker-in-a-rebuild.md),
-  [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md), [K16](bug-K16-revoking-a-namesake.md).
+  [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md), [K15](bug-K15-accusations-of-a-revoked-node.md), [K16](bug-K16-revoking-a-namesake.md).
 - **Hangs and crashes:** [H1](bug-H1-a-store-deadlocks-on-space.md), [H2](bug-H2-floors-exceed-the-free-slabs.md), [H3](bug-H3-detours-use-up-the-slabs.md),
   [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
   [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),

@@ -754,3 +754,8 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | `a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained` | It needs the second drive to keep an old root. But its failed writes landed by chance, and its seed happened to lose them. With one more place, they landed. | Those writes never land. The demand is the same. | Not yet reviewed |
 | `an_answer_from_before_a_forgotten_acknowledgement_was_counted_is_not_relied_on` | It gave a write 93 ms after the end of a cut, where the simulated TCP waits for up to 200 ms, by chance. So any change that moved the dice could fail it. | The path holds everything back for the same 150 ms, with no chance wait. All limits and demands are the same. | Not yet reviewed |
+## Signed revocations
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_revoked_node_cannot_keep_out_the_peers_that_come_late…`, and `with_no_controller_a_returning_node_takes_its_peers_word…` | The honest peers were given the revocation by a direct call, which leaves them no [proof](bug-K15-accusations-of-a-revoked-node.md) to show. | A controller tells them, and is gone before they dial. The faults and the demands are the same. | Not yet reviewed. |

@@ -9,17 +9,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
-use baton_proto::admin::{CatalogMark, Listing, Recollection};
-use baton_proto::{Identity, NodeId, Party, Role, ShardId, UnknownVersion, Version, checksum};
+use baton_proto::admin::{CatalogMark, Listing, Recollection, SignedRevocations};
+use baton_proto::{Identity, NodeId, Role, ShardId, UnknownVersion, Version, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 /// How often a mark is saved while it only rises. It is needed on disk only if the node restarts
 /// and the controllers have lost their own marks too.
 const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
-
-/// How many revocations one node is heard out on.
-const HEARSAY_MAX: usize = 64 * 1024;
 
 /// Begins the file, since version 18.
 const MAGIC: &[u8] = b"BatonDir";
@@ -40,6 +37,8 @@ struct Contents {
     nodes: BTreeMap<NodeId, Listing>,
     machines: BTreeSet<IpAddr>,
     revoked: BTreeSet<Identity>,
+    /// The proof of those, to show to others. The latest is first.
+    signed: Vec<SignedRevocations>,
     /// Only a node is given one.
     catalog_mark: Option<CatalogMark>,
     #[serde(skip)]
@@ -47,9 +46,9 @@ struct Contents {
     /// A controller is passing on each revocation as it is made.
     #[serde(skip)]
     is_informed: bool,
-    /// Whom each node has called revoked. A node stands here as its first shard.
+    /// The revocations of which a peer has shown proof.
     #[serde(skip)]
-    hearsay: BTreeMap<Party, BTreeSet<Party>>,
+    proven: BTreeSet<Identity>,
     /// Rises with each change.
     #[serde(skip)]
     revision: u64,
@@ -116,31 +115,53 @@ impl Directory {
         contents.revision += 1;
     }
 
-    /// Returns whether it is news. No node is believed about a controller, which can put it right.
-    pub(crate) fn note_hearsay(&self, node: NodeId, members: &[Identity]) -> bool {
+    /// Returns whether any is news, and `is_genuine`. None shuts a controller out, since only a
+    /// controller could put that right if the signer's key had leaked.
+    pub(crate) fn note_proven(&self, members: &[Identity], is_genuine: impl Fn() -> bool) -> bool {
+        let contents = self.contents();
+        let is_known =
+            |it: &Identity| contents.revoked.contains(it) || contents.proven.contains(it);
+        let news = members.iter().filter(|it| it.role != Role::Control && !is_known(it));
+        let news: Vec<_> = news.cloned().collect();
+        drop(contents);
+        if news.is_empty() || !is_genuine() {
+            return false;
+        }
         let mut contents = self.contents();
-        let accused = contents.hearsay.entry(Party::Shard(ShardId { node, index: 0 })).or_default();
-        let known = accused.len();
-        let members = members.iter().filter(|member| member.role != Role::Control);
-        accused.extend(members.take(HEARSAY_MAX - known).map(|member| member.party(0)));
-        let is_news = accused.len() > known;
-        contents.revision += u64::from(is_news);
-        is_news
+        contents.proven.extend(news);
+        contents.revision += 1;
+        true
     }
 
-    /// Those to shut out on hearsay: each that no fewer nodes accuse than accuse its accuser.
-    pub(crate) fn suspects(&self) -> Vec<Party> {
-        let contents = self.contents();
-        let revoked: BTreeSet<_> = contents.revoked.iter().map(|member| member.party(0)).collect();
-        let is_heeded = |teller: &Party| !contents.is_informed && !revoked.contains(teller);
-        let accusations = || {
-            let heeded = contents.hearsay.iter().filter(|(teller, _)| is_heeded(teller));
-            heeded.flat_map(|(teller, accused)| accused.iter().map(move |it| (*teller, *it)))
-        };
-        let mut counts = BTreeMap::<_, usize>::new();
-        accusations().for_each(|(_, accused)| *counts.entry(accused).or_default() += 1);
-        let stands = |(teller, accused): &(Party, Party)| counts.get(accused) >= counts.get(teller);
-        accusations().filter(stands).map(|(_, accused)| accused).collect()
+    pub(crate) fn proven(&self) -> Vec<Identity> {
+        self.contents().proven.iter().cloned().collect()
+    }
+
+    pub(crate) fn forget_proven(&self) {
+        let mut contents = self.contents();
+        contents.proven.clear();
+        contents.revision += 1;
+    }
+
+    /// The signed lists that name a member for which `pick` holds.
+    pub(crate) fn signed(&self, pick: impl Fn(&Identity) -> bool) -> Vec<SignedRevocations> {
+        self.contents().signed.iter().filter(|it| it.members.iter().any(&pick)).cloned().collect()
+    }
+
+    /// Takes a gateway's list, and drops those that then prove nothing more.
+    pub(crate) fn keep_signed(&self, list: SignedRevocations) {
+        let mut contents = self.contents();
+        if !contents.signed.contains(&list) {
+            let mut named = BTreeSet::new();
+            contents.signed.insert(0, list);
+            contents.signed.retain(|list| {
+                let before = named.len();
+                named.extend(list.members.iter().cloned());
+                named.len() > before
+            });
+            contents.unsaved = true;
+        }
+        self.save_soon(contents);
     }
 
     /// Takes in listings, and saves them in the background.

@@ -126,6 +126,8 @@ enum Stage {
 struct Readable {
     members: VecDeque<Token>,
     hosts: VecDeque<Token>,
+    /// Handshakes that we began. No flood of others may keep us from hearing a peer.
+    dialled: VecDeque<Token>,
     strangers: VecDeque<Token>,
 }
 
@@ -241,8 +243,9 @@ impl Endpoint {
 
     /// When the next turn is due even if no descriptor is ready. It may be past, or [`NEVER`].
     pub fn poll_timeout(&self) -> Time {
-        let Readable { members, hosts, strangers } = &self.readable;
+        let Readable { members, hosts, dialled, strangers } = &self.readable;
         let is_idle = members.is_empty()
+            && dialled.is_empty()
             && strangers.is_empty()
             && (hosts.is_empty() || self.hosts_paused)
             && self.writable.is_empty()
@@ -314,6 +317,13 @@ impl Endpoint {
 
     /// Queues a message for the next [`flush`](Self::flush), or drops it if the link is down.
     pub fn send(&mut self, party: Party, message: Message) {
+        if let (Party::Control(_), Message::Admin(AdminMessage::Revoked(some))) =
+            (self.me, &message)
+        {
+            for list in self.sign_revocations(some) {
+                self.send(party, Message::Admin(AdminMessage::Revocations(list.into())));
+            }
+        }
         let Some(&token) = self.parties.get(&party).filter(|_| self.may_pass(party, &message))
         else {
             return;
@@ -472,18 +482,20 @@ impl Endpoint {
     fn may_pass(&self, party: Party, message: &Message) -> bool {
         self.revocations.is_open()
             || matches!(party, Party::Control(_))
-            || matches!(message, Message::Admin(AdminMessage::Revoked(_)))
+            || matches!(message, Message::Admin(AdminMessage::Revocations(_)))
     }
 
     fn deliver(&mut self, from: Party, message: Message) {
-        use AdminMessage::{Certify, Directory, Heartbeat, Revoked, Welcomed};
+        use AdminMessage::{Certify, Directory, Heartbeat, Revocations, Revoked, Welcomed};
         match (from, message, &self.directory) {
             // Its line may have been closed for what it said a moment ago.
             _ if !self.is_up(from) => {}
             (_, message, _) if !self.may_pass(from, &message) => {}
-            (Party::Shard(shard), Message::Admin(Revoked(members)), _) => {
-                self.hear_accusations(shard, &members);
+            (Party::Shard(_), Message::Admin(Revocations(list)), _) => self.hear_proof(&list),
+            (_, Message::Admin(Revocations(list)), Some(directory)) if self.is_gateway(from) => {
+                directory.keep_signed(*list);
             }
+            (_, Message::Admin(Revocations(_)), _) => {}
             // The shard that relays it may not have heard yet.
             (_, Message::Peer(PeerMessage::Relay { origin, .. }), _)
                 if self.revocations.shuts_out(origin) => {}
@@ -537,6 +549,7 @@ impl Line {
         let can_read = self.connection.can_read() && !self.pushback.is_held;
         if can_read && !mem::replace(&mut self.to_read, true) {
             match self.party() {
+                None if self.goal.is_some() => readable.dialled.push_front(token),
                 None if self.urgent => readable.strangers.push_front(token),
                 None => readable.strangers.push_back(token),
                 Some(Party::Host(_)) => readable.hosts.push_back(token),

@@ -38,7 +38,6 @@ pub enum AdminMessage {
     /// From a controller: where shards listen. It adds to what the member knows.
     Directory(Vec<Listing>),
     /// From a controller: members that are shut out for good. It adds to what the member knows.
-    /// From a shard it is hearsay, which counts only while no controller is heard.
     Revoked(Vec<Identity>),
     /// From a shard, every second.
     Report(Box<Report>),
@@ -76,6 +75,17 @@ pub enum AdminMessage {
     CatalogMark(CatalogMark),
     /// From a controller: the member has been told of every revocation, and will be of later ones.
     Welcomed,
+    /// From a controller, ahead of each `Revoked`. A shard shows it to whoever connects.
+    Revocations(Box<SignedRevocations>),
+}
+
+/// Proves to a member that has missed them that a controller has made these revocations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedRevocations {
+    pub members: Vec<Identity>,
+    /// The signer's, as in [`Certificates`].
+    pub chain: String,
+    pub signature: Vec<u8>,
 }
 
 /// How far the catalog was once seen to have come. One that turns out to hold less than a mark is

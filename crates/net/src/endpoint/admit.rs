@@ -12,7 +12,7 @@ use mio::{Interest, Token};
 use tracing::{debug, info, warn};
 
 use super::watch::{SWEEP_INTERVAL, Watch};
-use super::{Endpoint, Event, Line, Stage};
+use super::{Endpoint, Event, Line, Readable, Stage};
 use crate::connection::Connection;
 use crate::dial::{Connect, Goal};
 use crate::fault::Fault;
@@ -52,7 +52,8 @@ impl Endpoint {
             self.accept_at = self.accept();
         }
         for _ in 0..HANDSHAKE_STEPS_PER_TURN * self.turn_length() + extra {
-            let Some(token) = self.readable.strangers.pop_front() else { break };
+            let Readable { dialled, strangers, .. } = &mut self.readable;
+            let Some(token) = dialled.pop_front().or_else(|| strangers.pop_front()) else { break };
             self.read(token);
         }
     }

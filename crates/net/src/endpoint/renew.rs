@@ -75,6 +75,7 @@ impl Endpoint {
             if !trust.includes(&self.renewal.trust) {
                 self.renewal.outdated = self.lines.keys().copied().collect();
                 self.renewal.closed_per_step = self.lines.len().div_ceil(STEPS_MAX);
+                self.forget_proofs();
             }
             let renewal = &mut self.renewal;
             (renewal.renewals, renewal.trust, renewal.step_at) = (renewals, trust, self.now);

@@ -9,15 +9,15 @@
 //! ```
 //!
 //! Nothing that a shard or a host says can open it sooner, so a revoked one gains nothing by being
-//! first. Shards tell whoever connects of the revocations that they know. That is hearsay, since the
-//! teller may be revoked itself: it is never saved or passed on, and counts only while no controller
-//! is heard.
+//! first. Shards show whoever connects the revocations that they know, as a controller has signed
+//! them. So one honest peer is enough, and no number of revoked nodes can accuse it. What a peer has
+//! shown is not saved, and ends with the authority that vouched for it, whose key may have leaked.
 
 use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use baton_proto::admin::AdminMessage;
+use baton_proto::admin::{AdminMessage, SignedRevocations};
 use baton_proto::limits::GATEWAY_SILENCE;
 use baton_proto::{Identity, Message, Party, ShardId, Time};
 use mio::Token;
@@ -40,9 +40,10 @@ const TOLD_AT_ONCE: usize = 4096;
 pub(super) struct Revocations {
     /// On a controller's word.
     known: FxHashSet<Identity>,
-    /// Those, and the ones that are shut out on hearsay. A node stands here as its first shard.
+    /// Those, and the ones of which a peer has shown proof. A node stands here as its first shard.
     shut_out: FxHashSet<Party>,
-    takes_hearsay: bool,
+    /// On a controller.
+    announced: Announced,
     /// Zero once it is open.
     steps_left: u32,
     step_at: Time,
@@ -50,6 +51,14 @@ pub(super) struct Revocations {
     postponed: BTreeSet<ShardId>,
     /// Set while a gateway keeps this endpoint up to date.
     informed_until: Option<Time>,
+}
+
+/// All that a controller has told any member of, signed anew only when those or its certificate change.
+#[derive(Default)]
+struct Announced {
+    members: BTreeSet<Identity>,
+    renewals: u64,
+    signed: Vec<SignedRevocations>,
 }
 
 /// What a line to a gateway has brought.
@@ -95,7 +104,6 @@ impl Endpoint {
     /// Has a member that has just started deal with no shard or host until it knows whom to shut out.
     pub fn await_revocations(&mut self, now: Time) {
         let revocations = &mut self.revocations;
-        revocations.takes_hearsay = true;
         (revocations.steps_left, revocations.step_at) = (WAITING_STEPS + ASKING_STEPS, now + STEP);
     }
 
@@ -108,21 +116,44 @@ impl Endpoint {
         members.retain(|member| self.revocations.known.insert(member.clone()));
         self.review_shut_out();
         if !members.is_empty() {
-            self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.tell(it, &members));
+            let members = FxHashSet::from_iter(members);
+            let lists = self.signed_to_show(|member| members.contains(member));
+            self.parties().collect::<Vec<_>>().into_iter().for_each(|it| self.tell(it, &lists));
         }
     }
 
     /// Goes first on each of a shard's lines.
     pub(super) fn show_revocations(&mut self, to: Party) {
-        self.tell(to, &Vec::from_iter(self.revocations.known.iter().cloned()));
+        self.tell(to, &self.signed_to_show(|_| true));
     }
 
-    pub(super) fn hear_accusations(&mut self, by: ShardId, members: &[Identity]) {
-        if let Some(directory) = self.directory.as_ref().filter(|_| self.revocations.takes_hearsay)
-            && directory.note_hearsay(by.node, members)
-        {
+    /// On a controller: the proof of these revocations, and of all before them.
+    pub(super) fn sign_revocations(&mut self, members: &[Identity]) -> Vec<SignedRevocations> {
+        let Announced { members: all, renewals, signed } = &mut self.revocations.announced;
+        let (before, now) = ((all.len(), *renewals), self.credentials.renewals());
+        all.extend(members.iter().cloned());
+        if before != (all.len(), now) {
+            let all = Vec::from_iter(all.iter().cloned());
+            let sign = |some: &[Identity]| self.credentials.sign_revocations(some.into());
+            (*renewals, *signed) = (now, all.chunks(TOLD_AT_ONCE).map(sign).collect());
+        }
+        let members = FxHashSet::from_iter(members);
+        let is_wanted =
+            |list: &&SignedRevocations| list.members.iter().any(|it| members.contains(it));
+        signed.iter().filter(is_wanted).cloned().collect()
+    }
+
+    pub(super) fn hear_proof(&mut self, list: &SignedRevocations) {
+        let is_genuine = || self.credentials.trust().is_from_a_controller(list);
+        if self.directory.as_ref().is_some_and(|it| it.note_proven(&list.members, is_genuine)) {
             self.review_shut_out();
         }
+    }
+
+    /// An authority has been retired, on the word of a controller that also tells of all revocations.
+    pub(super) fn forget_proofs(&mut self) {
+        self.directory.iter().for_each(Directory::forget_proven);
+        self.review_shut_out();
     }
 
     /// A gateway has sent a heartbeat, or else has said that it has told us all that it knows.
@@ -167,17 +198,14 @@ impl Endpoint {
             self.directory.as_ref().filter(|_| before.is_some() != until.is_some())
         {
             directory.set_informed(until.is_some());
-            self.review_shut_out();
         }
     }
 
     fn review_shut_out(&mut self) {
         let revocations = &mut self.revocations;
-        // While it is asking, every node is heard out, whoever has accused it.
-        let hearsay = self.directory.as_ref().filter(|_| revocations.is_open());
-        let known = revocations.known.iter().map(|member| member.party(0));
+        let proven = self.directory.as_ref().map(Directory::proven).unwrap_or_default();
         let shut_out: FxHashSet<_> =
-            known.chain(hearsay.into_iter().flat_map(Directory::suspects)).collect();
+            revocations.known.iter().chain(&proven).map(|member| member.party(0)).collect();
         if shut_out != revocations.shut_out {
             revocations.shut_out.clone_from(&shut_out);
             let is_theirs =
@@ -191,10 +219,15 @@ impl Endpoint {
         picked.collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, fault()));
     }
 
-    fn tell(&mut self, to: Party, members: &[Identity]) {
-        if let (Party::Shard(_), Party::Shard(_) | Party::Host(_)) = (self.me, to) {
-            for some in members.chunks(TOLD_AT_ONCE) {
-                self.send(to, Message::Admin(AdminMessage::Revoked(some.into())));
+    fn signed_to_show(&self, pick: impl Fn(&Identity) -> bool) -> Vec<SignedRevocations> {
+        let directory = self.directory.as_ref().filter(|_| matches!(self.me, Party::Shard(_)));
+        directory.map(|it| it.signed(pick)).unwrap_or_default()
+    }
+
+    fn tell(&mut self, to: Party, lists: &[SignedRevocations]) {
+        if let Party::Shard(_) | Party::Host(_) = to {
+            for list in lists {
+                self.send(to, Message::Admin(AdminMessage::Revocations(list.clone().into())));
             }
         }
     }

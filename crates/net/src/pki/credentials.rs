@@ -163,6 +163,14 @@ impl Credentials {
         Certificates { chain: held.chain.clone(), trusted: held.trust.pem().to_owned() }
     }
 
+    /// Returns the chain, and the signature.
+    pub(super) fn sign(&self, text: &[u8]) -> (String, Vec<u8>) {
+        let held = self.0.held.0.lock();
+        let signer = held.for_members.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]);
+        let signature = signer.and_then(|signer| signer.sign(text).ok());
+        (held.chain.clone(), signature.expect("a member's key is on that curve"))
+    }
+
     /// What a controller's API shows its clients. It follows renewals.
     pub fn for_clients(&self) -> Arc<dyn ResolvesServerCert> {
         Arc::new(ForClients(self.0.held.clone()))

@@ -15,6 +15,7 @@ mod certificate;
 mod credentials;
 mod key;
 mod pinned;
+mod signed;
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

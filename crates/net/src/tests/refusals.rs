@@ -2,7 +2,6 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::thread;
 
-use baton_known_bug::known_bug;
 use baton_proto::BootId;
 use baton_proto::Version;
 use baton_proto::admin::AdminMessage;
@@ -223,6 +222,15 @@ fn revocation_of(nodes: &[&str]) -> Message {
     Message::Admin(AdminMessage::Revoked(members.collect()))
 }
 
+/// A controller tells a node of these revocations, and is then gone.
+fn inform(cluster: &Cluster, node: &mut Member, revoked: &[&str]) {
+    let mut control = cluster.start(Role::Control, "c1");
+    node.endpoint.join(node.directory.clone(), &[control.address()]);
+    run_until([node, &mut control], |[_, control]| control.is_up());
+    control.endpoint.send(node.party, revocation_of(revoked));
+    run_until([node, &mut control], |[node, _]| node.directory.revoked().len() == revoked.len());
+}
+
 #[test]
 fn a_revoked_node_that_is_first_is_not_heard_by_a_node_whose_controller_is_late() {
     let cluster = Cluster::new();
@@ -255,7 +263,7 @@ fn with_no_controller_a_returning_node_takes_its_peers_word_over_a_revoked_nodes
     revoked.endpoint.send(node.party, revocation_of(&["n1", "n2"]));
     let [mut n1, mut n2] = ["n1", "n2"].map(|name| cluster.start(Role::Node, name));
     for peer in [&mut n1, &mut n2] {
-        peer.endpoint.revoke(Identity::new(Role::Node, "n4"));
+        inform(&cluster, peer, &["n4"]);
         peer.dial(&node);
     }
     let to = node.party;
@@ -271,7 +279,6 @@ fn with_no_controller_a_returning_node_takes_its_peers_word_over_a_revoked_nodes
 
 #[test]
 fn a_revoked_node_cannot_keep_out_the_peers_that_come_late_with_the_news() {
-    known_bug!("K15" fails with "is still believed");
     let cluster = Cluster::new();
     let (mut node, mut revoked) = returning_and_revoked(&cluster);
     let to = node.party;
@@ -284,7 +291,7 @@ fn a_revoked_node_cannot_keep_out_the_peers_that_come_late_with_the_news() {
 
     let [mut n1, mut n2] = ["n1", "n2"].map(|name| cluster.start(Role::Node, name));
     for peer in [&mut n1, &mut n2] {
-        peer.endpoint.revoke(Identity::new(Role::Node, "n4"));
+        inform(&cluster, peer, &["n4"]);
         peer.dial(&node);
     }
     let start = Instant::now();
@@ -292,6 +299,66 @@ fn a_revoked_node_cannot_keep_out_the_peers_that_come_late_with_the_news() {
         assert!(start.elapsed().as_secs() < 5, "n4 is still believed, against two that know");
         !node.endpoint.is_up(revoked.party)
     });
+}
+
+/// They accuse it with no signature, with their own, and with a controller's on another list.
+#[test]
+fn one_peer_that_knows_outweighs_any_number_of_revoked_nodes_and_still_does_after_a_restart() {
+    let cluster = Cluster::new();
+    let mut node = cluster.start(Role::Node, "n3");
+    let to = node.party;
+    node.endpoint.await_revocations(now());
+    let accused = vec![Identity::new(Role::Node, "n1")];
+    let mut altered = cluster.credentials(Role::Control, "c1").sign_revocations(Vec::new());
+    altered.members.clone_from(&accused);
+    let own = cluster.credentials(Role::Node, "n4").sign_revocations(accused);
+    let lies = [own, altered].map(|it| Message::Admin(AdminMessage::Revocations(it.into())));
+    let mut revoked = ["n4", "n5", "n6"].map(|name| cluster.start(Role::Node, name));
+    for liar in &mut revoked {
+        connect(liar, &mut node);
+        lies.iter()
+            .chain([&revocation_of(&["n1"])])
+            .for_each(|it| liar.endpoint.send(to, it.clone()));
+        let count = node.endpoint.stats().messages_received + 3;
+        // Lines close once, when the wait ends, and may take the lies with them.
+        run_until([&mut node, liar], |[node, liar]| {
+            node.endpoint.stats().messages_received >= count || liar.links.contains(&Link::Down)
+        });
+    }
+    let mut peer = cluster.start(Role::Node, "n1");
+    inform(&cluster, &mut peer, &["n4", "n5", "n6"]);
+    peer.directory.save().unwrap();
+    let mut peer = cluster.start(Role::Node, "n1");
+    peer.dial(&node);
+
+    run_until([&mut node], |[node]| {
+        peer.endpoint.send(to, Message::Ping);
+        revoked.iter_mut().for_each(|it| it.endpoint.send(to, Message::Pong));
+        revoked.iter_mut().chain([&mut peer]).for_each(Member::turn);
+        node.messages.len() > 100
+            && node.messages.iter().rev().take(100).all(|it| *it == Message::Ping)
+    });
+    assert!(revoked.iter().all(|it| !node.endpoint.is_up(it.party)));
+}
+
+#[test]
+fn a_flood_of_handshakes_from_a_nodes_address_does_not_hold_up_those_that_we_begin() {
+    let cluster = Cluster::new();
+    let [mut node, mut peer] = ["n3", "n1"].map(|name| cluster.start(Role::Node, name));
+    node.dial(&peer);
+    let mut flood = std::collections::VecDeque::new();
+    for _ in 0..100 {
+        for _ in 0..8 {
+            let patience = Duration::from_millis(10);
+            flood.extend(TcpStream::connect_timeout(&node.address(), patience));
+        }
+        flood.drain(..flood.len().saturating_sub(64));
+        [&mut node, &mut peer].into_iter().for_each(Member::turn);
+        if node.endpoint.is_up(peer.party) {
+            return;
+        }
+    }
+    panic!("the peer has not been heard");
 }
 
 #[test]
