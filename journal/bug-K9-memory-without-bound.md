@@ -24,4 +24,5 @@ Clients that stop half-way through long requests can hold up their own VM's othe
 
 ## Review
 
-By reading only, of the frames' limits and the agent's count, and not of block status. No way past the bounds was found. The client that is kept waiting may be the stopped one itself: a hypervisor that stalls for 3 s, with 64 MiB of replies unread and one more request sent, is closed.
+By reading only, of the frames' limits and the agent's count, and not of block status. No way past the bounds was found. The client that was kept waiting could be the stopped one itself: a hypervisor that stalled for 3 s, with 64 MiB of replies unread and one more request sent, was closed.
+Now a client is closed only while *another* connection waits for the memory (`a_client_that_stalls_with_long_replies_unread…`; not yet reviewed). That may still be another disk of the same stalled hypervisor, which the agent can't tell. QEMU then reconnects.

@@ -116,9 +116,15 @@ impl Client {
         self.held.get() >= HELD_BYTES_MAX
     }
 
-    /// Returns at how many reviews in a row it has held memory of a crowded attachment's, unmoving.
-    pub fn review(&mut self) -> u32 {
-        let is_in_the_way = self.is_crowded() && self.held_bytes > 0;
+    /// Whether its next request waits for memory, and not for it to read its own replies.
+    pub fn waits_for_memory(&self) -> bool {
+        let is_ready = self.receiving.is_none() && self.outbox.len() < UNSENT_BYTES_MAX;
+        self.has_input() && is_ready && self.is_crowded()
+    }
+
+    /// Returns at how many reviews in a row it has held memory that another waits for, unmoving.
+    pub fn review(&mut self, another_waits: bool) -> u32 {
+        let is_in_the_way = another_waits && self.held_bytes > 0;
         self.idle_reviews = if is_in_the_way { self.idle_reviews + 1 } else { 0 };
         self.idle_reviews
     }

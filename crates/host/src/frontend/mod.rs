@@ -179,8 +179,12 @@ impl Frontend {
     /// Gives each client that has input one turn.
     pub fn receive(&mut self, now: Time, agent: &mut Agent) {
         if self.review_at.take_if(|at| *at <= now).is_some() {
-            self.clients.retain(|_, client| {
-                let is_stuck = client.review() >= IDLE_REVIEWS_MAX;
+            let waiting = self.clients.iter().filter(|(_, it)| it.waits_for_memory());
+            let waiting: Vec<_> = waiting.map(|(token, it)| (*token, it.generation)).collect();
+            self.clients.retain(|token, client| {
+                let another_waits =
+                    waiting.iter().any(|it| it.0 != *token && it.1 == client.generation);
+                let is_stuck = client.review(another_waits) >= IDLE_REVIEWS_MAX;
                 if is_stuck {
                     warn!(generation = %client.generation, "closing a client that has stopped half-way");
                 }
