@@ -107,6 +107,14 @@ impl Ownership {
         self.owner.iter().chain(&self.former).any(|h| h.grant.generation == generation)
     }
 
+    /// Whether the owner is the same as it was then, and a write or a marker of its has landed since.
+    pub fn has_written_since(&self, then: &Self) -> bool {
+        let owners = self.owner.as_ref().zip(then.owner.as_ref());
+        owners.is_some_and(|(now, was)| {
+            now.grant == was.grant && now.next_sequence > was.next_sequence
+        })
+    }
+
     /// Starts a session, which shuts out the writes of the one before. The sender must name that
     /// one, so that a delayed `Open` from an agent's earlier run can't displace a later run's.
     pub fn open(&mut self, grant: Grant, previous: Option<SessionId>, new: SessionId) -> Outcome {

@@ -171,13 +171,37 @@ fn once_the_source_has_let_a_disk_go_the_vm_keeps_its_others_on_whichever_host_i
 /// The calls are those of a rollback, one for one.
 #[test]
 fn an_idle_vm_keeps_its_other_disks_though_all_of_the_sources_connections_are_stale() {
-    baton_known_bug::known_bug!("W23" fails with "the VM has lost its disks");
     let cluster = TestCluster::start();
     let _stale = Stay::first(&cluster.api);
     let destination = Stay::new(&cluster.api, "second", "h2");
     let arrived = DISKS.map(|disk| destination.connect(disk));
     destination.disconnect("a");
     assert!(writes(&arrived[1]), "the VM has lost its disks on h2");
+}
+
+#[test]
+fn an_idle_vm_that_has_moved_unannounced_keeps_its_last_disk_whatever_is_cleared_away() {
+    let cluster = TestCluster::start();
+    let (stale, _) = Stay::first(&cluster.api);
+    let destination = Stay::new(&cluster.api, "second", "h2");
+    let arrived = DISKS.map(|disk| destination.connect(disk));
+    ["a", "c"].into_iter().for_each(|disk| destination.disconnect(disk));
+    stale.disconnect("a");
+    assert!(writes(&arrived[1]), "the VM has lost its disks on h2");
+    ["b", "c"].into_iter().for_each(|disk| stale.disconnect(disk));
+    wait_until("the unplugged disks had left", || vm(&cluster.api).volumes == ["b"]);
+}
+
+#[test]
+fn an_idle_vms_rollback_ends_with_the_destinations_last_connection() {
+    let cluster = TestCluster::start();
+    let (_, exports) = Stay::first(&cluster.api);
+    let given_up = Stay::new(&cluster.api, "given-up", "h2");
+    let arrived = DISKS.map(|disk| given_up.connect(disk));
+    DISKS.iter().for_each(|disk| given_up.disconnect(disk));
+    assert!(!arrived.iter().any(|uri| writes(uri)));
+    assert!(exports.iter().all(|uri| writes(uri)));
+    assert_eq!(vm(&cluster.api).migration, None);
 }
 
 #[test]

@@ -7,24 +7,29 @@
 //! | --- | --- |
 //! | A volume's first connection | It joins the attachment. |
 //! | The VM's first on another host | A migration begins, of **all** of its disks. |
-//! | Any on the destination ends | The migration is aborted, unless it has switched. |
+//! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
 //! | The last on the source ends | The migration is finished. |
 //! | Any begins or ends after the switch | The migration is finished. |
 //! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
 //!
 //! Once the source has let a disk go, the VM may be on either host: it has moved and the source's other
-//! connections are stale, or it has stayed and unplugged that disk. Then only a write, or the end of one
-//! host's last connection, ends the migration. A volume whose connections have all ended waits for that.
+//! connections are stale, or it has stayed and unplugged that disk. So it may once a destination that had
+//! every disk lets one go, unless the source is seen to write. Then only the destination's write, or the end
+//! of one host's last connection, ends the migration. A volume whose connections have all ended waits for that.
 //!
 //! The disks that have yet to arrive are offered with the first. So the destination's first write
 //! takes all of them, whenever it comes. A migration's end leaves the losing host's connections on
 //! record as closed, so that a repeat of one can't call the VM back.
 
+use std::time::Duration;
+
 use baton_api::{self as api, MigrationState};
-use baton_proto::{ConnectionsLabel, Generation, Label};
+use baton_proto::{ConnectionsLabel, Generation, Label, State};
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep};
 
 use super::attachments::{is_settled, record_unsettled};
-use super::exports::grant;
+use super::exports::{grant, volumes_of};
 use super::known;
 use super::migrations::Wish;
 use crate::catalog::Transaction;
@@ -34,6 +39,9 @@ use crate::failure::{CONTENDED, Failure, Result, check_name};
 
 /// A migration needs two. The rest is for those that an orchestrator has yet to clear away.
 const CONNECTIONS_PER_VOLUME_MAX: usize = 8;
+/// How long a source is watched for a write, which shows that the VM is still there.
+const SOURCE_WATCH: Duration = Duration::from_secs(2);
+const SOURCE_WATCH_STEP: Duration = Duration::from_millis(50);
 
 impl Controller {
     pub async fn connect(&self, volume: &str, new: &api::NewConnection) -> Result<api::Connected> {
@@ -75,8 +83,19 @@ impl Controller {
         attachment.check_whole()?;
         let ended = attachment.connections.remove(index);
         if let Some(id) = &attachment.migration {
-            let migration: Migration = self.row("migration", id).await?;
-            self.stay_open(id, wish_without(&ended, &attachment.connections, &migration)).await?;
+            let mut migration: Migration = transaction.get(id).await?.ok_or(CONTENDED)?;
+            let rest = &attachment.connections;
+            if wish_without(&ended, rest, &migration) == Wish::Abort
+                && migration.state == MigrationState::Open
+                && ended.host == migration.to
+                && is_open_on(rest, &migration.to)
+                && had_every_disk(&migration.to, &ended, rest, &migration)
+                && !self.is_source_writing(&migration).await?
+            {
+                migration.may_have_moved = true;
+                transaction.put(&migration);
+            }
+            self.stay_open(id, wish_without(&ended, rest, &migration)).await?;
         }
         let is_needed = attachment.connections.iter().any(|it| it.volume == volume);
         if is_needed || attachment.migration.is_some() {
@@ -88,6 +107,26 @@ impl Controller {
         disk.expect("a connection's volume is one of the disks").stage = DiskStage::Leaving;
         record_unsettled(&mut transaction, &attachment).await?;
         self.settle(transaction, attachment).await.map(drop)
+    }
+
+    async fn is_source_writing(&self, migration: &Migration) -> Result<bool> {
+        let volumes = volumes_of(&mut self.catalog.transaction(), &migration.disks).await?;
+        let look = || try_join_all(volumes.iter().map(|it| self.targets.describe(it)));
+        // A snapshot's marker is numbered like a write, and an agent sends it with no VM.
+        let has_written = |old: &State, new: &State| {
+            old.snapshots == new.snapshots && new.ownership.has_written_since(&old.ownership)
+        };
+        let (end, mut before) = (Instant::now() + SOURCE_WATCH, look().await?);
+        while Instant::now() < end {
+            sleep(SOURCE_WATCH_STEP).await;
+            let after = look().await?;
+            let mut pairs = before.iter().zip(&after);
+            if pairs.any(|(old, new)| has_written(&old.description.state, &new.description.state)) {
+                return Ok(true);
+            }
+            before = after;
+        }
+        Ok(false)
     }
 
     /// Copies a volume's connections to its log. They are read after the label that they replace, so
@@ -220,10 +259,8 @@ impl Controller {
 /// one's end takes its disks away.
 fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) -> Wish {
     let siblings = || rest.iter().filter(|it| it.volume == ended.volume);
-    let is_at_source = |disk: &Disk| {
-        is_open_on(rest.iter().chain([ended]).filter(|it| it.volume == disk.name), &migration.from)
-    };
-    let may_have_moved = !migration.disks.iter().all(is_at_source);
+    let may_have_moved =
+        migration.may_have_moved || !had_every_disk(&migration.from, ended, rest, migration);
     let is_given_up = match may_have_moved {
         true => !is_open_on(rest, &migration.to),
         false => !is_open_on(siblings(), &migration.to),
@@ -237,6 +274,13 @@ fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) 
     } else {
         Wish::Look
     }
+}
+
+fn had_every_disk(host: &str, ended: &Connection, rest: &[Connection], of: &Migration) -> bool {
+    let had = |disk: &Disk| {
+        is_open_on(rest.iter().chain([ended]).filter(|it| it.volume == disk.name), host)
+    };
+    of.disks.iter().all(had)
 }
 
 fn is_open_on<'a>(connections: impl IntoIterator<Item = &'a Connection>, host: &str) -> bool {

@@ -151,6 +151,7 @@ impl Controller {
             disks: attachment.disks.clone(),
             state: State::Open,
             begun_ms: now_ms(),
+            may_have_moved: false,
         };
         (attachment.highest, attachment.migration) = (generation, Some(new.id.clone()));
         transaction.put(&attachment);

@@ -366,6 +366,8 @@ pub struct Migration {
     /// What the lead volume's log was last seen to have decided. The log may be further on.
     pub state: baton_api::MigrationState,
     pub begun_ms: u64,
+    /// The destination has had a connection for every disk, and the VM may have gone there unannounced.
+    pub may_have_moved: bool,
 }
 
 /// The index by which migrations are forgotten, long after their end.

@@ -176,6 +176,8 @@ impl Tables {
             disks: disks.clone(),
             state: if it.is_finished { MigrationState::Finished } else { MigrationState::Open },
             begun_ms: now_ms(),
+            // The logs don't say which connections the destination has had.
+            may_have_moved: true,
         }));
         let labels = disks.iter().map(|disk| &contents.volumes[&disk.id].state.labels);
         let ended = labels.flat_map(|labels| labels.ended_migrations());
@@ -198,6 +200,7 @@ impl Tables {
                     MigrationState::Aborted
                 },
                 begun_ms: now_ms(),
+                may_have_moved: false,
             });
         }
         self.attachments.push(Attachment {
