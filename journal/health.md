@@ -50,6 +50,6 @@ A later review found these in the simulator. Each now has a test.
 | One volume reads more than any drive can serve | It condemned each node in turn, and took its neighbours along | Only a move can tell that from a slow drive. So it moves once, and stays if the trouble follows |
 | The same | The drive's queue was called "long round trips", from one bad moment | The symptom is what added most over the whole second |
 
-A volume that fills any node's *link* can still be chased, since that looks like distance.
+How a volume tells its own load from a fault has [changed since](bug-T2-bursts-move-targets.md).
 - **At 30% of loss, targets once took over 4 s to leave. That is not fixed.** The likely cause is that a shard judges itself. It needs fresh heartbeats to do so, and both followers must then get its
   verdict with an echo, all over the links that are failing. Enough gets through meanwhile that they seldom lose it at the same moment. The followers measure that loss too, so they could judge it themselves.

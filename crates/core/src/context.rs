@@ -148,6 +148,12 @@ impl<S: Store + ?Sized> Context<S> {
         self.budget.has_log_room() && self.store.takes_writes()
     }
 
+    /// The shard has taken a read as a target, or a write as any member.
+    pub fn note_request(&mut self, bytes: usize) {
+        self.scheduler.note_request(bytes);
+        self.peers.note_request(bytes);
+    }
+
     pub fn scheduler(&self) -> &Scheduler {
         &self.scheduler
     }

@@ -59,6 +59,7 @@ pub struct Peer {
     /// As it advertises them.
     latency: Duration,
     best_links: Duration,
+    is_overloaded: bool,
     /// Its latency when the replicas last weighed its sickness.
     reviewed_latency: Duration,
     link: LinkMonitor,
@@ -101,6 +102,10 @@ impl Peer {
 
     pub fn latency(&self) -> Duration {
         self.latency
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -193,6 +198,10 @@ impl Peers {
         &self.monitor
     }
 
+    pub fn note_request(&mut self, bytes: usize) {
+        self.monitor.note_request(bytes);
+    }
+
     /// What controllers are told. A shard that hears nobody has no peers to compare itself with.
     pub fn standing(&self, now: Time) -> Verdict {
         let known = self.peers.values().filter(|peer| peer.life.is_some());
@@ -265,6 +274,7 @@ impl Peers {
             (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
             peer.latency = Duration::from_micros(heartbeat.latency_us.into());
             peer.best_links = Duration::from_micros(heartbeat.link_us.into());
+            peer.is_overloaded = heartbeat.is_overloaded;
             peer.complete_round_trip(now, life, sent, self.monitor.slack());
         }
         let is_found = old_touch == Touch::Lost && peer.touch != Touch::Lost;

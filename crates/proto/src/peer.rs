@@ -70,7 +70,9 @@ pub struct Heartbeat {
     /// What a request would wait for at the sender, and how that compares with its peers.
     pub latency_us: u32,
     pub verdict: Verdict,
-    /// The part of that which even its best links add, idle ones included.
+    /// It has been slow only while it was given more work than before.
+    pub is_overloaded: bool,
+    /// The part of its latency which even its best links add, idle ones included.
     pub link_us: u32,
     /// What it has sent to the receiver since its last heartbeat.
     pub segments: Segments,

@@ -17,6 +17,7 @@
 mod drive;
 mod judge;
 mod link;
+mod load;
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ use self::drive::DriveMonitor;
 use self::judge::Judge;
 pub use self::judge::{FAR_SLOWER, is_far_slower};
 pub use self::link::LinkMonitor;
+use self::load::LoadMonitor;
 use crate::store::DriveSample;
 use crate::tuning::{ANSWER_TIME, JITTER};
 
@@ -109,6 +111,7 @@ pub struct PeerSample<'a> {
 pub struct Monitor {
     drive: DriveMonitor,
     judge: Judge,
+    load: LoadMonitor,
     latency: Envelope,
     best_links: Envelope,
     /// With the queue that the shard itself puts on the drive, since peers' writes meet that too.
@@ -146,8 +149,21 @@ impl Monitor {
         if let Some(fresh) = typical_latency(peers.iter().filter(|peer| peer.is_fresh)) {
             let typical = typical_latency(peers.iter()).map_or(fresh, |all| all.max(fresh));
             // One long pause or silence is no pattern.
-            self.judge.weigh(std::mem::take(&mut self.unjudged).min(HICCUP), latency, typical);
+            let span = std::mem::take(&mut self.unjudged);
+            self.judge.weigh(span.min(HICCUP), latency, typical);
+            let is_slow = is_far_slower(latency.total(), typical);
+            self.load.weigh(span, is_slow, self.judge.has_evidence());
         }
+    }
+
+    /// The shard has taken a read as a target, or a write as any member.
+    pub fn note_request(&mut self, bytes: usize) {
+        self.load.note_request(bytes);
+    }
+
+    /// Whether it has been slow only while it was given more work than before.
+    pub fn is_overloaded(&self) -> bool {
+        self.load.is_overloaded()
     }
 
     pub fn verdict(&self) -> Verdict {

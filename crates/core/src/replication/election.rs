@@ -52,37 +52,80 @@ impl Rank {
     }
 }
 
-/// A volume's memory of having left an overloaded target. If the next one soon has the same trouble,
-/// the volume's own load is the likely cause. It then stays, or it would be chased from node to node.
+/// What ails a sick shard.
 #[derive(Clone, Copy)]
-struct Escape {
-    /// What condemned the target that it left.
+struct Ailment {
+    diagnosis: Diagnosis,
+    /// Now, and not when it was condemned.
     latency: Duration,
-    expires_at: Time,
+    is_overloaded: bool,
 }
 
-impl Escape {
-    fn after(now: Time, verdict: Verdict) -> Option<Self> {
+impl Ailment {
+    fn of(verdict: Verdict, latency: Duration, is_overloaded: bool) -> Option<Self> {
         let Verdict::Sick(diagnosis) = verdict else { return None };
-        let latency = Duration::from_micros(diagnosis.latency_us.into());
-        may_be_load(diagnosis).then_some(Self { latency, expires_at: now + RECENT })
+        Some(Self { diagnosis, latency, is_overloaded })
     }
 
-    fn explains(self, now: Time, diagnosis: Diagnosis, latency: Duration) -> bool {
-        now < self.expires_at && may_be_load(diagnosis) && !is_far_slower(latency, self.latency)
+    fn of_peer(peer: &Peer) -> Option<Self> {
+        Self::of(peer.verdict(), peer.latency(), peer.is_overloaded())
     }
 
-    /// Takes in that the present target is sick. Trouble that has followed the volume is remembered
-    /// for long, but not for ever, or a real fault of that target's would be put down to load too.
-    fn note_sickness(&mut self, now: Time, diagnosis: Diagnosis, latency: Duration) {
-        if self.explains(now, diagnosis, latency) {
-            self.expires_at = now + HOLD_DOWN_MAX;
+    fn may_be_load(self) -> bool {
+        match self.diagnosis.symptom {
+            Symptom::Read | Symptom::Flush | Symptom::Cpu => true,
+            Symptom::RoundTrip => self.is_overloaded,
+            Symptom::Loss | Symptom::Silence => false,
         }
     }
 }
 
-fn may_be_load(diagnosis: Diagnosis) -> bool {
-    matches!(diagnosis.symptom, Symptom::Read | Symptom::Flush | Symptom::Cpu)
+/// A volume's memory of having left a target that its load may have made sick. It keeps the volume
+/// from being chased from node to node. If the next target has the same trouble, the volume stays:
+///
+/// - for good, if that one is overloaded;
+/// - otherwise for a while after the move, which doubles with each such move;
+/// - but not at all if a request would wait there for a large part of P4's 10 s.
+#[derive(Clone, Copy)]
+struct Escape {
+    /// The epoch that it escaped to.
+    epoch: Epoch,
+    /// The worst that has condemned a target that it left.
+    latency: Duration,
+    hold_down: Duration,
+    left_at: Time,
+    /// Overload that has followed the volume keeps the memory fresh.
+    expires_at: Time,
+}
+
+impl Escape {
+    fn after(last: Option<Self>, now: Time, epoch: Epoch, left: Ailment) -> Self {
+        let latency = Duration::from_micros(left.diagnosis.latency_us.into());
+        let (latency, hold_down) = match last.filter(|last| now < last.expires_at) {
+            Some(last) if last.epoch == epoch => return last,
+            Some(last) => (latency.max(last.latency), HOLD_DOWN_MAX.min(2 * last.hold_down)),
+            None => (latency, RECENT),
+        };
+        Self { epoch, latency, hold_down, left_at: now, expires_at: now + HOLD_DOWN_MAX }
+    }
+
+    fn explains(self, now: Time, it: Ailment) -> bool {
+        let (until, latency_max) = match it.is_overloaded {
+            true => (self.expires_at, STUCK_AFTER),
+            false => (self.left_at + self.hold_down, LASTING),
+        };
+        it.may_be_load()
+            && now < until
+            && it.latency < latency_max
+            && !is_far_slower(it.latency, self.latency)
+    }
+
+    /// Takes in that the present target is sick.
+    fn note_sickness(&mut self, now: Time, it: Ailment) {
+        if self.explains(now, it) {
+            self.expires_at = now + HOLD_DOWN_MAX;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -104,7 +147,7 @@ pub struct Election {
     repeat_at: Time,
     tries: u32,
     /// Why we last stood. A replica that wins without having stood was told to take over.
-    pub cause: Cause,
+    cause: Cause,
 }
 
 impl Election {
@@ -130,14 +173,29 @@ impl Election {
         let (epoch, life) = (group.epoch(), cx.peers.life(shard));
         let followed = Some(Followed { id, shard, epoch, life });
         if self.followed != followed {
-            let others = group.members.iter().filter(|member| member.shard != shard);
-            let verdicts = others.filter_map(|member| Some(cx.peers.reach(member)?.verdict()));
-            self.escape = verdicts.chain([cx.verdict()]).find_map(|it| Escape::after(cx.now, it));
+            self.note_move(cx, group, shard);
         } else if self.sickness(cx, group).is_some() {
             return;
         }
         let Self { escape, active_at, .. } = *self;
         *self = Self { followed, escape, active_at, ..Self::default() };
+    }
+
+    /// This replica has become the target. Returns why.
+    pub fn win(&mut self, cx: &Context, group: &Group) -> Cause {
+        self.note_move(cx, group, cx.id);
+        std::mem::replace(self, Self { escape: self.escape, ..Self::default() }).cause
+    }
+
+    fn note_move(&mut self, cx: &Context, group: &Group, to: ShardId) {
+        let monitor = cx.peers.monitor();
+        let own = Ailment::of(cx.verdict(), monitor.advertised_latency(), monitor.is_overloaded());
+        let others = group.members.iter().filter(|member| member.shard != to);
+        let others = others.filter_map(|member| Ailment::of_peer(cx.peers.reach(member)?));
+        let mut ailments = others.chain(own.filter(|_| cx.id != to));
+        if let Some(left) = ailments.find(|it| it.may_be_load()) {
+            self.escape = Some(Escape::after(self.escape, cx.now, group.epoch(), left));
+        }
     }
 
     /// Whether to ignore the target's appends. While a sick one goes on sending them, each
@@ -170,8 +228,8 @@ impl Election {
 
     /// What ails the target, if it is sick and a majority would do far better without it.
     fn sickness(&self, cx: &Context, group: &Group) -> Option<Diagnosis> {
-        let (diagnosis, latency) = self.diagnosis(cx, group)?;
-        if self.escape.is_some_and(|escape| escape.explains(cx.now, diagnosis, latency)) {
+        let ailment @ Ailment { diagnosis, latency, .. } = self.ailment(cx, group)?;
+        if self.escape.is_some_and(|escape| escape.explains(cx.now, ailment)) {
             return None;
         }
         // A full replica takes no writes, but it answers reads, which a target that hangs does not.
@@ -186,11 +244,8 @@ impl Election {
         can_do_without.then_some(diagnosis)
     }
 
-    /// What condemned the target, if anything has, and its latency now.
-    fn diagnosis(&self, cx: &Context, group: &Group) -> Option<(Diagnosis, Duration)> {
-        let peer = cx.peers.get(self.target(cx, group)?.shard)?;
-        let Verdict::Sick(diagnosis) = peer.verdict() else { return None };
-        Some((diagnosis, peer.latency()))
+    fn ailment(&self, cx: &Context, group: &Group) -> Option<Ailment> {
+        Ailment::of_peer(cx.peers.get(self.target(cx, group)?.shard)?)
     }
 
     fn wants_target(&self, cx: &Context, group: &Group) -> bool {
@@ -221,10 +276,12 @@ impl Election {
 
     /// Sets the alarm for standing, if the target is lost and we could win, or for resigning.
     pub fn plan(&mut self, cx: &mut Context, group: &mut Group) {
-        if let Some((diagnosis, latency)) = self.diagnosis(cx, group)
+        if let Some(ailment) = self.ailment(cx, group)
             && let Some(escape) = &mut self.escape
         {
-            escape.note_sickness(cx.now, diagnosis, latency);
+            escape.note_sickness(cx.now, ailment);
+            // Nothing else tells us when the reason to stay has gone.
+            group.wake_after(cx, LASTING / 2);
         }
         let is_orphan = self.wants_target(cx, group);
         self.orphaned_at = is_orphan.then(|| self.orphaned_at.unwrap_or(cx.now));
@@ -402,16 +459,32 @@ impl Election {
 mod tests {
     use super::*;
 
-    #[test]
-    fn trouble_that_followed_a_volume_is_forgotten_once_its_target_has_long_been_well() {
+    fn slow_flushes(is_overloaded: bool) -> Ailment {
         let diagnosis =
             Diagnosis { symptom: Symptom::Flush, latency_us: 50_000, peers_latency_us: 1000 };
-        let (latency, followed_at) = (Duration::from_millis(50), Time(0) + RECENT / 2);
-        let mut escape = Escape::after(Time(0), Verdict::Sick(diagnosis)).unwrap();
-        assert!(!escape.explains(Time(0) + RECENT, diagnosis, latency));
+        Ailment { diagnosis, latency: Duration::from_millis(50), is_overloaded }
+    }
 
-        escape.note_sickness(followed_at, diagnosis, latency);
-        assert!(escape.explains(followed_at + HOLD_DOWN_MAX / 2, diagnosis, latency));
-        assert!(!escape.explains(followed_at + HOLD_DOWN_MAX, diagnosis, latency));
+    #[test]
+    fn trouble_that_followed_a_volume_is_forgotten_once_its_target_has_long_been_well() {
+        let (load, followed_at) = (slow_flushes(true), Time(0) + RECENT / 2);
+        let mut escape = Escape::after(None, Time(0), Epoch(2), load);
+        assert!(!escape.explains(Time(0) + RECENT, slow_flushes(false)));
+
+        escape.note_sickness(followed_at, load);
+        assert!(escape.explains(followed_at + HOLD_DOWN_MAX / 2, load));
+        assert!(!escape.explains(followed_at + HOLD_DOWN_MAX, load));
+    }
+
+    #[test]
+    fn trouble_that_is_not_seen_to_be_load_moves_a_volume_ever_more_rarely() {
+        let (ailment, mut escape, mut moves) = (slow_flushes(false), None, 0);
+        for now in (0..3600).map(|second| Time(0) + second * LASTING) {
+            if !escape.is_some_and(|it: Escape| it.explains(now, ailment)) {
+                moves += 1;
+                escape = Some(Escape::after(escape, now, Epoch(moves), ailment));
+            }
+        }
+        assert_eq!(moves, 9);
     }
 }

@@ -505,7 +505,7 @@ impl Replica {
 
     fn step_up(&mut self, cx: &mut Context) {
         let (volume, epoch) = (self.group.volume, self.group.epoch());
-        let cause = std::mem::take(&mut self.election).cause;
+        let cause = self.election.win(cx, &self.group);
         cx.note_takeover(Takeover { volume, epoch, cause });
         self.target = Some(Box::new(Target::new(cx, &mut self.group)));
     }

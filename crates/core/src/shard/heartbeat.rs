@@ -86,6 +86,7 @@ impl<S: Store + 'static> Shard<S> {
             latency_us: micros(monitor.advertised_latency()),
             link_us: micros(monitor.best_links()),
             verdict: monitor.verdict(),
+            is_overloaded: monitor.is_overloaded(),
             segments,
             needed: peer.is_needed(),
         };

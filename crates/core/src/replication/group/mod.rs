@@ -344,7 +344,7 @@ impl Group {
                 self.apply_up_to(cx, entry.stamp.index - 1);
             }
             if let Record::Write { blocks, .. } = entry.record {
-                cx.scheduler_mut().note_request(blocks.bytes());
+                cx.note_request(blocks.bytes());
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());
             self.raft.mut_store().push(entry);

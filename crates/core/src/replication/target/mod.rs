@@ -170,7 +170,7 @@ impl Target {
             Op::Read { grant, blocks } => {
                 self.count_request(cx, group);
                 cx.stats.reads += 1;
-                cx.scheduler_mut().note_request(blocks.bytes());
+                cx.note_request(blocks.bytes());
                 self.ask(cx, group, caller, Question::Read { grant, blocks });
             }
             Op::Allocation { grant, blocks } => {
