@@ -20,7 +20,7 @@ use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
 use crate::health::{FAR_SLOWER, LinkMonitor, Monitor, PeerSample, SLACK_MAX};
 use crate::store::DriveSample;
-use crate::tuning::{ANSWER_TIME, LASTING, RECENT};
+use crate::tuning::{ANSWER_TIME, LASTING, RECENT, STUCK_AFTER};
 
 /// One run of a shard on one disk. A target that has a new life no longer leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +129,12 @@ impl Peer {
         // Under overload heartbeats queue behind data, and a link that is slow but flowing is not lost.
         self.heard_at = self.heard_at.max(sent).max(now.saturating_sub(ANSWER_TIME));
         self.touch = self.judge(now, slack);
+    }
+
+    /// How long its log has been stuck, if it is.
+    fn stuck_seconds(&self) -> Option<u64> {
+        let flush = Duration::from_micros(self.health.flush_us.into());
+        (flush >= STUCK_AFTER).then_some(flush.as_secs())
     }
 
     fn last_word_at(&self) -> Time {
@@ -254,6 +260,7 @@ impl Peers {
         let life = Life { boot: heartbeat.boot, disk: heartbeat.disk };
         let peer = self.peers.entry(shard).or_default();
         let (old_life, old_touch, old_verdict) = (peer.life, peer.touch, peer.verdict);
+        let was_stuck_for = peer.stuck_seconds();
         peer.link.count(heartbeat.segments);
         let heard = Heard { life, sent: heartbeat.sent, arrived: now };
         let previous = peer.to_echo.replace(heard).filter(|old| old.life == life);
@@ -284,7 +291,9 @@ impl Peers {
         let has_new_life = peer.life != old_life;
         self.steadied |= old_touch != Touch::Steady && peer.touch == Touch::Steady;
         let has_new_verdict = peer.verdict != old_verdict;
-        if is_found || has_new_life || (has_new_verdict && old_verdict.is_sick()) {
+        let is_stuck_longer = peer.stuck_seconds() > was_stuck_for;
+        if is_found || has_new_life || is_stuck_longer || (has_new_verdict && old_verdict.is_sick())
+        {
             self.changed.push(shard);
         }
         if has_new_verdict || (peer.verdict.is_sick() && peer.latency > 2 * peer.reviewed_latency) {

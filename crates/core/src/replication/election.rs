@@ -128,6 +128,10 @@ impl Escape {
     }
 }
 
+fn flush(health: Health) -> Duration {
+    Duration::from_micros(health.flush_us.into())
+}
+
 #[derive(Default)]
 pub struct Election {
     followed: Option<Followed>,
@@ -217,7 +221,6 @@ impl Election {
     /// An election takes two round trips. The candidate flushes its vote and then the voter does,
     /// each behind a flush that is under way.
     fn election_time(&self, cx: &Context, group: &Group) -> Duration {
-        let flush = |health: Health| Duration::from_micros(health.flush_us.into());
         let voters =
             group.other_voters().filter(|it| self.followed.is_none_or(|old| old.id != it.id));
         let voters = voters.filter_map(|voter| cx.peers.reach(voter));
@@ -228,10 +231,11 @@ impl Election {
 
     /// What ails the target, if it is sick and a majority would do far better without it.
     fn sickness(&self, cx: &Context, group: &Group) -> Option<Diagnosis> {
-        let ailment @ Ailment { diagnosis, latency, .. } = self.ailment(cx, group)?;
-        if self.escape.is_some_and(|escape| escape.explains(cx.now, ailment)) {
-            return None;
-        }
+        let ailment = self.ailment(cx, group);
+        let ailment = ailment.filter(|it| !self.escape.is_some_and(|by| by.explains(cx.now, *it)));
+        let Some(Ailment { diagnosis, latency, .. }) = ailment else {
+            return self.stuck_log(cx, group);
+        };
         // A full replica takes no writes, but it answers reads, which a target that hangs does not.
         let is_better = |verdict: Verdict, its: Duration, health: Health| {
             (!verdict.is_slow() || is_far_slower(latency, its))
@@ -241,7 +245,23 @@ impl Election {
             is_better(cx.verdict(), cx.peers.monitor().advertised_latency(), cx.health())
                 && group
                     .reaches_majority(cx, |it| is_better(it.verdict(), it.latency(), it.health()));
-        can_do_without.then_some(diagnosis)
+        can_do_without.then_some(diagnosis).or_else(|| self.stuck_log(cx, group))
+    }
+
+    /// The same, whatever the verdicts, if the target's log is stuck and a majority's is not. Peers
+    /// whose reads are slow make it look no worse than they are.
+    fn stuck_log(&self, cx: &Context, group: &Group) -> Option<Diagnosis> {
+        let (stuck, own) = (cx.peers.get(self.target(cx, group)?.shard)?.health(), cx.health());
+        let is_better = |it: Health| is_far_slower(flush(stuck), flush(it));
+        let can_do_without = flush(stuck) >= STUCK_AFTER
+            && is_better(own)
+            && group.reaches_majority(cx, |it| is_better(it.health()));
+        let (latency_us, peers_latency_us) = (stuck.flush_us, own.flush_us);
+        can_do_without.then_some(Diagnosis {
+            symptom: Symptom::Flush,
+            latency_us,
+            peers_latency_us,
+        })
     }
 
     fn ailment(&self, cx: &Context, group: &Group) -> Option<Ailment> {

@@ -4,6 +4,8 @@
 //! read that repair doesn't soon serve also asks each member for its blocks, the target included. They
 //! are read one by one, and each good one is kept until all are there. Nothing is stored.
 //!
+//! A read that the target's drive holds up does the same, but asks only members that are far quicker.
+//!
 //! A member reads only if it has applied all that the target had, in the target's own epoch. So each
 //! block is as fresh as the target's would have been.
 
@@ -13,6 +15,7 @@ use baton_proto::{Blocks, Epoch, Payload, ReplicaId, SnapshotId, Time};
 
 use super::group::Group;
 use crate::context::Context;
+use crate::health::is_far_slower;
 use crate::store::Ticket;
 use crate::tuning::{FETCH_TIME, JITTER, LASTING, STUCK_AFTER, backoff};
 
@@ -25,6 +28,8 @@ pub struct Gleaning {
     request: Glean,
     found: Vec<Option<Payload>>,
     begins_at: Time,
+    /// The target's copy is only slow.
+    is_hedge: bool,
     asked: Vec<Asked>,
 }
 
@@ -48,17 +53,23 @@ impl Gleaning {
             request: Glean { tag: cx.ticket(), applied: group.applied, snapshot, blocks },
             found: vec![None; count as usize],
             begins_at: cx.now + LASTING / 2,
+            is_hedge: false,
             asked: Vec::new(),
         }
+    }
+
+    pub fn into_hedge(self, now: Time) -> Self {
+        Self { begins_at: now, is_hedge: true, ..self }
     }
 
     pub fn tag(&self) -> u64 {
         self.request.tag
     }
 
-    /// Repair has had one try, and the read still fails.
+    /// The read has failed, and not for want of a little patience.
     pub fn hurry(&mut self, now: Time) {
-        self.begins_at = self.begins_at.min(now);
+        self.begins_at = if self.is_hedge { now } else { self.begins_at.min(now) };
+        self.is_hedge = false;
     }
 
     /// The members to ask now, and for what. It sets the alarm for the next time.
@@ -68,7 +79,8 @@ impl Gleaning {
             return Vec::new();
         }
         let (mut due, mut next) = (Vec::new(), cx.now + HICCUP);
-        for id in in_reach(cx, group) {
+        let suits = |id: &ReplicaId| !self.is_hedge || quicker(cx, group).any(|it| it == *id);
+        for id in in_reach(cx, group).filter(suits) {
             if self.asked.iter().all(|it| it.id != id) {
                 self.asked.push(Asked { id, again_at: cx.now, tries: 0, is_in_vain: false });
             }
@@ -120,6 +132,13 @@ impl Gleaning {
 fn in_reach(cx: &Context, group: &Group) -> impl Iterator<Item = ReplicaId> {
     let members = group.members.iter();
     members.filter(|it| it.id == group.me || cx.peers.reach(it).is_some()).map(|it| it.id)
+}
+
+/// The other members at which a request would wait far less than here.
+pub fn quicker(cx: &Context, group: &Group) -> impl Iterator<Item = ReplicaId> {
+    let own = cx.peers.monitor().advertised_latency();
+    let others = group.members.iter().filter(|it| it.id != group.me);
+    others.filter_map(move |it| is_far_slower(own, cx.peers.reach(it)?.latency()).then_some(it.id))
 }
 
 /// A member's end.

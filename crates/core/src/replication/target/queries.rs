@@ -16,11 +16,11 @@ use baton_proto::{
 use super::Target;
 use super::followers::Follower;
 use crate::context::{Caller, Context};
-use crate::replication::gleaning::{Gleaner, Gleaning};
+use crate::replication::gleaning::{Gleaner, Gleaning, quicker};
 use crate::replication::group::Group;
 use crate::replication::repair::Verdict;
 use crate::store::{Flawed, Ticket};
-use crate::tuning::{JITTER, SMALL_REQUESTS_MAX, STUCK_AFTER};
+use crate::tuning::{JITTER, LASTING, SMALL_REQUESTS_MAX, STUCK_AFTER, on_the_heartbeat};
 
 #[derive(Clone, Copy)]
 pub enum Question {
@@ -54,6 +54,10 @@ enum Work {
         ticket: Ticket,
         last_try: bool,
     },
+    /// The drive still has a read that others have answered. They are asked first.
+    Diverted {
+        until: Time,
+    },
     Repairing,
     /// For a replica that may have a good copy.
     Postponed,
@@ -68,7 +72,7 @@ struct Query {
     /// The first round of confirmation that began after it came.
     round: u64,
     asked_at: Time,
-    /// Since it first met a flaw.
+    /// Since it first met a flaw, or a drive that holds it up.
     gleaning: Option<Box<Gleaning>>,
     /// What it holds of the shard's budget.
     weight: usize,
@@ -87,6 +91,8 @@ pub struct Queries {
     are_stuck: bool,
     /// Reads the target's own copy for them.
     gleaner: Gleaner,
+    /// The latest read that others have answered, while the drive still has it.
+    overtaken: Option<Ticket>,
 }
 
 impl Question {
@@ -107,6 +113,29 @@ impl Question {
 }
 
 impl Query {
+    /// Turns to quicker members too, if the drive holds up this read or an earlier one.
+    fn hedge(&mut self, cx: &mut Context, group: &mut Group) {
+        let (None, Question::Read { grant, blocks }) = (&self.gleaning, self.question) else {
+            return;
+        };
+        let due = match self.work {
+            Work::Reading { .. } => self.asked_at + LASTING,
+            Work::Diverted { .. } => cx.now,
+            _ => return,
+        };
+        if cx.now < due {
+            group.wake_by(cx, on_the_heartbeat(due));
+            return;
+        }
+        match access(group.state(cx), grant, blocks).map(snapshot_of) {
+            Ok(snapshot) => {
+                let gleaning = Gleaning::new(cx, group, snapshot, blocks);
+                self.gleaning = Some(Box::new(gleaning.into_hedge(cx.now)));
+            }
+            Err(refusal) => self.work = Work::Done(Answer::Refused(refusal)),
+        }
+    }
+
     /// Asks the members that are due for the blocks of a read that has met a flaw, or gives it up.
     fn glean(&mut self, cx: &mut Context, group: &mut Group, own: &mut Gleaner) {
         self.gleaning.take_if(|_| matches!(self.work, Work::Done(_)));
@@ -196,6 +225,7 @@ impl Target {
         ticket: Ticket,
         result: Result<Payload, Flawed>,
     ) -> Option<Extent> {
+        self.queries.overtaken.take_if(|it| *it == ticket);
         if self.queries.gleaner.awaits(ticket) {
             let ((me, _), answer) = self.queries.gleaner.handle_read(ticket, result.ok())?;
             self.handle_gleaned(cx, group, me, answer);
@@ -246,6 +276,11 @@ impl Target {
         if let Some(data) = query.gleaning.as_mut().and_then(|it| it.take(cx.now, from, answer))
             && let Question::Read { grant, blocks } = query.question
         {
+            if let Work::Reading { ticket, .. } = query.work
+                && cx.now - query.asked_at >= LASTING
+            {
+                self.queries.overtaken = Some(ticket);
+            }
             // Some of the blocks may be a later owner's.
             let refusal = access(group.state(cx), grant, blocks).err();
             query.work = Work::Done(refusal.map_or(Answer::Data(data), Answer::Refused));
@@ -286,14 +321,24 @@ impl Target {
     }
 
     /// Begins what can be begun, and sends what is both done and confirmed.
-    pub(super) fn answer_queries(&mut self, cx: &mut Context, group: &Group) {
+    pub(super) fn answer_queries(&mut self, cx: &mut Context, group: &mut Group) {
         if self.queries.pending.is_empty() {
             return;
         }
         let mut begun = self.queries.pending.partition_point(|q| !matches!(q.work, Work::NotBegun));
         while begun < self.queries.pending.len() && self.may_begin(group) {
             let question = self.queries.pending[begun].question;
-            self.queries.pending[begun].work = self.begin(cx, group, question);
+            if self.queries.overtaken.is_some()
+                && question.extent().is_some()
+                && quicker(cx, group).next().is_some()
+            {
+                let query = &mut self.queries.pending[begun];
+                query.work = Work::Diverted { until: cx.now + LASTING };
+                query.hedge(cx, group);
+                query.glean(cx, group, &mut self.queries.gleaner);
+            } else {
+                self.queries.pending[begun].work = self.begin(cx, group, question);
+            }
             begun += 1;
         }
         let confirmed = self.confirmed_round(group);
@@ -327,11 +372,16 @@ impl Target {
             return;
         }
         for at in 0..self.queries.pending.len() {
-            if let Query { work: Work::Postponed, question, .. } = self.queries.pending[at]
-                && self.may_begin(group)
-            {
+            let Query { ref work, question, .. } = self.queries.pending[at];
+            let is_due = match *work {
+                Work::Postponed => true,
+                Work::Diverted { until } => until <= cx.now,
+                _ => false,
+            };
+            if is_due && self.may_begin(group) {
                 self.queries.pending[at].work = self.begin(cx, group, question);
             }
+            self.queries.pending[at].hedge(cx, group);
             self.queries.pending[at].glean(cx, group, &mut self.queries.gleaner);
         }
         if self.confirmed_round(group) < self.queries.round {
