@@ -137,7 +137,12 @@ impl Guest {
     /// When the oldest of its unanswered requests was made.
     pub fn waiting_since(&self) -> Option<Time> {
         let asked = (!self.errands.is_empty()).then_some(Time(0));
-        asked.or(self.pending.values().next().map(|pending| pending.issued_at))
+        asked.or(self.oldest_request())
+    }
+
+    /// The same, of those that it has sent.
+    pub fn oldest_request(&self) -> Option<Time> {
+        self.pending.values().next().map(|pending| pending.issued_at)
     }
 
     pub fn next_burst(&self, load: &Load) -> Option<Time> {

@@ -46,6 +46,9 @@ struct Setup {
     /// Take no snapshots, as in the second run of tests/failed-seeds.txt
     #[arg(long)]
     no_snapshots: bool,
+    /// No faults but one or two that last, during which waits are judged
+    #[arg(long)]
+    calm: bool,
 }
 
 impl Setup {
@@ -54,6 +57,7 @@ impl Setup {
         let clusters = match self {
             Self { flat: true, .. } => Clusters::Flat,
             Self { no_snapshots: true, .. } => Clusters::WithoutSnapshots,
+            Self { calm: true, .. } => Clusters::Calm,
             _ => Clusters::Any,
         };
         swarm::run_in(clusters, seed, trace)

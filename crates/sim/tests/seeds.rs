@@ -22,6 +22,13 @@ fn two_thousand_seeds_keep_every_promise() {
     assert_all_hold(Clusters::Any, (0..2000).into_par_iter());
 }
 
+#[test]
+fn a_thousand_seeds_keep_the_ten_seconds_while_faults_last() {
+    // These have failed.
+    let seeds = (0..1000).into_par_iter().chain([1196, 2658, 3965, 4424]);
+    assert_all_hold(Clusters::Calm, seeds);
+}
+
 fn listed(text: &str) -> impl ParallelIterator<Item = u64> {
     let lists = text.lines().filter(|line| !line.starts_with('#'));
     let seeds = lists.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());

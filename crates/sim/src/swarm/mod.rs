@@ -5,6 +5,7 @@
 mod acts;
 mod drives;
 mod last_copies;
+mod lasting;
 mod old_disks;
 mod snapshots;
 
@@ -21,6 +22,7 @@ use strum::VariantArray;
 use self::acts::Act;
 use self::drives::DriveActs;
 use self::last_copies::LastCopyActs;
+use self::lasting::LastingFaults;
 use self::old_disks::OldDiskActs;
 use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
@@ -85,6 +87,8 @@ pub enum Clusters {
     /// One shard to a node, and one node to a rack, with the acts that there were before the
     /// simulator had more. A seed that failed then still draws the same cluster, load and acts.
     Flat,
+    /// Any, with no faults but those that last.
+    Calm,
 }
 
 pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
@@ -102,6 +106,7 @@ pub fn run_in(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Tally> {
 
 struct Swarm {
     is_flat: bool,
+    is_calm: bool,
     dice: Dice,
     world: World,
     vms: usize,
@@ -111,6 +116,7 @@ struct Swarm {
     snapshot_acts: SnapshotActs,
     last_copy_acts: LastCopyActs,
     old_disk_acts: OldDiskActs,
+    lasting_faults: Option<LastingFaults>,
     backups: Vec<Backup>,
     /// The longest that a fault lasts.
     longest: Duration,
@@ -141,6 +147,11 @@ impl Swarm {
         let longest = dice.pick(&[ms(300), ms(1200), ms(1200), ms(4000)]);
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
+        let lasting_percent = match clusters {
+            Clusters::Any => 25,
+            Clusters::Calm => 100,
+            Clusters::WithoutSnapshots | Clusters::Flat => 0,
+        };
         let drive_acts = DriveActs::new(seed, is_flat);
         let drives = drive_acts.drives;
         let shape = Shape { nodes, shards, racks, drives, hosts, memory, size_blocks, vms };
@@ -150,6 +161,7 @@ impl Swarm {
         }
         Ok(Self {
             is_flat,
+            is_calm: clusters == Clusters::Calm,
             dice,
             world,
             vms: disks.len(),
@@ -159,6 +171,7 @@ impl Swarm {
             snapshot_acts: SnapshotActs::new(seed, clusters == Clusters::Any),
             last_copy_acts: LastCopyActs::new(seed, clusters == Clusters::Any),
             old_disk_acts: OldDiskActs::new(seed, clusters == Clusters::Any),
+            lasting_faults: LastingFaults::new(seed, lasting_percent),
             backups: Vec::new(),
             longest,
         })
@@ -175,7 +188,10 @@ impl Swarm {
         let length =
             if self.dice.percent(2) { ms(90_000) } else { self.dice.span(ms(2000), ms(10_000)) };
         let (mut acts, mut end) = (0, self.world.now() + length);
-        while self.world.now() < end {
+        if self.is_calm {
+            self.world.run_for(length / 10)?;
+        }
+        while self.world.now() < end && !self.is_calm {
             let began = self.world.now();
             self.last_copy_acts.maybe_act(&mut self.world, self.load)?;
             end = end + (self.world.now() - began);
@@ -204,7 +220,7 @@ impl Swarm {
         if self.dice.percent(50) {
             self.world.set_load(Load::IDLE);
         }
-        if self.dice.percent(60) {
+        if !self.is_calm && self.dice.percent(60) {
             let (layout, victim) = (self.world.layout(), self.victim());
             let node = victim % layout.nodes;
             let filled = self.dice.percent(30).then(|| self.dice.index(layout.shard_pids().end));
@@ -212,10 +228,13 @@ impl Swarm {
         }
         let mut world = self.world.finish()?;
         // Outside the envelope, so it comes once all else has been judged.
-        if !self.is_flat
+        if !(self.is_flat || self.is_calm)
             && self.dice.percent(15)
             && world.drill_salvage(&mut self.dice, self.load)?
         {
+            world = world.finish()?;
+        } else if let Some(faults) = self.lasting_faults {
+            faults.drill(&mut world, self.load)?;
             world = world.finish()?;
         }
         let traffic = world.take_traffic();

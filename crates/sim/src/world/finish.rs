@@ -104,6 +104,20 @@ impl World {
         }
     }
 
+    /// Judges P4's bound for each VM whose volumes could all be served. Returns whether one waits.
+    pub fn judge_waits(&self, could_serve: impl Fn(VolumeId) -> bool, why: &str) -> Verdict<bool> {
+        let guests = self.hosts.iter().flat_map(|host| host.guests.values());
+        let judged = guests.filter(|guest| guest.volumes.iter().all(|it| could_serve(*it)));
+        let Some(since) = judged.filter_map(|guest| guest.oldest_request()).min() else {
+            return Ok(false);
+        };
+        if self.now - since > PROGRESS {
+            self.describe();
+        }
+        require!(Progress, self.now - since <= PROGRESS, "a request waits beside a majority{why}");
+        Ok(true)
+    }
+
     /// One volume's wait excuses no other VM's, but for a clone that still fills from it.
     fn is_waiting_after_a_reboot(&self) -> bool {
         let waiting = self.waiting_in_doubt();
