@@ -712,11 +712,12 @@ and that nothing is answered, with an error or otherwise, for a second more.
 | `a_rebuilt_catalog_is_a_witness_against_an_old_disk…` | It would now pass by the bookmark, with no catalog. | The node reboots, so only the catalog can tell. | As strict, by reading: without the reboot it would have been weaker. |
 ## Trims of zeros
 
-This was for [a fix of K8 that has been undone](bug-K8-trims-of-an-empty-volume.md), and `model.rs` is as it was. No limit, workload or seed has changed.
+This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workload or seed has changed.
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The stand-in for other replicas in `everything.rs` | It chose a patch's blocks as the store used to. | It adds the zeros between gaps, as the store does. Reads are judged as before. | As strict, by reading: it makes patches, and judges nothing. `three_replicas.rs` checks those of the store. |
+| The store's `model.rs` | It gave a trim's version to every block of a known extent. | A block that is zeros keeps its version, unless its extent has a gap or goes whole. Bytes are judged as before. | Not yet reviewed. |
 
 ## The name of a Cinder VM's attachment
 

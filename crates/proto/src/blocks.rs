@@ -7,7 +7,7 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
+use crate::limits::{BLOCK_BYTES, EXTENT_BLOCKS, IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
 
 /// The number of a 1 MiB extent within its volume.
 pub type Extent = u32;
@@ -39,6 +39,12 @@ impl Blocks {
 
     pub fn bytes(self) -> usize {
         self.count as usize * BLOCK_BYTES
+    }
+
+    /// What it costs a replica to go through their extents, as the bytes of a write that takes as long.
+    /// The longest range weighs as much as the longest write.
+    pub fn range_weight(self) -> usize {
+        self.bytes() / (RANGE_BLOCKS_MAX / IO_BLOCKS_MAX) as usize
     }
 
     /// The most that a list of runs within these can take: one for every other block.

@@ -21,6 +21,7 @@ mod salvage;
 mod snapshots;
 mod state;
 mod time;
+mod trims;
 mod version;
 
 pub use blocks::*;

@@ -150,10 +150,12 @@ impl Record {
         }
     }
 
-    /// Roughly what it takes in memory, on the wire and in the journal.
+    /// Roughly what it takes in memory, on the wire and in the journal. A trim takes time instead, and
+    /// the same budgets must bound how many a shard applies at once.
     pub fn weight(&self) -> usize {
         match self {
             Self::Write { payload, .. } => size_of::<Entry>() + payload.data.len(),
+            Self::Zero { blocks, .. } => size_of::<Entry>() + blocks.range_weight(),
             _ => size_of::<Entry>(),
         }
     }

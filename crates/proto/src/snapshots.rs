@@ -10,11 +10,14 @@
 //! A snapshot is no more than an index of the log. Its contents are, for each block, the highest
 //! version up to that index, and every replica keeps those versions until the snapshot is gone.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{PINS_MAX, SNAPSHOTS_MAX};
 use crate::planted::Bug;
-use crate::{Generation, Grant, HostId, Index, Outcome, Placement, SnapshotId, VolumeId};
+use crate::trims::Trims;
+use crate::{Blocks, Generation, Grant, HostId, Index, Outcome, Placement, SnapshotId, VolumeId};
 
 /// How many of the latest snapshots and pins to end are remembered one by one.
 const ENDED_MAX: usize = 64;
@@ -90,6 +93,7 @@ pub struct Snapshots {
     reverted_by: Generation,
     ended: Ended,
     changed_at: Index,
+    trims: Trims,
 }
 
 /// The numbers of snapshots and pins that must not begin, since their end came first.
@@ -163,6 +167,17 @@ impl Snapshots {
     /// apply it must take no block from one that has.
     pub fn changed_at(&self) -> Index {
         self.changed_at
+    }
+
+    /// At least the blocks that were trimmed between two snapshots that are kept, in order.
+    pub fn trimmed_between(&self, [earlier, later]: [&Snapshot; 2]) -> Vec<Range<u64>> {
+        self.trims.after(earlier.index..later.index)
+    }
+
+    pub(crate) fn note_trim(&mut self, blocks: Blocks) {
+        if let Some(last) = self.kept.last() {
+            self.trims.add(last.index, blocks);
+        }
     }
 
     pub(crate) fn of_clone(
@@ -250,12 +265,13 @@ impl Snapshots {
     }
 
     fn drop_needless(&mut self, index: Index) -> Outcome {
-        let Self { kept, pins, origin, .. } = self;
+        let Self { kept, pins, origin, trims, .. } = self;
         let is_pinned = |id| pins.iter().any(|pin| pin.snapshot == id || pin.since == Some(id));
         let is_origin =
             |id| origin.as_ref().is_some_and(|it| it.source.is_none() && it.snapshot == id);
         let is_needed = |id| (is_pinned(id) && !Bug::PinKeepsNothing.is_planted()) || is_origin(id);
         if kept.extract_if(.., |it| it.is_deleted && !is_needed(it.id)).count() > 0 {
+            trims.follow(|gone| kept.iter().map(|it| it.index).rfind(|it| *it <= gone));
             self.changed_at = index;
         }
         Outcome::Applied

@@ -138,8 +138,13 @@ impl State {
         let index = entry.stamp.index;
         let outcome = match &entry.record {
             Record::Noop => Outcome::Applied,
-            Record::Write { writer, blocks, .. } | Record::Zero { writer, blocks } => {
-                return self.write(*writer, *blocks);
+            Record::Write { writer, blocks, .. } => return self.write(*writer, *blocks),
+            Record::Zero { writer, blocks } => {
+                let outcome = self.write(*writer, *blocks);
+                if outcome == Outcome::Applied {
+                    self.snapshots.note_trim(*blocks);
+                }
+                return outcome;
             }
             Record::Open { grant, previous, session } => {
                 self.ownership.open(*grant, *previous, *session)

@@ -1,6 +1,6 @@
 //! A set of numbers below 256: the blocks of an extent, or the units of a slab.
 
-use std::ops::{BitAnd, BitOr, Not};
+use std::ops::{BitAnd, BitOr, Not, Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,12 @@ impl Bits {
     pub fn below(end: u64) -> Self {
         let count = |word: usize| end.saturating_sub(64 * word as u64).min(64) as u32;
         Self(std::array::from_fn(|word| u64::MAX.unbounded_shr(64 - count(word))))
+    }
+
+    /// Those of these numbers that are from `first` on, and below `first + 256`, less `first`.
+    pub fn of_range(numbers: &Range<u64>, first: u64) -> Self {
+        let below = |end: u64| Self::below(end.saturating_sub(first));
+        below(numbers.end) & !below(numbers.start)
     }
 
     pub fn contains(&self, number: u8) -> bool {
@@ -41,6 +47,16 @@ impl Bits {
     /// In order.
     pub fn iter(mut self) -> impl Iterator<Item = u8> {
         std::iter::from_fn(move || self.first().inspect(|&number| self.set(number, false)))
+    }
+
+    /// Each stretch of numbers that follow one another, in order.
+    pub fn runs(mut self) -> impl Iterator<Item = Range<u64>> {
+        std::iter::from_fn(move || {
+            let start = self.first()?.into();
+            let end = (!self & !Self::below(start)).first().map_or(256, u64::from);
+            self = self & !Self::below(end);
+            Some(start..end)
+        })
     }
 
     /// Whether it has any of the sixteen numbers from `16 * group` on.

@@ -307,7 +307,7 @@ impl<Q: Queue> Store for ShardStore<Q> {
         two: [&Snapshot; 2],
         blocks: Blocks,
     ) -> Vec<Blocks> {
-        self.volume(volume).written(blocks, two[0].index + 1..two[1].index + 1)
+        self.volume(volume).written(blocks, two)
     }
 
     fn held_alone(&self, volume: VolumeId, of: &Snapshot, from: Extent) -> (u64, Option<Extent>) {

@@ -171,7 +171,6 @@ fn since_marks_trims_of_zeros_in_any_extent_that_was_ever_written() {
 /// Neither changes a byte, so backups are right all the same.
 #[test]
 fn since_marks_a_write_of_the_same_bytes_and_a_trim_of_zeros() {
-    baton_known_bug::known_bug!("W21" fails with "a trim of zeros is not marked");
     let cluster = TestCluster::start();
     let api = &cluster.api;
     let mut live = disk(&api.vm("vm", "h1", &["disk"], GIB), "disk");

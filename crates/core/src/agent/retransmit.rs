@@ -285,6 +285,8 @@ impl<T> RetransmitQueue<T> {
 fn weight(op: &Op) -> usize {
     let data_bytes = match op {
         Op::Commit(Record::Write { blocks, .. }) | Op::Read { blocks, .. } => blocks.bytes(),
+        Op::Commit(Record::Zero { blocks, .. }) => blocks.range_weight(),
+        Op::Allocation { blocks, .. } | Op::Changes { blocks, .. } => blocks.runs_bytes_max(),
         _ => 0,
     };
     REQUEST_BYTES as usize + data_bytes

@@ -109,7 +109,7 @@ impl raft::Storage for Log {
             let weight = self.weight_after(low - 1) - self.weight_after(index);
             match self.allowance {
                 _ if !is_for_append => true,
-                0 => weight <= APPEND_BYTES_MAX && !self.is_write(index),
+                0 => (weight <= APPEND_BYTES_MAX || index == low) && !self.is_write(index),
                 allowance => weight <= allowance || index == low,
             }
         };

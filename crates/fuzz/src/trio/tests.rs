@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use baton_core::shard::Memory;
-use baton_proto::limits::FRAME_BYTES_MAX;
+use baton_proto::limits::{FRAME_BYTES_MAX, RANGE_BLOCKS_MAX};
 
 use super::*;
 
@@ -69,6 +69,29 @@ fn flood_with_claims(volume: VolumeId) -> Trio {
 #[test]
 fn an_owners_flood_of_claims_is_pushed_back() {
     assert!(!flood_with_claims(VOLUME).shards[0].accepts_host_input());
+}
+
+/// Each takes the shard up to a millisecond, whatever the host's own agent would have held back.
+#[test]
+fn a_shard_takes_only_a_turns_worth_of_long_trims_or_questions_at_once() {
+    let blocks = Blocks { first: 0, count: RANGE_BLOCKS_MAX as u32 };
+    let writer = |sequence| Writer { grant: GRANT, session: SESSION, sequence };
+    let trim = |sequence| Op::Commit(Record::Zero { writer: writer(sequence), blocks });
+    for op in [&trim as &dyn Fn(u64) -> Op, &|_| Op::Allocation { grant: GRANT, blocks }] {
+        let mut trio = Trio::new();
+        trio.ask(CONTROL, VOLUME, Op::Commit(Record::Grow { blocks: RANGE_BLOCKS_MAX }));
+        trio.run_ms(10);
+        let mut tag = 0;
+        while trio.shards[0].accepts_host_input() {
+            let (op, seen) = (op(tag), Stamp::default());
+            let request = Request { tag, volume: VOLUME, seen, relay: false, backlog_ms: 0, op };
+            trio.deliver(HOST, 0, Message::Request(request));
+            tag += 1;
+            assert!(tag < 200, "it takes more and more");
+        }
+        trio.run_ms(200);
+        assert!(trio.shards[0].accepts_host_input());
+    }
 }
 
 #[test]

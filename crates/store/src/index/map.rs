@@ -14,6 +14,7 @@ use std::ops::{AddAssign, Range, SubAssign};
 use std::sync::Arc;
 
 use baton_proto::{Extent, Index};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::page::PagePointer;
@@ -159,11 +160,29 @@ impl Map {
         extent: Extent,
         layers: Range<Layer>,
     ) -> impl Iterator<Item = (RowId, Bits)> {
-        let uppers = self.stacks.of(extent);
-        let count_below = |end| uppers.partition_point(|(layer, _)| *layer < end);
-        let uppers = uppers[count_below(layers.start)..count_below(layers.end)].iter().rev();
+        let uppers = self.stacks.of(extent, &layers).iter().rev().map(|it| (it.layer, it.held));
         let bottom = layers.contains(&BOTTOM).then_some((BOTTOM, Bits::ALL));
-        uppers.copied().chain(bottom).map(move |(layer, held)| (RowId::new(layer, extent), held))
+        uppers.chain(bottom).map(move |(layer, held)| (RowId::new(layer, extent), held))
+    }
+
+    /// The blocks that are not zeros in the highest of those rows that holds them.
+    pub fn data(&self, extent: Extent, layers: Range<Layer>) -> Bits {
+        let (mut data, mut rest) = (Bits::NONE, Bits::ALL);
+        for level in self.stacks.of(extent, &layers).iter().rev() {
+            (data, rest) = (data | (rest & level.held & level.data), rest & !level.held);
+            if rest.is_empty() {
+                return data;
+            }
+        }
+        let bottom = self.get(RowId::new(BOTTOM, extent)).filter(|_| layers.contains(&BOTTOM));
+        bottom.map_or(data, |it| data | (rest & it.row.data))
+    }
+
+    /// Those of these extents that have a row in any of the layers. More layers take no longer.
+    pub fn extents_among(&self, layers: Range<Layer>, range: Range<Extent>) -> RoaringBitmap {
+        let bottom = if layers.contains(&BOTTOM) { range.clone() } else { 0..0 };
+        let bottom: RoaringBitmap = self.extents_in(BOTTOM, bottom).collect();
+        bottom | self.stacks.extents(range, layers).collect::<RoaringBitmap>()
     }
 
     /// Those that have rows, from this one on.
@@ -194,7 +213,7 @@ impl Map {
         let mut extent = ExtentMut { row: &mut rows[at], held, deltas, start, count, logged };
         let result = change(&mut extent);
         if row.layer() != BOTTOM {
-            self.stacks.set(row, *extent.held);
+            self.stacks.set(row, *extent.held, extent.row.data);
         }
         let after = extent.as_ref().tally_without_logged();
         self.tally += after;
@@ -218,7 +237,8 @@ impl Map {
         for (within, extent) in chunk.extents() {
             self.tally += extent.tally();
             if number.layer() != BOTTOM {
-                self.stacks.set(RowId::new(number.layer(), number.extent() + within), *extent.held);
+                let row = RowId::new(number.layer(), number.extent() + within);
+                self.stacks.set(row, *extent.held, extent.row.data);
             }
         }
         self.chunks.insert(number, chunk);

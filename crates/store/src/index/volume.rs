@@ -13,7 +13,8 @@ use baton_core::store::Vote;
 use baton_proto::limits::EXTENT_BLOCKS;
 use baton_proto::peer::Gaps;
 use baton_proto::planted::Bug;
-use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, SnapshotId, State, union};
+use baton_proto::{Blocks, Entry, Extent, Index, Outcome, Record, Snapshot, SnapshotId};
+use baton_proto::{State, union};
 use bytes::Bytes;
 use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
@@ -222,12 +223,38 @@ impl Volume {
 
     /// Runs that cover all of `blocks` that may be other than zeros, in the versions before `end`.
     pub fn allocated(&self, blocks: Blocks, end: Index) -> Vec<Blocks> {
-        self.runs(blocks, 0..end, |extent| self.data(extent, 0..end))
+        let choose =
+            |it| if self.may_lack(it, &(0..end)) { Bits::ALL } else { self.data(it, 0..end) };
+        runs(blocks, self.known_extents(extents_of(blocks), 0..end), choose)
     }
 
-    /// Runs that cover all of `blocks` that were written or trimmed in some spans above the first.
-    pub fn written(&self, blocks: Blocks, versions: Range<Index>) -> Vec<Blocks> {
-        self.runs(blocks, versions.clone(), |extent| self.held(extent, versions.clone()))
+    /// Runs that cover all of `blocks` that were written or trimmed between two snapshots.
+    ///
+    /// No row holds a block that was zeros already when it was trimmed, but the state has each trim's
+    /// range. That may be too wide, so it counts only for blocks that are still zeros.
+    pub fn written(&self, blocks: Blocks, two: [&Snapshot; 2]) -> Vec<Blocks> {
+        let versions @ Range { end, .. } = &(two[0].index + 1..two[1].index + 1);
+        let trims = self.replica.state.snapshots.trimmed_between(two);
+        let mut extents = self.known_extents(extents_of(blocks), versions.clone());
+        for trim in &trims {
+            let (start, end) =
+                (trim.start.max(blocks.first.into()), trim.end.min(blocks.range().end));
+            extents.insert_range(
+                (start / EXTENT_BLOCKS) as Extent..end.div_ceil(EXTENT_BLOCKS) as Extent,
+            );
+        }
+        runs(blocks, extents, |extent| {
+            let first = u64::from(extent) * EXTENT_BLOCKS;
+            let near = trims[trims.partition_point(|trim| trim.end <= first)..].iter();
+            let near = near.take_while(|trim| trim.start < first + EXTENT_BLOCKS);
+            let trimmed = near.fold(Bits::NONE, |all, trim| all | Bits::of_range(trim, first));
+            let held = self.held(extent, versions.clone());
+            match () {
+                () if self.may_lack(extent, versions) => Bits::ALL,
+                () if trimmed.is_empty() || self.may_lack(extent, &(0..*end)) => held | trimmed,
+                () => held | (trimmed & !self.data(extent, 0..*end)),
+            }
+        })
     }
 
     /// At least those with data in the versions before `end`. It takes one pass over their rows.
@@ -386,6 +413,8 @@ impl Volume {
         });
     }
 
+    /// Blocks that are zeros already keep their versions, unless the extent may lack a write.
+    /// Otherwise a trim, which needs no room, could make the index grow without any data behind it.
     pub fn zero(&mut self, blocks: Blocks, version: Index, garbage: &mut Vec<Garbage>) {
         let mut known = self.known_extents(extents_of(blocks), ALL_VERSIONS);
         if Bug::TrimExposesOrigin.is_planted() {
@@ -393,7 +422,15 @@ impl Volume {
         }
         for extent in known {
             let row = self.row_for(extent, version);
-            let is_whole = within(blocks, extent).len() == EXTENT_BLOCKS as usize;
+            let trimmed = Bits::of_range(&blocks.range(), u64::from(extent) * EXTENT_BLOCKS);
+            let is_whole = trimmed == Bits::ALL;
+            let gaps_end = self.replica.flaws.gaps(extent).last().map(|gap| gap.end);
+            let may_lack = gaps_end.is_some_and(|end| end > self.trimmed_below(row));
+            let changed =
+                if may_lack { trimmed } else { trimmed & self.data(extent, ALL_VERSIONS) };
+            if changed.is_empty() && !(is_whole && self.map.get(row).is_some()) {
+                continue;
+            }
             if is_whole && self.map.extent(row).version() <= version {
                 self.edit(row, garbage, |extent, _, garbage| {
                     extent.drop_deltas(Bits::ALL);
@@ -402,12 +439,7 @@ impl Volume {
                     *extent.held = Bits::ALL;
                 });
             } else {
-                self.put(
-                    row,
-                    None,
-                    within(blocks, extent).map(|it| (it, Slot::zeros(version))),
-                    garbage,
-                );
+                self.put(row, None, changed.iter().map(|it| (it, Slot::zeros(version))), garbage);
             }
         }
     }
@@ -568,8 +600,8 @@ impl Volume {
     /// Those in `range` that some replica may have data for. The others have never been written,
     /// so zeroing them needs no record.
     fn known_extents(&self, range: Range<Extent>, versions: Range<Index>) -> RoaringBitmap {
-        let (mut known, flaws) =
-            (self.mapped_extents(range.clone(), versions), &self.replica.flaws);
+        let Replica { layers, flaws, .. } = &self.replica;
+        let mut known = self.map.extents_among(layers.range(versions), range.clone());
         known.extend(flaws.extents().range(range.clone()).chain(flaws.unfilled().range(range)));
         known
     }
@@ -579,6 +611,14 @@ impl Volume {
         layers.flat_map(|layer| self.map.extents_in(layer, range.clone())).collect()
     }
 
+    /// For a row that does not exist yet: the version at which the one that it would hide was trimmed
+    /// whole, or else 0. No gap before that can hide anything.
+    fn trimmed_below(&self, row: RowId) -> Index {
+        let top = self.rows(row.extent(), ALL_VERSIONS).next().filter(|(top, _)| *top < row);
+        let trimmed = top.filter(|(_, it)| it.row.page.is_none() && *it.held == Bits::ALL);
+        trimmed.map_or(0, |(_, it)| it.row.version)
+    }
+
     fn may_lack(&self, extent: Extent, versions: &Range<Index>) -> bool {
         let gaps = self.replica.flaws.gaps(extent);
         gaps.iter().any(|gap| gap.start < versions.end && versions.start < gap.end)
@@ -586,33 +626,13 @@ impl Volume {
 
     /// The blocks whose highest version in these spans is not zeros.
     fn data(&self, extent: Extent, versions: Range<Index>) -> Bits {
-        let shares = self.holders(extent, Bits::ALL, versions);
-        shares.fold(Bits::NONE, |all, (row, share)| all | (share & self.map.extent(row).row.data))
+        self.map.data(extent, self.replica.layers.range(versions))
     }
 
     fn held(&self, extent: Extent, versions: Range<Index>) -> Bits {
-        self.rows(extent, versions).fold(Bits::NONE, |all, (_, it)| all | *it.held)
-    }
-
-    /// Those of `blocks` that are chosen, and all of each extent that may lack one of the versions.
-    fn runs(
-        &self,
-        blocks: Blocks,
-        versions: Range<Index>,
-        choose: impl Fn(Extent) -> Bits,
-    ) -> Vec<Blocks> {
-        let mut runs = Vec::<Blocks>::new();
-        for extent in self.known_extents(extents_of(blocks), versions.clone()) {
-            let chosen = if self.may_lack(extent, &versions) { Bits::ALL } else { choose(extent) };
-            for block in within(blocks, extent).filter(|block| chosen.contains(*block)) {
-                let first = extent * EXTENT_BLOCKS as u32 + u32::from(block);
-                match runs.last_mut() {
-                    Some(run) if run.range().end == u64::from(first) => run.count += 1,
-                    _ => runs.push(Blocks { first, count: 1 }),
-                }
-            }
-        }
-        runs
+        let rows = self.map.stack(extent, self.replica.layers.range(versions));
+        let rows = rows.filter(|(row, _)| row.layer() != BOTTOM || self.map.get(*row).is_some());
+        rows.fold(Bits::NONE, |all, (_, held)| all | held)
     }
 }
 
@@ -719,6 +739,22 @@ pub fn within(blocks: Blocks, extent: Extent) -> impl ExactSizeIterator<Item = u
     let start = u64::from(extent) * EXTENT_BLOCKS;
     let clamp = |block: u64| block.saturating_sub(start).min(EXTENT_BLOCKS) as u16;
     (clamp(blocks.range().start)..clamp(blocks.range().end)).map(|block| block as u8)
+}
+
+/// Those of `blocks` that are chosen in each of these extents.
+fn runs(blocks: Blocks, extents: RoaringBitmap, choose: impl Fn(Extent) -> Bits) -> Vec<Blocks> {
+    let mut runs = Vec::<Blocks>::new();
+    for extent in extents {
+        let start = u64::from(extent) * EXTENT_BLOCKS;
+        for run in (choose(extent) & Bits::of_range(&blocks.range(), start)).runs() {
+            let (first, count) = (start + run.start, (run.end - run.start) as u32);
+            match runs.last_mut() {
+                Some(last) if last.range().end == first => last.count += count,
+                _ => runs.push(Blocks { first: first as u32, count }),
+            }
+        }
+    }
+    runs
 }
 
 fn extents_of(blocks: Blocks) -> Range<Extent> {

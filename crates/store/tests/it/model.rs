@@ -183,9 +183,22 @@ impl Volume {
         let new: Vec<_> = match &entry.record {
             Record::Write { blocks, payload, .. } => blocks.range().zip(fills(payload)).collect(),
             Record::Zero { blocks, .. } => {
-                let known: Vec<_> = (0..EXTENTS).map(|extent| self.is_known(extent)).collect();
-                let known = |block: &u64| known[(block / EXTENT_BLOCKS) as usize];
-                blocks.range().filter(known).map(|block| (block, 0)).collect()
+                // A block that is zeros keeps its version, unless its extent has a gap or goes whole.
+                let changes_all = |extent: Extent| {
+                    let mut all = extent * 256..(extent + 1) * 256;
+                    let is_replaced = |block: u32| {
+                        blocks.range().contains(&block.into())
+                            && self.version(block).0 <= entry.stamp.index
+                    };
+                    self.missing.iter().any(|(gapped, _)| *gapped == extent)
+                        || (self.is_known(extent) && all.all(is_replaced))
+                };
+                let changes_all: Vec<_> = (0..EXTENTS).map(changes_all).collect();
+                let changes = |block: &u64| {
+                    changes_all[(block / EXTENT_BLOCKS) as usize]
+                        || self.version(*block as u32).1 != Some(0)
+                };
+                blocks.range().filter(changes).map(|block| (block, 0)).collect()
             }
             _ => Vec::new(),
         };

@@ -97,7 +97,7 @@ impl Volume {
         check(&mut self.rig, &self.writes, true);
     }
 
-    /// Allocation, changes and space are exact. Only a trim of what was never written may go unsaid.
+    /// Allocation, changes and space are exact.
     fn check_counts(&self) {
         let (store, snapshots) = (&self.rig.store, self.snapshots());
         let numbers = |runs: Vec<Blocks>| Vec::from_iter(runs.into_iter().flat_map(Blocks::range));
@@ -115,10 +115,8 @@ impl Volume {
 
             let Some(before) = before else { continue };
             let told = numbers(store.written_between(VOLUME, [before, snapshot], ALL));
-            let old = self.as_of(start);
-            for (block, (version, fill)) in &blocks {
-                let is_idle_trim = *fill == 0 && old.get(block).is_none_or(|it| it.1 == 0);
-                assert!(told.contains(block) == (*version > start) || is_idle_trim, "{block}");
+            for (block, (version, _)) in &blocks {
+                assert_eq!(told.contains(block), *version > start, "{block}");
             }
             assert!(told.iter().all(|block| blocks[block].0 > start));
         }
@@ -184,6 +182,33 @@ fn check(rig: &mut Rig, writes: &[Write], is_whole: bool) {
                 assert_eq!(fills(&found.unwrap()), Vec::from_iter(expected), "{snapshot:?}");
             }
         }
+    }
+}
+
+/// There are more of them than the state has room for, so it takes in the blocks between some.
+#[test]
+fn very_many_trims_are_all_marked_as_changes_on_any_replica_and_mark_no_data_that_is_unchanged() {
+    let (mut volume, mut follower) = (Volume::new(Rig::tiny()), Rig::tiny());
+    let one = |first| Blocks { first, count: 1 };
+    (0..64).for_each(|at| volume.write(one(3 * at + 1)));
+    volume.take();
+    (0..200).for_each(|at| volume.trim(one(3 * at)));
+    let between = volume.take();
+    (200..600).for_each(|at| volume.trim(one(3 * at)));
+    volume.take();
+    volume.delete(between);
+    volume.catch_up(&mut follower);
+    volume.repair(&mut follower, usize::MAX);
+    let snapshots = volume.snapshots();
+    for mut rig in [volume.rig, follower] {
+        let all = Blocks { first: 0, count: 1800 };
+        rig.store.sync();
+        rig.flush();
+        let told =
+            rig.lose_power().store.written_between(VOLUME, [&snapshots[0], &snapshots[1]], all);
+        let is_told = |block| told.iter().any(|run| run.range().contains(&block));
+        assert!((0..600).all(|at| is_told(3 * at)), "a trim is not marked");
+        assert!(!(0..64).any(|at| is_told(3 * at + 1)), "data that has not changed is marked");
     }
 }
 
