@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_core::agent::{self, Agent};
 use baton_daemon::ClusterVersion;
@@ -24,6 +25,8 @@ use crate::{Config, Error};
 /// How the other threads say that they have something for this one.
 const WAKER: Token = Token(0);
 const EVENTS_PER_TURN: usize = 256;
+/// How often the list of nodes is brought up to date while the agent searches for a volume.
+const CENSUS_INTERVAL: Duration = Duration::from_millis(150);
 
 pub struct Server {
     poll: Poller,
@@ -34,6 +37,7 @@ pub struct Server {
     exports: Exports,
     metrics: Metrics,
     monitor: Monitor,
+    census_at: Time,
 }
 
 impl Server {
@@ -83,8 +87,9 @@ impl Server {
         endpoint.await_revocations(baton_net::now());
         agent.turn(baton_net::now());
         let events = Events::with_capacity(EVENTS_PER_TURN);
+        let census_at = Time(0);
         let mut server =
-            Self { poll, events, endpoint, agent, frontend, exports, metrics, monitor };
+            Self { poll, events, endpoint, agent, frontend, exports, metrics, monitor, census_at };
         server.send(baton_net::now());
         Ok(server)
     }
@@ -99,6 +104,11 @@ impl Server {
             self.handle_network(now, event);
         }
         self.frontend.receive(now, &mut self.agent);
+        self.agent.set_informed(self.endpoint.is_informed());
+        if self.agent.is_searching() && self.census_at <= now {
+            self.census_at = now + CENSUS_INTERVAL;
+            self.agent.set_fleet(self.endpoint.take_census());
+        }
         self.agent.turn(now);
         while let Some(event) = self.agent.poll_event() {
             match event {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
-use baton_proto::admin::{CatalogMark, Listing, Recollection, SignedRevocations};
+use baton_proto::admin::{CatalogMark, Listing, NodeMode, Recollection, SignedRevocations};
 use baton_proto::{Identity, NodeId, Role, ShardId, UnknownVersion, Version, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -17,6 +17,8 @@ use tracing::warn;
 /// How often a mark is saved while it only rises. It is needed on disk only if the node restarts
 /// and the controllers have lost their own marks too.
 const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Far more nodes than any cluster has, so that a hostile one can't fill a host's memory.
+const RUMOURS_MAX: usize = 1 << 14;
 
 /// Begins the file, since version 18.
 const MAGIC: &[u8] = b"BatonDir";
@@ -49,6 +51,9 @@ struct Contents {
     /// The revocations of which a peer has shown proof.
     #[serde(skip)]
     proven: BTreeSet<Identity>,
+    /// What shards have told a host of the nodes, where that is not as a controller listed it.
+    #[serde(skip)]
+    rumours: BTreeMap<NodeId, Listing>,
     /// Rises with each change.
     #[serde(skip)]
     revision: u64,
@@ -83,12 +88,43 @@ impl Directory {
     }
 
     pub fn address(&self, shard: ShardId) -> Option<SocketAddr> {
-        let first = self.contents().nodes.get(&shard.node)?.address;
+        let contents = self.contents();
+        let first = match (contents.nodes.get(&shard.node), contents.rumours.get(&shard.node)) {
+            // Either may be the older, and the certificate shows who has answered.
+            (Some(_), Some(rumour)) if crate::entropy().is_multiple_of(2) => rumour.address,
+            (listed, rumour) => listed.or(rumour)?.address,
+        };
         Some(SocketAddr::new(first.ip(), first.port().checked_add(shard.index)?))
     }
 
     pub fn node_name(&self, node: NodeId) -> Option<String> {
         self.contents().nodes.get(&node).map(|listing| listing.node_name.clone())
+    }
+
+    /// The nodes that may hold replicas, each with its number of shards.
+    pub(crate) fn fleet(&self) -> BTreeMap<NodeId, u16> {
+        let (contents, mut fleet) = (self.contents(), BTreeMap::new());
+        let all = contents.nodes.values().chain(contents.rumours.values());
+        for listing in all.filter(|it| it.site.mode != NodeMode::Removed) {
+            let shards: &mut u16 = fleet.entry(listing.node).or_default();
+            *shards = listing.site.shards.max(*shards);
+        }
+        fleet
+    }
+
+    pub(crate) fn listings(&self) -> Vec<Listing> {
+        self.contents().nodes.values().cloned().collect()
+    }
+
+    /// They are never saved, and are dropped once a controller is heard.
+    pub(crate) fn note_rumours(&self, listings: Vec<Listing>) {
+        let mut contents = self.contents();
+        for listing in listings {
+            let is_news = contents.nodes.get(&listing.node) != Some(&listing);
+            if is_news && !contents.is_informed && contents.rumours.len() < RUMOURS_MAX {
+                contents.rumours.insert(listing.node, listing);
+            }
+        }
     }
 
     /// It changes whenever the contents do.
@@ -112,6 +148,7 @@ impl Directory {
     pub(crate) fn set_informed(&self, is_informed: bool) {
         let mut contents = self.contents();
         contents.is_informed = is_informed;
+        contents.rumours.retain(|_, _| !is_informed);
         contents.revision += 1;
     }
 

@@ -7,6 +7,7 @@
 //! ```
 
 mod admit;
+mod fleet;
 mod pushback;
 mod renew;
 mod revocations;
@@ -104,6 +105,8 @@ struct Line {
     watch: watch::Watch,
     pushback: pushback::Pushback,
     briefing: revocations::Briefing,
+    /// When a host last asked for the directory on it.
+    directory_asked_at: Option<Time>,
     /// Whether it is in a queue to be read, and in the one to be written.
     to_read: bool,
     to_write: bool,
@@ -496,6 +499,12 @@ impl Endpoint {
                 directory.keep_signed(*list);
             }
             (_, Message::Admin(Revocations(_)), _) => {}
+            (Party::Host(_), Message::Admin(AdminMessage::WantsDirectory), _) => {
+                self.show_directory(from);
+            }
+            (Party::Shard(_), Message::Admin(Directory(listings)), _) => {
+                self.hear_rumours(from, listings);
+            }
             // The shard that relays it may not have heard yet.
             (_, Message::Peer(PeerMessage::Relay { origin, .. }), _)
                 if self.revocations.shuts_out(origin) => {}

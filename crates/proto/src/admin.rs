@@ -36,6 +36,7 @@ pub enum AdminMessage {
         may_be_old: bool,
     },
     /// From a controller: where shards listen. It adds to what the member knows.
+    /// From a shard it is hearsay, which counts only while no controller is heard.
     Directory(Vec<Listing>),
     /// From a controller: members that are shut out for good. It adds to what the member knows.
     Revoked(Vec<Identity>),
@@ -75,6 +76,8 @@ pub enum AdminMessage {
     CatalogMark(CatalogMark),
     /// From a controller: the member has been told of every revocation, and will be of later ones.
     Welcomed,
+    /// From a host that searches for a volume, to a shard, which answers with its `Directory`.
+    WantsDirectory,
     /// From a controller, ahead of each `Revoked`. A shard shows it to whoever connects.
     Revocations(Box<SignedRevocations>),
 }

@@ -190,11 +190,12 @@ fn a_full_node_gives_replicas_to_an_empty_one_and_a_full_cluster_takes_no_volume
 }
 
 /// Starts a node that the cluster has never heard of, in n1's rack, as an operator would.
-fn add_node(cluster: &TestCluster, name: &str) -> Background {
+pub fn add_node(cluster: &TestCluster, name: &str) -> Background {
     let (dir, first) = (cluster.dir().display(), cluster.process("n1").entry());
     let issue = format!("--authority {dir}/authority --out {dir}/credentials/{name}");
     cluster.baton(&format!("cert issue node {name} {issue}")).ok();
     let [a, b, c, d] = first.address.octets();
+    let d = d + name[1..].parse::<u8>().unwrap();
     let config = fs::read_to_string(first.argv.last().unwrap()).unwrap();
     let config = config
         .replace("n1\"", &format!("{name}\""))

@@ -140,6 +140,7 @@ impl Endpoint {
             watch: Watch::default(),
             pushback: Default::default(),
             briefing: Default::default(),
+            directory_asked_at: None,
             to_read: false,
             to_write: false,
         });

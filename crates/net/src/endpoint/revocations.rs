@@ -107,6 +107,11 @@ impl Endpoint {
         (revocations.steps_left, revocations.step_at) = (WAITING_STEPS + ASKING_STEPS, now + STEP);
     }
 
+    /// Whether a fit controller is keeping this endpoint up to date.
+    pub fn is_informed(&self) -> bool {
+        self.revocations.informed_until.is_some()
+    }
+
     /// Closes a member's connections, and refuses it from now on.
     pub fn revoke(&mut self, member: Identity) {
         self.take_revocations(vec![member]);
