@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
 
 const MIB: u64 = 1 << 20;
 
@@ -11,8 +11,10 @@ pub const SECTOR_BYTES: u64 = 512;
 /// The longest read or write that a client may submit.
 pub const IO_BYTES_MAX: u64 = 32 * MIB;
 
-/// What all disks together hold of their clients' requests, give or take one request each.
+/// What the disks that are being served hold of their clients' requests, give or take one request each.
 pub const AGENT_WINDOW_BYTES: u64 = 32 * MIB;
+/// The most that one message carries. A longer request is cut into pieces.
+pub const PIECE_BYTES: u64 = IO_BLOCKS_MAX * BLOCK_BYTES as u64;
 /// What a request takes of a window besides its data, so that it also bounds their number.
 pub const REQUEST_BYTES: u64 = BLOCK_BYTES as u64;
 

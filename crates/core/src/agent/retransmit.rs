@@ -21,7 +21,7 @@ use super::Context;
 use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES};
 use super::route::{Leg, Route};
 use crate::flow::{Credit, Memory, PATIENCE_MAX};
-use crate::tuning::LASTING;
+use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// A request that has no final answer yet, with the sender's note of what it is for.
 pub struct Flight<T> {
@@ -63,6 +63,8 @@ pub struct RetransmitQueue<T> {
     /// The oldest flight, and since when it has been the oldest or was last asked about.
     oldest: (u64, Time),
     round_began_at: Time,
+    /// When it last had a final answer, or was last empty.
+    moved_at: Time,
 }
 
 impl<T> RetransmitQueue<T> {
@@ -85,6 +87,7 @@ impl<T> RetransmitQueue<T> {
             never_sent: first,
             oldest: (0, cx.now),
             round_began_at: cx.now,
+            moved_at: cx.now,
         }
     }
 
@@ -95,6 +98,15 @@ impl<T> RetransmitQueue<T> {
 
     pub fn set_backlogged_since(&mut self, since: Time) {
         self.backlogged_since = since;
+    }
+
+    pub fn flight_bytes(&self) -> u64 {
+        self.flight_bytes as u64
+    }
+
+    /// Whether it has long had no final answer, and so waits for more than its turn.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        !self.flights.is_empty() && now - self.moved_at >= STUCK_AFTER
     }
 
     pub fn held_bytes(&self) -> u64 {
@@ -134,6 +146,9 @@ impl<T> RetransmitQueue<T> {
     /// Sends what is due, and says when to call again.
     pub fn dispatch(&mut self, cx: &mut Context) -> Option<Time> {
         let oldest = self.flights.front()?.number;
+        if oldest >= self.never_sent && self.oldest.0 != oldest {
+            self.moved_at = cx.now;
+        }
         if self.oldest.0 != oldest {
             self.oldest = (oldest, cx.now);
         }
@@ -173,6 +188,7 @@ impl<T> RetransmitQueue<T> {
             return None;
         }
         self.route.note_progress();
+        self.moved_at = now;
         self.time(cx, from, reply, &self.flights[position]);
         let flight = self.remove(position);
         // The answer to a resend may be the answer to any copy, and so times nothing.

@@ -56,6 +56,29 @@ fn stuck_volumes_are_pushed_back_and_leave_room_for_others() {
     assert!(story.agent.accepts(key(21)));
 }
 
+/// How much of such writes the disk takes before any is answered.
+fn room_bytes(story: &mut Story, volume: u64, length: u64) -> u64 {
+    let before = story.agent.stats().window_bytes;
+    while story.agent.accepts(key(volume)) {
+        story.write(volume, 0, length, 1);
+    }
+    story.agent.stats().window_bytes - before
+}
+
+#[test]
+fn many_long_writes_and_many_stuck_disks_leave_another_all_the_room_that_it_has_alone() {
+    let alone = room_bytes(&mut Story::owner(1), 1, 64 * KIB);
+    let mut story = Story::owner(13);
+    let data = Bytes::from(vec![1; 32 * MIB as usize]);
+    (2..=13).for_each(|it| _ = story.submit(it, Io::Write { offset: 0, data: data.clone() }));
+    assert_eq!(room_bytes(&mut story, 1, 64 * KIB), alone);
+
+    let mut story = Story::owner(41);
+    (2..=41).for_each(|volume| _ = room_bytes(&mut story, volume, 64 * KIB));
+    story.wait_ms(3500);
+    assert_eq!(room_bytes(&mut story, 1, 64 * KIB), alone);
+}
+
 #[test]
 fn a_huge_write_goes_out_a_window_at_a_time_and_shares_it_with_reads() {
     let mut story = Story::owner(1);
