@@ -39,6 +39,9 @@ def parse_options():
     add("--seed", type=int, default=random.randrange(10**6), help="default: a random one")
     add("--dir", type=Path, help="where to make the run's folder, which is kept if it fails")
     add("--keep", action="store_true", help="keep the record and the logs of a pass too")
+    # It checks more of the promises (check/README.md); how many more bugs it finds was not measured.
+    # It is off since it takes about ten cores and 10 GB of disk. Turn it on for long runs on a
+    # machine that has those to spare, as in journal/independent-check.md.
     add("--heavy", action="store_true", help="add six busy VMs, a tenant and more faults")
     add("--fill-mib", type=int, default=1024, help="the image that --heavy copies in first")
     add("--vms", type=int, default=6)

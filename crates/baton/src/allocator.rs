@@ -1,5 +1,9 @@
 //! The allocator's settings. By default it keeps a process small, which suits host agents. A node
 //! trades memory for speed.
+//!
+//! So huge pages are off in the other roles. They would grow an idle agent from 11 MiB to 18
+//! (journal/node-memory.md), and gained agents nothing that could be measured (journal/the-tail.md).
+//! No case is known that is worth `MIMALLOC_ALLOW_THP=2` there.
 
 use std::env;
 use std::os::unix::process::CommandExt;

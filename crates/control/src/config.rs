@@ -38,6 +38,10 @@ pub struct Config {
     pub read_tokens: Tokens,
     /// The URLs of etcd's members. With none, the catalog is embedded, and this is the cluster's
     /// only controller.
+    ///
+    /// With etcd, attaching and migrating outlive a controller's machine. It is off since it is
+    /// another service to run, and slower: 625 migrations a second against 1,573 on one machine
+    /// (journal/catalog.md). Use it where those calls can't wait for a controller to be brought back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub etcd: Vec<String>,
     /// For an `https` etcd: a folder like `credentials`, from etcd's authority. That can't be the

@@ -26,6 +26,10 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub socket_group: Option<String>,
     /// Also present each attached volume as a kernel block device. See docs/OPENSTACK.md.
+    ///
+    /// Nova can then use the volumes, since it takes no NBD socket. Its speed was not measured. It
+    /// is off since it needs the nbd driver of Linux 5.14 and the right to configure it, and QEMU
+    /// needs neither. Turn it on for hosts that Nova manages (journal/block-devices.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub devices: bool,
     /// The longest wait that it spins through, while all of its waits are short. The default is

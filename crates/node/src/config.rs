@@ -25,6 +25,11 @@ pub struct Config {
     /// How many shards it runs, each on a thread of its own. It can change at a restart.
     pub cores: u16,
     /// The CPU that each shard keeps to. Without it they go wherever the kernel puts them.
+    ///
+    /// In one run it cut the read p99 from 3.8 to 3.0 ms, and left the write p99 as it was
+    /// (journal/the-tail.md). It is off since only the operator knows which CPUs are free, and a
+    /// shard that can't leave a busy one loses its targets (journal/storm.md). Set it where all
+    /// other work is kept off those CPUs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
     /// The longest wait that a shard spins through, while all of its waits are short. The default is
@@ -37,6 +42,10 @@ pub struct Config {
     pub data: PathBuf,
     /// A folder outside `data` that outlives the process, and not the machine's boot. With it a
     /// restart can prove that the drives have lost nothing. Without it, each counts as a reboot.
+    ///
+    /// So with it a restart beside an absent node does not wait for that node; no speed was measured
+    /// (journal/bug-L1-old-disks.md). It has no default since a folder that outlived a boot would
+    /// vouch for old drives. Always set it, under `/run`, as `baton init` and `baton join` do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub runtime: Option<PathBuf>,
     /// The folders or raw block devices that hold the replicas. The default is one folder in `data`.
@@ -47,6 +56,10 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<u64>,
     /// Lets anyone who can reach the metrics port slow or fail its drives. For tests only.
+    ///
+    /// It gains tests a slow or failing drive, and no speed; none was measured. It is off since
+    /// that port asks for no credentials. Turn it on only in a cluster whose data may be thrown
+    /// away. It has no journal entry of its own; journal/health.md has runs with slow drives.
     #[serde(default)]
     pub fault_injection: bool,
 }

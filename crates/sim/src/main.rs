@@ -41,6 +41,9 @@ struct Setup {
     #[arg(long, value_parser = parse_bug)]
     plant: Option<Bug>,
     /// One shard to a node and one node to a rack, as for tests/failed-flat-seeds.txt
+    // This and the next replay old failures in the smaller worlds that showed them. They are off
+    // since those worlds reach fewer bugs; no gain in speed was measured. Turn them on for the
+    // seeds of those files (journal/simulated-racks.md, journal/simulator.md).
     #[arg(long)]
     flat: bool,
     /// Take no snapshots, as in the second run of tests/failed-seeds.txt

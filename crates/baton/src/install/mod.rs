@@ -39,6 +39,8 @@ pub struct Init {
     #[arg(long = "as", value_name = "ROLES", value_delimiter = ',')]
     roles: Vec<Role>,
     /// Keep the catalog in etcd, on each controller's machine, so that there can be several
+    // What it gains and costs, and so why it is off: `etcd` in the controller's `Config`, and
+    // journal/catalog.md.
     #[arg(long)]
     etcd: bool,
     #[command(flatten)]

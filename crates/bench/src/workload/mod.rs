@@ -54,6 +54,10 @@ pub struct Shape {
     /// The controller's. By default it outlasts any run, so that nothing is balanced.
     pub hold_down_s: Option<u64>,
     /// No shard is given a CPU of its own, so that the run can share a busy machine.
+    ///
+    /// Beside heavy builds, a storm changed no target with it, and over a thousand without
+    /// (journal/storm.md). It is off since on a quiet machine it costs some of the tail: a read p99
+    /// of 3.8 ms against 3.0 (journal/the-tail.md). Turn it on for runs beside other work.
     #[serde(default)]
     pub share_cpus: bool,
 }
