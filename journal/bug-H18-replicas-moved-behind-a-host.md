@@ -5,6 +5,8 @@
 An agent was down, or cut off, while all three of a volume's replicas moved. Its VM's I/O was then neither answered nor refused: for as long as no controller was in
 reach, and for the source of a switched migration until the finish.
 
+The review of the host found it.
+
 ## Cause
 
 An agent asked only the shards that it knew. One that had given up its replica knew nothing of the volume, and may have been switched off. No controller tells a switched migration's source of placements.

@@ -5,6 +5,8 @@
 Beside one write of 32 MiB that waited for a majority, or for its volume's limit, another VM's queue of small writes took 14.7 s, and not 0.2.
 A write of 16 MiB whose acknowledgement a switch held also stopped its own disk's reads.
 
+The review of the host found it.
+
 ## Cause
 
 A disk may hold half of what is free in the agent's window of 32 MiB. Every request was charged in full until it was answered, whatever it waited for.

@@ -115,6 +115,10 @@ impl Ownership {
         })
     }
 
+    pub(crate) fn has_released(&self, former: Generation) -> bool {
+        self.former.iter().any(|holder| holder.grant.generation == former && holder.released)
+    }
+
     /// Starts a session, which shuts out the writes of the one before. The sender must name that
     /// one, so that a delayed `Open` from an agent's earlier run can't displace a later run's.
     pub fn open(&mut self, grant: Grant, previous: Option<SessionId>, new: SessionId) -> Outcome {
@@ -156,7 +160,7 @@ impl Ownership {
         } else if self.knows(grant) {
             Outcome::Repeated
         } else {
-            Outcome::Fenced
+            self.turn_away(grant)
         }
     }
 

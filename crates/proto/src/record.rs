@@ -104,6 +104,8 @@ pub enum Record {
     ForgetEpochs {
         before: Index,
     },
+    /// Asks whether the migration that brought this grant has been finished. It changes nothing.
+    AskIfFinished(Grant),
 }
 
 /// What applying a record did. It is a function of the log alone.
@@ -136,6 +138,8 @@ pub enum Outcome {
     TooMany,
     /// The volume is still being filled from its origin. Try again later.
     Busy,
+    /// The grant owns the volume, and a controller has seen its claims on all of the VM's disks.
+    Finished,
 }
 
 impl Record {
@@ -145,7 +149,9 @@ impl Record {
             Self::Write { writer, .. }
             | Self::Zero { writer, .. }
             | Self::Marker { writer, .. } => Some(writer.grant),
-            Self::Open { grant, .. } | Self::Claim(grant) => Some(*grant),
+            Self::Open { grant, .. } | Self::Claim(grant) | Self::AskIfFinished(grant) => {
+                Some(*grant)
+            }
             _ => None,
         }
     }

@@ -196,6 +196,8 @@ impl State {
                 outcome
             }
             Record::Label(label) => self.labels.add(label),
+            Record::AskIfFinished(grant) if self.has_finished(*grant) => Outcome::Finished,
+            Record::AskIfFinished(_) => Outcome::Applied,
             &Record::ForgetEpochs { before } => {
                 self.epochs.drain(..self.epochs_to_forget(before));
                 Outcome::Applied
@@ -271,6 +273,13 @@ impl State {
             self.ownership.release_former_but(label.migration.as_ref().map(|it| it.source));
         }
         outcome
+    }
+
+    /// A controller releases a migration's source only once every disk has switched.
+    fn has_finished(&self, grant: Grant) -> bool {
+        let migration = self.labels.grant(grant.generation).and_then(|it| it.migration.as_ref());
+        self.ownership.owner.as_ref().is_some_and(|owner| owner.grant == grant)
+            && migration.is_some_and(|it| self.ownership.has_released(it.source))
     }
 
     fn revert(&mut self, snapshot: SnapshotId, generation: Generation) -> Outcome {

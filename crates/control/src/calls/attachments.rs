@@ -264,7 +264,8 @@ impl Controller {
             self.offer_and_claim(&volumes[usize::from(position)], label, is_connected)
         };
         let claims: Vec<_> = joining.map(claim).collect();
-        if try_join_all(claims).await?.contains(&Outcome::Fenced) {
+        let outcomes = try_join_all(claims).await?;
+        if outcomes.iter().any(|it| matches!(it, Outcome::Fenced | Outcome::Forgotten)) {
             return Err(Failure::Fenced(name.clone()));
         }
         let growing = generations(disks.iter().filter(|disk| disk.stage == DiskStage::Joining));

@@ -314,7 +314,7 @@ impl Handoff<'_> {
         let claim = Record::Claim(self.destination());
         match self.controller.targets.commit(&self.volumes[0], claim).await? {
             // It was withdrawn, or a salvage has lost its offer, a copy of which may yet arrive.
-            Outcome::Fenced => self.withdraw_lead().await,
+            Outcome::Fenced | Outcome::Forgotten => self.withdraw_lead().await,
             _ => Ok(Verdict::Switched),
         }
     }

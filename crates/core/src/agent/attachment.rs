@@ -14,6 +14,10 @@
 //! export is saved as claimed from then on. If a crash comes before that save, the agent merely
 //! repeats its claims.
 //!
+//! An agent that missed the end of the migration may still list a disk that has left the VM since.
+//! One that has forgotten the grant is passed over. One that has been deleted never answers, so after a
+//! while the others are asked whether the migration was finished.
+//!
 //! An exported snapshot is an attachment whose disks take no write, and so never claim anything.
 
 use baton_proto::admin::{CommandError, Export, ExportedSnapshot};
@@ -22,6 +26,7 @@ use baton_proto::{Grant, Time, VolumeId};
 
 use super::disk::{Claim, Disk};
 use super::{Context, Event, Standing, earliest};
+use crate::tuning::STUCK_AFTER;
 
 pub struct Attachment {
     name: String,
@@ -31,6 +36,8 @@ pub struct Attachment {
     snapshot: Option<ExportedSnapshot>,
     /// The switch is over, one way or the other.
     settled: bool,
+    /// When the disks were last asked whether the migration was finished.
+    asked_at: Time,
     /// The first is the lead volume.
     pub disks: Vec<Disk>,
 }
@@ -66,6 +73,7 @@ impl Attachment {
             snapshot,
             claimed: false,
             settled: false,
+            asked_at: Time(0),
             disks: Vec::new(),
         }
     }
@@ -81,7 +89,8 @@ impl Attachment {
                 None => Disk::new(cx, self.grant, &volume),
             };
             disk.update(cx, &volume);
-            if self.claimed && disk.claim != Claim::Refused {
+            // A refusal may have come from a disk that had left. Each volume's own fence still holds.
+            if self.claimed {
                 disk.claim = Claim::Committed;
             }
             self.disks.push(disk);
@@ -126,19 +135,32 @@ impl Attachment {
 
     fn advance_switch(&mut self, cx: &mut Context) {
         let disks = &mut self.disks;
-        if disks.iter().any(|disk| disk.claim == Claim::Refused) {
+        if disks.iter().any(|disk| disk.has_finished) {
+            disks.iter_mut().for_each(|disk| disk.claim = Claim::Committed);
+        }
+        if disks.iter().any(|disk| disk.is_claiming_in_vain(cx.now))
+            && cx.now - self.asked_at >= STUCK_AFTER
+        {
+            self.asked_at = cx.now;
+            disks.iter_mut().filter(|it| it.claim != Claim::Sent).for_each(Disk::ask_if_finished);
+        }
+        // No disk leaves a VM until its migration has ended on all of them, one way or the other.
+        let is_over = |disk: &Disk| matches!(disk.claim, Claim::Committed | Claim::Forgotten);
+        if disks.iter().any(|disk| disk.claim == Claim::Refused)
+            || disks.iter().all(|disk| disk.claim == Claim::Forgotten)
+        {
             for disk in disks {
                 disk.claim = Claim::Refused;
                 disk.jobs.void_acknowledgements(cx);
             }
             self.settled = true;
-        } else if disks.iter().all(|disk| disk.claim == Claim::Committed) {
+        } else if disks.iter().all(is_over) {
             disks.iter_mut().for_each(|disk| disk.jobs.release_acknowledgements(cx));
             self.settled = true;
             if !std::mem::replace(&mut self.claimed, true) {
                 cx.events.push_back(Event::ExportChanged(self.grant.generation));
             }
-        } else if disks[0].claim == Claim::Committed {
+        } else if is_over(&disks[0]) {
             disks.iter_mut().for_each(Disk::send_claim);
         } else if disks.iter().any(Disk::wants_to_write) {
             disks[0].send_claim();

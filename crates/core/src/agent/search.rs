@@ -75,7 +75,8 @@ impl Search {
             }
             for shard in over.into_iter().filter(is_up) {
                 let count = self.fleet.get(&shard.node).filter(|_| shard.index == 0);
-                let others = (1..count.copied().unwrap_or(0)).map(|index| ShardId { index, ..shard });
+                let others =
+                    (1..count.copied().unwrap_or(0)).map(|index| ShardId { index, ..shard });
                 others.for_each(|other| self.unasked.push_front(other));
                 reached.push(shard);
             }

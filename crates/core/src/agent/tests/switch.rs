@@ -127,3 +127,52 @@ fn a_controller_that_finishes_the_switch_releases_the_acknowledgements() {
     story.export_again();
     assert!(story.is_acknowledged(write));
 }
+
+/// The volume goes to another VM, which migrates so often that our grant is forgotten.
+fn pass_on(story: &mut Story, volume: u64) {
+    for generation in 10..12 + baton_proto::limits::FORMER_MAX as u64 {
+        let grant = Grant { generation: Generation(generation), host: HostId(9) };
+        story.commit(volume, &Record::Offer(grant));
+        story.commit(volume, &Record::Claim(grant));
+    }
+}
+
+#[test]
+fn a_disk_that_left_the_vm_long_ago_fences_no_other() {
+    for (left, stayed) in [(1, 2), (2, 1)] {
+        let mut story = Story::destination(2);
+        story.commit_on_all(&Record::Claim(GRANT));
+        pass_on(&mut story, left);
+        let write = story.write(stayed, 0, 4 * KIB, 7);
+        story.serve_all();
+        assert!(story.is_acknowledged(write));
+        let late = story.write(left, 512, 512, 7);
+        story.serve_all();
+        assert_eq!(story.result(late), Some(Err(IoError::Fenced)));
+    }
+}
+
+#[test]
+fn a_lead_that_left_the_vm_long_ago_does_not_undo_an_abort() {
+    let mut story = Story::destination(2);
+    story.commit_on_all(&Record::Withdraw(GRANT.generation));
+    pass_on(&mut story, 1);
+    let write = story.write(2, 0, 4 * KIB, 7);
+    story.serve_all();
+    assert_eq!(story.result(write), Some(Err(IoError::Fenced)));
+    assert!(!story.agent.exported(GRANT.generation).unwrap().claimed);
+}
+
+#[test]
+fn a_controllers_word_that_the_switch_is_complete_lifts_another_disks_refusal() {
+    let mut story = Story::destination(2);
+    story.write(1, 0, 4 * KIB, 7);
+    story.serve();
+    story.answer_one(0, Answer::Refused(Refusal::Fenced));
+    story.export.claimed = true;
+    story.export.volumes.pop();
+    story.export_again();
+    let write = story.write(1, 0, 4 * KIB, 7);
+    story.serve_all();
+    assert!(story.is_acknowledged(write));
+}
