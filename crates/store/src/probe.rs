@@ -17,6 +17,9 @@ use crate::io::{Finished, Purpose};
 use crate::layout::{DriveId, DriveNumber, Slab, header};
 
 const INTERVAL: Duration = Duration::from_millis(100);
+/// How long a lapsed drive is still reported as failing once it works. After an outage of many nodes'
+/// drives, the first to recover must not justify the write-off of one that has yet to be probed.
+const PROBATION: Duration = Duration::from_millis(500);
 
 /// A mark as a drive has it.
 #[derive(Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub struct StoredMark {
 
 pub struct Probes {
     drives: BTreeMap<DriveNumber, Probe>,
+    /// The drives that it has reported as lapsed, each with the end of its probation if it works.
+    lapsed: BTreeMap<DriveNumber, Option<Time>>,
     next_at: Time,
     /// What opening has made of the old marks is recorded by here. They are the evidence till then.
     opened: Position,
@@ -49,6 +54,7 @@ impl Probes {
     pub fn new(opened: Position) -> Self {
         Self {
             drives: BTreeMap::new(),
+            lapsed: BTreeMap::new(),
             next_at: Time(0),
             opened,
             marked: Position(0),
@@ -58,6 +64,19 @@ impl Probes {
 
     /// Returns when it wants another turn, other than for an operation's end.
     pub fn step<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<Time> {
+        self.lapsed.retain(|&number, ends_at| {
+            let works = !engine.lease().is_suspect(number);
+            *ends_at = works.then(|| ends_at.unwrap_or(now + PROBATION));
+            let is_over = ends_at.is_some_and(|at| at <= now);
+            if is_over {
+                engine.lease_mut().end_probation(number);
+            }
+            !is_over
+        });
+        self.probe(now, engine).into_iter().chain(self.lapsed.values().flatten().copied()).min()
+    }
+
+    fn probe<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<Time> {
         if engine.lease().drives().len() < 2 {
             return None;
         }
@@ -102,6 +121,7 @@ impl Probes {
             (probe.is_due, probe.failures) = (true, probe.failures + 1);
             if probe.failures * INTERVAL >= engine.config().drive_patience {
                 engine.lease_mut().report_lapsed(number);
+                self.lapsed.insert(number, None);
             }
         } else if engine.index().drives().get(&number).is_some_and(|known| known.id == id) {
             engine.record(Change::Drive { number, known: KnownDrive { id, mark } });

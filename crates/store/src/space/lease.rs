@@ -230,6 +230,10 @@ impl<D: Device> Lease<D> {
         self.change(|ledger, _| ledger.lapse(drive));
     }
 
+    pub fn end_probation(&mut self, drive: DriveNumber) {
+        self.change(|ledger, _| ledger.end_probation(drive));
+    }
+
     /// Tells the pool at once, so that no other shard counts on the same slabs.
     pub fn tell(&mut self, demand: Demand) {
         self.change(|ledger, shard| ledger.set_demand(shard, demand));

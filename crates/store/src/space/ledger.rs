@@ -81,6 +81,8 @@ pub struct Drive<D> {
     pub has_failed: bool,
     /// It has failed operations, and made nothing durable since, so new data goes elsewhere.
     pub is_suspect: bool,
+    /// It has lapsed, and has not worked again for long. It is used, but still reported as failing.
+    pub is_on_probation: bool,
     /// It has been suspect for so long that the node would rather do without it.
     is_lapsed: bool,
     pub counts: DriveCounts,
@@ -293,6 +295,7 @@ impl<D: Device> Ledger<D> {
             labelling: Arc::default(),
             has_failed,
             is_suspect,
+            is_on_probation: false,
             is_lapsed,
             counts,
             allocator,
@@ -324,9 +327,13 @@ impl<D: Device> Ledger<D> {
             self.drives.get_mut(&number).filter(|it| it.is_suspect && !it.is_lapsed)
         {
             tracing::error!(drive = drive.name, "the drive keeps failing");
-            drive.is_lapsed = true;
+            (drive.is_lapsed, drive.is_on_probation) = (true, true);
             self.lapses += 1;
         }
+    }
+
+    pub fn end_probation(&mut self, number: DriveNumber) {
+        self.drives.entry(number).and_modify(|drive| drive.is_on_probation = drive.is_lapsed);
     }
 
     /// The drives that the node wants to write off, with a number that changes whenever they do.

@@ -347,7 +347,7 @@ impl<D: Device> Pool<D> {
                 name: drive.name.clone(),
                 id: Some(drive.label.id),
                 state,
-                is_suspect: drive.is_suspect,
+                is_suspect: drive.is_suspect || drive.is_on_probation,
                 capacity_bytes: drive.allocator.capacity_slabs() * slab_bytes,
                 used_bytes: drive.allocator.used_units() * UNIT_BYTES as u64,
                 log_bytes: drive.allocator.log_slabs() * slab_bytes,

@@ -164,6 +164,22 @@ fn a_failing_drive_is_kept_and_a_late_approval_does_not_take_it_once_it_has_reco
 }
 
 #[test]
+fn a_drive_that_has_only_just_recovered_still_counts_as_failing() {
+    let mut rig = filled(1, 2, false);
+    rig.drive().is_dead = true;
+    fill(&mut rig, RUNS..RUNS + 1);
+    rig.rest(30);
+    rig.drive().is_dead = false;
+    while rig.pool.wanted_write_off().is_some() {
+        rig.turn(Duration::from_millis(5));
+    }
+    (0..40).for_each(|_| rig.turn(Duration::from_millis(5)));
+    assert!(rig.pool.status().drives[0].is_suspect, "another node may not have probed its own");
+    rig.rest(2);
+    assert!(!rig.pool.status().drives[0].is_suspect);
+}
+
+#[test]
 fn a_drive_has_not_failed_until_every_shard_knows_what_it_has_lost() {
     let mut rig = filled(1, 2, false);
     rig.drive().is_dead = true;
