@@ -22,10 +22,10 @@ use std::time::Duration;
 use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
 use baton_proto::union;
 use indicatif::ProgressBar;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
-use crate::chain::{BUILDS_ON, Chain, Format, HOLDS};
+use crate::chain::{BUILDS_ON, Chain, Format, HOLDS, is_labelled};
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::output::{BYTES, Output, Row};
@@ -87,7 +87,16 @@ impl Backup {
 
         let mut interruptions = Interruptions::catch()?;
         let export = api.export_snapshot(&self.name, &self.host, self.since.as_deref()).await?;
-        let drafts = interruptions.cut_short(self.copy(&export, &mut images, out)).await;
+        let copy = async {
+            // The export went by names, which may have passed to other snapshots meanwhile.
+            for meant in since.iter().chain([&snapshot]) {
+                if api.snapshot(&meant.name).await?.id != meant.id {
+                    return Err(Error::Conflict(format!("{} is another snapshot now", meant.name)));
+                }
+            }
+            self.copy(&export, &mut images, out).await
+        };
+        let drafts = interruptions.cut_short(copy).await;
         // An export that was there before is somebody else's.
         let closed = match snapshot.exported.iter().any(|it| it.generation == export.generation) {
             true => Ok(()),
@@ -187,11 +196,16 @@ impl Image {
             let add = ["bitmap", "--add", "--disable", "-f", "qcow2"];
             QEMU_IMG.run(|it| it.args(add).arg(&file).arg(label)).await?;
         }
+        // These tools write the tables and the labels as they close it, and ignore any failure of that.
+        check_stored(steps, &file).await?;
         let base = match &self.base {
             Some(base) => vec!["-F", "qcow2", "-b", base],
             None => vec!["-b", ""],
         };
         QEMU_IMG.run(|it| it.args(["rebase", "-u", "-f", "qcow2"]).args(base).arg(&file)).await?;
+        if !is_labelled(&file, &self.labels, self.base.as_deref())? {
+            return Err(QEMU_IMG.failed("it has not stored the labels; is the folder full?"));
+        }
         Ok(draft)
     }
 }
@@ -272,6 +286,28 @@ async fn carry_out(steps: &[Step], overlay: &Path, bar: &ProgressBar) -> Result<
     let ((), left) = tokio::try_join!(feed, follow)?;
     QEMU_IO.finish(child).await?;
     if left == 0 { Ok(()) } else { Err(QEMU_IO.failed(format!("it skipped {left} requests"))) }
+}
+
+/// Whether the overlay itself has every cluster of the steps, and leaves none to its backing file.
+async fn check_stored(steps: &[Step], overlay: &Path) -> Result<(), Error> {
+    #[derive(Deserialize)]
+    struct Run {
+        start: u64,
+        length: u64,
+        depth: u32,
+    }
+    let map = QEMU_IMG.run(|it| it.args(["map", "--output=json", "-f", "qcow2"]).arg(overlay));
+    let runs: Vec<Run> = serde_json::from_slice(&map.await?).map_err(|it| QEMU_IMG.failed(it))?;
+    let own = runs.iter().filter(|it| it.depth == 0).map(|it| it.start..it.start + it.length);
+    let own = union(own.collect());
+    let is_stored = |(Step::Copy(bytes) | Step::Zero(bytes)): &Step| {
+        let run = own.get(own.partition_point(|run| run.end <= bytes.start));
+        run.is_some_and(|run| run.start <= bytes.start && bytes.end <= run.end)
+    };
+    match steps.iter().all(is_stored) {
+        true => Ok(()),
+        false => Err(QEMU_IO.failed("it has not stored all that it read; is the folder full?")),
+    }
 }
 
 impl Step {

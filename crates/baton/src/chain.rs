@@ -248,6 +248,13 @@ impl Layer {
     }
 }
 
+/// Whether a backup that has just been written has these labels, and this backing file.
+pub fn is_labelled(path: &Path, labels: &[String], backing: Option<&str>) -> io::Result<bool> {
+    Ok(Layer::parse(&File::open(path)?).is_some_and(|layer| {
+        layer.backing.as_deref() == backing && labels.iter().all(|it| layer.bitmaps.contains(it))
+    }))
+}
+
 /// The name of the backup that a label speaks of.
 fn file_of(label: &str) -> Option<String> {
     let (volume, snapshot) = label.split_once(" of ")?.0.split_once('@')?;

@@ -1,7 +1,7 @@
 //! Import and export: a volume is attached to this machine for a while, and qemu-img copies it.
 
 use std::ffi::OsStr;
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 
 use baton_api::{Client, Code, Meant, Volume};
 use baton_proto::limits::BLOCK_BYTES;
@@ -96,7 +96,11 @@ impl Export {
         let copy = async |uri: &str| {
             let options = ["-t", "writeback", "-f", "raw", "-O", format.name()];
             let target = draft.target()?;
-            interruptions.cut_short(convert(&options, uri.as_ref(), target.as_ref(), &bar)).await
+            let copy_and_check = async {
+                convert(&options, uri.as_ref(), target.as_ref(), &bar).await?;
+                if format == Format::Qcow2 { compare(uri, &target).await } else { Ok(()) }
+            };
+            interruptions.cut_short(copy_and_check).await
         };
         while_attached(api, &unique("unfinished-export"), &volume, &self.host, copy).await?;
         draft.publish()?;
@@ -147,6 +151,14 @@ async fn convert(
     QEMU_IMG.finish(child).await?;
     bar.finish();
     Ok(())
+}
+
+/// qemu-img writes a qcow2 image's tables as it closes it, and ignores any failure of that.
+async fn compare(uri: &str, image: &Path) -> Result<(), Error> {
+    let compare = ["compare", "-q", "-f", "raw", "-F", "qcow2", uri];
+    QEMU_IMG.run(|it| it.args(compare).arg(image)).await.map(drop).map_err(|error| {
+        QEMU_IMG.failed(format!("the image does not read back; is its folder full? {error}"))
+    })
 }
 
 /// Reads `    (12.50/100%)`.

@@ -4,9 +4,10 @@ use std::{fs, thread};
 
 use baton_api::{Attachment, Snapshot};
 use baton_nbd_client::Client;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{GIB, MIB, TestCluster, noise, run, temporary_folder, wait_until};
+use crate::harness::{GIB, MIB, TestCluster, baton, noise, run, temporary_folder, wait_until};
 
 #[test]
 fn a_chain_of_backups_holds_only_changes_and_restores_on_another_cluster() {
@@ -74,6 +75,40 @@ fn a_backup_is_never_built_on_or_restored_with_another_snapshot_of_the_same_name
     let import = format!("volume import restored {folder}/disk@first.qcow2 --host h1");
     cluster.baton(&import).failed(4, "holds something else");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2, "a failure has left a file");
+}
+
+#[test]
+fn a_backup_fails_if_its_snapshots_names_pass_to_others_while_it_waits_for_its_export() {
+    let (cluster, dir) = (TestCluster::start(), temporary_folder());
+    let (api, folder) = (&cluster.api, dir.path().display());
+    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
+    let mut take_both = |first: u64| {
+        for (name, at) in [("before", first), ("now", first + 1)] {
+            disk.write(at * MIB, &noise(at, 4096)).unwrap();
+            api.snapshot(name, &["disk"]);
+        }
+    };
+    take_both(0);
+    cluster.baton(&format!("snapshot backup before {folder} --host h1")).ok();
+    cluster.process("h2").kill().unwrap();
+    wait_until("it was missed", || api.get("hosts/h2").body["up"] == false);
+    let log = || fs::read_to_string(cluster.process("c1").log()).unwrap();
+    let tries = || log().matches("snapshots/now/exports").count();
+    let mut backup = baton(&format!("snapshot backup now {folder} --host h2 --since before"));
+    backup.env("BATON_API", cluster.api()).env("BATON_TOKEN", cluster.token());
+    let mut backup = backup.spawn().unwrap();
+    wait_until("it had asked for its export", || tries() > 0);
+    // So that it does not ask while the names are free.
+    kill_process(Pid::from_child(&backup), Signal::STOP).unwrap();
+    for name in ["now", "before"] {
+        let path = format!("snapshots/{name}");
+        wait_until("it was deleted", || api.delete(&path).status == 204);
+    }
+    take_both(2);
+    cluster.revive("h2");
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+    assert!(!backup.wait().unwrap().success(), "it holds the changes between two other snapshots");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
 }
 
 #[test]

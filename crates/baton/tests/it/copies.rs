@@ -262,3 +262,45 @@ fn an_image_and_a_backup_in_a_new_folder_survive_a_power_cut() {
         assert_same(&format!("{out}/{file}"), &format!("{dir}/a.raw"));
     }
 }
+
+/// Stands in for qemu-img and qemu-io, when the last writes of the one that `$LOSES` fail. They then
+/// exit with 0, and leave the file's header and first table as those were.
+const LOSER: &str = r#"#!/bin/bash
+PATH=${PATH#*:}
+tool=${0##*/} file=${*: -1}
+[[ "$tool $*" == "$LOSES"* ]] || exec "$tool" "$@"
+[[ $1 == bitmap ]] && exit
+"$tool" "$@" || exit
+table=$(od -An -j40 -N8 -tu8 --endian=big "$file")
+dd if=/dev/zero of="$file" bs=8 count=1 seek=$((table / 8)) conv=notrunc status=none
+"#;
+
+#[test]
+fn no_image_or_backup_gets_its_name_if_the_last_writes_to_it_have_failed() {
+    let (cluster, tools, folder) = (TestCluster::start(), temporary_folder(), temporary_folder());
+    let (api, tools, path) = (&cluster.api, tools.path().display(), folder.path().display());
+    fs::write(format!("{tools}/text"), LOSER).unwrap();
+    for tool in ["qemu-img", "qemu-io"] {
+        run(&format!("install -m 755 {tools}/text {tools}/{tool}")).ok();
+    }
+    let mut disk =
+        Client::connect(&api.vm("vm", "h1", &["disk"], 64 * MIB).exports["disk"]).unwrap();
+    disk.write(0, &noise(1, MIB as usize)).unwrap();
+    api.snapshot("monday", &["disk"]);
+    disk.write(0, &noise(2, MIB as usize)).unwrap();
+    api.snapshot("tuesday", &["disk"]);
+    api.delete("attachments/vm").ok::<serde_json::Value>();
+    cluster.baton(&format!("snapshot backup monday {path} --host h1")).ok();
+
+    let backup = format!("snapshot backup tuesday {path} --host h1 --since monday");
+    let export = format!("volume export disk {path}/disk.qcow2 --host h1");
+    for (words, loses) in
+        [(&export, "qemu-img convert"), (&backup, "qemu-io"), (&backup, "qemu-img bitmap")]
+    {
+        let mut command = crate::harness::baton(words);
+        command.env("PATH", format!("{tools}:{}", env::var("PATH").unwrap())).env("LOSES", loses);
+        command.env("BATON_API", cluster.api()).env("BATON_TOKEN", cluster.token());
+        crate::harness::Ran::from(&mut command).failed(1, "folder full?");
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1, "{loses} has left a file");
+    }
+}
