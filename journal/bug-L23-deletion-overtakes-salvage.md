@@ -24,4 +24,4 @@ The order's format.
 
 A reviewer lost the clone all the same, with `catalog rebuild --accept-incomplete` before the salvage. The rebuild knew a clone only by its pin, which the copy lacked, so the order had none.
 That is mended: a rebuild gives such a clone a new pin, by what its own log says. `a_clone_outlives_its_snapshot_though_a_rebuild…` failed before.
-By reading, the order lacks the pin of a clone that is created in the instant before a volume that is served goes back to another copy. That pin is committed just afterwards, as it used to be.
+By reading, the order lacks the pin of a clone that is created in the instant before a volume that is served goes back to another copy. That could lose the clone, and is [L27](bug-L27-a-clone-made-during-a-salvage.md).

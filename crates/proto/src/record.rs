@@ -72,6 +72,12 @@ pub enum Record {
     },
     /// Deletes a snapshot, even one that has yet to be taken.
     DeleteSnapshot(SnapshotId),
+    /// The same, after the pins of the clones that still fill from it. A log that has gone back in
+    /// time may lack those.
+    DeleteClonedSnapshot {
+        snapshot: SnapshotId,
+        pins: Vec<Pin>,
+    },
     Pin(Pin),
     /// Ends a pin, even one that has yet to arrive.
     Unpin(Generation),
@@ -162,6 +168,7 @@ impl Record {
         match self {
             Self::Write { payload, .. } => size_of::<Entry>() + payload.data.len(),
             Self::Zero { blocks, .. } => size_of::<Entry>() + blocks.range_weight(),
+            Self::DeleteClonedSnapshot { pins, .. } => size_of::<Entry>() + size_of_val(&pins[..]),
             _ => size_of::<Entry>(),
         }
     }
@@ -180,6 +187,7 @@ impl Record {
             Self::Place(placement) | Self::Relocate(placement) => placement.is_well_formed(),
             Self::LabelledOffer(label) => label.is_well_formed(),
             Self::Label(label) => label.is_well_formed(),
+            Self::DeleteClonedSnapshot { pins, .. } => pins.len() <= crate::limits::PINS_MAX,
             _ => true,
         }
     }

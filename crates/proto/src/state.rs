@@ -176,6 +176,10 @@ impl State {
                 outcome
             }
             Record::DeleteSnapshot(id) => self.snapshots.delete(*id, index),
+            Record::DeleteClonedSnapshot { snapshot, pins } => {
+                pins.iter().for_each(|&pin| _ = self.snapshots.pin(pin));
+                self.snapshots.delete(*snapshot, index)
+            }
             Record::Pin(pin) => self.snapshots.pin(*pin),
             Record::Unpin(generation) => self.snapshots.unpin(*generation, index),
             Record::Revert { snapshot, generation } => self.revert(*snapshot, *generation),

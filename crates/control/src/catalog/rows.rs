@@ -154,6 +154,10 @@ pub struct Source {
 }
 
 impl Source {
+    pub fn hold_for(&self, clone: VolumeId) -> Hold {
+        Hold { volume: self.volume, number: self.pin.0, pin: Some(self.pin_for(clone)) }
+    }
+
     pub fn pin_for(&self, clone: VolumeId) -> Pin {
         let reader = Reader::Clone(clone);
         Pin { generation: self.pin, snapshot: self.snapshot, since: None, reader }
@@ -444,9 +448,15 @@ pub struct Hold {
     pub volume: VolumeId,
     /// The snapshot's id, or the generation of the clone's pin.
     pub number: u64,
+    /// A clone's, which the volume's log may have lost.
+    pub pin: Option<Pin>,
 }
 
 impl Hold {
+    pub fn new(volume: VolumeId, number: u64) -> Self {
+        Self { volume, number, pin: None }
+    }
+
     /// For whatever snapshots a volume has that a rebuild could not ask, until a later one does.
     pub const UNKNOWN: u64 = 0;
 }

@@ -97,7 +97,7 @@ impl Tables {
             }
             if !found.is_confirmed && !found.is_unfounded {
                 volume.has_had_snapshots = true;
-                self.holds.push(Hold { volume: id, number: Hold::UNKNOWN });
+                self.holds.push(Hold::new(id, Hold::UNKNOWN));
             }
             if volume.founders.is_some() {
                 self.unfinished.push(Work::Creation.on(&volume.name));
@@ -236,7 +236,7 @@ impl Tables {
             self.pinned.extend(
                 exports.iter().map(|it| Pinned { grant: it.grant(), snapshot: name.clone() }),
             );
-            self.holds.extend(disks.iter().map(|&(volume, _)| Hold { volume, number: id.0 }));
+            self.holds.extend(disks.iter().map(|&(volume, _)| Hold::new(volume, id.0)));
             self.snapshots.push(Snapshot {
                 name: name.clone(),
                 id: *id,
@@ -246,7 +246,10 @@ impl Tables {
                 exports,
             });
         }
-        self.holds.extend(clones.values().map(|&(volume, pin)| Hold { volume, number: pin.0 }));
+        for (&clone, &(of, pin)) in clones {
+            let source = contents.volumes.get(&clone).and_then(|it| source(clone, it, contents));
+            self.holds.push(source.map_or(Hold::new(of, pin.0), |it| it.hold_for(clone)));
+        }
         let untaken = untaken.iter().map(|(&id, it)| (id.0, Record::DeleteSnapshot(id), it));
         let unpinned = unpinned.iter().map(|(&pin, it)| (pin.0, Record::Unpin(pin), it));
         for (number, record, volumes) in untaken.chain(unpinned) {
@@ -265,13 +268,16 @@ fn path(socket: &Socket) -> Option<String> {
     }
 }
 
+fn source(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Option<Source> {
+    let origin = found.state.snapshots.origin()?;
+    let (volume, placement) = origin.source.clone()?;
+    let &(_, pin) = contents.snapshots.clones.get(&id)?;
+    Some(Source { volume, placement, snapshot: origin.snapshot, index: origin.index, pin })
+}
+
 fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
     let (state, label) = (&found.state, &found.state.labels.volume);
-    let source = state.snapshots.origin().and_then(|origin| {
-        let (volume, placement) = origin.source.clone()?;
-        let &(_, pin) = contents.snapshots.clones.get(&id)?;
-        Some(Source { volume, placement, snapshot: origin.snapshot, index: origin.index, pin })
-    });
+    let source = source(id, found, contents);
     let founders: Vec<_> = state.members.iter().map(|it| (it.shard, it.rack, it.disk)).collect();
     let founders = <[_; REPLICAS]>::try_from(founders).ok().filter(|_| found.is_unfounded);
     Volume {

@@ -51,7 +51,7 @@ impl Clones<'_> {
 
     /// For the transaction that made the plan, and that records the clone.
     pub fn begin(transaction: &mut Transaction, clone: VolumeId, source: &Source) {
-        Holds::begin(transaction, source.volume, source.pin.0);
+        transaction.put(&source.hold_for(clone));
         transaction.put(&Work::Fill.on(&clone.0.to_string()));
     }
 

@@ -10,7 +10,7 @@
 use baton_proto::{Record, VolumeId};
 use futures_util::future::join_all;
 
-use super::Parts;
+use super::{Parts, Snapshots};
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Hold, Release, VolumeName, Work, is_nameless};
 use crate::failure::Result;
@@ -20,7 +20,7 @@ pub struct Holds<'a>(pub(super) Parts<'a>);
 impl Holds<'_> {
     /// The transaction must depend on the volume's name, or on another hold on it.
     pub(super) fn begin(transaction: &mut Transaction, volume: VolumeId, number: u64) {
-        transaction.put(&Hold { volume, number });
+        transaction.put(&Hold::new(volume, number));
     }
 
     /// Ends a snapshot or a pin, and any holds that it has on these volumes.
@@ -32,7 +32,7 @@ impl Holds<'_> {
     ) -> Result<()> {
         let ids: Vec<_> = volumes.iter().map(VolumeId::to_string).collect();
         for row in transaction.get_each::<VolumeName>(&ids).await?.into_iter().flatten() {
-            transaction.delete(&Hold { volume: row.id, number });
+            transaction.delete(&Hold::new(row.id, number));
             if is_nameless(&row.name) && !row.deleted {
                 transaction.put(&Work::Erasure.on(&row.name));
             }
@@ -55,9 +55,13 @@ impl Holds<'_> {
     pub async fn release(&self, number: &str) -> Result<()> {
         let mut transaction = self.0.catalog.transaction();
         let Some(release) = transaction.get::<Release>(number).await? else { return Ok(()) };
-        let commit = async |&id| match self.0.volume(id).await? {
-            Some(volume) => self.0.targets.commit(&volume, release.record.clone()).await.map(drop),
-            None => Ok(()),
+        let commit = async |&id| {
+            let Some(volume) = self.0.volume(id).await? else { return Ok(()) };
+            let record = match release.record {
+                Record::DeleteSnapshot(it) => Snapshots(self.0).deletion(id, it).await?,
+                ref record => record.clone(),
+            };
+            self.0.targets.commit(&volume, record).await.map(drop)
         };
         let commits: Vec<_> = release.volumes.iter().map(commit).collect();
         join_all(commits).await.into_iter().collect::<Result<()>>()?;

@@ -4,12 +4,13 @@
 //! A snapshot that the log lacks is lost. An export that it lacks is opened again by repeating its call.
 //! A snapshot that only the log has was missed by a rebuild, and is entered in the catalog.
 
+use baton_proto::limits::PINS_MAX;
 use baton_proto::{Grant, Label, Pin, Reader, Record, SnapshotId, SnapshotLabel, State, VolumeId};
 
 use super::{Holds, Snapshots};
 use crate::catalog::Row;
-use crate::catalog::rows::{Erased, Hold, Pinned, Snapshot, SnapshotDisk, Unfinished, Volume};
-use crate::catalog::rows::{VolumeName, Work, name_before_deletion};
+use crate::catalog::rows::{Erased, Hold, Pinned, Snapshot, SnapshotDisk, Volume};
+use crate::catalog::rows::{VolumeName, name_before_deletion};
 use crate::failure::{CONTENDED, Result};
 
 impl Snapshots<'_> {
@@ -30,7 +31,7 @@ impl Snapshots<'_> {
             } else if self.0.generations.may_have_given(id.0).await?
                 || self.0.catalog.get::<Erased>(&id.to_string()).await?.is_some()
             {
-                records.push(Record::DeleteSnapshot(id));
+                records.push(self.deletion(volume.id, id).await?);
             } else if let Some(label) = label {
                 self.enter(volume, label, snapshot.size_blocks).await?;
             }
@@ -58,19 +59,30 @@ impl Snapshots<'_> {
         Ok(())
     }
 
+    /// The record that ends a snapshot which the catalog has given up, and which gets no more clones.
+    ///
+    /// A clone's pin may have gone to a history that a salvage was just ending. So may any record that
+    /// comes before this one, and so they go together.
+    pub(super) async fn deletion(&self, volume: VolumeId, snapshot: SnapshotId) -> Result<Record> {
+        let mut pins = self.pins_of_clones(volume).await?;
+        pins.retain(|pin| pin.snapshot == snapshot);
+        pins.sort_by_key(|pin| pin.generation);
+        // A source takes no more, so the latest have yet to be founded.
+        pins.truncate(PINS_MAX);
+        Ok(match pins.is_empty() {
+            true => Record::DeleteSnapshot(snapshot),
+            false => Record::DeleteClonedSnapshot { snapshot, pins },
+        })
+    }
+
     /// Of the clones that are still filling from this volume.
     pub async fn pins_of_clones(&self, source: VolumeId) -> Result<Vec<Pin>> {
-        let mut pins = Vec::new();
-        for fill in self.0.catalog.all::<Unfinished>(&Work::Fill.on("").key()).await? {
-            let Ok(id) = fill.name.parse().map(VolumeId) else { continue };
-            let from = self.0.volume(id).await?.and_then(|clone| clone.source);
-            pins.extend(from.filter(|it| it.volume == source).map(|it| it.pin_for(id)));
-        }
-        Ok(pins)
+        let holds = self.0.catalog.all::<Hold>(&format!("{source}/")).await?;
+        Ok(holds.into_iter().filter_map(|hold| hold.pin).collect())
     }
 
     async fn is_held(&self, volume: VolumeId, number: u64) -> Result<bool> {
-        Ok(self.0.catalog.get::<Hold>(&Hold { volume, number }.key()).await?.is_some())
+        Ok(self.0.catalog.get::<Hold>(&Hold::new(volume, number).key()).await?.is_some())
     }
 
     /// Without its label, a rebuild would take a snapshot for one that was never whole.
