@@ -95,11 +95,11 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L16](bug-L16-overlapping-copies.md), [L17](bug-L17-a-node-gives-up-its-copy.md), [L18](bug-L18-removal-ends-early.md),
   [L19](bug-L19-cinder-deletes-a-new-volume.md), [L20](bug-L20-disks-swapped-after-a-replacement.md), [L21](bug-L21-volume-copied-onto-itself.md),
   [L22](bug-L22-copies-trimmed-ahead.md), [L23](bug-L23-deletion-overtakes-salvage.md), [L24](bug-L24-snapshots-after-a-rebuild.md),
-  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L28](bug-L28-an-older-root.md),
+  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L27](bug-L27-a-clone-made-during-a-salvage.md), [L28](bug-L28-an-older-root.md),
   [L29 to L31 and W25](bug-L29-holes-in-the-versions.md).
 - **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
-  [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),
+  [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md), [W10](bug-W10-reads-that-needed-room.md),
   [W11](bug-W11-a-lone-voters-backup.md), [W12](bug-W12-old-replicas-fenced-the-owner.md), [W15](bug-W15-eio-beside-a-good-copy.md),
   [W16](bug-W16-old-saved-export.md), [W17](bug-W17-rebuild-answers.md), [W18](bug-W18-cinder-takes-a-borrowed-volume.md),
   [W19](bug-W19-history-out-of-order.md), [W20](bug-W20-the-benchmark-passed-errors.md), [W22](bug-W22-recipes-strand-the-living-guest.md),

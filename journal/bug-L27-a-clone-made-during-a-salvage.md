@@ -3,7 +3,7 @@
 ## How it showed
 
 A volume that was served was sent back to a copy that had been set aside. Before its replicas had heard of that, a clone was made from one of its snapshots, and the snapshot was then deleted.
-The clone never filled, and its reads failed. [L23](bug-L23-deletion-overtakes-salvage.md)'s review had seen the gap by reading.
+The clone never filled, and its reads failed. The reviewer of [L23](bug-L23-deletion-overtakes-salvage.md)'s fix found the gap by reading, and the author showed it on real processes.
 
 ## Cause
 

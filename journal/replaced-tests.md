@@ -766,3 +766,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | The simulator's judge of P4 | No wait was judged until all was healed, but beside one node that was off. | A quarter of the runs then get one or two of 22 faults, for good. Each read and write must be answered within 10 s, if all of its VM's volumes have two working nodes that reach each other, and the hosts reach one. The load is light, and loss is at most 10%. A node whose drive holds its reads counts as working until its log has waited for a second. It found [H32](bug-H32-drives-that-hold-reads.md). | Not yet reviewed |
 | The simulator's judge of EIO | While reads failed for long, it excused EIO on every volume, from 6 s on. | Each refusal that a target sends must also be of a read with a block that no running member could supply while it waited. And none may come until 30 s after a drive first failed, unless some clock has run fast. | Not yet reviewed |
+
+## Reads on full nodes
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Not yet reviewed. |

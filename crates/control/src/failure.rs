@@ -189,6 +189,11 @@ pub enum Failure {
     TooManySnapshots(String),
     #[error("the nodes of volume {0} are full, and {1}: add drives or nodes, or delete snapshots")]
     FullNodes(String, &'static str),
+    #[error(
+        "the revert would copy back {1} MiB more than volume {0} holds now, and its nodes lack room \
+         for that: add drives or nodes, or delete snapshots"
+    )]
+    NoRoomToRevert(String, u64),
 
     #[error("the controller has too many calls waiting; try again")]
     Busy,
@@ -279,7 +284,7 @@ impl Failure {
                 Code::Conflict
             }
             Busy | TooManyPins(_) => Code::Busy,
-            NoPlace(self::NoPlace::NoRoom) | FullNodes(..) => Code::NoRoom,
+            NoPlace(self::NoPlace::NoRoom) | FullNodes(..) | NoRoomToRevert(..) => Code::NoRoom,
             TimedOut | Catalog(_) | NoPlace(_) | NoTarget(_) | Unfounded(_) | Refused(..)
             | Silent(_) | Untold(_) | Command(..) | Fenced(_) | Filling(_) => Code::Unavailable,
         }

@@ -118,6 +118,17 @@ pub trait Store {
     ///
     /// An extent that is not unfilled takes good blocks alone, in place of those that it has lost.
     fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
+    /// For a node that has no room for [`fill`](Self::fill). It changes nothing, but reads that begin
+    /// at once find those blocks, and later ones may. A full store does the same with a patch.
+    fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>);
+    /// About how many more bytes the volume would take after a revert, counted as
+    /// [`held_alone`](Self::held_alone) does.
+    fn growth_by_revert(
+        &self,
+        volume: VolumeId,
+        to: &Snapshot,
+        from: Extent,
+    ) -> (i64, Option<Extent>);
     /// Whether any extent is unfilled, or has another gap.
     fn has_gaps(&self, volume: VolumeId) -> bool;
 

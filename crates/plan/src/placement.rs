@@ -28,6 +28,9 @@ pub(crate) const FULL: f64 = 0.9;
 /// Requests a second that make a shard count double.
 const BUSY_REQUESTS: u64 = 20_000;
 
+/// How full a node is when it refuses writes.
+const WRITABLE: f64 = 0.92;
+
 /// A node that replicas can be placed on.
 #[derive(Clone, Debug)]
 pub struct Site {
@@ -57,6 +60,11 @@ pub struct Load {
 impl Load {
     pub fn fullness(&self) -> f64 {
         self.used_bytes as f64 / self.capacity_bytes.max(1) as f64
+    }
+
+    /// Whether it would still take writes with that much more. A small node stops sooner.
+    pub fn could_take(&self, bytes: u64) -> bool {
+        Self { used_bytes: self.used_bytes.saturating_add(bytes), ..*self }.fullness() < WRITABLE
     }
 
     fn has_room(&self) -> bool {

@@ -55,6 +55,8 @@ pub enum Op {
     /// What has become of the request with this same tag? A target that still holds it says
     /// nothing. Any other answer is `Route`.
     Inquire,
+    /// How much more room a revert would take, counted as for `HeldAlone`. Controllers only.
+    GrowthByRevert { snapshot: SnapshotId, from: Extent },
 }
 
 impl Op {
@@ -97,6 +99,11 @@ pub enum Answer {
     /// With the first extent that has yet to be counted.
     HeldAlone {
         bytes: u64,
+        next: Option<Extent>,
+    },
+    /// Likewise.
+    Growth {
+        bytes: i64,
         next: Option<Extent>,
     },
     Description(Box<Description>),

@@ -78,8 +78,6 @@ pub struct Logbook {
     pub space_was_short: bool,
     /// A trim that ends within a block then needs room too, since a snapshot keeps that block.
     pub had_snapshots: bool,
-    /// So does a read of a clone or a reverted volume. This is when each was last seen to be filling.
-    pub filling_at: BTreeMap<VolumeId, Time>,
     pub refused_for_space: u64,
     /// Every copy of some block has been spoiled, so a request may be refused for that.
     pub data_was_lost: bool,
@@ -212,10 +210,7 @@ impl Guest {
             Err(error) => {
                 let Range { start, end } = operation.sectors;
                 let has_edge = verb == Verb::Trim && !(start | end).is_multiple_of(BLOCK_SECTORS);
-                let must_fill = verb == Verb::Read
-                    && logbook.filling_at.get(&operation.volume).is_some_and(|&at| at >= issued_at);
-                let needs_room =
-                    verb == Verb::Write || (has_edge && logbook.had_snapshots) || must_fill;
+                let needs_room = verb == Verb::Write || (has_edge && logbook.had_snapshots);
                 let is_full = *error == IoError::NoSpace && needs_room && logbook.space_was_short;
                 let was_unreadable = |span: &Range<Time>| span.start <= now && issued_at < span.end;
                 let is_lost = *error == IoError::Damaged

@@ -142,6 +142,27 @@ impl<Q: Queue> ShardStore<Q> {
             flawed.for_each(|(volume, _)| self.jobs.report_damage(volume));
         }
     }
+
+    fn patch_of_origin(&self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) -> Patch {
+        let (version, needed) = self.volume(volume).needed_of_origin(extent);
+        let flaw = self.jobs.want(&self.engine, volume, extent);
+        let mut blocks: Vec<_> = (0..=u8::MAX)
+            .zip(blocks)
+            .filter(|(block, _)| needed.contains(*block))
+            .map(|(block, content)| PatchBlock { block, version, content })
+            .collect();
+        // Only an unfilled extent is sure to have this version on the other replicas. In another, a
+        // damaged block of it could outrank their good one.
+        let is_good = |it: &PatchBlock| it.content != Content::Damaged;
+        let closes_gap = self.is_unfilled(volume, extent)
+            || (flaw.gaps.iter().any(|gap| gap.contains(&version)) && blocks.iter().all(is_good));
+        if !closes_gap {
+            blocks.retain(|it| is_good(it) && flaw.damaged.contains(&it.block));
+        }
+        let gaps = Vec::from_iter(closes_gap.then_some(version..version + 1));
+        let want = Want { extent, gaps, ..Want::default() };
+        Patch { want, applied: version, blocks, ..Patch::default() }
+    }
 }
 
 impl<Q: Queue> Store for ShardStore<Q> {
@@ -324,24 +345,21 @@ impl<Q: Queue> Store for ShardStore<Q> {
     }
 
     fn fill(&mut self, ticket: Ticket, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
-        let (version, needed) = self.volume(volume).needed_of_origin(extent);
-        let flaw = self.jobs.want(&self.engine, volume, extent);
-        let mut blocks: Vec<_> = (0..=u8::MAX)
-            .zip(blocks)
-            .filter(|(block, _)| needed.contains(*block))
-            .map(|(block, content)| PatchBlock { block, version, content })
-            .collect();
-        // Only an unfilled extent is sure to have this version on the other replicas. In another, a
-        // damaged block of it could outrank their good one.
-        let is_good = |it: &PatchBlock| it.content != Content::Damaged;
-        let closes_gap = self.is_unfilled(volume, extent)
-            || (flaw.gaps.iter().any(|gap| gap.contains(&version)) && blocks.iter().all(is_good));
-        if !closes_gap {
-            blocks.retain(|it| is_good(it) && flaw.damaged.contains(&it.block));
-        }
-        let gaps = Vec::from_iter(closes_gap.then_some(version..version + 1));
-        let want = Want { extent, gaps, ..Want::default() };
-        self.merge(ticket, volume, Patch { want, applied: version, blocks, ..Patch::default() });
+        self.merge(ticket, volume, self.patch_of_origin(volume, extent, blocks));
+    }
+
+    fn keep_for_reads(&mut self, volume: VolumeId, extent: Extent, blocks: Vec<Content>) {
+        self.jobs.keep(volume, self.patch_of_origin(volume, extent, blocks));
+    }
+
+    fn growth_by_revert(
+        &self,
+        volume: VolumeId,
+        to: &Snapshot,
+        from: Extent,
+    ) -> (i64, Option<Extent>) {
+        let (units, next) = self.volume(volume).growth_by_revert(to.index, from);
+        (units * UNIT_BYTES as i64, next)
     }
 
     fn has_gaps(&self, volume: VolumeId) -> bool {

@@ -103,6 +103,20 @@ impl Targets {
         Ok(total)
     }
 
+    /// About how many more bytes each replica would take after a revert.
+    pub async fn growth_by_revert(&self, volume: &Volume, snapshot: SnapshotId) -> Result<u64> {
+        let (mut total, mut rest) = (0_i64, Some(0));
+        while let Some(from) = rest {
+            match self.ask(volume, Op::GrowthByRevert { snapshot, from }).await?.1.answer {
+                Answer::Growth { bytes, next } => {
+                    (total, rest) = (total.saturating_add(bytes), next)
+                }
+                _ => return Err(Failure::NoTarget(volume.name.clone())),
+            }
+        }
+        Ok(total.try_into().unwrap_or(0))
+    }
+
     /// The target and its epoch, as the replicas know them. `seen` is the latest epoch that the
     /// caller has heard of. Calls for one volume share one search.
     pub async fn locate(&self, volume: &Volume, seen: Epoch) -> Result<(ShardId, Epoch)> {

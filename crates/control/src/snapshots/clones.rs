@@ -3,15 +3,20 @@
 //! A clone is placed like any new volume, and its replicas fill themselves from those of its source.
 //! Until they are full, a pin in the source's log keeps the snapshot, and a hold keeps the source.
 
+use std::time::Duration;
+
 use baton_api as api;
-use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{Extents, Generation, Outcome, Record, VolumeId};
+use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
+use baton_proto::{Extents, Generation, Outcome, Record, ShardId, SnapshotId, VolumeId};
 
 use super::{Holds, Parts, taken};
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Deed, Source, Volume, Work};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
+
+/// Half of what a call may take.
+const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Clones<'a>(pub(super) Parts<'a>);
 
@@ -106,6 +111,25 @@ impl Clones<'_> {
         Holds::end(transaction, source.pin.0, Record::Unpin(source.pin), vec![source.volume]).await
     }
 
+    /// A revert that fills its nodes stops every write there. One that takes too long to count goes
+    /// ahead, or a large volume could never be reverted. Its reads need no room in any case.
+    async fn check_fit(&self, volume: &Volume, snapshot: SnapshotId) -> Result<()> {
+        let growth = self.0.targets.growth_by_revert(volume, snapshot);
+        let Ok(growth) = tokio::time::timeout(COUNT_TIMEOUT, growth).await else { return Ok(()) };
+        let (growth, roster) = (growth?, self.0.fleet.roster());
+        let lacks_room = |shard: &&ShardId| {
+            let shards = roster.nodes.get(&shard.node).map_or(1, |node| node.shard_count);
+            // A shard reports its equal part of its node's room.
+            let part = growth / u64::from(shards.max(1));
+            let load = self.0.fleet.sighting(**shard).map(|it| it.load());
+            part > 0 && load.is_some_and(|it| !it.could_take(part))
+        };
+        match volume.placement.shards.iter().filter(lacks_room).count() > REPLICAS / 2 {
+            true => Err(Failure::NoRoomToRevert(volume.name.clone(), growth.div_ceil(1 << 20))),
+            false => Ok(()),
+        }
+    }
+
     /// A revert uses up a generation, which is recorded first. An attachment that comes after that
     /// has a higher one, and so fences a revert that is late.
     pub async fn revert(&self, name: &str, to: &api::Revert, intent: &Intent) -> Result<()> {
@@ -127,7 +151,10 @@ impl Clones<'_> {
             // This call is a repeat, and no host has had the volume since.
             return Ok(());
         }
-        self.0.check_room(&volume, "it could not be read until the old blocks were copied back")?;
+        self.0.check_room(&volume, "the old blocks could not be copied back")?;
+        if state.snapshots.origin().is_none() {
+            self.check_fit(&volume, snapshot.id).await?;
+        }
         let floor = volume.highest.max(state.ownership.highest);
         let generation = Generation(self.0.generations.next_above(floor.0).await?);
         volume.highest = generation;

@@ -193,7 +193,8 @@ impl Repair {
             && flaws.all(is_beyond_help)
     }
 
-    /// The origin has been asked for this extent, for a job or for a fill.
+    /// The origin has been asked for this extent, for a job or for a fill. It is `Postponed` if that
+    /// has lent all of it, and there is no room.
     pub fn handle_borrowed(
         &mut self,
         cx: &mut Context,
@@ -214,7 +215,8 @@ impl Repair {
             _ => {}
         }
         // The other members may have filled it already.
-        let fills = is_unfilled && cx.health().space < Space::Scarce;
+        let fills = is_unfilled
+            && (cx.health().space < Space::Scarce || (is_awaited && verdict != Verdict::Postponed));
         let job = self.jobs.iter().position(|job| job.want.extent == extent);
         match job.map(|at| (at, self.jobs[at].step)) {
             Some((at, Step::Borrowing)) => {

@@ -5,7 +5,7 @@
 //! would a patch. Whatever has been written or trimmed since has a higher version, and so stays.
 //!
 //! Until the origin is let go it is also repair's last source, and the other members stand in for an
-//! origin that lends nothing.
+//! origin that lends nothing. A full node borrows only what is read, and keeps that in memory.
 //!
 //! ```text
 //!  unfilled ──(in the background, or at once for a read)──▶ filled ──(all members are)──▶ `Filled`
@@ -151,14 +151,24 @@ impl<S: Store + 'static> Shard<S> {
         let borrowing = self.fills.borrowing.get(&(volume, extent)).copied();
         let is_awaited = borrowing.is_some_and(|it| it.is_awaited);
         // An answer that comes after its time is as good, or none might ever be in time.
-        let is_wanted = self.origin(volume).is_some_and(|origin| origin.version == version)
+        let is_usable = self.origin(volume).is_some_and(|origin| origin.version == version)
             && borrowing.is_none_or(|it| it.deadline().is_some())
+            && blocks.len() == EXTENT_BLOCKS as usize;
+        // Repair must see a block's damage before a read can be refused, so that takes the last room.
+        let has_damage = blocks.contains(&Content::Damaged);
+        let too_full = if is_awaited && has_damage { Space::Exhausted } else { Space::Scarce };
+        let is_wanted = is_usable
             // What the origin may yet give is left unfilled, unless it comes with data that a
             // write-off would lose, or a read waits.
             && (is_final || is_awaited || blocks.iter().any(|it| matches!(it, Content::Data(_))))
-            && self.may_fill(volume, extent, version);
-        if !is_wanted || blocks.len() != EXTENT_BLOCKS as usize {
+            && self.may_fill(volume, extent, version, too_full);
+        if !is_wanted {
             self.repay(lender, loan);
+            if is_usable && is_awaited && self.lacks_room_for(volume, extent, version) {
+                self.cx.store.keep_for_reads(volume, extent, blocks);
+                let verdict = if has_damage { Verdict::Away } else { Verdict::Postponed };
+                return self.end_borrowing(volume, extent, verdict, is_awaited);
+            }
             if let Some(Borrowing { is_awaited, step: Step::Asking { lender: asked, turn, .. } }) =
                 borrowing
                 && asked == lender
@@ -196,11 +206,24 @@ impl<S: Store + 'static> Shard<S> {
         state.snapshots.origin().cloned()
     }
 
+    /// If so, the extent is still borrowed for a read, but is not stored.
+    fn lacks_room_for(&self, volume: VolumeId, extent: Extent, version: Index) -> bool {
+        let store = &self.cx.store;
+        store.may_lack_origin(volume, extent, version)
+            && store.health(self.cx.now).space >= Space::Scarce
+    }
+
     /// A revert must know what has changed before it, so repair goes first unless that is hopeless.
-    fn may_fill(&mut self, volume: VolumeId, extent: Extent, version: Index) -> bool {
+    fn may_fill(
+        &mut self,
+        volume: VolumeId,
+        extent: Extent,
+        version: Index,
+        too_full: Space,
+    ) -> bool {
         let store = &self.cx.store;
         if !store.may_lack_origin(volume, extent, version)
-            || store.health(self.cx.now).space >= Space::Scarce
+            || store.health(self.cx.now).space >= too_full
         {
             return false;
         }
@@ -245,7 +268,10 @@ impl<S: Store + 'static> Shard<S> {
 
     /// Asks the first lender from this turn on that is in touch.
     fn borrow(&mut self, volume: VolumeId, extent: Extent, turn: usize, is_awaited: bool) {
-        let origin = self.origin(volume).filter(|it| self.may_fill(volume, extent, it.version));
+        let origin = self.origin(volume).filter(|it| {
+            self.may_fill(volume, extent, it.version, Space::Scarce)
+                || (is_awaited && self.lacks_room_for(volume, extent, it.version))
+        });
         let Some(origin) = origin else {
             return self.end_borrowing(volume, extent, Verdict::Away, is_awaited);
         };

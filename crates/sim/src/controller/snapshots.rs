@@ -193,7 +193,6 @@ impl Script {
         Ok(matches!(outcome, Outcome::Applied | Outcome::Repeated))
     }
 
-    /// A snapshot of a clone that has yet to be filled needs room to be read.
     async fn read(&self, volume: VolumeId, grant: Grant, blocks: Blocks) -> Verdict<Bytes> {
         loop {
             let asked_at = self.0.borrow().now;
@@ -204,7 +203,6 @@ impl Script {
             match answer {
                 Answer::Refused(Refusal::Damaged) if was_unreadable => self.sleep(10 * POLL).await,
                 Answer::Data(payload) => return Ok(payload.data),
-                Answer::Refused(Refusal::NoSpace) => self.sleep(POLL).await,
                 other => require!(TrueSnapshots, false, "{grant:?} was answered with {other:?}"),
             }
         }

@@ -83,7 +83,6 @@ impl World {
         self.trace.note(self.now, format_args!("ACT found {clone} on {shards:?}, from {id}"));
         self.logbook.history.add_clone(clone, VOLUME_SECTORS, id, source.volume);
         self.own_work.clones += 1;
-        self.logbook.filling_at.insert(clone, self.now);
         self.begin(self.vm_of(clone), host, Plan::Attach);
         Some(clone)
     }
@@ -91,18 +90,7 @@ impl World {
     /// Detaches the volume's VM for it, and attaches it again.
     pub fn revert(&mut self, volume: VolumeId, snapshot: SnapshotId, host: Pid) {
         assert!(self.has_read(volume, snapshot));
-        self.logbook.filling_at.insert(volume, self.now);
         self.begin(self.vm_of(volume), host, Plan::Revert { volume, snapshot });
-    }
-
-    pub(super) fn note_filling(&mut self) {
-        let mut filling_at = std::mem::take(&mut self.logbook.filling_at);
-        for (&volume, at) in &mut filling_at {
-            if self.state(volume).is_none_or(|state| state.snapshots.origin().is_some()) {
-                *at = self.now;
-            }
-        }
-        self.logbook.filling_at = filling_at;
     }
 
     pub(super) fn is_withheld(&self, from: Pid, message: &Message) -> bool {

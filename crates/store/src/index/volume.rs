@@ -301,6 +301,25 @@ impl Volume {
         (extents.into_iter().map(replaced).sum(), next)
     }
 
+    /// About how many more units it would take once it was reverted to a snapshot. It goes over the
+    /// extents as [`held_alone`](Self::held_alone) does.
+    pub fn growth_by_revert(&self, snapshot: Index, from: Extent) -> (i64, Option<Extent>) {
+        let since = snapshot + 1..Index::MAX;
+        let top = self.spans_from(snapshot).last().expect("the last span never ends");
+        let layers = || self.replica.layers.within(since.clone());
+        let each = COUNTED_EXTENTS.div_ceil(layers().count().max(1));
+        let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(each);
+        let next = layers().filter_map(too_far).min();
+        let units =
+            |it: Bits| (0..EXTENT_UNITS).filter(|&at| it.has_any_of_group(at)).count() as i64;
+        let growth = |extent| {
+            let copied = self.data(extent, 0..since.start) & self.held(extent, since.clone());
+            units(copied) - units(self.data(extent, top.clone()))
+        };
+        let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), since.clone());
+        (extents.into_iter().map(growth).sum(), next)
+    }
+
     // Changing its log and its state.
 
     pub fn set_vote(&mut self, vote: Vote) {

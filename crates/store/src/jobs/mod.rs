@@ -10,6 +10,7 @@
 //! Write-back may still overwrite a home meanwhile, once its block has a newer version. So a block
 //! that fails its checksum is damaged only if the index still points to what was read.
 
+mod kept;
 mod pages;
 mod patch;
 mod sinking;
@@ -22,12 +23,13 @@ use std::time::Duration;
 
 use baton_core::store::{Flawed, StoreEvent, Ticket};
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::peer::{Patch, Space, Want};
+use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
 use baton_proto::{Blocks, Extent, Index, Payload, SnapshotId, VolumeId, checksum};
 use bytes::Bytes;
 use lru::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use self::kept::{Kept, Overlay};
 use self::pages::Pages;
 use self::unreadable::Unreadable;
 use crate::bits::Bits;
@@ -82,6 +84,8 @@ struct Job {
     blocks: Vec<Block>,
     /// For a gather: its patch without the blocks, as of when those were chosen.
     outline: Option<Patch>,
+    /// The patches that were kept for its extent when it began.
+    overlay: Overlay,
     reads: usize,
 }
 
@@ -96,6 +100,8 @@ struct Block {
     crc: u32,
     is_unreadable: bool,
     is_read_again: bool,
+    /// It is a kept patch's, and so says nothing of the replica's own copy.
+    is_kept: bool,
 }
 
 /// A read in flight.
@@ -113,6 +119,7 @@ pub struct Jobs {
     fetches: slab::Slab<Fetch>,
     /// Merges that wait for room in the log.
     held: VecDeque<Job>,
+    kept: Kept,
     unreadable: Unreadable,
     uptime: Duration,
     events: VecDeque<StoreEvent>,
@@ -131,6 +138,7 @@ impl Default for Jobs {
             next_job,
             fetches,
             held,
+            kept: Kept::default(),
             unreadable,
             uptime,
             events,
@@ -141,14 +149,22 @@ impl Default for Jobs {
 
 impl Jobs {
     pub fn start<Q: Queue>(&mut self, engine: &mut Engine<Q>, key: ExtentKey, task: Task) {
-        self.resume(
-            engine,
-            Job { key, task, pages: Pages::default(), blocks: Vec::new(), outline: None, reads: 0 },
-        );
+        let overlay = match task {
+            Task::Read(..) | Task::GatherSnapshot(..) => self.kept.overlay(key.0, key.1.extent()),
+            _ => Overlay::default(),
+        };
+        let (pages, blocks) = Default::default();
+        self.resume(engine, Job { key, task, pages, blocks, outline: None, overlay, reads: 0 });
+    }
+
+    /// For reads alone, in place of a merge.
+    pub fn keep(&mut self, volume: VolumeId, patch: Patch) {
+        self.kept.add(volume, patch, self.uptime);
     }
 
     pub fn step<Q: Queue>(&mut self, engine: &mut Engine<Q>, elapsed: Duration) {
         self.uptime += elapsed;
+        self.kept.expire(self.uptime);
         while !self.held.is_empty()
             && may_merge(engine)
             && let Some(job) = self.held.pop_front()
@@ -198,6 +214,7 @@ impl Jobs {
         self.waiting.values_mut().for_each(|jobs| jobs.retain(|(job, _)| job.key.0 != volume));
         self.reading.retain(|_, job| job.key.0 != volume);
         self.held.retain(|job| job.key.0 != volume);
+        self.kept.forget(volume);
         self.unreadable.forget(volume);
     }
 
@@ -395,7 +412,7 @@ impl Jobs {
         }
     }
 
-    /// A full node takes nothing from the patch, and so its extent stays flawed.
+    /// A full node only keeps the patch for reads, and so its extent stays flawed.
     fn merge<Q: Queue>(&mut self, engine: &mut Engine<Q>, job: Job) {
         if !may_merge(engine) {
             return self.held.push_back(Job { pages: Pages::default(), ..job });
@@ -407,6 +424,8 @@ impl Jobs {
             patch::merge(engine, id, &job.pages, &mut self.unreadable, patch);
             let volume = engine.index().volume(id);
             self.review(volume, &job, &job.rows(volume));
+        } else {
+            self.keep(id, patch.clone());
         }
         self.events.push_back(StoreEvent::Merged { ticket: *ticket, volume: id });
     }
@@ -448,10 +467,13 @@ impl Jobs {
         };
         let Some(versions) = versions else { return self.give_up(engine, job) };
         // A block is sure to be the latest only if it is later than every gap that may hide one.
-        let mut past_gaps = 0;
-        let mut read_through = |blocks| {
+        let past = |gaps: &Gaps| {
             let last = gaps.iter().rfind(|gap| gap.start < versions.end);
-            past_gaps = last.map_or(0, |gap| gap.end.min(versions.end));
+            last.map_or(0, |gap| gap.end.min(versions.end))
+        };
+        let (mut past_own_gaps, mut past_gaps) = (0, 0);
+        let mut read_through = |blocks| {
+            (past_own_gaps, past_gaps) = (past(&gaps), past(&job.overlay.narrow(gaps.clone())));
             volume.holders(extent, blocks, versions.clone()).collect()
         };
         let chosen: Vec<_> = match &job.task {
@@ -488,10 +510,20 @@ impl Jobs {
             }
         };
         job.blocks.clear();
+        let kept = job.overlay.latest(versions.end);
         for (row, numbers) in chosen {
             let view = job.pages.view(volume, row);
             job.blocks.extend(numbers.iter().map(|number| {
                 let slot = view.slot(number);
+                if let Some(&Some(other)) = kept.get(usize::from(number)) {
+                    let is_readable = !self.unreadable.blocks((id, row)).contains(number);
+                    let is_lacking = slot.version < past_own_gaps
+                        || slot.place == Place::Damaged
+                        || !is_readable;
+                    if is_lacking && kept::outranks(other, slot, is_readable) {
+                        return Block::kept(row, other, other.version >= past_gaps);
+                    }
+                }
                 let slot = if slot.version < past_gaps { slot.at(Place::Damaged) } else { slot };
                 Block::new(
                     engine.sum_key(),
@@ -579,7 +611,7 @@ impl Jobs {
             return;
         }
         let key @ (volume, row) = job.key;
-        for block in &job.blocks {
+        for block in job.blocks.iter().filter(|block| !block.is_kept) {
             let key = (volume, block.row);
             if block.data.is_some() {
                 self.unreadable.remove_block(key, block.number);
@@ -690,10 +722,31 @@ impl Job {
 impl Block {
     fn new(key: SumKey, row: RowId, number: u8, slot: Slot, source: Source) -> Self {
         let found = if let Source::Memory(data) = &source { Some(data.clone()) } else { None };
-        let (data, crc, is_unreadable, is_read_again) = Default::default();
-        let mut block = Self { row, number, slot, source, data, crc, is_unreadable, is_read_again };
+        let (data, crc, is_unreadable, is_read_again, is_kept) = Default::default();
+        let mut block =
+            Self { row, number, slot, source, data, crc, is_unreadable, is_read_again, is_kept };
         block.take(key, found);
         block
+    }
+
+    /// `is_latest` says that no gap may hide a later version.
+    fn kept(row: RowId, block: &PatchBlock, is_latest: bool) -> Self {
+        let (place, data, crc) = match &block.content {
+            Content::Data(it) if is_latest => (Place::Home, Some(it.data.clone()), it.sums[0]),
+            Content::Zeros if is_latest => (Place::Zeros, None, 0),
+            _ => (Place::Damaged, None, 0),
+        };
+        Self {
+            row,
+            number: block.block,
+            slot: Slot::zeros(block.version).at(place),
+            source: Source::Memory(data.clone().unwrap_or_default()),
+            data,
+            crc,
+            is_unreadable: false,
+            is_read_again: false,
+            is_kept: true,
+        }
     }
 
     /// Keeps what was found only if it is what was stored.

@@ -230,7 +230,7 @@ fn blocks_for(
 }
 
 /// The part of the gaps asked for that the patch fills.
-fn spoken_for(patch: &Patch) -> Gaps {
+pub fn spoken_for(patch: &Patch) -> Gaps {
     let mut unspoken = patch.gaps.clone();
     unspoken.push(0..patch.want.from);
     unspoken.push(patch.applied.saturating_add(1)..Index::MAX);

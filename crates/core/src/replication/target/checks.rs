@@ -23,9 +23,11 @@ pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
         Op::Allocation { grant, blocks } | Op::Changes { grant, blocks } => {
             (Some(*grant), (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()))
         }
-        Op::Describe | Op::Transfer { .. } | Op::Extents { .. } | Op::HeldAlone { .. } => {
-            (None, true)
-        }
+        Op::Describe
+        | Op::Transfer { .. }
+        | Op::Extents { .. }
+        | Op::HeldAlone { .. }
+        | Op::GrowthByRevert { .. } => (None, true),
     };
     match sender {
         Party::Control(_) => {}

@@ -181,6 +181,9 @@ impl Target {
                 self.ask(cx, group, caller, Question::Changes { grant, blocks });
             }
             Op::Extents { snapshot } => self.ask(cx, group, caller, Question::Extents(snapshot)),
+            Op::GrowthByRevert { snapshot, from } => {
+                self.ask(cx, group, caller, Question::GrowthByRevert { snapshot, from });
+            }
             Op::HeldAlone { snapshot, from } => {
                 self.ask(cx, group, caller, Question::HeldAlone { snapshot, from });
             }

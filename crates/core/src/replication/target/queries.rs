@@ -41,6 +41,10 @@ pub enum Question {
         snapshot: SnapshotId,
         from: Extent,
     },
+    GrowthByRevert {
+        snapshot: SnapshotId,
+        from: Extent,
+    },
     Describe,
     /// A refusal is final too, so a deposed target must not give one.
     Refuse(Refusal),
@@ -74,6 +78,8 @@ struct Query {
     asked_at: Time,
     /// Since it first met a flaw, or a drive that holds it up.
     gleaning: Option<Box<Gleaning>>,
+    /// Unless so, a repair has just failed, and the next waits for the alarm.
+    has_paused: bool,
     /// What it holds of the shard's budget.
     weight: usize,
     work: Work,
@@ -210,6 +216,7 @@ impl Target {
             round,
             asked_at: cx.now,
             gleaning: None,
+            has_paused: true,
             weight,
             work: Work::NotBegun,
         };
@@ -242,6 +249,7 @@ impl Target {
             Err(Flawed) if last_try && !query.question.extent().is_some_and(is_unfilled) => {
                 Work::Hopeless
             }
+            Err(Flawed) if !std::mem::replace(&mut query.has_paused, true) => Work::Postponed,
             Err(Flawed) => Work::Repairing,
         };
         if let (Work::Repairing | Work::Hopeless, Question::Read { grant, blocks }) =
@@ -295,9 +303,8 @@ impl Target {
         extent: Extent,
         verdict: Verdict,
     ) {
-        // A read of a clone needs room for the extent. Until it gives up, a transfer may find some.
-        let lacks_room =
-            cx.health().space >= Space::Scarce && cx.store.is_unfilled(group.volume, extent);
+        // What was fetched may then be in memory alone, and not for long.
+        let lacks_room = cx.health().space >= Space::Scarce;
         let must_wait = matches!(verdict, Verdict::Postponed | Verdict::Away);
         for query in &mut self.queries.pending {
             let (Work::Repairing, Question::Read { grant, blocks }) = (&query.work, query.question)
@@ -307,8 +314,9 @@ impl Target {
             if blocks.extent() == extent {
                 query.work = match () {
                     () if !must_wait => read(cx, group, grant, blocks, verdict.is_hopeless()),
-                    () if lacks_room && cx.now - query.asked_at >= STUCK_AFTER => {
-                        Work::Done(Answer::Refused(Refusal::NoSpace))
+                    () if lacks_room => {
+                        query.has_paused = false;
+                        read(cx, group, grant, blocks, false)
                     }
                     () => Work::Postponed,
                 };
@@ -454,6 +462,11 @@ impl Target {
                 // A salvage has lost it.
                 None => Answer::HeldAlone { bytes: 0, next: None },
             },
+            Question::GrowthByRevert { snapshot, from } => {
+                let count = |snapshot| cx.store.growth_by_revert(volume, snapshot, from);
+                let (bytes, next) = state.snapshots.get_kept(snapshot).map_or((0, None), count);
+                Answer::Growth { bytes, next }
+            }
             Question::Describe => Answer::Description(Box::new(Description {
                 state: state.clone(),
                 replicas: self.followers.conditions(cx, group).collect(),
