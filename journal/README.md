@@ -103,7 +103,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [W11](bug-W11-a-lone-voters-backup.md), [W12](bug-W12-old-replicas-fenced-the-owner.md), [W15](bug-W15-eio-beside-a-good-copy.md),
   [W16](bug-W16-old-saved-export.md), [W17](bug-W17-rebuild-answers.md), [W18](bug-W18-cinder-takes-a-borrowed-volume.md),
   [W19](bug-W19-history-out-of-order.md), [W20](bug-W20-the-benchmark-passed-errors.md), [W22](bug-W22-recipes-strand-the-living-guest.md),
-  [W23](bug-W23-stale-source-connection.md), [W24](bug-W24-failed-extension-has-happened.md), [W29](bug-W29-an-earlier-version-beside-a-kept-page.md).
+  [W23](bug-W23-stale-source-connection.md), [W24](bug-W24-failed-extension-has-happened.md), [W26](bug-W26-a-growth-that-half-happened.md), [W29](bug-W29-an-earlier-version-beside-a-kept-page.md), [W31](bug-W31-a-drain-that-had-not-ended.md), [W32](bug-W32-status-missed-a-stalled-host.md), [W33](bug-W33-a-salvage-lost-labels.md).
 - **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
@@ -117,7 +117,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H17](bug-H17-a-restart-needed-a-controller.md), [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md),
   [H21](bug-H21-states-that-never-end.md), [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md),
   [H24](bug-H24-lost-exports-and-a-fenced-disk.md), [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md),
-  [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md).
+  [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H31](bug-H31-rescue-from-a-frozen-host.md).
 
 ## Replaced
 

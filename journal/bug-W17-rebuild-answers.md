@@ -1,10 +1,10 @@
-# W17, in part: a rebuild's smaller wrong answers
+# W17: a rebuild's smaller wrong answers
 
 ## How it showed
 
 After a rebuild, a connection was answered with an empty path, and one that had never been answered could not be deleted. A rebuild that had missed a volume was called complete. One was answered with the result of the one before.
 
-**Still open:** a deletion that no node has heard of is undone if the catalog is then lost. And one whose commit's answer is lost erases nothing until the shard's next audit, which has no test.
+A deletion that no node had heard of was undone if the catalog was then lost. One whose commit's answer was lost erased nothing until the shard's next audit. The review that made the list found these.
 
 ## Cause
 
@@ -12,18 +12,21 @@ The path was returned unchecked. Only the call labelled its connection, and not 
 
 ## Fix
 
-An unknown path is a 503. A connection is labelled before its disk is claimed. A node that returns with a missed volume makes the catalog old (see L12), though the rebuild's report still called itself complete. A job that has succeeded is never joined.
+An unknown path is a 503. A connection is labelled before its disk is claimed. A node that returns with a missed volume makes the catalog old (see L12), and the report of a rebuild without three or more nodes of one rack says that it may have missed one. A job that has succeeded is never joined.
 Snapshots that stayed unlisted after a salvage are L24's.
 
-The deletion can be mended only by answering 503 until some node has it. Then a volume whose nodes are lost could never be seen to be deleted, so that needs a way out first.
+A deletion is confirmed once a majority of its volume's nodes have it. Failing that, every node in reach is given a tombstone, and one is enough. So a volume or a snapshot whose own nodes are lost can still be deleted.
+With no node in reach the call gets 503. Its commit leaves a row, by which a repeat or the reconciler goes on. That also covers a lost answer, which has no test of its own.
+What no fix can keep is a deletion whose catalog and tombstones are all lost, or away for the rebuild.
 
 ## Tests
 
-`a_connection_is_not_answered_with_an_empty_path…`, `a_connection_that_was_never_answered…`, `a_rebuild_that_misses_a_volume…` and `a_rebuild_is_not_answered_with_the_result…`. `a_deleted_volume_stays_deleted_through_a_rebuild` is expected to fail.
+`a_connection_is_not_answered_with_an_empty_path…`, `a_connection_that_was_never_answered…`, `a_rebuild_that_misses_a_volume…` and `a_rebuild_is_not_answered_with_the_result…`. For deletions: `a_deleted_volume_stays_deleted_through_a_rebuild`, which was [replaced](replaced-tests.md), `deletions_that_their_own_nodes_missed…` and `a_deletion_is_not_confirmed_while…`.
 
 ## Cost
 
-One more record in a volume's log for its first connection.
+One more record in a volume's log for its first connection. One more commit to the catalog for each deletion, and a new command in version 18.
+A deletion without a majority leaves 12 bytes on every node for good. One with no node up gets 503.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# W4: partly fixed: a migration is called aborted although the destination has switched and written
+# W4: a migration is called aborted although the destination has switched and written
 
 ## How it showed
 
@@ -12,17 +12,18 @@ A salvage forgets all owners, so the lead's silence passed for an abort. The oth
 
 If the lead no longer remembers the source, the other disks are asked before anything is withdrawn or closed. If any has had the destination as its owner, the migration has switched.
 
-Still open: if all of a VM's disks have been salvaged, no log can tell, and the migration is called aborted. Both ends are fenced from every disk by then. A true answer needs a state that says "unknown".
+If all of a VM's disks have been salvaged, no log can tell. The migration then ends in a fifth state, `unknown`, and `switch`, `finish` and `abort` get 409. Both ends are fenced from every disk by then.
+A rebuild over an old catalog had the same fault, as the author found by reading, and now follows the same rules.
 
 ## Tests
 
-`a_migration_that_has_switched_is_not_called_aborted_after_its_lead_is_salvaged`. What is open: `a_switch_of_a_vms_only_disk_is_not_taken_for_an_abort…`, which is expected to fail.
+`a_migration_that_has_switched_is_not_called_aborted_after_its_lead_is_salvaged`. `a_switch_of_a_vms_only_disk_is_not_taken_for_an_abort…` and `a_rebuild_does_not_call_a_migration_aborted…`.
 
 ## Cost
 
-Such an abort needs a majority on every disk before it closes the destination's export.
+Such an abort needs a majority on every disk before it closes the destination's export. Clients may meet a new state, also for a migration that had in truth not switched.
 
 ## Review
 
-By reading only. A look, a claim and a withdrawal all come to the same check, and a claim that races with it is caught by `TooLate` before the export is closed. Nothing was found beyond what is open.
+By reading only. A look, a claim and a withdrawal all come to the same check, and a claim that races with it is caught by `TooLate` before the export is closed. Nothing else was found. The state `unknown` came later, and is not yet reviewed.
 After the lead's salvage, a hostile destination that has claimed another disk is taken to have switched.

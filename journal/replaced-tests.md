@@ -772,3 +772,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Not yet reviewed. |
+
+## Deletions
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bug-W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | Not yet reviewed. |

@@ -89,9 +89,9 @@ class BatonDriver(driver.VolumeDriver):
         try:
             self._client.call("PATCH", f"{path}?if_id={id}", {"size_bytes": size_bytes})
         except BatonError:
-            # It has grown even if its host could not be told, and that host is told when it is back.
+            # A growth that Baton has accepted is completed when its nodes and its host are back.
             found = self._client.call("GET", path)
-            if (found["id"], found["size_bytes"]) != (id, size_bytes):
+            if (found["id"], found["growing_to_bytes"] or found["size_bytes"]) != (id, size_bytes):
                 raise
 
     def create_snapshot(self, snapshot):

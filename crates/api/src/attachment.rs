@@ -114,5 +114,8 @@ words! {
         Switched = "switched",
         Finished = "finished",
         Aborted = "aborted",
+        /// It is over, and both hosts are fenced. Every disk was salvaged while it was open, so
+        /// nothing says any more whether it had switched.
+        Unknown = "unknown",
     }
 }

@@ -30,6 +30,9 @@ pub struct Volume {
     /// rebuild of the catalog.
     pub revision: u64,
     pub size_bytes: u64,
+    /// A growth has been accepted, and is completed as soon as the volume has a majority.
+    #[serde(default)]
+    pub growing_to_bytes: Option<u64>,
     pub used_bytes: u64,
     /// At most this much has no good copy on any replica. Unless it is 0, the volume is not healthy.
     #[serde(default)]

@@ -58,7 +58,10 @@ impl Verb {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let (drives, node) = match self {
             Self::List { node: None } => return out.list(of_all(&api.all::<Node>().await?)),
-            Self::List { node: Some(node) } => (api.drives(&node).await?, node),
+            Self::List { node: Some(node) } => match api.node(&node).await? {
+                Node { up: true, .. } => (api.drives(&node).await?, node),
+                down => (down.drives, node),
+            },
             Self::Add(Which { node, path }) => (api.add_drive(&node, &path).await?, node),
             Self::Drain { which, timeout } => (drain(api, out, &which, timeout).await?, which.node),
             Self::Undrain(Which { node, path }) => (api.undrain_drive(&node, &path).await?, node),
@@ -92,7 +95,8 @@ async fn drain(
     loop {
         let is_it = |it: &&Drive| std::path::Path::new(&it.path) == std::path::Path::new(path);
         let left = match drives.iter().find(is_it) {
-            None | Some(Drive { state: DriveState::Drained, .. }) => break,
+            Some(Drive { state: DriveState::Drained, .. }) => break,
+            None => return Err(Error::Conflict(format!("node {node} no longer lists {path}"))),
             Some(Drive { state: state @ (DriveState::Active | DriveState::Failed), .. }) => {
                 return Err(Error::Conflict(format!("the drain has ended, with {path} {state}")));
             }

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Upkeep;
 use crate::catalog::{Catalog, Counter};
+use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result};
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Marks, Registrar, Targets, Versions, Waits, WriteOffs};
@@ -76,6 +77,10 @@ impl Controller {
             keys,
             metrics,
         }
+    }
+
+    pub fn deletions(&self) -> Deletions<'_> {
+        Deletions { catalog: &self.catalog, links: &self.links, fleet: &self.fleet }
     }
 
     pub fn snapshots(&self) -> Snapshots<'_> {

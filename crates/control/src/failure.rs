@@ -76,6 +76,11 @@ pub enum Failure {
          new one"
     )]
     AlreadySwitched(String),
+    #[error(
+        "it can't be told whether migration {0} had switched, since all of its disks were salvaged. \
+         Both hosts are fenced: resume neither guest, detach it, and boot the VM afresh"
+    )]
+    Untellable(String),
     #[error("the attachment is on {0} already: name another host")]
     SameHost(String),
     #[error("a volume can only grow, and this one has {0} bytes already")]
@@ -231,6 +236,10 @@ pub enum Failure {
     Silent(String),
     #[error("the change is made, but {0} has yet to hear of it; try again to be sure that it has")]
     Untold(String),
+    #[error(
+        "it is deleted, but no node has heard so, and a lost catalog would undo that; try again"
+    )]
+    Unrecorded,
     #[error("{0} says that {1}; try again")]
     Command(String, CommandError),
     #[error(
@@ -264,8 +273,8 @@ impl Failure {
             }
             NoAuthority(_) | Pki(_) | Incomplete(..) => Code::Unavailable,
             Changed(..) => Code::Changed,
-            OtherSalvage(_) | Partial(_) => Code::Conflict,
-            HungUp | Overtaken(..) => Code::Unavailable,
+            OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
+            HungUp | Overtaken(..) | Unrecorded => Code::Unavailable,
             Rebuilding => Code::Rebuilding,
             Attached { .. } => Code::Attached,
             Exported { .. } => Code::Exported,

@@ -14,6 +14,7 @@ mod calls;
 mod catalog;
 mod config;
 mod controller;
+mod deletions;
 mod failure;
 mod http;
 mod intent;

@@ -410,8 +410,10 @@ pub enum Command {
     Recollect,
     /// To a shard: its copies of the volumes after this one, in order, a page at a time.
     HeldCopies { after: VolumeId },
-    /// To a shard: likewise, the volumes that it has been told are deleted.
+    /// To a shard: likewise, the [tombstones](Deletion::tombstone) of the deletions that it knows.
     Deleted { after: VolumeId },
+    /// To a shard: remember this for a rebuild of the catalog. It erases nothing.
+    NoteDeletion(Deletion),
     /// To a shard: the highest mark that it has seen on each other disk.
     Marks,
     /// To a host: all of its exports.
@@ -501,4 +503,45 @@ pub struct ExportedVolume {
 pub struct Limits {
     pub iops: Option<u64>,
     pub bytes_per_s: Option<u64>,
+}
+
+/// What a shard can be told has been deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deletion {
+    Volume(VolumeId),
+    /// The volume is kept only for its snapshots and clones.
+    Name(VolumeId),
+    Snapshot(SnapshotId),
+}
+
+impl Deletion {
+    /// Ids are below 2^48. A store uses the ranges just above that for copies that are set aside.
+    const NAMES: u64 = 0xfffe << 48;
+    const SNAPSHOTS: u64 = 0xffff << 48;
+
+    /// The id under which a store keeps it, among its volumes' tombstones.
+    pub fn tombstone(self) -> VolumeId {
+        match self {
+            Self::Volume(id) => id,
+            Self::Name(id) => VolumeId(Self::NAMES.saturating_add(id.0)),
+            Self::Snapshot(id) => VolumeId(Self::SNAPSHOTS.saturating_add(id.0)),
+        }
+    }
+
+    pub fn of(tombstone: VolumeId) -> Self {
+        match tombstone.0 {
+            id @ Self::SNAPSHOTS.. => Self::Snapshot(SnapshotId(id - Self::SNAPSHOTS)),
+            id @ Self::NAMES.. => Self::Name(VolumeId(id - Self::NAMES)),
+            _ => Self::Volume(tombstone),
+        }
+    }
+}
+
+impl From<Deletion> for Command {
+    fn from(deletion: Deletion) -> Self {
+        match deletion {
+            Deletion::Volume(volume) => Self::Remove { volume, salvages: 0, as_of: DELETED },
+            _ => Self::NoteDeletion(deletion),
+        }
+    }
 }

@@ -50,6 +50,8 @@ pub enum Gossip {
     /// Every second: the sum of its hosts' latencies, and why it has turned any members away.
     Digest {
         latencies: Latencies,
+        /// Those of the hosts that have a request which has waited for too long.
+        stalled: Vec<crate::HostId>,
         turned_away: Vec<String>,
     },
     /// The sender has changed the catalog's list of members.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use baton_api::{self as api, Change, Meant, Page, Paging};
-use baton_proto::{Generation, GrantLabel, HostId, Outcome, Party, Record};
+use baton_proto::{Generation, GrantLabel, Outcome, Record};
 use futures_util::future::{join_all, try_join_all};
 
 use super::exports::{generations, grant, uris, volumes_of};
@@ -140,16 +140,20 @@ impl Controller {
         }
     }
 
-    /// Settles it without the disks that are joining, which a host that is down would never take.
+    /// Settles it, if need be without the disks that are joining. A host that is down, frozen or cut
+    /// off from the nodes would never take those.
     pub(super) async fn settle_for_migration(&self, name: &str) -> Result<()> {
+        match self.finish_attachment(name).await {
+            Err(Failure::Silent(_) | Failure::Command(..)) => {}
+            settled => return settled,
+        }
         let mut transaction = self.catalog.transaction();
         let Some(mut attachment) = transaction.get::<Attachment>(name).await? else {
             return Ok(());
         };
         let is_joining = |disk: &Disk| disk.stage == DiskStage::Joining;
-        let is_down = !self.links.is_up(Party::Host(HostId::named(&attachment.host)));
         let Attachment { disks, connections, .. } = &mut attachment;
-        if is_down && disks.iter().any(is_joining) && !disks.iter().all(is_joining) {
+        if disks.iter().any(is_joining) && !disks.iter().all(is_joining) {
             for disk in disks.iter_mut().filter(|disk| is_joining(disk)) {
                 disk.stage = DiskStage::Leaving;
                 connections.retain(|connection| connection.volume != disk.name);
@@ -163,8 +167,10 @@ impl Controller {
     pub(super) async fn check_not_migrating(&self, attachment: &Attachment) -> Result<()> {
         let Some(id) = &attachment.migration else { return Ok(()) };
         match self.migration(id).await?.state {
-            api::MigrationState::Finished | api::MigrationState::Aborted => Err(CONTENDED),
-            _ => Err(Failure::Migrating(id.clone())),
+            api::MigrationState::Open | api::MigrationState::Switched => {
+                Err(Failure::Migrating(id.clone()))
+            }
+            _ => Err(CONTENDED),
         }
     }
 

@@ -206,7 +206,7 @@ impl Controller {
         match migration.state {
             MigrationState::Open => Ok(migration),
             MigrationState::Switched => self.wish(id, Wish::Finish).await.and(Err(CONTENDED)),
-            MigrationState::Finished | MigrationState::Aborted => Err(CONTENDED),
+            _ => Err(CONTENDED),
         }
     }
 
@@ -229,7 +229,7 @@ impl Controller {
             let shown =
                 self.wish(id, if is_destination { Wish::Begin } else { Wish::Look }).await?;
             match (is_destination, shown.state) {
-                (true, MigrationState::Aborted) => return Err(closed()),
+                (true, MigrationState::Aborted | MigrationState::Unknown) => return Err(closed()),
                 (true, _) => {
                     let export = shown.exports.get(&wanted.volume).ok_or(CONTENDED)?;
                     let socket = api::socket_of(export).expect("an export has a socket");

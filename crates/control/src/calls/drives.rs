@@ -4,7 +4,6 @@ use baton_api::{self as api, Meant, Page};
 use baton_proto::admin::{Command, CommandError, Done, DriveCommand, DriveReport, DriveState};
 use baton_proto::{Party, ShardId};
 
-use super::status::or_else;
 use crate::catalog::rows::Node;
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
@@ -12,12 +11,10 @@ use crate::intent::Intent;
 use crate::members::Wanted;
 
 impl Controller {
-    /// As they are now, or as last reported if the node does not answer.
+    /// Only by the node's own word, since whoever waits for a drain goes by this.
     pub async fn drives(&self, name: &str) -> Result<Page<api::Drive>> {
         let node = self.row("node", name).await?;
-        let asked = async { self.list_drives(&node).await.ok() };
-        let items = or_else(asked, || None).await.unwrap_or_else(|| self.reported_drives(&node));
-        Ok(Page { items, next: None })
+        Ok(Page { items: self.list_drives(&node).await?, next: None })
     }
 
     pub async fn change_drive(

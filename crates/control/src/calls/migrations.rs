@@ -104,6 +104,9 @@ impl Controller {
     pub async fn abort_migration(&self, id: &str, intent: &Intent) -> Result<api::Migration> {
         match self.step(id, Wish::Abort, intent).await? {
             migration if migration.state == State::Aborted => Ok(migration),
+            migration if migration.state == State::Unknown => {
+                Err(Failure::Untellable(migration.id))
+            }
             migration => Err(Failure::AlreadySwitched(migration.id)),
         }
     }
@@ -357,8 +360,7 @@ impl Handoff<'_> {
         }
         let generation = self.migration.generation;
         // A salvage forgets all owners, so the lead's verdict is then no more than silence.
-        let lead_has_forgotten = !others.is_empty()
-            && self.volumes[0].salvages > 0
+        let lead_has_forgotten = self.volumes[0].salvages > 0
             && !self.has_had(&self.volumes[0], self.migration.disks[0].generation).await?;
         if lead_has_forgotten {
             let asked: Vec<_> = others.iter().map(|it| self.has_had(it, generation)).collect();
@@ -368,10 +370,16 @@ impl Handoff<'_> {
         }
         let withdrawals = targets.commit_on_each(others, Record::Withdraw(generation));
         let unexport = self.controller.unexport(self.destination());
+        let mut end = State::Aborted;
         let outcomes = if lead_has_forgotten {
             let outcomes = withdrawals.await?;
             if outcomes.contains(&Outcome::TooLate) {
                 return self.complete_switch().await;
+            }
+            let sources = others.iter().zip(&self.migration.disks[1..]);
+            let asked = sources.map(|(volume, disk)| self.has_had(volume, disk.generation));
+            if !try_join_all(asked.collect::<Vec<_>>()).await?.contains(&true) {
+                end = State::Unknown;
             }
             unexport.await;
             outcomes
@@ -392,7 +400,7 @@ impl Handoff<'_> {
                 record_owner(&mut self.transaction, disk, None, &reason);
             }
         }
-        self.record_end(State::Aborted, &[self.destination()]);
+        self.record_end(end, &[self.destination()]);
         Ok(())
     }
 
@@ -454,10 +462,10 @@ impl Handoff<'_> {
 }
 
 fn unless_aborted(migration: api::Migration) -> Result<api::Migration> {
-    if migration.state == State::Aborted {
-        Err(Failure::Aborted(migration.id))
-    } else {
-        Ok(migration)
+    match migration.state {
+        State::Aborted => Err(Failure::Aborted(migration.id)),
+        State::Unknown => Err(Failure::Untellable(migration.id)),
+        _ => Ok(migration),
     }
 }
 

@@ -8,13 +8,13 @@ use baton_api::{self as api, Change};
 use baton_plan::salvage::{self, Filter, Found, Plan, Refusal};
 use baton_proto::admin::{Command, Done};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
-use baton_proto::{Identity, Role};
+use baton_proto::{Identity, Label, Record, Role};
 use baton_proto::{NodeId, Party, ReplicaId, Salvaged, ShardId, VolumeCopy, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
 use super::known;
 use crate::catalog::rows::{Deed, Happening, Move, Superseded, Volume, VolumeName, event};
-use crate::catalog::rows::{Left, Node, Salvaging, Work};
+use crate::catalog::rows::{Left, Node, Salvaging, Work, is_nameless};
 use crate::catalog::{Row, Transaction};
 use crate::controller::{Controller, repeat};
 use crate::failure::{CONTENDED, Failure, Result, check_name};
@@ -104,7 +104,11 @@ impl Controller {
             if ordered.max(recorded.map(|it| it.count)) > Some(count) {
                 return Err(Failure::OtherSalvage(volume.name));
             }
-            match end_salvaging(transaction, &mut volume).await {
+            let ended = async {
+                self.restore_changes(&volume).await?;
+                end_salvaging(transaction, &mut volume).await
+            };
+            match ended.await {
                 Err(CONTENDED) => {}
                 ended => return ended.map(|()| self.volume_as_described(volume, &described)),
             }
@@ -142,7 +146,29 @@ impl Controller {
         }
         let is_same = |it: &Volume| (it.salvaging, it.salvages) == (Some(order), count);
         volume = transaction.get(&name.name).await?.filter(is_same).ok_or(CONTENDED)?;
+        if history > 0 {
+            self.restore_changes(&volume).await?;
+        }
         end_salvaging(transaction, &mut volume).await
+    }
+
+    /// Commits the size, limits, name and deletion that a salvaged copy may have missed. The row must
+    /// be of the transaction that ends the salvage, so that no change can pass unseen.
+    async fn restore_changes(&self, volume: &Volume) -> Result<()> {
+        if volume.salvaging.is_none() {
+            return Ok(());
+        }
+        let state = self.targets.describe(volume).await?.description.state;
+        if state.size_blocks < volume.size_blocks {
+            self.targets.commit(volume, Record::Grow { blocks: volume.size_blocks }).await?;
+        }
+        let old = state.labels.volume;
+        if is_nameless(&volume.name) {
+            self.targets.label(volume, Label::Deleted).await?;
+        } else if old != volume.label(old.version) {
+            self.targets.relabel(volume, Label::Volume(volume.label(old.version + 1))).await?;
+        }
+        Ok(())
     }
 
     /// No node has a copy, and each that should have one has said so, or has been given up.

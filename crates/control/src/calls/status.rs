@@ -15,7 +15,7 @@ use crate::catalog::CatalogError;
 use crate::catalog::rows::{Migration, Move, Node, Placed, Rebuilt, Unfinished, VolumeName, Work};
 use crate::controller::Controller;
 use crate::failure::Result;
-use crate::members::Roster;
+use crate::members::{Roster, STALL};
 
 /// The longest list of volumes or migrations.
 const LISTED_MAX: usize = 50;
@@ -373,6 +373,20 @@ impl Controller {
                  Revoke a host that is gone for good.",
             ));
         }
+        let roster = self.fleet.roster();
+        let mut stalled =
+            Vec::from_iter(self.waits.stalled().into_iter().map(|it| roster.host_name(it)));
+        stalled.sort();
+        if !stalled.is_empty() {
+            let (count, stall_s, names) = (stalled.len(), STALL.as_secs(), list(&stalled));
+            problems.push(warning(
+                format!(
+                    "{count} hosts have requests that have waited for over {stall_s} s: {names}"
+                ),
+                "If no other problem explains it, check that they reach the nodes, and their \
+                 volumes' limits.",
+            ));
+        }
         if let Some(failure) = self.fleet.catalog_failure() {
             let advice = "Check etcd, or the controller's disk. If etcd is full, compact and defragment \
                           it, and disarm its alarm. I/O and failover go on without it.";
@@ -435,6 +449,8 @@ fn describe(work: Work) -> &'static str {
         Work::Fill => "the filling of the clone with id",
         Work::Release => "the end of the snapshot or export with id",
         Work::Erasure => "the erasure of volume",
+        Work::Growth => "the growth of volume",
+        Work::Deletion => "the deletion of",
         Work::Salvage => "the salvage of the volume with id",
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_api::{self as api, Change, Page, Paging, ReplicaState, VolumeHealth};
-use baton_proto::admin::{Command, CommandError, DELETED, Done, Limits};
+use baton_proto::admin::{Command, CommandError, DELETED, Deletion, Done, Limits};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
 use baton_proto::{Condition, DiskId, Epoch, Extents, Generation, Party, Record, ShardId};
 use baton_proto::{Label, RackId, Salvaged, State, VolumeId};
@@ -18,6 +18,7 @@ use crate::catalog::rows::{
 };
 use crate::catalog::{Row, Transaction};
 use crate::controller::Controller;
+use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name};
 use crate::intent::Intent;
 use crate::members::Described;
@@ -94,6 +95,7 @@ impl Controller {
             revision: unique_number(),
             last_deed: None,
             size_blocks,
+            growing_to: None,
             placement: State::new(size_blocks, founders).placement,
             founders: Some(founders),
             limits: Limits::default(),
@@ -238,7 +240,7 @@ impl Controller {
             mib => Some(format!("up to {mib} MiB can't be read: no replica has a good copy")),
         };
         api::Volume {
-            size_bytes: description.state.size_blocks * BLOCK_BYTES as u64,
+            size_bytes: description.state.size_blocks.min(volume.size_blocks) * BLOCK_BYTES as u64,
             used_bytes: description.used_bytes,
             unreadable_bytes,
             owner: owner.map(|grant| roster.host_name(grant.host)),
@@ -316,12 +318,19 @@ impl Controller {
             self.catalog.get(attachment).await?.as_ref().map_or(Ok(()), Attachment::check_whole)?;
         }
         if let Some(blocks) = size_blocks {
+            if volume.growing_to.is_some_and(|earlier| earlier > blocks) {
+                self.grow(&mut transaction, &mut volume).await?;
+            }
             if blocks < volume.size_blocks {
                 return Err(Failure::Shrinks(volume.size_blocks * BLOCK_BYTES as u64));
             }
-            // The replicas first, so that no host is ever told of space that they would refuse.
-            self.targets.commit(&volume, Record::Grow { blocks }).await?;
-            volume.size_blocks = blocks;
+            // The record may be committed with no answer, and then someone must go on.
+            if volume.growing_to.replace(blocks) != Some(blocks) {
+                transaction.put(&volume);
+                transaction.put(&Work::Growth.on(name));
+                transaction.commit().await?;
+            }
+            self.grow(&mut transaction, &mut volume).await?;
         }
         if let Some(api::Limits { iops, bytes_per_s }) = change.limits {
             volume.limits = Limits { iops, bytes_per_s };
@@ -344,11 +353,36 @@ impl Controller {
         Ok(self.show_volume(volume).await)
     }
 
+    pub async fn finish_growth(&self, name: &str) -> Result<()> {
+        let mut transaction = self.catalog.transaction();
+        let Some(mut volume) = transaction.get::<Volume>(name).await? else {
+            transaction.delete(&Work::Growth.on(name));
+            return Ok(transaction.commit().await?);
+        };
+        self.grow(&mut transaction, &mut volume).await?;
+        match &volume.attachment {
+            Some(attachment) => self.update_exports(attachment).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The replicas first, so that no host is ever told of space that they would refuse.
+    async fn grow(&self, transaction: &mut Transaction, volume: &mut Volume) -> Result<()> {
+        if let Some(blocks) = volume.growing_to.take() {
+            self.targets.commit(volume, Record::Grow { blocks }).await?;
+            volume.size_blocks = blocks;
+            transaction.put(volume);
+            volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
+        }
+        transaction.delete(&Work::Growth.on(&volume.name));
+        Ok(transaction.commit().await?)
+    }
+
     pub async fn delete_volume(&self, name: &str, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
         let volume = transaction.get::<Volume>(name).await?;
         let Some(volume) = volume.filter(|it| !intent.began_on_other_than(it.id.0)) else {
-            return Ok(());
+            return self.deletions().confirm_earlier("volume", name).await;
         };
         if let Some(attachment) = volume.attachment.clone() {
             // A volume with no majority never completes its detachment, and must still be
@@ -366,16 +400,21 @@ impl Controller {
             }
         }
         intent.check_volume(&volume, None)?;
-        if !volume.has_had_snapshots {
-            return self.erase(transaction, &volume).await;
-        }
-        let name = take_name(transaction, volume).await?;
-        // The volume is deleted as far as anyone can see. The reconciler does the rest.
-        drop(self.erase_unless_held(&name).await);
-        Ok(())
+        let deletion = if volume.has_had_snapshots { Deletion::Name } else { Deletion::Volume };
+        let work = Deletions::work("volume", name, deletion(volume.id));
+        transaction.put(&work);
+        let is_heard = if volume.has_had_snapshots {
+            let name = take_name(transaction, volume).await?;
+            // The volume is deleted as far as anyone can see. The reconciler does the rest.
+            self.erase_unless_held(&name).await == Ok(true)
+        } else {
+            self.erase(transaction, &volume).await?
+        };
+        self.deletions().confirm(&work, is_heard).await
     }
 
-    pub async fn erase_unless_held(&self, nameless: &str) -> Result<()> {
+    /// Returns whether a majority of its nodes have now heard that it is deleted.
+    pub async fn erase_unless_held(&self, nameless: &str) -> Result<bool> {
         let (mut transaction, work) = (self.catalog.transaction(), Work::Erasure.on(nameless));
         // A hold that ends after this writes the row again, and so keeps it from being deleted.
         transaction.get::<Unfinished>(&work.key()).await?;
@@ -386,9 +425,10 @@ impl Controller {
             }
             Some(volume) => {
                 self.targets.label(&volume, Label::Deleted).await?;
-                Ok(transaction.commit().await?)
+                transaction.commit().await?;
+                Ok(true)
             }
-            None => Ok(transaction.commit().await?),
+            None => Ok(transaction.commit().await.map(|()| false)?),
         }
     }
 
@@ -403,8 +443,8 @@ impl Controller {
     }
 
     /// A replica that this misses is found once it reports trouble, or else when the leader next
-    /// lists its shard.
-    async fn erase(&self, mut transaction: Transaction, volume: &Volume) -> Result<()> {
+    /// lists its shard. Returns whether a majority have heard.
+    async fn erase(&self, mut transaction: Transaction, volume: &Volume) -> Result<bool> {
         let history = self.catalog.all::<Happening>(&format!("{}/", volume.id)).await?;
         history.iter().for_each(|happening| transaction.delete(happening));
         volume.placed().iter().for_each(|placed| transaction.delete(placed));
@@ -418,22 +458,23 @@ impl Controller {
         transaction.put(&VolumeName { id: volume.id, name: volume.name.clone(), deleted: true });
         transaction.commit().await?;
         self.targets.forget(volume.id);
-        self.remove_replicas(volume.id, 0, DELETED, &volume.placement.shards).await;
-        Ok(())
+        Ok(self.remove_replicas(volume.id, 0, DELETED, &volume.placement.shards).await
+            > REPLICAS / 2)
     }
 
     /// `as_of` is the version of the placement under which they were found to be needless, and
-    /// `salvages` is the history that was found to have that placement.
+    /// `salvages` is the history that was found to have that placement. Returns how many obeyed.
     pub async fn remove_replicas(
         &self,
         volume: VolumeId,
         salvages: u16,
         as_of: u64,
         shards: &[ShardId],
-    ) {
+    ) -> usize {
         let command = || Command::Remove { volume, salvages, as_of };
         let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
         let answers = join_all(shards.iter().map(remove)).await;
+        let obeyed = answers.iter().filter(|answer| matches!(answer, Some(Ok(_)))).count();
         // If one replica missed its volume's deletion, the others may have too. An idle one would
         // notice nothing, and keep its space until its shard's next audit.
         let mut others = BTreeSet::new();
@@ -443,6 +484,7 @@ impl Controller {
             }
         }
         join_all(others.iter().map(remove)).await;
+        obeyed
     }
 }
 
@@ -491,6 +533,7 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         id: volume.id.0,
         revision: volume.revision,
         size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
+        growing_to_bytes: volume.growing_to.map(|blocks| blocks * BLOCK_BYTES as u64),
         used_bytes: 0,
         unreadable_bytes: 0,
         owner: None,

@@ -87,7 +87,10 @@ pub struct Volume {
     pub revision: u64,
     /// What that was drawn for, if doing so again would undo nothing.
     pub last_deed: Option<Deed>,
+    /// What hosts are told, and so only what the volume's log has committed.
     pub size_blocks: u64,
+    /// A larger size, which the log may or may not have yet.
+    pub growing_to: Option<u64>,
     pub placement: Placement,
     /// Other shards that its target may be on, until a move ends: those of earlier placements, and
     /// those that it was salvaged on.
@@ -494,6 +497,10 @@ pub enum Work {
     Erasure,
     /// A volume, named by its id, has had a salvage ordered.
     Salvage,
+    /// A volume has a size that it is growing to.
+    Growth,
+    /// Of a volume or a snapshot, which only the catalog may know of.
+    Deletion,
 }
 
 impl Work {

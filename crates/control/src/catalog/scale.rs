@@ -33,6 +33,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
     for number in vm * DISKS..(vm + 1) * DISKS {
         let id = VolumeId(number + 1);
         let volume = Volume {
+            growing_to: None,
             revision: 1,
             last_deed: None,
             salvaging: None,

@@ -497,7 +497,7 @@ async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result
     repeat(|| control.set_node_mode(&name, NodeMode::Removing)).await.map(Json)
 }
 
-/// Lists all of a node's drives, and so the progress of a drive's drain.
+/// Lists all of a node's drives, and so the progress of a drive's drain. The node must answer.
 #[utoipa::path(get, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
     responses((status = OK, body = Page<Drive>)))]
 async fn drives(State(control): Control, Names([name]): Names<1>) -> Result<Json<Page<Drive>>> {

@@ -1,11 +1,11 @@
 //! How long VMs wait, by their hosts' reports.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use baton_api::{Latency, Percentiles};
-use baton_proto::Party;
 use baton_proto::admin::Latencies;
+use baton_proto::{ControlId, HostId, Party};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 
@@ -15,12 +15,16 @@ const FRESH_FOR: Duration = Duration::from_secs(2);
 const TIMES_MAX: usize = 1024;
 const SUMMED_TIMES_MAX: usize = 64 * TIMES_MAX;
 const DIGITS: u8 = 2;
+/// No request should wait for so long.
+pub const STALL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Waits {
     /// From the hosts whose gateway this is, and from each peer for all of its own.
     latest: Mutex<HashMap<Party, (Instant, Latencies)>>,
     summary: Mutex<Latency>,
+    /// The hosts that each peer has last called stalled.
+    stalled: Mutex<HashMap<ControlId, (Instant, Vec<HostId>)>>,
 }
 
 impl Waits {
@@ -50,6 +54,28 @@ impl Waits {
         own
     }
 
+    pub fn note_stalled(&self, peer: ControlId, hosts: Vec<HostId>) {
+        self.stalled.lock().insert(peer, (Instant::now(), hosts));
+    }
+
+    /// Those of this controller's own hosts that have a request which has waited for [`STALL`].
+    pub fn stalled_here(&self) -> Vec<HostId> {
+        let is_long = |&(time_us, _): &(u32, u32)| u128::from(time_us) >= STALL.as_micros();
+        let stalled = |(from, (_, report)): (&Party, &(Instant, Latencies))| match from {
+            Party::Host(host) => {
+                report.reads.iter().chain(&report.writes).any(is_long).then_some(*host)
+            }
+            _ => None,
+        };
+        self.latest.lock().iter().filter_map(stalled).collect()
+    }
+
+    pub fn stalled(&self) -> BTreeSet<HostId> {
+        let (here, mut peers) = (self.stalled_here(), self.stalled.lock());
+        peers.retain(|_, (at, _)| at.elapsed() < FRESH_FOR);
+        peers.values().flat_map(|(_, hosts)| hosts).copied().chain(here).collect()
+    }
+
     pub fn summary(&self) -> Latency {
         *self.summary.lock()
     }
@@ -73,8 +99,6 @@ fn percentiles<'a>(counts: impl Iterator<Item = &'a (u32, u32)>) -> Option<Perce
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::{ControlId, HostId};
-
     use super::*;
 
     #[test]

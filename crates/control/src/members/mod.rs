@@ -23,7 +23,7 @@ mod versions;
 mod write_offs;
 
 pub use fleet::{Fleet, Sighting};
-pub use latency::Waits;
+pub use latency::{STALL, Waits};
 pub use links::Links;
 pub use marks::Marks;
 pub use peers::Peers;

@@ -140,7 +140,8 @@ impl Reception {
                 }
                 fleet.note_report(shard, report.into());
             }
-            Gossip::Digest { latencies, turned_away } => {
+            Gossip::Digest { latencies, stalled, turned_away } => {
+                waits.note_stalled(peer, stalled);
                 waits.note(Party::Control(peer), latencies);
                 fleet.note_turned_away_by(peer, turned_away);
             }
@@ -180,7 +181,7 @@ pub async fn digest_reports(controller: Arc<Controller>) {
         tokio::time::sleep(REPORT_INTERVAL).await;
         fleet.note_silences();
         let (latencies, turned_away) = (waits.digest(), fleet.turned_away_here());
-        links.gossip(&Gossip::Digest { latencies, turned_away });
+        links.gossip(&Gossip::Digest { latencies, stalled: waits.stalled_here(), turned_away });
         controller.update_gauges();
     }
 }

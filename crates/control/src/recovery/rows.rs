@@ -286,6 +286,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         revision: unique_number(),
         last_deed: None,
         size_blocks: state.size_blocks,
+        growing_to: None,
         placement: state.placement.clone(),
         leaving: found.leaving.clone(),
         founders,
@@ -341,10 +342,23 @@ async fn write_migrations(
         let Some(mut old) = catalog.get::<Migration>(&work.name).await? else { continue };
         let lead = contents.volumes.get(&old.disks[0].id).filter(|lead| lead.is_confirmed);
         let grant = Grant { generation: old.generation, host: HostId::named(&old.to) };
+        let has_had = |id, owner| {
+            contents.volumes.get(id).is_some_and(|it| it.state.ownership.has_owned(owner))
+        };
+        let disks = || old.disks.iter();
+        let is_salvaged = lead.is_some_and(|lead| lead.state.salvages() > 0)
+            && !has_had(&old.disks[0].id, old.disks[0].generation);
         old.state = match lead.map(|lead| &lead.state.ownership) {
             _ if old.state == MigrationState::Switched => MigrationState::Finished,
             _ if old.state != MigrationState::Open => old.state,
             Some(lead) if lead.has_owned(old.generation) => MigrationState::Finished,
+            // A salvage forgets all owners, so only another disk can tell.
+            _ if is_salvaged && disks().any(|it| has_had(&it.id, old.generation)) => {
+                MigrationState::Finished
+            }
+            _ if is_salvaged && !disks().any(|it| has_had(&it.id, it.generation)) => {
+                MigrationState::Unknown
+            }
             Some(lead) if !lead.may_have_forgotten(grant) => MigrationState::Aborted,
             _ => {
                 forgotten.push(old);

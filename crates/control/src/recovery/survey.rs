@@ -29,7 +29,7 @@ pub struct Surveyed {
     pub contents: Contents,
     /// The nodes that were listed, and have not said even what they remember.
     pub unheard: BTreeSet<NodeId>,
-    /// The snapshots that the old catalog knows to be deleted.
+    /// The snapshots that the old catalog or a node knows to be deleted.
     pub erased: BTreeSet<SnapshotId>,
     silent_hosts: BTreeSet<String>,
 }
@@ -73,6 +73,7 @@ impl Surveyed {
                 erased.insert(id);
             }
         }
+        erased.extend(survey.lock().deleted_snapshots());
         survey.lock().add_deleted_snapshots(erased.iter().copied());
         for volume in catalog.all::<Volume>("").await? {
             survey.lock().add_remembered(volume.id, remembered(&volume));

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, Meant, Page, Paging};
 use baton_proto::Label;
-use baton_proto::admin::{Command, CommandError, Done};
+use baton_proto::admin::{Command, CommandError, Deletion, Done};
 use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
 use baton_proto::planted::Bug;
 use baton_proto::{Generation, HostId, Party, Record, SnapshotId, State, Take, VolumeId};
@@ -36,6 +36,7 @@ use crate::catalog::rows::{
     DISKS_MAX, Erased, Snapshot, SnapshotDisk, Volume, VolumeName, Work, now_ms,
 };
 use crate::catalog::{Catalog, Counter, Transaction};
+use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
 use crate::members::{Fleet, Links, Targets};
@@ -135,16 +136,21 @@ impl<'a> Snapshots<'a> {
     }
 
     pub async fn delete(&self, name: &str, intent: &Intent) -> Result<()> {
-        let mut transaction = self.0.catalog.transaction();
+        let Parts { catalog, links, fleet, .. } = self.0;
+        let (mut transaction, deletions) =
+            (catalog.transaction(), Deletions { catalog, links, fleet });
         let snapshot = transaction.get::<Snapshot>(name).await?;
         let Some(snapshot) = snapshot.filter(|it| !intent.began_on_other_than(it.id.0)) else {
-            return Ok(());
+            return deletions.confirm_earlier("snapshot", name).await;
         };
         intent.check("snapshot", name, Meant::id(snapshot.id.0))?;
         if let Some(export) = snapshot.exports.first() {
             return Err(Failure::Exported { snapshot: snapshot.name, host: export.host.clone() });
         }
-        self.erase(transaction, &snapshot).await
+        let work = Deletions::work("snapshot", name, Deletion::Snapshot(snapshot.id));
+        transaction.put(&work);
+        let is_heard = self.erase(transaction, &snapshot).await?;
+        deletions.confirm(&work, is_heard).await
     }
 
     /// Concludes a snapshot, or opens an export, that a call left half-done.
@@ -269,7 +275,8 @@ impl<'a> Snapshots<'a> {
         Ok(Some(snapshot))
     }
 
-    async fn erase(&self, mut transaction: Transaction, snapshot: &Snapshot) -> Result<()> {
+    /// Returns whether its volumes' logs have the deletion.
+    async fn erase(&self, mut transaction: Transaction, snapshot: &Snapshot) -> Result<bool> {
         transaction.delete(snapshot);
         transaction.delete(&Work::Snapshot.on(&snapshot.name));
         if snapshot.id.0 <= self.0.catalog.era().await? {
@@ -279,8 +286,7 @@ impl<'a> Snapshots<'a> {
         Holds::end(&mut transaction, snapshot.id.0, record, snapshot.volume_ids().collect())
             .await?;
         transaction.commit().await?;
-        self.holds().try_to_release(snapshot.id.0).await;
-        Ok(())
+        Ok(self.holds().release(&snapshot.id.0.to_string()).await.is_ok())
     }
 
     /// Each volume is asked about one snapshot at a time, since counting takes its target's time.

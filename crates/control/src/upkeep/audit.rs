@@ -115,7 +115,7 @@ impl<'a> Auditor<'a> {
         let audit = async |(id, shard): (VolumeId, ShardId)| -> Result<()> {
             match self.controller.catalog.get::<VolumeName>(&id.to_string()).await? {
                 Some(row) if row.deleted => {
-                    self.controller.remove_replicas(id, 0, DELETED, &[shard]).await
+                    self.controller.remove_replicas(id, 0, DELETED, &[shard]).await;
                 }
                 Some(row) => {
                     let volume = self.controller.catalog.get::<Volume>(&row.name).await?;
@@ -156,7 +156,7 @@ impl<'a> Auditor<'a> {
         let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
         let migrations = transaction.get_each::<Migration>(&ids).await?;
         // After a rebuild, the id may have passed to one that is under way.
-        let is_over = |it: &&Migration| matches!(it.state, State::Finished | State::Aborted);
+        let is_over = |it: &&Migration| !matches!(it.state, State::Open | State::Switched);
         migrations.iter().flatten().filter(is_over).for_each(|it| transaction.delete(it));
         old.iter().for_each(|ended| transaction.delete(ended));
         Ok(transaction.commit().await?)

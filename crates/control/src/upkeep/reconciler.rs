@@ -99,7 +99,9 @@ impl Reconciler {
             Work::Snapshot => controller.snapshots().finish(name).await,
             Work::Fill => controller.snapshots().clones().tend(name).await,
             Work::Release => controller.snapshots().holds().release(name).await,
-            Work::Erasure => controller.erase_unless_held(name).await,
+            Work::Erasure => controller.erase_unless_held(name).await.map(drop),
+            Work::Growth => controller.finish_growth(name).await,
+            Work::Deletion => controller.deletions().confirm(&work.on(name), false).await,
             Work::Salvage => controller.finish_salvage(name).await,
         }
     }

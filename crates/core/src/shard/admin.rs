@@ -87,6 +87,12 @@ impl<S: Store + 'static> Shard<S> {
                 return Ok(Done::Volumes(volumes.take(LIST_MAX).collect()));
             }
             Command::HeldCopies { after } => return Ok(Done::HeldCopies(self.held_copies(after))),
+            Command::NoteDeletion(deletion) if !is_reserved(deletion.tombstone()) => {
+                return Err(CommandError::Unsupported);
+            }
+            Command::NoteDeletion(deletion) => {
+                self.cx.store.remove(deletion.tombstone(), DELETED_TOMBSTONE);
+            }
             Command::Deleted { after } => {
                 return Ok(Done::Volumes(self.cx.store.deleted(after, LIST_MAX)));
             }

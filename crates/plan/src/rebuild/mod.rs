@@ -22,7 +22,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_proto::admin::{HeldCopy, HeldExport};
+use baton_proto::admin::{Deletion, HeldCopy, HeldExport};
 use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, SnapshotId, State, VolumeId};
 
 pub use self::attachments::{Attachment, Disk, Migration};
@@ -42,6 +42,8 @@ pub struct Survey {
     /// As an old catalog has them.
     remembered: BTreeMap<VolumeId, State>,
     deleted: BTreeSet<VolumeId>,
+    /// Those that are deleted but held, whatever their logs say.
+    nameless: BTreeSet<VolumeId>,
     deleted_snapshots: BTreeSet<SnapshotId>,
     /// Of the hosts that have answered.
     exports: BTreeMap<HostId, Vec<HeldExport>>,
@@ -118,8 +120,18 @@ impl Survey {
     }
 
     /// By a shard's tombstone, or by the catalog's. A deletion is final, so any one will do.
-    pub fn add_deleted(&mut self, volumes: impl IntoIterator<Item = VolumeId>) {
-        self.deleted.extend(volumes);
+    pub fn add_deleted(&mut self, tombstones: impl IntoIterator<Item = VolumeId>) {
+        for tombstone in tombstones {
+            match Deletion::of(tombstone) {
+                Deletion::Volume(id) => self.deleted.insert(id),
+                Deletion::Name(id) => self.nameless.insert(id),
+                Deletion::Snapshot(id) => self.deleted_snapshots.insert(id),
+            };
+        }
+    }
+
+    pub fn deleted_snapshots(&self) -> &BTreeSet<SnapshotId> {
+        &self.deleted_snapshots
     }
 
     /// By an old catalog. Their volumes' logs may have yet to hear of it.
@@ -160,8 +172,18 @@ impl Survey {
     /// `era` is the latest that the catalog or any mark has.
     pub fn conclude(mut self, roster: &Roster, era: u64) -> Contents {
         let (mut missing, mut notes) = (Vec::from_iter(roster.blind_spot()), Vec::new());
+        let absent = roster.absent().count();
+        if missing.is_empty() && absent >= baton_proto::limits::REPLICAS {
+            notes.push(format!(
+                "a volume that had yet to spread beyond the rack of the {absent} absent nodes would \
+                 be missed: if they bring one back, the catalog must be rebuilt again"
+            ));
+        }
         let era = self.highest_number().max(era) + ERA_LEAP;
         self.take_in_remembered(roster, &mut notes);
+        for (id, found) in &mut self.volumes {
+            found.state.labels.is_deleted |= self.nameless.contains(id);
+        }
         let found = std::mem::take(&mut self.volumes).into_iter();
         let live = found.filter(|(id, _)| !self.deleted.contains(id));
         let mut volumes: Volumes = live.map(|(id, it)| (id, it.into_volume(id, roster))).collect();

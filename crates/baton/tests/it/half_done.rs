@@ -1,0 +1,198 @@
+//! What is said of a change that a fault has stopped half-way, and what becomes of it.
+
+use std::thread;
+
+use baton_api::{CatalogState, Migration, Node, Volume};
+use baton_local::Shape;
+use baton_nbd_client::Client;
+use serde_json::{Value, json};
+
+use crate::control_edges::{comes_true, create, kill, nodes_of, revive, status, visiting, write};
+use crate::failure_domains::delay_disk;
+use crate::harness::{Api, GIB, MIB, TestCluster, noise, wait_until};
+
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
+
+fn lose_catalog(cluster: &TestCluster) {
+    kill(cluster, &["c1"]);
+    cluster.process("c1").empty_data().unwrap();
+    cluster.revive("c1");
+}
+
+fn rebuild(cluster: &TestCluster) {
+    wait_until("the catalog was found out", || status(&cluster.api).catalog == CatalogState::Old);
+    cluster.baton("catalog rebuild").ok();
+}
+
+fn is_up(api: &Api, node: &str) -> bool {
+    api.get(&format!("nodes/{node}")).ok::<Node>().up
+}
+
+#[test]
+fn a_growth_that_got_no_answer_reaches_the_exports_and_is_not_shown_before() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    api.wait_healthy("disk");
+    let target = api.volume("disk").target.unwrap();
+    let others = || NODES.into_iter().filter(|it| *it != target).map(|it| cluster.process(it));
+    others().for_each(|node| node.pause().unwrap());
+    let grow = json!({ "size_bytes": 2 * GIB }).to_string();
+    assert_eq!(api.send("PATCH", "volumes/disk", &grow).status, 503);
+    let pending = api.get("volumes/disk").body;
+    others().for_each(|node| node.resume().unwrap());
+
+    wait_until("it had grown", || api.volume("disk").size_bytes == 2 * GIB);
+    let is_exported = comes_true(|| Client::connect(&uri).unwrap().size() == 2 * GIB);
+    assert!(is_exported, "the export has the old size");
+    Client::connect(&uri).unwrap().write(GIB, &[1; 4096]).unwrap();
+    assert_eq!([&pending["size_bytes"], &pending["growing_to_bytes"]], [GIB, 2 * GIB]);
+    assert_eq!(api.get("volumes/disk").body["growing_to_bytes"], Value::Null);
+    let less = json!({ "size_bytes": GIB + MIB });
+    api.call("PATCH", "volumes/disk", less).refused(409, "can only grow");
+}
+
+#[test]
+fn a_vm_is_rescued_from_a_host_that_froze_while_it_was_given_a_disk() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["root"], GIB);
+    create(api, "extra");
+    cluster.process("h1").pause().unwrap();
+    assert_eq!(api.send("PUT", "attachments/vm/volumes/extra", "").status, 503);
+
+    api.begin("rescue", "vm", "h2");
+    write(&api.step("rescue", "finish").ok::<Migration>().exports["root"], 1);
+    assert_eq!(api.volume("extra").attachment, None);
+}
+
+#[test]
+fn a_drives_drain_does_not_succeed_because_its_node_and_the_controller_went_down() {
+    let shape = Shape { drives_per_node: 2, capacity_bytes: Some(GIB), ..Shape::default() };
+    let cluster = TestCluster::with(shape);
+    let api = &cluster.api;
+    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
+    (0..64).for_each(|at| disk.write(at * MIB, &noise(at, MIB as usize)).unwrap());
+    delay_disk(&cluster, "n1", 300);
+    let drive = cluster.process("n1").entry().drives[0].clone();
+    let drain = format!("node drive drain n1 {} --retry-for 10", drive.display());
+    thread::scope(|scope| {
+        let drain = scope.spawn(|| cluster.baton(&drain));
+        wait_until("it was draining", || {
+            api.get("nodes/n1/drives").body["items"][0]["state"] == "draining"
+        });
+        kill(&cluster, &["n1", "c1"]);
+        cluster.revive("c1");
+        drain.join().unwrap().failed(7, "node n1 does not answer");
+    });
+}
+
+#[test]
+fn status_names_a_host_whose_requests_are_held() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    let is_named = || {
+        let problems = status(api).problems;
+        problems.iter().any(|it| it.message.contains("waited") && it.message.ends_with(": h1"))
+    };
+    let mut disk = Client::connect(&uri).unwrap();
+    kill(&cluster, &["n2", "n3"]);
+    let write = thread::spawn(move || disk.write(0, &[1; 4096]).unwrap());
+    wait_until("the host was named", is_named);
+    revive(&cluster, &["n2", "n3"]);
+    write.join().unwrap();
+    wait_until("it no longer was", || !is_named());
+}
+
+#[test]
+fn a_rebuild_after_a_salvage_keeps_the_limits_and_the_deletion_that_its_copy_had_missed() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    create(api, "db");
+    let gone = create(api, "gone").id;
+    api.snapshot("kept", &["gone"]);
+    crate::salvaged_snapshots::wait_until_level(api, "gone");
+    api.wait_healthy("db");
+    kill(&cluster, &["n3"]);
+    cluster.baton("volume limit db --iops 500").ok();
+    assert_eq!(api.delete("volumes/gone").status, 204);
+    kill(&cluster, &["n1", "n2"]);
+    ["n1", "n2"].iter().for_each(|node| cluster.process(node).empty_data().unwrap());
+    cluster.revive("n3");
+    for name in ["db".into(), format!("~gone.v{gone}")] {
+        cluster.baton(&format!("volume salvage {name} --accept-data-loss")).ok();
+    }
+    revive(&cluster, &["n1", "n2"]);
+    api.wait_healthy("db");
+
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    assert_eq!((api.volume("db").limits.iops, api.get("volumes/gone").status), (Some(500), 404));
+}
+
+#[test]
+fn a_rebuild_does_not_call_a_migration_aborted_whose_only_disk_was_salvaged() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["root"], GIB);
+    let destination = api.begin("m", "vm", "h2").exports;
+    kill(&cluster, &["c1"]);
+    write(&destination["root"], 2);
+    kill(&cluster, &["n2", "n3"]);
+    cluster.revive("c1");
+    api.post("volumes/root/salvage", json!({ "accept_data_loss": true })).ok::<Volume>();
+    cluster.baton("catalog rebuild --force --accept-incomplete").ok();
+    assert_eq!(api.get("migrations/m").body["state"], "unknown");
+    api.step("m", "finish").refused(409, "can't be told");
+    assert_eq!(api.delete("attachments/vm").status, 204);
+    visiting(api, "root", |uri| write(uri, 3));
+}
+
+#[test]
+fn deletions_that_their_own_nodes_missed_outlast_the_catalog() {
+    let cluster = TestCluster::with(Shape { nodes: 4, racks: 4, ..Shape::default() });
+    let api = &cluster.api;
+    create(api, "plain");
+    let mut nodes = nodes_of(api, "plain");
+    let spare = ["n1", "n2", "n3", "n4"].into_iter().find(|it| !nodes.contains(&(*it).into()));
+    let spare = spare.unwrap();
+    api.post(&format!("nodes/{spare}/drain"), Value::Null).ok::<Node>();
+    create(api, "held");
+    api.snapshot("kept", &["held"]);
+    api.snapshot("gone", &["held"]);
+    nodes.sort();
+    assert!(nodes_of(api, "held").iter().all(|node| nodes.contains(node)));
+    kill(&cluster, &nodes);
+    for path in ["volumes/plain", "snapshots/gone", "volumes/held"] {
+        assert_eq!(api.delete(path).status, 204);
+    }
+
+    lose_catalog(&cluster);
+    revive(&cluster, &nodes);
+    rebuild(&cluster);
+    let paths = ["volumes/plain", "snapshots/gone", "volumes/held", "snapshots/kept"];
+    assert_eq!(paths.map(|path| api.get(path).status), [404, 404, 404, 200]);
+}
+
+#[test]
+fn a_deletion_is_not_confirmed_while_only_the_catalog_has_it() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    ["plain", "held"].iter().for_each(|name| drop(create(api, name)));
+    api.snapshot("kept", &["held"]);
+    api.snapshot("gone", &["held"]);
+    kill(&cluster, &NODES);
+    let paths = ["volumes/plain", "snapshots/gone", "volumes/held"];
+    for path in paths.iter().chain(&paths) {
+        assert_eq!(api.send("DELETE", path, "").status, 503, "{path}");
+    }
+    cluster.revive("n1");
+    wait_until("it was back", || is_up(api, "n1"));
+    assert_eq!(paths.map(|path| api.delete(path).status), [204; 3]);
+
+    lose_catalog(&cluster);
+    revive(&cluster, &NODES[1..]);
+    rebuild(&cluster);
+    assert_eq!(paths.map(|path| api.get(path).status), [404; 3]);
+}
