@@ -10,7 +10,7 @@ use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage, Space};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
-use baton_proto::{Extent, Generation, HostId, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Extent, Generation, HostId, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -292,7 +292,34 @@ impl Context {
         {
             appended.mark = self.identity.mark_for(Witness::Peer(life.disk), self.store.flushed());
         }
+        self.pass_on_marks(to, &envelope.body);
+        if let Body::Recalled(_) = envelope.body {
+            // The asker's run may be that of a copy, whose original we must be able to tell.
+            let position = self.identity.save_witnessed_runs(&mut self.store);
+            if position > self.store.flushed() {
+                return self.hold(position, Held::Send(to, envelope));
+            }
+        }
         self.send_peer(to, PeerMessage::Replica(envelope));
+    }
+
+    /// Whoever learns of a change of members may get a vote by it, and must then be as good a witness
+    /// as the voters before it. So our marks of the members' disks go ahead of that news.
+    fn pass_on_marks(&mut self, to: ShardId, body: &Body) {
+        let members = match body {
+            Body::Snapshot(snapshot) => Some(&snapshot.state.members),
+            Body::Append { entries, .. } => entries.iter().rev().find_map(|it| match &it.record {
+                Record::Members(members) => Some(members),
+                _ => None,
+            }),
+            _ => None,
+        };
+        let others = members.into_iter().flatten().filter(|it| it.shard != to);
+        let mark = |it: &Member| Some((it.disk, self.identity.testimony(it.disk)?));
+        let marks = Vec::from_iter(others.filter_map(mark));
+        if !marks.is_empty() {
+            self.send_peer(to, PeerMessage::Marks(marks));
+        }
     }
 
     /// Sends a message to or from a replica that has been removed. Nobody will answer it, so it is

@@ -10,6 +10,9 @@
 //! for each. The shard's peers and the catalog are witnesses too: each remembers the highest [`Mark`]
 //! that it has seen on the disk. Those may be stale, so they can condemn a disk, and clear none.
 //!
+//! A bookmark can't tell that a *copy* of its disk has run elsewhere. But that copy began in doubt, so
+//! each other voter has a durable mark of its run, and a replica heeds none that it has not checked.
+//!
 //! The list has the end of every run, and not just the latest position. Otherwise an old disk could
 //! write its way past a mark before that witness had been heard.
 
@@ -94,6 +97,8 @@ pub struct Identity {
     pub is_behind_bookmark: bool,
     /// A doubt has ended, or been waived, since the notes were saved.
     is_unsaved: bool,
+    /// When the latest run that we have witnessed on each disk is durable. `None` until that is saved.
+    runs_durable_at: Option<Position>,
 }
 
 impl Identity {
@@ -111,7 +116,9 @@ impl Identity {
         // One of another disk says nothing of this one, which may only have been out of its bay.
         let bookmark =
             bookmark.filter(|it| it.disk == notes.disk && it.mark.run >= notes.runs[0].run);
-        if bookmark.is_none() && !fresh && !Bug::RebootIsTrusted.is_planted() {
+        // Nor does one clear a disk that has since begun a run without it, as in another machine.
+        let is_current = bookmark.is_some_and(|it| it.mark.run >= notes.rebooted_in);
+        if !is_current && !fresh && !Bug::RebootIsTrusted.is_planted() {
             notes.rebooted_in = notes.runs.last().expect("one has just begun").run;
             notes.is_trusted = false;
             notes.in_doubt = store.volumes().into_iter().filter(|&id| !is_reserved(id)).collect();
@@ -127,6 +134,7 @@ impl Identity {
             is_done_waiting: false,
             is_behind_bookmark,
             is_unsaved: false,
+            runs_durable_at: None,
         };
         // One change does both, since the store reports its loss only until it has made one.
         match store.has_lost_writes() || is_behind_bookmark {
@@ -148,7 +156,14 @@ impl Identity {
 
     pub fn save(&mut self, store: &mut dyn Store) -> Position {
         self.is_unsaved = false;
-        store.save_notes(postcard::to_stdvec(&self.notes).expect("notes are plain data"))
+        let at = store.save_notes(postcard::to_stdvec(&self.notes).expect("notes are plain data"));
+        self.runs_durable_at.get_or_insert(at);
+        at
+    }
+
+    /// Returns the position from which no restart forgets a run that we have witnessed.
+    pub fn save_witnessed_runs(&mut self, store: &mut dyn Store) -> Position {
+        self.runs_durable_at.unwrap_or_else(|| self.save(store))
     }
 
     /// There is none until this run is durable, with the doubts that it began in.
@@ -233,10 +248,17 @@ impl Identity {
         caller: Option<DiskId>,
     ) -> bool {
         let vouched = |disk| self.vouchers.contains(&Witness::Peer(disk));
+        // A lone voter waits out the moment, since it can't tell who else may have become one.
+        let is_alone = peers.clone().next().is_none();
         self.fresh
             || self.is_done_waiting
-            || peers.clone().all(vouched)
+            || (!is_alone && peers.clone().all(vouched))
             || (self.vouchers.contains(&Witness::Catalog) && peers.chain(caller).any(vouched))
+    }
+
+    /// Whether this peer has had its chance to condemn the disk.
+    pub fn has_faced(&self, peer: Option<DiskId>) -> bool {
+        self.fresh || peer.is_some_and(|disk| self.vouchers.contains(&Witness::Peer(disk)))
     }
 
     /// Our present mark. A witness gets it only once we have checked the mark that it holds, or an
@@ -247,9 +269,10 @@ impl Identity {
     }
 
     pub fn witness(&mut self, disk: DiskId, mark: Mark) {
-        let highest = self.notes.witnessed.entry(disk).or_insert(mark);
-        if mark.height() > highest.height() {
-            *highest = mark;
+        let highest = self.testimony(disk);
+        if highest.is_none_or(|it| mark.height() > it.height()) {
+            self.notes.witnessed.insert(disk, mark);
+            self.runs_durable_at.take_if(|_| highest.is_none_or(|it| it.boot != mark.boot));
         }
     }
 

@@ -43,11 +43,13 @@ pub enum AdminMessage {
     /// From a shard, every second.
     Report(Box<Report>),
     /// The answer to a report that has no mark: the highest that the catalog remembers for that
-    /// disk, for the shard to check its disk against.
+    /// disk, for the shard to check its disk against. One that names lone voters is answered too.
     Witness {
         boot: BootId,
         disk: DiskId,
         mark: Option<Mark>,
+        /// The version of the placement of each of [`Report::alone`], or 0 if the catalog has none.
+        placed: Vec<(VolumeId, u64)>,
     },
     Command {
         tag: u64,
@@ -208,6 +210,9 @@ pub struct Report {
     /// Replicas here that may have lost writes in a reboot, and whose volumes wait for a member
     /// that is away and could tell.
     pub in_doubt: Sample,
+    /// Replicas here that are in doubt, know of no other voter, and have yet to hear from the catalog
+    /// whether their volumes have moved.
+    pub alone: Sample,
     /// Data kept from a former identity of this disk, which no member uses now.
     pub quarantined: Sample,
     /// Targets here with blocks that no replica can read.

@@ -40,6 +40,8 @@ pub enum PeerMessage {
     },
     /// The answer to a loan is on the borrower's disk, or was of no use. That returns its credit.
     Repaid(Loan),
+    /// Ahead of a change of members: the highest that the sender has witnessed on their disks.
+    Marks(Vec<(DiskId, Mark)>),
 }
 
 /// One extent of a snapshot, for a volume whose origin that is.

@@ -35,7 +35,7 @@ pub use fleet::Fleet;
 pub use guest::{Load, VOLUME_BLOCKS, Verb};
 pub use layout::Layout;
 pub use network::Pid;
-pub use node::{Bay, Drives, SimStore};
+pub use node::{Bay, Drives, Machine, SimStore};
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};
 pub use work::Work;

@@ -47,6 +47,10 @@ impl Images {
     }
 }
 
+/// A machine that has power and no drives: the bookmarks in its memory.
+#[derive(Default)]
+pub struct Machine(Vec<Option<Bookmark>>);
+
 /// Its methods name a shard by its index.
 pub struct Node {
     id: NodeId,
@@ -329,6 +333,13 @@ impl Node {
 
     pub fn bookmark(&self, index: u16) -> Option<Bookmark> {
         self.bookmarks[usize::from(index)]
+    }
+
+    /// A stopped node's drives go to another machine, and `other` becomes the one that they leave.
+    pub fn swap_machine(&mut self, other: &mut Machine) {
+        other.0.resize(self.bookmarks.len(), None);
+        std::mem::swap(&mut self.bookmarks, &mut other.0);
+        self.has_rebooted = true;
     }
 
     pub fn shard(&self, index: u16) -> Option<&Shard<SimStore>> {

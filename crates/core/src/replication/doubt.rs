@@ -42,6 +42,8 @@ pub struct Doubt {
     bar: Option<Stamp>,
     /// A demoted member that does not answer may be the target of this epoch, or an earlier one.
     suspect_epoch: Option<Epoch>,
+    /// The version of the catalog's placement, which only a lone voter asks for.
+    placed: Option<u64>,
     ask_at: Time,
     tries: u32,
 }
@@ -70,6 +72,14 @@ impl Doubt {
         if self.callers.insert(shard) && !self.answers.contains_key(&shard) {
             self.hurry(cx, group);
         }
+    }
+
+    pub fn needs_placement(&self, group: &Group) -> bool {
+        self.placed.is_none() && group.other_voters().next().is_none()
+    }
+
+    pub fn note_placed(&mut self, version: u64) {
+        self.placed = Some(version);
     }
 
     pub fn hurry(&mut self, cx: &mut Context, group: &mut Group) {
@@ -241,14 +251,17 @@ impl Doubt {
             return true;
         }
         // These two can't be told from a disk so old that all whom it names have been replaced. So
-        // the catalog must have had its chance to condemn it.
+        // the catalog must have had its chance to condemn it, as it has when it tells of a placement.
         let is_witnessed = cx.identity.is_vouched_for_by_catalog();
         let has_lost_disk =
             |it: &Member| self.answers.get(&it.shard).is_some_and(|answer| answer.disk != it.disk);
         if voters().all(|it| it.id == group.me) {
-            // A volume that has just been salvaged grows to where it is placed.
+            // A volume that has just been salvaged grows to where it is placed. If it has moved on
+            // since, those shards may know nothing of it.
+            let own = group.state(cx).placement.version;
+            let is_in_place = self.placed.is_some_and(|placed| placed <= own);
             let mut others = group.involved().filter(|&shard| shard != cx.id);
-            return is_witnessed && others.all(|shard| self.answers.contains_key(&shard));
+            return is_in_place && others.all(|shard| self.answers.contains_key(&shard));
         }
         voters().all(|it| has_spoken(it) || (is_witnessed && has_lost_disk(it)))
     }

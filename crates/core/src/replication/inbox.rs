@@ -17,11 +17,11 @@ impl Replica {
         if self.handle_doubts(cx, sender, &envelope) {
             return;
         }
+        let caller = cx.peers.life(sender).map(|life| life.disk);
         if !self.vouched_for {
-            let caller = cx.peers.life(sender).map(|life| life.disk);
             self.check_vouchers(cx, caller);
         }
-        if self.is_active() {
+        if self.is_active() && (cx.identity.has_faced(caller) || !makes_majority(&envelope.body)) {
             let was_candidate = self.group.raft.state == StateRole::Candidate;
             self.group.sender = Some((envelope.from, sender));
             self.dispatch(cx, sender, envelope);
@@ -226,6 +226,14 @@ impl Replica {
             cx.send_once_flushed(has_room_at, sender, self.group.envelope(from, Body::Resend));
         }
     }
+}
+
+/// Whether to heed this would put its sender and us in a majority.
+fn makes_majority(body: &Body) -> bool {
+    matches!(
+        body,
+        Body::VoteRequest(_) | Body::VoteReply { .. } | Body::Append { .. } | Body::Confirm { .. }
+    )
 }
 
 /// A candidate that has yet to hear of its demotion may hold a vote that a replica in doubt has

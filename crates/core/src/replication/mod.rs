@@ -261,6 +261,14 @@ impl Replica {
         self.doubt.as_ref().is_some_and(|doubt| doubt.holds_up_volume(cx, &self.group))
     }
 
+    /// The catalog has this version of the volume's placement.
+    pub fn handle_placed(&mut self, cx: &mut Context, version: u64) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.note_placed(version);
+            self.review_doubt(cx, Doubt::weigh);
+        }
+    }
+
     /// On an operator's word, it goes on without the members that are away.
     pub fn waive_doubt(&mut self, cx: &mut Context) {
         tracing::warn!(volume = %self.group.volume, "going on without the members that are away");
@@ -397,6 +405,9 @@ impl Replica {
             }
             None => !is_leaderless && group.log().weight() == 0,
         };
+        if self.doubt.as_ref().is_some_and(|doubt| doubt.needs_placement(&self.group)) {
+            report.alone.add(self.group.volume);
+        }
         // Members that return together are not heard at the same instant.
         let waits = self.waits_in_doubt(cx);
         if std::mem::replace(&mut self.waited_in_doubt, waits) && waits {

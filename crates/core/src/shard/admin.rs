@@ -21,10 +21,13 @@ const COPIES_PAGE_BYTES: usize = 64 * 1024;
 impl<S: Store + 'static> Shard<S> {
     pub(super) fn handle_admin(&mut self, control: ControlId, message: AdminMessage) {
         match message {
-            AdminMessage::Witness { boot, disk, mark }
+            AdminMessage::Witness { boot, disk, mark, placed }
                 if (boot, disk) == (self.cx.identity.boot, self.cx.identity.disk()) =>
             {
                 self.hear_witness(Witness::Catalog, mark);
+                for (volume, version) in placed {
+                    self.with(volume, |replica, cx| replica.handle_placed(cx, version));
+                }
             }
             AdminMessage::Salvaged(news) => {
                 news.into_iter().for_each(|it| self.hear_of_salvage(it))

@@ -294,6 +294,11 @@ impl<S: Store + 'static> Shard<S> {
             PeerMessage::Borrow { loan, is_awaited } => {
                 self.handle_borrow(sender, loan, is_awaited)
             }
+            PeerMessage::Marks(marks) => {
+                let cx = self.cx();
+                marks.into_iter().for_each(|(disk, mark)| cx.identity.witness(disk, mark));
+                cx.identity.save_witnessed_runs(&mut cx.store);
+            }
             PeerMessage::Repaid(loan) => self.handle_repaid(sender, loan),
             PeerMessage::Lent { loan, blocks, is_final } => {
                 self.handle_lent(sender, loan, blocks, is_final)

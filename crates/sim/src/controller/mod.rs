@@ -373,15 +373,14 @@ impl Controller {
         catalog.disks.insert(shard, disk);
         catalog.boots.insert(shard, boot);
         let known = catalog.marks.get(&disk).copied();
-        match mark {
-            None => {
-                let witness = AdminMessage::Witness { boot, disk, mark: known };
-                self.sent.push((Party::Shard(shard), Message::Admin(witness)));
-            }
-            Some(new) if known.is_none_or(|old| old.height() < new.height()) => {
-                catalog.marks.insert(disk, new);
-            }
-            Some(_) => {}
+        if mark.is_none() || report.alone.count > 0 {
+            let version = |id| catalog.volumes.get(&id).map_or(0, |it| it.placement.version);
+            let placed = report.alone.first.iter().map(|&id| (id, version(id))).collect();
+            let witness = AdminMessage::Witness { boot, disk, mark: known, placed };
+            self.sent.push((Party::Shard(shard), Message::Admin(witness)));
+        }
+        if let Some(new) = mark.filter(|new| known.is_none_or(|old| old.height() < new.height())) {
+            catalog.marks.insert(disk, new);
         }
     }
 
