@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use baton_daemon::{Labelled, Labelling, write_atomically};
@@ -17,6 +18,7 @@ use crate::{Config, Error};
 
 const CHANGES_FILE: &str = "drives.toml";
 const ROSTER_FILE: &str = "roster";
+const MOUNTS_FILE: &str = "mounts";
 
 /// Its methods may wait for a drive, so no shard calls them.
 pub struct Drives {
@@ -99,6 +101,13 @@ impl Drives {
     /// Gives those up for good.
     pub fn save_roster(&mut self) -> Result<(), Error> {
         self.roster.follow(self.pool.drive_ids());
+        let (path, mounts) = (self.list.data.join(MOUNTS_FILE), self.mounts());
+        if !fs::read_to_string(&path).is_ok_and(|saved| saved == mounts)
+            && write_atomically(&path, mounts.as_bytes()).is_err()
+        {
+            // A full folder stops no start. With no list, no drive passes for destroyed.
+            let _ = fs::remove_file(&path);
+        }
         if self.roster != self.saved {
             let path = self.list.data.join(ROSTER_FILE);
             let written = write_atomically(&path, self.roster.to_string().as_bytes());
@@ -106,6 +115,22 @@ impl Drives {
             self.saved = self.roster.clone();
         }
         Ok(())
+    }
+
+    /// Whether each drive that the node last ran with is open at its path, whatever it now holds. An
+    /// empty folder under a file system that is not mounted is no such drive.
+    pub fn are_all_in_place(&self) -> bool {
+        let (before, now) = (fs::read_to_string(self.list.data.join(MOUNTS_FILE)), self.mounts());
+        before.is_ok_and(|it| {
+            !it.is_empty() && it.lines().all(|line| now.lines().any(|it| it == line))
+        })
+    }
+
+    /// A line for each drive of the pool: its path, and where its file system is mounted.
+    fn mounts(&self) -> String {
+        let pooled = self.survey().into_iter();
+        let pooled = pooled.filter(|(_, it)| it.as_ref().is_some_and(|it| it.id.is_some()));
+        pooled.map(|(it, _)| format!("{:?} {:?}\n", it.path, mount_point(&it.path))).collect()
     }
 
     /// Those of the configuration come first, in its order. One that is not in the pool has no status.
@@ -322,6 +347,12 @@ fn are_nested(a: &Path, b: &Path) -> bool {
     };
     let (a, b) = (resolve(a), resolve(b));
     a != b && (a.starts_with(&b) || b.starts_with(&a))
+}
+
+fn mount_point(path: &Path) -> Option<PathBuf> {
+    let (path, device) = (path.canonicalize().ok()?, |it: &Path| Some(it.metadata().ok()?.dev()));
+    let own = device(&path)?;
+    path.ancestors().take_while(|it| device(it) == Some(own)).last().map(Path::to_owned)
 }
 
 /// A folder elsewhere that is missing is most likely on a file system that is not mounted.

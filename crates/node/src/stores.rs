@@ -11,10 +11,8 @@ use std::panic::resume_unwind;
 use std::time::Duration;
 use std::{io, thread};
 
-use baton_core::shard::is_reserved;
 use baton_core::store::Store as _;
 use baton_net::{Credentials, entropy};
-use baton_proto::VolumeId;
 use baton_proto::admin::WriteOff;
 use baton_store::drive::{FileDevice, FileQueue};
 use baton_store::{DriveId, Lack, Pool, Replayed, ShardStore};
@@ -46,7 +44,9 @@ pub fn open(
         let replayed = replay(drives.pool()).map_err(Error::Store)?;
         drives.expect(replayed.iter().flat_map(Replayed::known_drives));
         if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
-            let wanted = WriteOff { id: entropy(), what, held: held(&replayed) };
+            let held = Replayed::held(&replayed, drives.are_all_in_place());
+            let wanted =
+                WriteOff { id: entropy(), what, held: held.filter(|it| it.len() <= HELD_MAX) };
             let may_read = replayed.iter().any(Replayed::has_failed_reads);
             drop((replayed, drives));
             approved = wait(config, credentials, owner, wanted, &ids, may_read)?.then_some(ids);
@@ -124,16 +124,6 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
         true => drives.is_any_missed(shards).then(|| format!("a drive ({cause})")),
         false => Some(format!("{} ({cause})", parts.join(" and "))),
     }
-}
-
-/// As in [`WriteOff`]. A copy of a salvaged volume may be the only one of its history.
-fn held(shards: &[Replayed<FileDevice>]) -> Option<Vec<VolumeId>> {
-    if !shards.iter().all(Replayed::has_whole_log) {
-        return None;
-    }
-    let copies = shards.iter().flat_map(Replayed::states);
-    let held = copies.map(|(id, state)| (!is_reserved(id) && state.salvages() == 0).then_some(id));
-    held.collect::<Option<Vec<_>>>().filter(|held| held.len() <= HELD_MAX)
 }
 
 /// The shards read their logs side by side.

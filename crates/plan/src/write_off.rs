@@ -4,7 +4,13 @@
 //! is asked after the request was made. So of nodes that want write-offs at once, none can pass for
 //! another's whole copy, and the last one with the data keeps it.
 
-use baton_proto::{Stamp, State, VolumeCopy};
+use std::collections::BTreeSet;
+
+use baton_proto::admin::Held;
+use baton_proto::limits::REPLICAS;
+use baton_proto::{Stamp, State, VolumeCopy, VolumeId};
+
+use crate::salvage::Found;
 
 /// How far another copy must have come to hold all that the node's may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +28,20 @@ impl Bar {
     /// Otherwise from the volume's target, which has every acknowledged write.
     pub fn of_served(state: &State) -> Self {
         Self { salvages: state.salvages(), entry: state.applied }
+    }
+
+    /// Or, if the volume has no target because a replica in doubt waits for this very node, from the
+    /// node's list and the `others`' copies. Both other voters must be there, so that the volume can
+    /// go on whatever the write-off costs the node's own.
+    pub fn of_doubted(volume: VolumeId, held: &[Held], others: &[Found]) -> Option<Self> {
+        let voters = || others.iter().filter(|(_, it)| it.is_member && it.was_voter);
+        let nodes = BTreeSet::from_iter(voters().map(|(shard, _)| shard.node));
+        if nodes.len() < REPLICAS - 1 || !voters().any(|(_, it)| it.is_in_doubt) {
+            return None;
+        }
+        let own = held.iter().filter(|it| it.volume == volume);
+        let own = own.map(|it| Self { salvages: it.salvages, entry: it.at_stake });
+        own.chain(voters().map(|(_, it)| Self::of_copy(it))).max()
     }
 
     pub fn is_met_by(self, copy: &VolumeCopy) -> bool {

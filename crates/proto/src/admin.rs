@@ -151,8 +151,17 @@ pub struct WriteOff {
     /// For the operator.
     pub what: String,
     /// From a node that has yet to start, and so can't be asked: all the volumes that it holds. `None`
-    /// if it can't tell, or if one of them has been salvaged.
-    pub held: Option<Vec<VolumeId>>,
+    /// if a drive that may return has the rest of a log, or if it has a copy that is set aside.
+    pub held: Option<Vec<Held>>,
+}
+
+/// A replica on a node that waits for a write-off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub volume: VolumeId,
+    pub salvages: u16,
+    /// The last entry whose data the write-off may give up.
+    pub at_stake: crate::Stamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -59,6 +59,10 @@ pub struct VolumeCopy {
     pub id: ReplicaId,
     pub is_set_aside: bool,
     pub was_voter: bool,
+    /// It is a running member: neither set aside, nor in quarantine.
+    pub is_member: bool,
+    /// That member has yet to make good what it may have forgotten in a reboot.
+    pub is_in_doubt: bool,
     /// The last entry of its log.
     pub last: Stamp,
     /// It has yet to be sent some of the writes that its log speaks of.

@@ -9,6 +9,7 @@ use std::io;
 
 use baton_core::shard::{Bookmark, Memory, Shard};
 use baton_core::store::{Flawed, Store, StoreEvent};
+use baton_proto::admin::Held;
 use baton_proto::health::TcpSample;
 use baton_proto::{
     Blocks, NodeId, Output, Party, Payload, Position, Record, ShardId, SnapshotId, Time, VolumeId,
@@ -47,6 +48,15 @@ impl Images {
     }
 }
 
+/// The answer to the request for a write-off that a start may make.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Approval {
+    Refused,
+    /// If it lists what it did at its last try.
+    AsListed,
+    Given,
+}
+
 /// A machine that has power and no drives: the bookmarks in its memory.
 #[derive(Default)]
 pub struct Machine(Vec<Option<Bookmark>>);
@@ -67,6 +77,8 @@ pub struct Node {
     written_off: BTreeSet<Bay>,
     /// The roster and each shard's count of checkpoints, as this run's latest write-off found them.
     before_write_off: Option<(Roster, Vec<u64>)>,
+    /// What it has listed in its request, while it stays down for a write-off.
+    held: Option<Vec<Held>>,
     next_bay: Bay,
     /// How far each shard had flushed when the process last stopped, and what its runs have done.
     flushed: Vec<Position>,
@@ -122,6 +134,7 @@ impl Node {
             roster: Roster::default(),
             written_off: BTreeSet::new(),
             before_write_off: None,
+            held: None,
             next_bay: drives.count,
             flushed: Vec::new(),
             work: Work::default(),
@@ -141,12 +154,12 @@ impl Node {
     pub fn start(
         &mut self,
         (now, local): (Time, Time),
-        may_write_off: bool,
+        approval: Approval,
         dice: &mut Dice,
     ) -> Verdict<Option<Vec<u16>>> {
         let mut gone_back = Vec::new();
         self.drives().for_each(|mut drive| drive.advance(now));
-        let Some(stores) = self.open(may_write_off, dice)? else { return Ok(None) };
+        let Some(stores) = self.open(approval, dice)? else { return Ok(None) };
         for (store, index) in stores.into_iter().map(Recorder::new).zip(0..) {
             let id = self.shard_id(index);
             if self.flushed.get(usize::from(index)).is_some_and(|it| store.flushed() < *it) {
@@ -170,9 +183,12 @@ impl Node {
 
     fn open(
         &mut self,
-        may_write_off: bool,
+        approval: Approval,
         dice: &mut Dice,
     ) -> Verdict<Option<Vec<ShardStore<SimQueue>>>> {
+        let (listed, mut held) = (self.held.take(), None);
+        let has_all_drives = self.roster != Roster::default()
+            && self.drives().all(|it| !it.is_unplugged() && !it.is_dead());
         let mut open = || -> Result<_, Box<dyn Error>> {
             let pool = self.open_pool(&self.drives, dice.entropy())?;
             let replay = |index| Replayed::new(&pool, index);
@@ -181,8 +197,11 @@ impl Node {
             roster.expect(shards.iter().flat_map(Replayed::known_drives));
             let writes_off = Replayed::is_any_drive_missed(&shards, &roster, &pool)
                 || shards.iter().any(|shard| shard.lacks().is_some());
-            if writes_off && !may_write_off {
-                return Ok(None);
+            if writes_off && approval != Approval::Given {
+                held = Replayed::held(&shards, has_all_drives);
+                if approval == Approval::Refused || held != listed {
+                    return Ok(None);
+                }
             }
             let shards = shards.into_iter().zip((0..).map(SimQueue::new)).collect();
             Ok(Some((Replayed::open_all(shards)?, pool, roster, writes_off)))
@@ -194,7 +213,10 @@ impl Node {
                 self.note_write_offs(writes_off.into());
                 Ok(Some(stores))
             }
-            Ok(None) => Ok(None),
+            Ok(None) => {
+                self.held = held;
+                Ok(None)
+            }
             Err(_) if self.drives().any(|drive| drive.is_unplugged()) => Ok(None),
             // With no roster, only the operator can tell which of two pools is out of date.
             Err(error)
@@ -203,7 +225,7 @@ impl Node {
                     && let Some(bay) = self.written_off.pop_first() =>
             {
                 self.replace_drive(bay, None);
-                self.open(may_write_off, dice)
+                self.open(approval, dice)
             }
             // With both labels destroyed, only the operator can tell whose drive it is, as the error asks.
             Err(error)
@@ -212,7 +234,7 @@ impl Node {
                     && let Some(bay) = name.parse().ok().filter(|bay| self.damaged.remove(bay)) =>
             {
                 self.drive(bay).into_iter().for_each(|mut it| it.replace(Image::default()));
-                self.open(may_write_off, dice)
+                self.open(approval, dice)
             }
             Err(error) => {
                 require!(FreshReads, false, "{} can't open: {error}", self.id);
@@ -458,6 +480,10 @@ impl Node {
     pub fn has_failing_drive(&self) -> bool {
         let drives = self.status().into_iter().flat_map(|status| status.drives);
         drives.filter(|drive| drive.state != DriveState::Failed).any(|drive| drive.is_suspect)
+    }
+
+    pub fn held(&self) -> Option<&[Held]> {
+        self.held.as_deref()
     }
 
     pub fn wants_write_off(&self) -> bool {

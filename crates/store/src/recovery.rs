@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 
+use baton_core::shard::is_reserved;
+use baton_proto::admin::Held;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Position, UnknownVersion, Version};
 use bytes::Bytes;
@@ -175,6 +177,29 @@ impl<D: Device> Replayed<D> {
 
     pub fn states(&self) -> impl Iterator<Item = (baton_proto::VolumeId, &baton_proto::State)> {
         self.index.volumes().map(|(id, volume)| (id, &volume.replica().state))
+    }
+
+    /// As in [`baton_proto::admin::WriteOff`]. If `has_all_drives`, no drive is away: each is in its
+    /// place, though it may be empty or old. What those lack is then destroyed, and not at stake.
+    pub fn held(shards: &[Self], has_all_drives: bool) -> Option<Vec<Held>> {
+        let is_final = has_all_drives && !shards.iter().any(Self::has_failed_reads);
+        let mut held = Vec::new();
+        for shard in shards {
+            if !is_final && !shard.has_whole_log() {
+                return None;
+            }
+            for (volume, copy) in shard.index.volumes() {
+                if is_reserved(volume) {
+                    return None;
+                }
+                let (state, last) = (&copy.replica().state, copy.replica().unapplied.back());
+                // An unapplied entry that is intact stays in the log.
+                let last = last.filter(|_| !is_final && shard.recovery.damaged_entries > 0);
+                let at_stake = last.map_or(state.applied, |it| it.entry.stamp);
+                held.push(Held { volume, salvages: state.salvages(), at_stake });
+            }
+        }
+        Some(held)
     }
 
     /// Whether it lacks something that a drive has failed to read, and may yet give.

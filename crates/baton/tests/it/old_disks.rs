@@ -1,5 +1,6 @@
 //! What a restart can prove of its disk, and what a reboot can't.
 
+use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -133,11 +134,11 @@ fn a_disk_that_goes_back_in_a_reboot_loses_nothing() {
 }
 
 /// Every node reboots, and n3 comes back without one of its drives.
-fn lose_a_drive_in_a_power_cut() -> (TestCluster, Receiver<Option<u8>>) {
+fn lose_a_drive_in_a_power_cut(lose: fn(&Path)) -> (TestCluster, Receiver<Option<u8>>) {
     let cluster = TestCluster::with(Shape { drives_per_node: 3, ..Shape::default() });
     let (uri, nodes) = (attach(&cluster), ["n1", "n2", "n3"]);
     kill(&cluster, &nodes);
-    fs::remove_dir_all(&cluster.process("n3").entry().drives[0]).unwrap();
+    lose(&cluster.process("n3").entry().drives[0]);
     for node in nodes {
         cluster.forget_boot(node);
         cluster.process(node).start().unwrap();
@@ -147,18 +148,37 @@ fn lose_a_drive_in_a_power_cut() -> (TestCluster, Receiver<Option<u8>>) {
 
 #[test]
 fn a_power_cut_that_kills_a_drive_needs_no_operator() {
-    baton_known_bug::known_bug!("H27" fails with "the read waits");
-    let (_cluster, read) = lose_a_drive_in_a_power_cut();
+    let (_cluster, read) = lose_a_drive_in_a_power_cut(|drive| fs::remove_dir_all(drive).unwrap());
     assert_eq!(read.recv_timeout(IN_TIME).expect("the read waits"), Some(1));
 }
 
+/// The drive can't be opened, and may be intact.
 #[test]
 fn one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive() {
-    let (cluster, read) = lose_a_drive_in_a_power_cut();
+    let (cluster, read) =
+        lose_a_drive_in_a_power_cut(|drive| fs::remove_file(drive.join("logs-3")).unwrap());
     wait_until("both say that they wait", || {
         cluster.api.get("doubts").ok::<Doubts>().nodes == ["n1", "n2"]
     });
+    assert!(read.recv_timeout(Duration::from_secs(2)).is_err(), "it has not waited");
     cluster.baton("node trust-disks --accept-data-loss").ok();
     assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(1)));
     cluster.api.wait_healthy("disk");
+}
+
+/// The drive's folder was on another file system, and what is at its path now is empty.
+#[test]
+fn a_drive_that_is_not_mounted_after_a_power_cut_does_not_pass_for_destroyed() {
+    let (cluster, read) = lose_a_drive_in_a_power_cut(|drive| {
+        fs::remove_dir_all(drive).unwrap();
+        let mounts = drive.ancestors().map(|it| it.join("mounts")).find(|it| it.exists()).unwrap();
+        let (saved, own) = (fs::read_to_string(&mounts).unwrap(), format!("{drive:?} "));
+        let others = saved.lines().filter(|line| !line.starts_with(&own));
+        let others: String = others.map(|line| format!("{line}\n")).collect();
+        fs::write(mounts, format!("{others}{own}Some({drive:?})\n")).unwrap();
+    });
+    wait_until("both say that they wait", || {
+        cluster.api.get("doubts").ok::<Doubts>().nodes == ["n1", "n2"]
+    });
+    assert!(read.recv_timeout(Duration::from_secs(2)).is_err(), "it has not waited");
 }

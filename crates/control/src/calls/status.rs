@@ -282,7 +282,9 @@ impl Controller {
             .collect();
         for api::Node { name, up, mode, .. } in &in_use {
             if !up && let Some(node) = roster.nodes.get(&baton_proto::NodeId::named(name)) {
-                problems.push(self.absence(node));
+                // One that waits for a write-off is running, and is listed below.
+                let is_absent = self.write_offs.of(node.id()).is_none();
+                problems.extend(is_absent.then(|| self.absence(node)));
             } else if *mode == NodeMode::Draining {
                 let advice = format!("After its maintenance: `baton node undrain {name}`.");
                 problems.push(warning(format!("node {name} is drained"), advice));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_plan::write_off::Bar;
 use baton_proto::NodeId;
+use baton_proto::admin::Held;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
@@ -31,12 +32,18 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     let Some(node) = roster.nodes.get(&wanted.from.node) else { return Ok(()) };
     // Nor does one that was rebuilt without the node know all of them.
     let rebuilt = controller.catalog.get::<Rebuilt>("").await?;
-    let stakes = controller.stakes(node).await?;
+    let (stakes, held) = (controller.stakes(node).await?, wanted.write_off.held.as_deref());
     if let Some(rebuilt) = rebuilt.filter(|rebuilt| rebuilt.unlisted.contains(&node.id())) {
         // Unless the node has listed them in its request, and each is among those looked at below.
         let known: BTreeSet<_> = stakes.iter().map(|stake| stake.id).collect();
-        let held = wanted.write_off.held.as_ref().filter(|_| rebuilt.report.missing.is_empty());
-        if !held.is_some_and(|held| held.iter().all(|volume| known.contains(volume))) {
+        // A copy of a salvaged volume may be the only one of its history.
+        let is_known = |it: &Held| {
+            known.contains(&it.volume)
+                && it.salvages == 0
+                && !roster.salvages.contains_key(&it.volume)
+        };
+        let held = held.filter(|_| rebuilt.report.missing.is_empty());
+        if !held.is_some_and(|held| held.iter().all(is_known)) {
             return Ok(());
         }
     }
@@ -47,7 +54,8 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
     let sound = join_all(others.map(if_sound).collect::<Vec<_>>()).await;
     let sound: BTreeSet<_> = sound.into_iter().flatten().collect();
     for some in stakes.chunks(VOLUMES_AT_ONCE) {
-        let checks = some.iter().map(|it| is_whole_elsewhere(controller, it, node.id(), &sound));
+        let checks =
+            some.iter().map(|it| is_whole_elsewhere(controller, it, node.id(), held, &sound));
         if join_all(checks.collect::<Vec<_>>()).await.iter().any(|whole| *whole != Ok(true)) {
             return Ok(());
         }
@@ -74,8 +82,19 @@ async fn is_whole_elsewhere(
     controller: &Controller,
     stake: &Stake,
     node: NodeId,
+    held: Option<&[Held]>,
     sound: &BTreeSet<NodeId>,
 ) -> Result<bool> {
+    if let Some(held) = held {
+        let mut others = Vec::new();
+        for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
+            let copies = controller.copies_on(shard, stake.id).await;
+            others.extend(copies.into_iter().flatten().map(|copy| (shard, copy)));
+        }
+        if let Some(bar) = Bar::of_doubted(stake.id, held, &others) {
+            return Ok(others.iter().any(|(_, copy)| bar.is_met_by(copy)));
+        }
+    }
     let on_node = stake.shards.iter().filter(|shard| shard.node == node);
     let own: Vec<_> = on_node.map(|&shard| controller.copies_on(shard, stake.id)).collect();
     let own: Option<Vec<_>> = join_all(own).await.into_iter().collect();

@@ -107,6 +107,8 @@ impl<S: Store + 'static> Shard<S> {
             id: me,
             is_set_aside: is_reserved(id),
             was_voter: state.member(me).is_some_and(|me| me.is_voter()),
+            is_member: self.replicas.contains_key(&id),
+            is_in_doubt: self.cx.identity.doubts(id),
             last,
             has_gaps: flaws.any(|flaw| !flaw.gaps.is_empty()),
             ahead_extents: store.extents_ahead_of(id, last.index.max(origin)),

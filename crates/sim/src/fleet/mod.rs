@@ -23,7 +23,7 @@ use crate::dice::{Dice, ms, us};
 use crate::guest::{Load, Logbook, VOLUME_BLOCKS, VOLUME_SECTORS};
 use crate::host::Host;
 use crate::network::{Input, Pid};
-use crate::node::{Drives, Node, SimStore};
+use crate::node::{Approval, Drives, Node, SimStore};
 
 const STEP: Duration = us(500);
 /// One host in this many has busy guests. The rest are idle.
@@ -69,7 +69,7 @@ impl Fleet {
                 let id = NodeId(pid as u64);
                 let mut node =
                     Node::new(id, (1, Drives::ONE), &mut dice, Memory::DEFAULT, Config::default());
-                node.start((now, local), false, &mut dice)?;
+                node.start((now, local), Approval::Refused, &mut dice)?;
                 node.handle(0, local, CONTROL, Input::Link(Link::Up));
                 fleet.nodes.push(node);
             } else {

@@ -24,15 +24,9 @@ impl World {
     pub fn finish(mut self) -> Verdict<Self> {
         self.breach.clone()?;
         self.heal()?;
-        // A node that lacks a drive stays down, or can't flush, until that is written off.
-        let is_any_down = |world: &Self| {
-            world
-                .node_pids()
-                .any(|it| world.shard(it).is_none() || world.node(it).wants_write_off())
-        };
         match self.demand_progress() {
             Err(Violation { promise: Promise::Progress, .. })
-                if is_any_down(&self) && self.is_waiting_after_a_reboot() =>
+                if self.may_a_last_copy_be_away() && self.is_waiting_after_a_reboot() =>
             {
                 self.trust_disks();
                 self.demand_progress()?;
@@ -116,6 +110,25 @@ impl World {
         }
         require!(Progress, self.now - since <= PROGRESS, "a request waits beside a majority{why}");
         Ok(true)
+    }
+
+    /// A node stays down, and so is away, since what it can't read may be the last copy of something:
+    /// either the end of a log, or data of a volume whose other voter with the longest log is not whole.
+    fn may_a_last_copy_be_away(&self) -> bool {
+        let lacks_a_stand_in = |volume| {
+            let copies = self.copies_of(volume).into_iter().map(|(_, copy)| copy);
+            let voters = Vec::from_iter(copies.filter(|it| it.is_member && it.was_voter));
+            let best = voters.iter().max_by_key(|it| (it.last, it.is_whole()));
+            voters.iter().any(|it| it.is_in_doubt) && best.is_some_and(|it| !it.is_whole())
+        };
+        let mut down = self.node_pids().filter(|&pid| self.shard(pid).is_none());
+        down.any(|pid| {
+            let is_there = |it: &VolumeId| {
+                self.placement(*it).iter().any(|&it| self.layout.machine_of(it) == pid)
+            };
+            self.node(pid).held().is_none()
+                || self.volumes().into_iter().filter(is_there).any(lacks_a_stand_in)
+        })
     }
 
     /// One volume's wait excuses no other VM's, but for a clone that still fills from it.
@@ -228,6 +241,7 @@ impl World {
         while !done(self) {
             if self.now >= deadline {
                 self.describe();
+                self.describe_write_offs();
             }
             require!(Progress, self.now < deadline, "{failure}");
             self.run_for(GLANCE.min(deadline - self.now))?;

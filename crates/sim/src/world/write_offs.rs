@@ -1,20 +1,31 @@
 //! A leader's part in write-offs. It goes by the real rule, and has its answers at once.
 
+use std::collections::BTreeSet;
+
 use baton_plan::write_off::Bar;
+use baton_proto::admin::Held;
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Member, State, Time, VolumeId};
+use baton_proto::{Member, State, Time, VolumeCopy, VolumeId};
 
 use super::World;
 use crate::check::Verdict;
 use crate::network::{Pid, Presence};
+use crate::node::Approval;
 
 impl World {
     /// Returns whether it has started.
     pub(super) fn start_node(&mut self, node: Pid, local: Time) -> Verdict<bool> {
         // Otherwise whatever it lacks is gone already, and the write-off does no further harm.
         let is_unplugged = self.nodes[node].drives().any(|drive| drive.is_unplugged());
-        let may = (!is_unplugged || self.is_write_off_within_envelope(node))
-            && self.is_whole_without(node);
+        let may = if is_unplugged && !self.is_write_off_within_envelope(node) {
+            Approval::Refused
+        } else if self.is_whole_without(node, None) {
+            Approval::Given
+        } else if self.is_whole_without(node, self.nodes[node].held()) {
+            Approval::AsListed
+        } else {
+            Approval::Refused
+        };
         let before = self.nodes[node].work().write_offs;
         let started = self.nodes[node].start((self.now, local), may, &mut self.dice)?;
         let Some(gone_back) = started else { return Ok(false) };
@@ -29,7 +40,7 @@ impl World {
         for node in self.node_pids() {
             if self.nodes[node].wants_write_off()
                 && self.is_write_off_within_envelope(node)
-                && self.is_whole_without(node)
+                && self.is_whole_without(node, None)
             {
                 self.nodes[node].write_off();
                 self.note_write_off(node);
@@ -37,24 +48,44 @@ impl World {
         }
     }
 
-    /// A volume here may be placed on a node that has never joined, and then waits for it to start.
-    fn is_whole_without(&self, node: Pid) -> bool {
-        let catalog = self.controller.catalog();
-        let mut created = catalog.volumes.iter().filter(|(_, it)| it.is_created);
-        created.all(|(&volume, _)| self.is_whole_elsewhere(node, volume))
+    /// For the trace of a run that is stuck: what each write-off waits for.
+    pub(super) fn describe_write_offs(&self) {
+        for pid in self.node_pids() {
+            let node = self.node(pid);
+            if self.shard(pid).is_some() && !node.wants_write_off() {
+                continue;
+            }
+            let mut volumes = self.volumes();
+            volumes.retain(|&it| !self.is_whole_elsewhere(pid, it, node.held()));
+            let copies = Vec::from_iter(volumes.into_iter().map(|it| (it, self.copies_of(it))));
+            let (is_up, held) = (self.shard(pid).is_some(), node.held());
+            let what = format!("node {pid} (up: {is_up}) lists {held:?}, and waits for {copies:?}");
+            self.trace.note(self.now, format_args!("STUCK {what}"));
+        }
     }
 
-    /// What a target would say of the volume, if enough of its voters are running to have one.
+    /// A volume here may be placed on a node that has never joined, and then waits for it to start.
+    fn is_whole_without(&self, node: Pid, held: Option<&[Held]>) -> bool {
+        let catalog = self.controller.catalog();
+        let mut created = catalog.volumes.iter().filter(|(_, it)| it.is_created);
+        created.all(|(&volume, _)| self.is_whole_elsewhere(node, volume, held))
+    }
+
+    /// What a target would say of the volume, if enough of its voters are running, and out of doubt.
     fn served_state(&self, volume: VolumeId) -> Option<&State> {
         let state = self.state(volume)?;
         let is_running = |member: &&Member| {
             let shard = self.shard(self.layout.pid_of(member.shard));
-            member.is_voter() && shard.is_some_and(|shard| shard.report().disk == member.disk)
+            let is_sure = |copy: &VolumeCopy| !copy.is_in_doubt;
+            member.is_voter()
+                && shard.is_some_and(|it| {
+                    it.report().disk == member.disk && it.copies(volume).iter().all(is_sure)
+                })
         };
         (state.members.iter().filter(is_running).count() > REPLICAS / 2).then_some(state)
     }
 
-    fn is_whole_elsewhere(&self, node: Pid, volume: VolumeId) -> bool {
+    fn is_whole_elsewhere(&self, node: Pid, volume: VolumeId, held: Option<&[Held]>) -> bool {
         let placement = self.placement(volume);
         let copies_on = |pid: Pid| {
             let shard = self.shard(pid).filter(|_| self.network.presence(pid) == Presence::Running);
@@ -63,9 +94,17 @@ impl World {
         let is_own = |pid: &Pid| self.layout.machine_of(*pid) == node;
         let Some(own) = placement.into_iter().find(is_own) else { return true };
         let own = copies_on(own).iter().find(|copy| !copy.is_set_aside).map(Bar::of_copy);
-        let bar = own.or_else(|| self.served_state(volume).map(Bar::of_served));
-        let sound =
-            placement.into_iter().filter(|it| !is_own(it) && !self.node(*it).has_failing_drive());
-        bar.is_some_and(|bar| sound.flat_map(copies_on).any(|copy| bar.is_met_by(&copy)))
+        // A leader looks at both ends of a move.
+        let members = self.state(volume).into_iter().flat_map(|state| &state.members);
+        let shards = members.map(|it| self.layout.pid_of(it.shard)).chain(placement);
+        let sound = BTreeSet::from_iter(shards)
+            .into_iter()
+            .filter(|it| !is_own(it) && !self.node(*it).has_failing_drive());
+        let found = |pid| copies_on(pid).into_iter().map(move |it| (self.layout.shard_of(pid), it));
+        let others = Vec::from_iter(sound.flat_map(found));
+        let bar = (held.and_then(|held| Bar::of_doubted(volume, held, &others)))
+            .or(own)
+            .or_else(|| self.served_state(volume).map(Bar::of_served));
+        bar.is_some_and(|bar| others.iter().any(|(_, copy)| bar.is_met_by(copy)))
     }
 }

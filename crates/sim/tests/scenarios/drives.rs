@@ -160,6 +160,61 @@ fn a_drive_that_dies_is_given_up_and_replaced_while_its_node_serves() {
     });
 }
 
+/// Every node reboots under load.
+fn cut_all_power(world: &mut World) {
+    (0..4).for_each(|node| world.inflict(Fault::PowerOff(node), ms(100)));
+}
+
+#[test]
+fn a_power_cut_after_which_a_drive_is_empty_needs_no_operator() {
+    for (count, node) in [(2, NODE), (3, NODE), (3, TARGET)] {
+        tell_of_drives(count, |world| {
+            cut_all_power(world);
+            world.wipe_drive(node, 0, ms(100));
+            world.run_for(ms(200))?;
+            drain(world, ms(5000))
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_that_kills_a_drive_with_no_log_needs_no_operator() {
+    tell_of_drives(3, |world| {
+        part_homes_from_logs(world)?;
+        cut_all_power(world);
+        world.kill_drive(NODE, 2);
+        world.run_for(ms(200))?;
+        drain(world, ms(5000))
+    });
+}
+
+/// The drive that is away has the only copy of a write, which the target's disk has lost.
+#[test]
+fn a_drive_that_is_away_after_a_power_cut_is_not_written_off_beside_an_old_disk() {
+    for (bay, has_log) in [(0, true), (2, false)] {
+        tell_of_drives(3, |world| {
+            if !has_log {
+                part_homes_from_logs(world)?;
+            }
+            rest(world)?;
+            world.leave_write_offs_to_the_leader();
+            world.inflict(Fault::Kill(CONTROLLER), ms(100));
+            world.inflict(Fault::PowerOff(2), ms(200));
+            let backup = world.back_up(TARGET).expect("it has reported");
+            (0..2).for_each(|_| world.request(Verb::Write, LEAD, 800..808));
+            drain(world, ms(100))?;
+            world.inflict(Fault::PowerOff(SOURCE), ms(100));
+            world.inflict(Fault::PowerOff(NODE), ms(100));
+            let away = Ailments { is_unplugged: true, ..Ailments::default() };
+            world.inflict(Fault::Drive(NODE, bay, away), ms(8000));
+            world.go_back(&backup, true, ms(100));
+            world.run_for(ms(3000))?;
+            world.request(Verb::Read, LEAD, 800..808);
+            drain(world, ms(10_000))
+        });
+    }
+}
+
 /// Drive 0 of every node, which has its first shard's log and homes.
 fn strike_everywhere(world: &mut World, ailments: Ailments, restart: bool) -> Verdict {
     let before = disks(world);
