@@ -9,9 +9,11 @@ use std::{fs, thread};
 use baton_api::{Doubts, Status};
 use baton_local::Shape;
 use baton_nbd_client::Client;
+use baton_proto::limits::REPORT_INTERVAL;
 use serde_json::json;
 
-use crate::harness::{GIB, PATIENCE, TestCluster, wait_until};
+use crate::control_edges::nodes_of;
+use crate::harness::{GIB, MIB, PATIENCE, TestCluster, noise, post, wait_until};
 
 /// P4's bound.
 const IN_TIME: Duration = Duration::from_secs(10);
@@ -60,6 +62,26 @@ fn a_restart_beside_a_dead_node_needs_no_controller() {
     assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(1)));
 }
 
+/// The node's last reboot is long past, and the controller has not seen it run.
+#[test]
+fn a_restarted_node_that_missed_a_creation_makes_a_majority() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("first", "h1", &["first"], GIB);
+    kill(&cluster, &["n3"]);
+    cluster.forget_boot("n3");
+    cluster.revive("n3");
+    cluster.api.wait_healthy("first");
+    // Its run reaches the catalog with its next reports.
+    thread::sleep(4 * REPORT_INTERVAL);
+    kill(&cluster, &["n3", "c1"]);
+    cluster.revive("c1");
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    write(&uri, 1);
+    kill(&cluster, &["n1"]);
+    cluster.process("n3").start().unwrap();
+    assert_eq!(begin_read(&uri).recv_timeout(IN_TIME), Ok(Some(1)));
+}
+
 #[test]
 fn a_reboot_beside_a_dead_node_waits_for_an_operator_who_is_told_the_risk() {
     let cluster = TestCluster::start();
@@ -91,6 +113,31 @@ fn a_reboot_beside_a_dead_node_waits_for_an_operator_who_is_told_the_risk() {
     cluster.baton("node trust-disks --accept-data-loss").ok();
     assert_eq!(read.recv_timeout(IN_TIME), Ok(Some(1)));
     write(&uri, 2);
+}
+
+#[test]
+fn the_status_names_the_clones_that_wait_with_their_source() {
+    let cluster = TestCluster::with(Shape { nodes: 6, racks: 3, ..Shape::default() });
+    let mut disk = Client::connect(&attach(&cluster)).unwrap();
+    (0..64).for_each(|at| disk.write(at * MIB, &noise(at, MIB as usize)).unwrap());
+    cluster.api.snapshot("base", &["disk"]);
+    let mut nodes = nodes_of(&cluster.api, "disk");
+    // This keeps the clone filling, as a large one would be.
+    for node in &nodes {
+        post(&cluster.process(node).url("/faults/disk-delay?read_ms=2000"));
+    }
+    cluster.api.clone_of("base", "disk", "clone");
+    // One that shares those nodes would be in doubt itself.
+    let shared = nodes_of(&cluster.api, "clone");
+    nodes.sort_by_key(|node| shared.contains(node));
+    assert!(!shared.contains(&nodes[0]), "the clone is placed with its source");
+    kill(&cluster, &[&nodes[0], &nodes[1]]);
+    cluster.forget_boot(&nodes[0]);
+    cluster.revive(&nodes[0]);
+    wait_until("the status names the clone", || {
+        let problems = cluster.api.get("status").ok::<Status>().problems;
+        problems.iter().any(|it| it.message.ends_with("may wait too: clone"))
+    });
 }
 
 /// n1 forgets a write that n3 never had. No witness that could tell is left, and nor is the agent.

@@ -1,12 +1,15 @@
 //! Volumes that wait because a node has rebooted while another is away, and the operator's word that
 //! lets them go on. It all comes from the shards' reports, and so needs no catalog.
 
+use std::collections::BTreeSet;
+
 use baton_api::{self as api, Problem};
 use baton_proto::admin::{Command, CommandError};
-use baton_proto::{Party, ShardId};
+use baton_proto::{Party, Reader, ShardId};
 use futures_util::future::join_all;
 
-use super::status::{critical, list};
+use super::status::{critical, list, or_else};
+use crate::catalog::rows::VolumeName;
 use crate::controller::Controller;
 use crate::failure::{Failure, Result};
 use crate::members::Sighting;
@@ -55,18 +58,46 @@ impl Controller {
     pub(super) async fn doubt_problem(&self) -> Option<Problem> {
         let api::Doubts { nodes, volumes, .. } = self.doubts().await;
         let (count, nodes, names) = (volumes.count, list(&nodes), list(&volumes.first));
-        (count > 0).then(|| {
+        if count == 0 {
+            return None;
+        }
+        let clones = or_else(async { self.clones_of_the_doubted().await.ok() }, || None).await;
+        let clones = match clones.as_deref() {
+            Some([]) => String::new(),
+            Some(it) => format!(". {} clones still fill from those, and may wait too: {}", it.len(), list(it)),
+            None => ". Any clone that still fills from those may wait too".into(),
+        };
+        Some(
             critical(
                 format!(
                     "{count} volumes wait, with their I/O held, since {nodes} rebooted and may have \
-                     lost writes that only an absent node has: {names}"
+                     lost writes that only an absent node has: {names}{clones}"
                 ),
                 "Bring back the absent node, and they go on by themselves. If it is gone, or waits for a \
                  write-off of a drive that is dead, \
                  `baton node trust-disks` says what it risks, and lets them go on with their VMs \
                  attached.",
             )
-        })
+        )
+    }
+
+    /// The names of the volumes that fill from one that waits, or from a clone of it that does.
+    async fn clones_of_the_doubted(&self) -> Result<Vec<String>> {
+        let mut sources = Vec::from_iter(self.tally(|report| &report.in_doubt).first());
+        let (mut seen, mut names) = (BTreeSet::from_iter(sources.clone()), Vec::new());
+        while let Some(source) = sources.pop() {
+            for pin in self.snapshots().pins_of_clones(source).await? {
+                if let Reader::Clone(clone) = pin.reader
+                    && seen.insert(clone)
+                {
+                    let row = self.catalog.get::<VolumeName>(&clone.to_string()).await?;
+                    names.extend(row.filter(|it| !it.deleted).map(|it| it.name));
+                    sources.push(clone);
+                }
+            }
+        }
+        names.sort();
+        Ok(names)
     }
 
     fn doubtful_shards(&self) -> Vec<(ShardId, Sighting)> {

@@ -168,8 +168,16 @@ impl Controller {
     ) -> Vec<Option<Result<(), CommandError>>> {
         let mut state = State::new(volume.size_blocks, founders);
         state.labels.volume = volume.label(0);
-        let boot = |shard| self.fleet.sighting(shard).map(|it| it.report.boot).unwrap_or_default();
-        state.founded_in = founders.map(|(shard, ..)| boot(shard));
+        for (run, (shard, _, disk)) in state.founded_in.iter_mut().zip(founders) {
+            *run = match self.fleet.sighting(shard) {
+                Some(sighting) => sighting.report.boot,
+                // It has been away since this controller started.
+                None => {
+                    let mark = self.marks.highest(shard.node, disk).await.ok().flatten();
+                    mark.map(|it| it.boot).unwrap_or_default()
+                }
+            };
+        }
         if let Some(source) = &volume.source {
             state = state.cloned_from(
                 source.volume,
