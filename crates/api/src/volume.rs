@@ -185,6 +185,10 @@ pub struct SalvagePlan {
     pub from: Option<VolumeCopy>,
     /// What would be lost, a sentence each.
     pub losses: Vec<String>,
+    /// The silent nodes and the host that could go on without the salvaged copy, and serve its VM. Stop
+    /// that host, or the nodes, first. Empty if there is no such danger.
+    #[serde(default)]
+    pub may_run_on: Vec<String>,
     /// The volume's.
     pub revision: u64,
 }

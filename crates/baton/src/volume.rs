@@ -104,6 +104,9 @@ enum Verb {
         /// Confirm as well that the copy may be part-built, so that some blocks can't be read
         #[arg(long)]
         accept_part_built: bool,
+        /// Confirm that you have stopped the volume's host, or its other nodes, if none of them answers
+        #[arg(long)]
+        others_are_stopped: bool,
     },
     /// Give up the old replicas that a move has kept, since the new ones lack some blocks
     ///
@@ -195,7 +198,13 @@ impl Verb {
                 let route = api.republish(&name, &host, epoch).await?;
                 out.show(&route, |it| format!("{} serves {name}, in epoch {}", it.target, it.epoch))
             }
-            Self::Salvage { name, which, accept_data_loss, accept_part_built } => {
+            Self::Salvage {
+                name,
+                which,
+                accept_data_loss,
+                accept_part_built,
+                others_are_stopped,
+            } => {
                 let CopyFilter { mut node, mut copy } = which.into();
                 let plan =
                     api.plan_salvage(&name, &CopyFilter { node: node.clone(), copy }).await?;
@@ -209,6 +218,12 @@ impl Verb {
                     return Err(Error::Usage(format!(
                         "salvaging {name} loses any acknowledged write that the copy lacks. To go \
                          ahead, repeat this with --accept-data-loss"
+                    )));
+                }
+                if !plan.may_run_on.is_empty() && !others_are_stopped {
+                    return Err(Error::Usage(format!(
+                        "{name} could then have two owners. Switch off that host, or those nodes, \
+                         and repeat this with --others-are-stopped"
                     )));
                 }
                 let salvage = Salvage { node, copy, accept_data_loss, accept_part_built };

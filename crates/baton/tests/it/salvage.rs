@@ -287,3 +287,25 @@ fn a_new_controller_finds_a_volume_that_was_salvaged_on_a_node_where_it_is_not_p
     wait_until("it was found", || api.volume("disk").target.as_deref() == Some(old));
     assert_eq!(reconnect(&cluster, "disk").read(0, 4096).unwrap(), [7; 4096]);
 }
+
+/// Paused processes can't be told from ones that are cut off.
+#[test]
+fn a_salvage_asks_for_more_if_the_old_host_and_a_majority_may_be_running_on() {
+    let cluster = TestCluster::start();
+    connect(&cluster, "disk").write(0, &[1; 4096]).unwrap();
+    cluster.api.wait_healthy("disk");
+    let command = "volume salvage disk --node n3 --accept-data-loss";
+    ["n1", "n2"].into_iter().for_each(|name| cluster.process(name).pause().unwrap());
+    let said = cluster.baton("volume salvage disk --node n3");
+    assert!(said.stderr.contains("No answer from n1, n2"), "{said:?}");
+    assert!(!said.stderr.contains("cut off"), "its host can be told: {said:?}");
+
+    cluster.process("h1").pause().unwrap();
+    let refusal = cluster.baton(command);
+    assert!(refusal.stderr.contains("running: node n1, node n2, host h1."), "{refusal:?}");
+    refusal.failed(2, "--others-are-stopped");
+    cluster.api.post("volumes/disk/salvage", json!({ "node": "n3" })).refused(400, "host h1");
+
+    kill(&cluster, &["n1", "n2", "h1"]);
+    cluster.baton(&format!("{command} --others-are-stopped")).ok();
+}

@@ -64,21 +64,23 @@ impl Controller {
         let clones = or_else(async { self.clones_of_the_doubted().await.ok() }, || None).await;
         let clones = match clones.as_deref() {
             Some([]) => String::new(),
-            Some(it) => format!(". {} clones still fill from those, and may wait too: {}", it.len(), list(it)),
+            Some(it) => format!(
+                ". {} clones still fill from those, and may wait too: {}",
+                it.len(),
+                list(it)
+            ),
             None => ". Any clone that still fills from those may wait too".into(),
         };
-        Some(
-            critical(
-                format!(
-                    "{count} volumes wait, with their I/O held, since {nodes} rebooted and may have \
+        Some(critical(
+            format!(
+                "{count} volumes wait, with their I/O held, since {nodes} rebooted and may have \
                      lost writes that only an absent node has: {names}{clones}"
-                ),
-                "Bring back the absent node, and they go on by themselves. If it is gone, or waits for a \
+            ),
+            "Bring back the absent node, and they go on by themselves. If it is gone, or waits for a \
                  write-off of a drive that is dead, \
                  `baton node trust-disks` says what it risks, and lets them go on with their VMs \
                  attached.",
-            )
-        )
+        ))
     }
 
     /// The names of the volumes that fill from one that waits, or from a clone of it that does.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use baton_api::{self as api, Change};
 use baton_plan::salvage::{self, Filter, Found, Plan, Refusal};
 use baton_proto::admin::{Command, Done};
-use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
-use baton_proto::{Identity, Label, Record, Role};
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, REPLICAS};
+use baton_proto::{HostId, Identity, Label, Record, Role};
 use baton_proto::{NodeId, Party, ReplicaId, Salvaged, ShardId, VolumeCopy, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
 use super::known;
+use crate::catalog::rows::{Attachment, Left, Migration, Node, Salvaging, Work, is_nameless};
 use crate::catalog::rows::{Deed, Happening, Move, Superseded, Volume, VolumeName, event};
-use crate::catalog::rows::{Left, Node, Salvaging, Work, is_nameless};
 use crate::catalog::{Row, Transaction};
 use crate::controller::{Controller, repeat};
 use crate::failure::{CONTENDED, Failure, Result, check_name};
@@ -22,6 +22,7 @@ use crate::intent::Intent;
 use crate::members::Described;
 
 const HISTORY_PAUSE: Duration = Duration::from_millis(20);
+const HOST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What the shards hold of a volume.
 struct Survey {
@@ -33,8 +34,14 @@ struct Survey {
 enum Outlook {
     /// The salvage that is asked for has been carried out already.
     Done(Box<Described>),
-    /// With what would be lost.
-    Ready(Box<Plan>, Vec<String>),
+    Ready(Box<Plan>, Risks),
+}
+
+/// As in [`api::SalvagePlan`].
+#[derive(Default)]
+struct Risks {
+    losses: Vec<String>,
+    may_run_on: Vec<String>,
 }
 
 pub fn extent_bytes(extents: u64) -> u64 {
@@ -52,11 +59,11 @@ impl Controller {
 
     pub async fn plan_salvage(&self, name: &str, of: &api::CopyFilter) -> Result<api::SalvagePlan> {
         let volume: Volume = self.row("volume", name).await?;
-        let (from, losses) = match self.outlook(&volume, of).await? {
-            Outlook::Done(_) => (None, Vec::new()),
-            Outlook::Ready(plan, losses) => (Some(self.show_copy(&plan.from)), losses),
+        let (from, Risks { losses, may_run_on }) = match self.outlook(&volume, of).await? {
+            Outlook::Done(_) => (None, Risks::default()),
+            Outlook::Ready(plan, risks) => (Some(self.show_copy(&plan.from)), risks),
         };
-        Ok(api::SalvagePlan { from, losses, revision: volume.revision })
+        Ok(api::SalvagePlan { from, losses, may_run_on, revision: volume.revision })
     }
 
     pub async fn salvage(
@@ -71,8 +78,8 @@ impl Controller {
         let open = volume.salvaging.filter(|order| self.may_yet_be_obeyed(order));
         let filter = api::CopyFilter { node: call.node.clone(), copy: call.copy };
         let described = match (self.outlook(&volume, &filter).await, call.accept_data_loss) {
-            (Ok(Outlook::Ready(_, losses)), false) => {
-                return Err(Failure::LossNotAccepted(losses.join(". ")));
+            (Ok(Outlook::Ready(_, risks)), false) => {
+                return Err(Failure::LossNotAccepted(risks.losses.join(". ")));
             }
             (_, false) => {
                 return Err(Failure::LossNotAccepted("It goes on from one copy alone".into()));
@@ -316,12 +323,46 @@ impl Controller {
                 let mut losses = self.losses(&plan, &survey, served.is_some());
                 let snapshots = "Any later snapshot is lost, with what its clones have yet to copy";
                 losses.extend(volume.has_had_snapshots.then(|| snapshots.to_owned()));
-                Ok(Outlook::Ready(Box::new(plan), losses))
+                let may_run_on = self.may_run_on(volume, &survey).await?;
+                if !may_run_on.is_empty() {
+                    losses.push(format!(
+                        "These may be cut off together, and still be running: {}. If so, the VM \
+                         goes on there, beside any new owner, and all that it writes is lost",
+                        may_run_on.join(", ")
+                    ));
+                }
+                Ok(Outlook::Ready(Box::new(plan), Risks { losses, may_run_on }))
             }
             Ok(None) => Ok(Outlook::Done(Box::new(served.expect("only a target can say so")))),
             Err(Refusal::HasMajority) => Err(Failure::HasMajority(volume.name.clone())),
             Err(_) => Err(Failure::NoCopy(volume.name.clone())),
         }
+    }
+
+    /// A majority of the old members and their owner, if all are out of touch. Nothing can tell them of
+    /// the salvage, and nor does it reach them that they have been removed or revoked.
+    async fn may_run_on(&self, volume: &Volume, survey: &Survey) -> Result<Vec<String>> {
+        let Some(name) = volume.attachment.as_ref().filter(|_| survey.silent.len() > REPLICAS / 2)
+        else {
+            return Ok(Vec::new());
+        };
+        let Some(attachment) = self.catalog.get::<Attachment>(name).await? else {
+            return Ok(Vec::new());
+        };
+        let mut hosts = vec![attachment.host];
+        if let Some(id) = &attachment.migration {
+            hosts.extend(self.catalog.get::<Migration>(id).await?.map(|it| it.to));
+        }
+        let if_silent = async |host: &String| {
+            // A connection outlasts its path by some seconds.
+            let answer = self.links.command(Party::Host(HostId::named(host)), Command::Exports);
+            let answer = tokio::time::timeout(HOST_PATIENCE, answer).await;
+            (!matches!(answer, Ok(Some(_)))).then(|| format!("host {host}"))
+        };
+        let hosts = join_all(hosts.iter().map(if_silent).collect::<Vec<_>>()).await;
+        let hosts = Vec::from_iter(hosts.into_iter().flatten());
+        let nodes = survey.silent.iter().map(|node| format!("node {node}"));
+        Ok(if hosts.is_empty() { hosts } else { nodes.chain(hosts).collect() })
     }
 
     /// Asks every shard, since a leftover far from the placement may be the best copy there is.
