@@ -110,6 +110,7 @@ impl Plan {
             placement: placement.clone(),
             highest: self.highest,
             pins: Vec::new(),
+            snapshots: Vec::new(),
         })
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Pin, Placement, ReplicaId, ShardId, Stamp, VolumeId};
+use crate::{Generation, Pin, Placement, ReplicaId, ShardId, SnapshotId, Stamp, VolumeId};
 
 /// The part of a member's id above this counts the volume's salvages.
 const SALVAGES_SHIFT: u32 = 32;
@@ -34,6 +34,9 @@ pub struct Salvage {
     /// Those of the clones that are filling from it. The new history begins with them, so that no
     /// deletion of a snapshot can come first.
     pub pins: Vec<Pin>,
+    /// The entry that took each snapshot which anyone has been told of. The copy's last entries may
+    /// never have been committed, and may have taken one of those at another instant.
+    pub snapshots: Vec<(SnapshotId, Stamp)>,
 }
 
 /// News that a salvage has been carried out, and so that all earlier histories are over.

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{PINS_MAX, SNAPSHOTS_MAX};
 use crate::planted::Bug;
 use crate::trims::Trims;
-use crate::{Blocks, Generation, Grant, HostId, Index, Outcome, Placement, SnapshotId, VolumeId};
+use crate::{Blocks, Stamp, VolumeId};
+use crate::{Epoch, Generation, Grant, HostId, Index, Outcome, Placement, SnapshotId};
 
 /// How many of the latest snapshots and pins to end are remembered one by one.
 const ENDED_MAX: usize = 64;
@@ -39,11 +40,17 @@ pub struct Snapshot {
     pub cut: u64,
     /// The entry that took it.
     pub index: Index,
+    pub epoch: Epoch,
     pub size_blocks: u64,
     is_deleted: bool,
 }
 
 impl Snapshot {
+    /// What fixes its contents. An order that was repeated may be in a deposed target's log too.
+    pub fn entry(&self) -> Stamp {
+        Stamp { epoch: self.epoch, index: self.index }
+    }
+
     /// Each volume's part of a snapshot, if they all have one and those are of one instant.
     pub fn if_whole<'a>(
         id: SnapshotId,
@@ -189,7 +196,13 @@ impl Snapshots {
         Self { origin: Some(Box::new(origin)), ..Self::default() }
     }
 
-    pub(crate) fn take(&mut self, Take { id, cut }: Take, index: Index, size: u64) -> Outcome {
+    pub(crate) fn take(
+        &mut self,
+        Take { id, cut }: Take,
+        entry: Stamp,
+        size_blocks: u64,
+    ) -> Outcome {
+        let Stamp { epoch, index } = entry;
         if self.ended.contains(id.0) && self.get(id).is_none() {
             Outcome::Fenced
         } else if self.get_kept(id).is_some() {
@@ -197,7 +210,7 @@ impl Snapshots {
         } else if self.is_full() {
             Outcome::TooMany
         } else {
-            self.kept.push(Snapshot { id, cut, index, size_blocks: size, is_deleted: false });
+            self.kept.push(Snapshot { id, cut, index, epoch, size_blocks, is_deleted: false });
             self.changed_at = index;
             Outcome::Applied
         }
@@ -207,6 +220,14 @@ impl Snapshots {
         self.ended.insert(id.0);
         self.kept.iter_mut().for_each(|snapshot| snapshot.is_deleted |= snapshot.id == id);
         self.drop_needless(index)
+    }
+
+    /// Ends a snapshot and its pins, if another entry has taken it than the one that was committed.
+    pub(crate) fn drop_impostor(&mut self, id: SnapshotId, committed: Stamp, index: Index) {
+        if self.get_kept(id).is_some_and(|it| it.entry() != committed) {
+            self.pins.retain(|pin| pin.snapshot != id && pin.since != Some(id));
+            self.delete(id, index);
+        }
     }
 
     pub(crate) fn pin(&mut self, pin: Pin) -> Outcome {

@@ -101,6 +101,9 @@ impl State {
         let rack = self.members.iter().find(|it| it.shard == shard).map(|it| it.rack);
         let (rack, role) = (rack.unwrap_or_default(), MemberRole::Voter);
         let mut snapshots = self.snapshots.clone();
+        for &(id, committed) in &order.snapshots {
+            snapshots.drop_impostor(id, committed, applied.index);
+        }
         // One is refused if its snapshot is lost, and then nothing can be done.
         order.pins.iter().for_each(|&pin| _ = snapshots.pin(pin));
         let is_later = order.placement.version > self.placement.version;
@@ -167,11 +170,11 @@ impl State {
                 self.members.clone_from(members);
                 Outcome::Applied
             }
-            Record::Snapshot(take) => self.snapshots.take(*take, index, self.size_blocks),
+            Record::Snapshot(take) => self.snapshots.take(*take, entry.stamp, self.size_blocks),
             Record::Marker { writer, take } => {
                 let outcome = self.ownership.write(*writer);
                 if outcome == Outcome::Applied {
-                    self.snapshots.take(*take, index, self.size_blocks);
+                    self.snapshots.take(*take, entry.stamp, self.size_blocks);
                 }
                 outcome
             }

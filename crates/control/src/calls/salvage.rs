@@ -479,6 +479,7 @@ impl Controller {
             )
             .map_err(|_| Failure::PartBuilt(from.node.clone(), from.unbuilt_bytes() >> 20))?;
         salvage.pins = self.snapshots().pins_of_clones(volume.id).await?;
+        salvage.snapshots = self.snapshots().committed(volume.id).await?;
         let sighting = self.fleet.sighting(shard).filter(|sighting| sighting.up);
         let report =
             sighting.ok_or(Failure::Silent(format!("node {}", from.node)))?.report.moment();

@@ -153,6 +153,8 @@ pub struct Source {
     pub snapshot: SnapshotId,
     /// The entry that took it.
     pub index: baton_proto::Index,
+    /// That entry's, unless a rebuild could not find it.
+    pub epoch: Option<baton_proto::Epoch>,
     pub pin: Generation,
 }
 
@@ -402,6 +404,8 @@ pub struct SnapshotDisk {
     pub id: VolumeId,
     /// 0 while the snapshot is pending.
     pub size_blocks: u64,
+    /// The entry that took it, from then on.
+    pub entry: Option<baton_proto::Stamp>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -218,9 +218,15 @@ impl Tables {
     fn add_snapshots(&mut self, contents: &Contents) {
         let plan::Snapshots { taken, clones, untaken, unpinned } = &contents.snapshots;
         for plan::Snapshot { name, id, created_ms, disks, exports } in taken {
-            let disk = |&(id, size_blocks): &(VolumeId, u64)| {
-                let volume = contents.volumes[&id].state.labels.volume.name.clone();
-                SnapshotDisk { volume, id, size_blocks }
+            let disk = |&(volume, size_blocks): &(VolumeId, u64)| {
+                let state = &contents.volumes[&volume].state;
+                let entry = state.snapshots.get(*id).map(|it| it.entry());
+                SnapshotDisk {
+                    volume: state.labels.volume.name.clone(),
+                    id: volume,
+                    size_blocks,
+                    entry,
+                }
             };
             let export = |it: &plan::Export| SnapshotExport {
                 host: it.host.clone(),
@@ -272,7 +278,10 @@ fn source(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Option<Sou
     let origin = found.state.snapshots.origin()?;
     let (volume, placement) = origin.source.clone()?;
     let &(_, pin) = contents.snapshots.clones.get(&id)?;
-    Some(Source { volume, placement, snapshot: origin.snapshot, index: origin.index, pin })
+    let (snapshot, index) = (origin.snapshot, origin.index);
+    let taken = contents.volumes.get(&volume).and_then(|it| it.state.snapshots.get_kept(snapshot));
+    let epoch = taken.filter(|it| it.index == index).map(|it| it.epoch);
+    Some(Source { volume, placement, snapshot, index, epoch, pin })
 }
 
 fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {

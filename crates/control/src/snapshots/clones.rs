@@ -38,7 +38,7 @@ impl Clones<'_> {
         }
         let source = self.0.volume(disk.id).await?.ok_or(CONTENDED)?;
         let states = self.0.states(std::slice::from_ref(&source)).await?;
-        let Some(index) = states[0].snapshots.get(snapshot.id).map(|it| it.index) else {
+        let Some(entry) = states[0].snapshots.get(snapshot.id).map(|it| it.entry()) else {
             // Unless it has just been deleted.
             transaction.commit().await?;
             return Err(Failure::SnapshotLost(from.snapshot.clone(), from.volume.clone()));
@@ -48,7 +48,8 @@ impl Clones<'_> {
             volume: source.id,
             placement: source.placement,
             snapshot: snapshot.id,
-            index,
+            index: entry.index,
+            epoch: Some(entry.epoch),
             pin,
         };
         Ok((source, size_blocks.unwrap_or(disk.size_blocks)))

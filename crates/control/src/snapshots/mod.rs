@@ -216,8 +216,12 @@ impl<'a> Snapshots<'a> {
                 transaction.put(volume);
             }
         }
-        let disk =
-            |it: &Volume| SnapshotDisk { volume: it.name.clone(), id: it.id, size_blocks: 0 };
+        let disk = |it: &Volume| SnapshotDisk {
+            volume: it.name.clone(),
+            id: it.id,
+            size_blocks: 0,
+            entry: None,
+        };
         let snapshot = Snapshot {
             name: name.to_owned(),
             id,
@@ -266,7 +270,7 @@ impl<'a> Snapshots<'a> {
         try_join_all((0..).zip(volumes).map(label).collect::<Vec<_>>()).await?;
         snapshot.is_taken = true;
         for (disk, part) in snapshot.disks.iter_mut().zip(parts) {
-            disk.size_blocks = part.size_blocks;
+            (disk.size_blocks, disk.entry) = (part.size_blocks, Some(part.entry()));
         }
         transaction.put(&snapshot);
         transaction.delete(&Work::Snapshot.on(&snapshot.name));

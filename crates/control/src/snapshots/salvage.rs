@@ -1,11 +1,13 @@
 //! After a salvage, a volume's log may lack the records that began or ended its snapshots and pins.
 //! The catalog still knows which should be there, so those records are committed again.
 //!
-//! A snapshot that the log lacks is lost. An export that it lacks is opened again by repeating its call.
+//! A snapshot that the log lacks is lost, and so is one that it took at another instant than the
+//! committed one. An export that it lacks is opened again by repeating its call.
 //! A snapshot that only the log has was missed by a rebuild, and is entered in the catalog.
 
 use baton_proto::limits::PINS_MAX;
-use baton_proto::{Grant, Label, Pin, Reader, Record, SnapshotId, SnapshotLabel, State, VolumeId};
+use baton_proto::{Grant, Label, Pin, Reader, Record, SnapshotId, SnapshotLabel, State};
+use baton_proto::{Stamp, VolumeId};
 
 use super::{Holds, Snapshots};
 use crate::catalog::Row;
@@ -23,17 +25,20 @@ impl Snapshots<'_> {
         // The order had those that were known then. One is refused if its snapshot is lost.
         let mut records: Vec<_> =
             self.pins_of_clones(volume.id).await?.into_iter().map(Record::Pin).collect();
-        let mut unlabelled = Vec::new();
+        let (mut unlabelled, committed) = (Vec::new(), self.committed(volume.id).await?);
         for snapshot in state.snapshots.live() {
             let (id, label) = (snapshot.id, state.labels.snapshot(snapshot.id));
-            if self.is_held(volume.id, id.0).await? {
+            // The order dropped any such, unless its call had yet to end.
+            if committed.iter().any(|it| it.0 == id && it.1 != snapshot.entry()) {
+                records.push(Record::DeleteSnapshot(id));
+            } else if self.is_held(volume.id, id.0).await? {
                 unlabelled.extend(label.is_none().then_some(id));
             } else if self.0.generations.may_have_given(id.0).await?
                 || self.0.catalog.get::<Erased>(&id.to_string()).await?.is_some()
             {
                 records.push(self.deletion(volume.id, id).await?);
             } else if let Some(label) = label {
-                self.enter(volume, label, snapshot.size_blocks).await?;
+                self.enter(volume, label, snapshot).await?;
             }
         }
         records.extend(self.labels(volume.id, &unlabelled).await?);
@@ -75,6 +80,24 @@ impl Snapshots<'_> {
         })
     }
 
+    /// The entry that took each of the volume's snapshots, and each deleted one that a clone fills from.
+    pub async fn committed(&self, volume: VolumeId) -> Result<Vec<(SnapshotId, Stamp)>> {
+        let mut entries = Vec::new();
+        for row in self.0.catalog.all::<Snapshot>("").await? {
+            let disk = row.disks.iter().find(|disk| disk.id == volume);
+            entries.extend(disk.and_then(|disk| Some((row.id, disk.entry?))));
+        }
+        for pin in self.pins_of_clones(volume).await? {
+            if let Reader::Clone(clone) = pin.reader
+                && let Some(source) = self.0.volume(clone).await?.and_then(|it| it.source)
+                && let Some(epoch) = source.epoch
+            {
+                entries.push((source.snapshot, Stamp { epoch, index: source.index }));
+            }
+        }
+        Ok(entries)
+    }
+
     /// Of the clones that are still filling from this volume.
     pub async fn pins_of_clones(&self, source: VolumeId) -> Result<Vec<Pin>> {
         let holds = self.0.catalog.all::<Hold>(&format!("{source}/")).await?;
@@ -100,7 +123,12 @@ impl Snapshots<'_> {
 
     /// Adds the volume's part to the snapshot's row, or to a new one. If its name has passed to
     /// another, it gets its id as a suffix.
-    async fn enter(&self, volume: &Volume, label: &SnapshotLabel, size_blocks: u64) -> Result<()> {
+    async fn enter(
+        &self,
+        volume: &Volume,
+        label: &SnapshotLabel,
+        part: &baton_proto::Snapshot,
+    ) -> Result<()> {
         let SnapshotLabel { id, created_ms, position, .. } = *label;
         let mut transaction = self.0.catalog.transaction();
         let row = transaction.get::<Volume>(&volume.name).await?;
@@ -123,7 +151,10 @@ impl Snapshots<'_> {
         if snapshot.volume_ids().all(|it| it != volume.id) {
             let at = snapshot.disks.len().min(position.into());
             let name = name_before_deletion(&volume.name).to_owned();
-            snapshot.disks.insert(at, SnapshotDisk { volume: name, id: volume.id, size_blocks });
+            let (size_blocks, entry) = (part.size_blocks, Some(part.entry()));
+            snapshot
+                .disks
+                .insert(at, SnapshotDisk { volume: name, id: volume.id, size_blocks, entry });
             snapshot.exports.iter_mut().for_each(|export| export.is_compared.insert(at, false));
         }
         volume.has_had_snapshots = true;

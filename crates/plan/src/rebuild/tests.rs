@@ -212,8 +212,15 @@ fn a_move_is_recovered_for_as_long_as_a_member_is_outside_the_placement() {
 fn a_majority_from_before_a_salvage_confirms_nothing() {
     let old = log("a", own(grant(4, "h1", 0, None)));
     let (copy, placement) = (ReplicaId(1), old.placement.clone());
-    let order =
-        Salvage { copy, count: 1, size_blocks: 1, placement, highest: Generation(4), pins: vec![] };
+    let order = Salvage {
+        copy,
+        count: 1,
+        size_blocks: 1,
+        placement,
+        highest: Generation(4),
+        pins: vec![],
+        snapshots: vec![],
+    };
     let from = Ancestor { shard: shard(1), copy, epoch_ends: Vec::new() };
     let salvaged = old.salvaged(&order, Epoch(1), DiskId(1), from);
     let mut survey = Survey::default();

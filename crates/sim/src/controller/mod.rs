@@ -172,9 +172,11 @@ impl Controller {
     ) -> Result<(), salvage::Refusal> {
         let mut desk = self.desk.borrow_mut();
         let volume = desk.catalog.volumes.get_mut(&id).expect("the volume exists");
-        let salvage =
+        let mut salvage =
             plan.order(accept_part_built, volume.salvages, volume.size_blocks, &volume.placement)?;
         volume.salvages = salvage.count;
+        let taken = desk.catalog.snapshots.taken().into_iter().filter(|it| it.0 == id);
+        salvage.snapshots = taken.map(|(_, it)| (it.id, it.entry())).collect();
         drop(desk);
         self.tell(plan.from.0, Command::Salvage { volume: id, report, salvage });
         Ok(())
