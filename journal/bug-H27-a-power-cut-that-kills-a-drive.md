@@ -1,10 +1,10 @@
 # H27: after a power cut that kills a drive, the write-off and the doubt wait for each other
 
-Not fixed. It is a case of [the wait after a reboot](bug-L1-old-disks.md), and one command ends it.
+Partly fixed. It came with [the wait after a reboot](bug-L1-old-disks.md). One command ends what is left.
 
 ## How it showed
 
-An outside check rebooted all nodes, and one came back without a drive. All I/O was held until an operator acted. Before L1's fix it went on at once.
+The outside check rebooted all nodes, and one came back without a drive. All I/O was held until an operator acted. Before L1's fix it went on at once.
 
 ## Cause
 
@@ -12,18 +12,29 @@ That node stays down until its volumes are served without it. The other two are 
 
 ## Fix
 
-None yet. If the missing drive has the node's log, none is safe: it may be intact, and have the only copy of a write that another disk has lost. That is L1's argument.
-If the log is on a drive that is there, the waiting node could answer the others from it before it starts. That is left to try.
+The node lists its replicas in its request, each with the last entry whose data the write-off may cost. If a volume has a voter in doubt, the leader needs no target for it. It approves if both other
+voters answer, and one is whole and as far on as all three. The node then starts, and answers the doubts itself. Entries that are intact stay in its log, so the others still catch up with them.
+
+The node can list its replicas if it has read each log to its end, or if every drive is in its place and has failed no read. What is missing then is destroyed. An empty folder under a file system that is not mounted
+is not in its place: the node remembers in `mounts` where each was mounted.
+
+## What is left
+
+- **A drive with a log can't be opened or read.** No fix is safe. It may be intact, and have the only copy of a write that another disk has lost, and nothing tells that from a dead drive beside sound disks.
+  That is L1's argument, and the node counts as away. `a_drive_that_is_away_after_a_power_cut_is_not_written_off_beside_an_old_disk` shows the run in which going on would lose the write.
+- **The other voter with the longest log is not whole,** as in a fill or a catch-up. It is repaired only once its doubt ends. This is still open.
+  We weighed passing the node's list to the others as its answer. But if the node was the target, its log is often the longest, and nobody can catch up with it while it is down.
 
 `baton status` names `baton node trust-disks`, after which the write-off follows by itself.
 
 ## Tests
 
-`a_power_cut_that_kills_a_drive_needs_no_operator` is expected to fail. `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` shows the way out.
+`a_power_cut_that_kills_a_drive_needs_no_operator` and `a_drive_that_is_not_mounted_after_a_power_cut…` on real processes. In the simulator, `a_power_cut_after_which_a_drive_is_empty…` and `a_power_cut_that_kills_a_drive_with_no_log…`.
+`a_power_cut_that_empties_a_drive_of_a_filling_clone_needs_no_operator` is expected to fail. The random runs excuse [only those two cases](replaced-tests.md#write-offs-after-a-reboot).
 
 ## Cost
 
-None.
+New fields in the request and in a copy's description, and a small file in `data`. An empty device that has taken the path of one that is only away passes for its replacement.
 
 ## Review
 

@@ -71,4 +71,4 @@ A power cut everywhere, at each step of a move, needs nobody, and one word if a 
 and votes, transfers, salvages and messages from before the reboot showed no gap. After the mends, 40,000 short random runs lost nothing. Each put a disk back during a move, a transfer or an election,
 among cuts, hung drives and restarts. With `reboot-is-trusted` planted, 44 of 4,000 failed. That generator was not kept.
 
-One edge is left, found by reading. A bookmark is stale if its disk has since been run without it, in another machine or with `runtime` unset, and the first machine has not rebooted.
+One more edge was found by reading, and is [L35](bug-L35-a-stale-bookmark.md): a bookmark is stale if its disk has since been run without it.

@@ -747,7 +747,7 @@ away is **looser:** it excuses [H27](../README.md#known-issues), which is open, 
 | `a_header_that_cannot_be_read_is_not_taken_for_the_logs_end` | It demanded that the start fail, which was [the bug](bug-H13-an-unreadable-sector-in-a-log.md). | With the same fault, it demands that the store knows that it has lost writes. A new test demands that this needs a write-off. | As strict, by reading: a start that took the sector for the end still fails it. |
 | The simulator's start of a node | It erased a damaged drive whatever the error. | That is a failure, but for a damaged drive of which neither label is left. The node names that one and asks the operator, who erases it. | Stricter, by reading: it excuses fewer errors. |
 
-Seed 1643 then failed on the stricter form. A clone's reads waited for its source, which `status` named as waiting. The judge now follows a clone to the volume that it still fills from. A reviewer, by reading: **the test was wrong,** and the change is narrow. The clone's writes queue behind partial ones that must read its unfilled blocks. But `status` names only the source, and should name the clone too.
+Seed 1643 then failed on the stricter form. A clone's reads waited for its source, which `status` named as waiting. The judge now follows a clone to the volume that it still fills from. A reviewer, by reading: **the test was wrong,** and the change is narrow. The clone's writes queue behind partial ones that must read its unfilled blocks. But `status` named only the source. It now names the clone too.
 
 ## Two tests that passed by chance
 
@@ -778,3 +778,11 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bug-W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | Not yet reviewed. |
+## Write-offs after a reboot
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bug-H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Not yet reviewed |
+| The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | Not yet reviewed |
+| `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Not yet reviewed |
+| The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Not yet reviewed |
