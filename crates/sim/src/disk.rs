@@ -337,6 +337,10 @@ impl Device {
         self.unreadable.extend(self.dice.choose(self.durable.0.keys().copied()));
     }
 
+    pub fn has_unreadable_pages(&self) -> bool {
+        !self.unreadable.is_empty()
+    }
+
     /// Flips a bit in each page that has these contents.
     pub fn spoil(&mut self, has: impl Fn(&[u8]) -> bool) {
         let found = self.durable.0.iter().filter(|(_, page)| has(page));

@@ -236,6 +236,16 @@ impl Node {
                 self.drive(bay).into_iter().for_each(|mut it| it.replace(Image::default()));
                 self.open(approval, dice)
             }
+            // The same, if a sector beside them can't be read, and the node has no other drive.
+            Err(error)
+                if matches!(error.downcast_ref(), Some(PoolError::NoDrive))
+                    && let [bay] = self.bays()[..]
+                    && self.drives().all(|it| it.has_unreadable_pages())
+                    && self.damaged.remove(&bay) =>
+            {
+                self.drives().for_each(|mut it| it.replace(Image::default()));
+                self.open(approval, dice)
+            }
             Err(error) => {
                 require!(FreshReads, false, "{} can't open: {error}", self.id);
                 Ok(None)
