@@ -188,6 +188,28 @@ fn a_power_cut_that_kills_a_drive_with_no_log_needs_no_operator() {
     });
 }
 
+/// Node 2 has the longer log, and node 1 the blocks that it lacks. No repair runs until the doubt ends.
+#[test]
+fn a_power_cut_that_empties_a_drive_during_a_catch_up_needs_no_operator() {
+    baton_known_bug::known_bug!("H27" fails with "a request is still unanswered");
+    tell_of_drives(3, |world| {
+        world.inflict(Fault::Kill(2), ms(3000));
+        fill(world)?;
+        let slow = Ailments { read_delay: ms(3000), ..Ailments::default() };
+        [TARGET, NODE].into_iter().for_each(|it| world.inflict(Fault::Disk(it, slow), ms(4000)));
+        let has_gaps = |it: &World| it.store(2).is_some_and(|it| it.flawed_extents(LEAD) > 0);
+        wait(world, ms(4000), "it catches up", has_gaps)?;
+        world.inflict(Fault::PowerOff(NODE), ms(200));
+        world.request(Verb::Write, LEAD, 0..8);
+        world.run_for(ms(100))?;
+        world.inflict(Fault::PowerOff(2), ms(100));
+        world.wipe_drive(TARGET, 0, ms(100));
+        world.heal()?;
+        world.request(Verb::Read, LEAD, 0..8);
+        drain(world, ms(10_000))
+    });
+}
+
 /// The drive that is away has the only copy of a write, which the target's disk has lost.
 #[test]
 fn a_drive_that_is_away_after_a_power_cut_is_not_written_off_beside_an_old_disk() {
