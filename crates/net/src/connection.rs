@@ -8,7 +8,7 @@ use baton_proto::{Buffer, Identity, Message, Version};
 use mio::net::TcpStream;
 
 use crate::fault::Fault;
-use crate::frame::{self, Deframer, Framer};
+use crate::frame::{self, Deframer, Framer, GREETING_BYTES_MAX};
 use crate::greeting::Greeting;
 use crate::socket::{self, Delivery};
 use crate::tls::Tls;
@@ -151,15 +151,22 @@ impl Connection {
         Ok(count)
     }
 
-    /// Queues the frame that must come first.
+    /// Queues the frame that must come first. On a line that `carries_data` it is padded to fill a
+    /// packet. A path that loses only large packets then never comes up, and its peer counts as lost.
+    /// Otherwise each new line would pass a few heartbeats, and fail at the first write.
     pub fn greet(
         &mut self,
         version: Version,
         greeting: Greeting,
+        carries_data: bool,
         scratch: &mut Scratch,
     ) -> Result<(), Fault> {
+        let bytes = if carries_data { socket::segment_bytes(&self.stream)? } else { 0 };
         scratch.plain.clear();
-        frame::append(&mut scratch.plain, |frame| version.stamp(frame, |it| greeting.encode(it)));
+        frame::append(&mut scratch.plain, |frame| {
+            version.stamp(frame, |it| greeting.encode(it));
+            frame.resize(frame.len().max(bytes.min(GREETING_BYTES_MAX)), 0);
+        });
         let Scratch { plain, outgoing, .. } = scratch;
         let length = self.tls.encrypt(plain, &mut self.untaken, outgoing, 0)?;
         self.unsent.extend_from_slice(&outgoing[..length]);

@@ -18,8 +18,9 @@ const HEADER_BYTES: usize = size_of::<u32>();
 const IS_BULK: u32 = 1 << 31;
 /// How long a queue an idle connection may keep room for.
 const IDLE_QUEUE_MAX: usize = 64;
-/// Until its greeting has been judged, the other end may be a member that is shut out.
-const GREETING_BYTES_MAX: usize = 1024;
+/// Until its greeting has been judged, the other end may be a member that is shut out. One that
+/// is padded fills a jumbo frame.
+pub(crate) const GREETING_BYTES_MAX: usize = 9216;
 
 /// Appends a frame that holds whatever `encode` appends, and returns the length of that.
 pub(crate) fn append(buffer: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) -> usize {

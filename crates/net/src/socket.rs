@@ -84,6 +84,11 @@ pub(crate) fn inspect(stream: &TcpStream) -> io::Result<(Delivery, TcpSample)> {
     Ok((delivery, TcpSample { round_trip, segments }))
 }
 
+/// The most that one packet of this connection carries.
+pub(crate) fn segment_bytes(stream: &TcpStream) -> io::Result<usize> {
+    Ok(tcp_info(stream)?.tcpi_snd_mss as usize)
+}
+
 #[allow(unsafe_code)]
 fn tcp_info(stream: &TcpStream) -> io::Result<libc::tcp_info> {
     // SAFETY: `tcp_info` is all integers, so zeros are a valid one.

@@ -23,7 +23,6 @@ fn has_run_isolated(name: &str) -> bool {
 /// The node with the most targets falls ill each time, 3 s after the one before has recovered.
 #[test]
 fn a_target_that_gets_no_large_packets_is_replaced_in_time() {
-    baton_known_bug::known_bug!("T4" may fail with "a request took");
     if has_run_isolated("wrong_mtu::a_target_that_gets_no_large_packets_is_replaced_in_time") {
         return;
     }

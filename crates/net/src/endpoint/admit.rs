@@ -189,7 +189,10 @@ impl Endpoint {
         let to = if let Some(Goal::Shard(shard)) = line.goal { Some(shard) } else { None };
         let (oldest, newest, shard) = (Version::OLDEST, Version::NEWEST, self.place.shard);
         let hello = Hello { oldest, newest, shard, to, boot: self.boot, serial: self.hellos };
-        line.connection.greet(self.version.spoken(), Greeting::Hello(hello), &mut self.scratch)
+        let carries_data = !matches!(self.me, Party::Control(_))
+            && line.identity().is_some_and(|it| it.role != Role::Control);
+        let (version, hello) = (self.version.spoken(), Greeting::Hello(hello));
+        line.connection.greet(version, hello, carries_data, &mut self.scratch)
     }
 
     fn judge(&self, token: Token, party: Party, hello: &Hello) -> Result<(), Refusal> {
@@ -287,7 +290,7 @@ impl Endpoint {
         };
         if let (Some(refusal), None) = (refusal, line.goal) {
             let (version, refused) = (self.version.spoken(), Greeting::Refused(refusal));
-            let _ = line.connection.greet(version, refused, &mut self.scratch);
+            let _ = line.connection.greet(version, refused, false, &mut self.scratch);
         }
         let _ = line.connection.write(&mut self.scratch);
     }

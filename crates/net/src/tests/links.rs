@@ -178,6 +178,26 @@ impl Switch {
 }
 
 #[test]
+fn a_link_that_loses_large_packets_does_not_come_up() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
+    let switch = Switch::to(node.address());
+    let small_only = [
+        SockFilter::new((libc::BPF_LD | libc::BPF_W | libc::BPF_LEN) as u16, 0, 0, 0),
+        SockFilter::new((libc::BPF_JMP | libc::BPF_JGT | libc::BPF_K) as u16, 0, 1, 1500),
+        SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0),
+        SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, u32::MAX),
+    ];
+    SockRef::from(&switch.listener).attach_filter(&small_only).unwrap();
+    host.dial_at(node.shard(), switch.listener.local_addr().unwrap());
+    run_until([&mut host, &mut node], |[host, _]| host.is_up() || host.endpoint.stats().lossy > 1);
+    assert_eq!((&host.links[..], &node.links[..]), (&[][..], &[][..]));
+
+    switch.mend();
+    run_until([&mut host, &mut node], |[host, _]| host.is_up());
+}
+
+#[test]
 fn a_link_is_back_soon_after_a_glitch_and_never_waits_for_tcps_backoff() {
     let cluster = Cluster::new();
     let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
