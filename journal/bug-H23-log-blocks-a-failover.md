@@ -24,4 +24,4 @@ Two switches between threads for each line. A log that stays blocked loses lines
 
 ## Review
 
-Not yet reviewed.
+A reviewer found [T13](bug-T13-a-slow-log.md).

@@ -36,3 +36,5 @@ Up to twelve hosts behind links of 2 to 12 Mbit/s read 1 MiB from each of 96 to 
 
 - Slow hosts hold up a healthy one, since nobody is served at 96 MiB, and a host's bound doesn't count the reads that have begun. The longest wait was 8.5 s, beside eight hosts at 10 Mbit/s. None of seven runs passed 10 s.
 - Hosts that are slow, and not stopped, still have their connections closed. At 2 Mbit/s only 28% of what their links could carry was of use.
+
+A later reviewer added `a_host_on_a_narrow_link_keeps_its_connection_in_a_crowd`, for the mend that had only a script.

@@ -22,4 +22,4 @@ A certificate that was issued by hand under such a name can be ended only by rep
 
 ## Review
 
-Not yet reviewed.
+A reviewer found [K18](bug-K18-a-namesake-after-a-rebuild.md).

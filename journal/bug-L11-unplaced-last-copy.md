@@ -26,3 +26,5 @@ A new table, and one more commit for each move. The rows of a node that never re
 A reviewer found that the rebuild of a lost catalog wrote no `Left` row for a node that was away. Its last copy was written off unasked, if it had been up since, or had been removed before.
 Both are mended: a removed node is awaited like any other (see L12), and a node that is heard gets its rows before it is struck off. So a removed node that missed a rebuild, and returns without a drive, may need an operator's word.
 The two `a_last_copy_is_not_written_off_on_a_node_that…` failed before. By reading, moves and salvages leave no gap between the tables. A removal still does not ask a node that is down, as the guide says.
+
+A later reviewer found [L39](bug-L39-no-drive-mounted.md).

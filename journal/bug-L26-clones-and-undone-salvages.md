@@ -23,4 +23,6 @@ Such a fill needs `baton volume write-off --fill`, even if no other copy is left
 
 ## Review
 
-Not yet reviewed.
+A reviewer found [L38](bug-L38-a-clone-and-a-trusted-disk.md).
+
+A later reviewer found [W38](bug-W38-a-written-off-fill-loses-zeros.md).

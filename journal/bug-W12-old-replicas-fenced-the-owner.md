@@ -25,3 +25,5 @@ If a salvage has lost a grant, and that owner's agent restarts, it waits until t
 
 Broken: the new answer is given only by a target that has applied its first entry. One that the old two have just elected puts the `Open` in its log, where it is fenced as before. The agent keeps asking, so it is likely to meet that moment if there is an election.
 `two_that_outlive_a_salvage_do_not_fence_its_new_owner_as_they_elect_a_target` showed the old target serving it. That the answer is `Fenced` is by reading. A target that is not ready now answers with a route too, as the reviewer proposed, and that test passes. Nobody has tried to break that.
+
+A later reviewer found [W37](bug-W37-old-replicas-refuse-a-snapshot.md).

@@ -24,4 +24,4 @@ A second flush on the host when an export is made or changed, which is never in 
 
 ## Review
 
-Not yet reviewed.
+A reviewer found [W39](bug-W39-a-save-in-one-slot.md).

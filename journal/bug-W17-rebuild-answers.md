@@ -30,4 +30,4 @@ A deletion without a majority leaves 12 bytes on every node for good. One with n
 
 ## Review
 
-Not yet reviewed.
+A reviewer found [W36](bug-W36-answers-without-exports.md).

@@ -707,7 +707,7 @@ and that nothing is answered, with an error or otherwise, for a second more.
 | `a_node_that_missed_a_volumes_creation_makes_a_majority…`, `a_leftover_is_kept_while_a_power_cut…`, `a_salvage_that_reaches_its_node_after_the_others_are_back…`, `a_salvage_that_reaches_its_node_after_a_reboot…` | Two rebooted nodes served without the third. | `wait_in_doubt`, the operator's word, and then the same demand and limit. The first has a twin with no reboot, which needs no word. | As strict, by reading: the wait is demanded, and not merely allowed. |
 | `a_new_target_that_lacks_what_the_owner_has_seen…`, `one_that_has_begun_a_history_of_its_own…` | An old disk was elected, and the owner's word stopped it. | It is elected only after `wait_in_doubt` and the operator's word, so the target is off for 5 s more. The rest is as before. | As strict, by reading. |
 | `damage_that_is_found_before_the_disk_is_vouched_for…` | A restart kept the replica inactive for 15 s. Now it repairs itself meanwhile, so the test's premise failed. | A reboot keeps it inactive. | As strict, by reading: the replica is inactive for as long. |
-| `a_controller_that_has_lost_its_catalog_vouches_for_no_disk` | It demanded a wait after a mere restart, which is H17. | The node reboots. | Rightly changed, but **it proves less:** a rebooted node waits for the absent one whatever the catalog says. That an empty catalog vouches for nothing now matters only beside an emptied disk, or for a lone voter. |
+| `a_controller_that_has_lost_its_catalog_vouches_for_no_disk` | It demanded a wait after a mere restart, which is H17. | The node reboots. | Rightly changed, but **it proves less:** a rebooted node waits for the absent one whatever the catalog says. That an empty catalog vouches for nothing now matters only beside an emptied disk, or for a lone voter. A reviewer added `…vouches_for_no_disk_beside_one_that_is_emptied` for that. |
 | `acknowledged_writes_survive_power_loss…` | The machines' memory was not modelled. | Each power cut removes `runtime`. | As strict, by reading, and truer: all three return, and nobody is asked. |
 | `a_rebuilt_catalog_is_a_witness_against_an_old_disk…` | It would now pass by the bookmark, with no catalog. | The node reboots, so only the catalog can tell. | As strict, by reading: without the reboot it would have been weaker. |
 ## Trims of zeros
@@ -728,13 +728,12 @@ This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workl
 
 | Test | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | Not yet reviewed |
+| `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | As strict, by reading: every old demand stays, and the clock now points the other way, so a rebuild that heeds it fails |
 
 ## Two tests of hostile hosts (W1, W5, W12)
 
 - `a_host_touches_no_volume_that_is_not_its_own` demanded a refusal of a claim under a generation that the volume has never heard of. That refusal was W12. It now also takes a route for just those two requests, which takes no turn in the log either. Reviewed and run: as strict. Only a claim and an `Open` under the unknown generation may get a route. `Committed` still fails it, and so does any change to the volume or its data.
 - `a_host_that_floods_a_controller…` waited for an export to be closed on the catalog's word alone. The controller now asks the host about it first, and the test's host answers. Its limits are the same, and count those questions too. Reviewed and run: as strict, or a little more so. The last export must still be closed, any other command now fails it, and the questions count towards the same 20.
-| `of_two_with_one_name_the_earlier_is_renamed_kept_and_detached` | It told the earlier by a clock, and demanded its detachment though its host had not answered. Both were [W6](bug-W6-rebuild-renames-a-live-volume.md). | The same demands, once the host denies the export, by id and against the clock. With the host silent, the volume keeps its name and its VM. | As strict, by reading: every old demand stays, and the clock now points the other way, so a rebuild that heeds it fails |
 
 ## The random runs' excuse for a wait after a reboot
 

@@ -7,7 +7,7 @@
 //!
 //! A snapshot's name can be used again, and a file can be overwritten. So each file has a label
 //! that says which snapshot it holds, and another for the one that it builds on. qcow2 has no field
-//! for such text, so the labels are the names of empty bitmaps.
+//! for such text, so the labels are the names of empty bitmaps. QEMU marks any later write in those.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::ErrorKind;
@@ -193,7 +193,7 @@ impl Image {
         carry_out(steps, &file, bar).await?;
         // Before it has its base, which qemu-img could not find from this path.
         for label in &self.labels {
-            let add = ["bitmap", "--add", "--disable", "-f", "qcow2"];
+            let add = ["bitmap", "--add", "-f", "qcow2"];
             QEMU_IMG.run(|it| it.args(add).arg(&file).arg(label)).await?;
         }
         // These tools write the tables and the labels as they close it, and ignore any failure of that.

@@ -12,9 +12,10 @@ use std::path::{Path, PathBuf};
 use baton_proto::is_valid_name;
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
+use serde_json::json;
 
 use crate::error::Error;
-use crate::tool::path_of;
+use crate::tool::{QEMU_IMG, path_of};
 
 /// A backup's labels: each of these, followed by `VOLUME@SNAPSHOT of TIME`.
 pub const HOLDS: &str = "baton holds ";
@@ -68,6 +69,8 @@ struct Layer {
     backing_format: Option<String>,
     has_data_file: bool,
     bitmaps: Vec<String>,
+    /// It is a backup, and QEMU has written to it since, or has it open to.
+    is_altered: bool,
 }
 
 impl Chain {
@@ -101,6 +104,28 @@ impl Chain {
         self.layers[0].label(HOLDS)
     }
 
+    /// qemu-img reads zeros for whatever lies beyond the end of a file that has been cut short.
+    pub async fn check_whole(&self) -> Result<(), Error> {
+        // It also exits with 3 for clusters that are merely wasted.
+        const HARMLESS: [Option<i32>; 2] = [Some(0), Some(3)];
+        let below = self.layers.iter().filter_map(|it| it.backing.as_deref()).map(Path::new);
+        for path in [&*self.path].into_iter().chain(below).filter(|_| self.format == Format::Qcow2)
+        {
+            let file =
+                json!({ "driver": "file", "filename": self.in_folder(path)?.to_string_lossy() });
+            let alone =
+                format!("json:{}", json!({ "driver": "qcow2", "backing": null, "file": file }));
+            let check = QEMU_IMG.spawn(|it| it.args(["check", "-q"]).arg(alone))?;
+            let checked = check.wait_with_output().await?;
+            if !HARMLESS.contains(&checked.status.code()) {
+                let said = String::from_utf8_lossy(&checked.stderr);
+                let said = said.lines().next().unwrap_or_default();
+                return Err(refuse(path, format!("is damaged, or has been cut short: {said}")));
+            }
+        }
+        Ok(())
+    }
+
     /// The path by which qemu-img is to open it.
     pub fn source(&self) -> io::Result<PathBuf> {
         self.in_folder(&self.path)
@@ -132,6 +157,11 @@ impl Chain {
                 Ok(layer) if layer.has_data_file => {
                     Err(refuse(path, "has its data in another file"))
                 }
+                Ok(layer) if layer.is_altered => Err(refuse(
+                    path,
+                    "has been written to, and so no longer holds its snapshot. \
+                     If you want it all the same, flatten it with `qemu-img convert`",
+                )),
                 Err(error) if error.kind() == ErrorKind::InvalidData => Err(refuse(path, error)),
                 layer => layer.map_err(Error::file(path)),
             }
@@ -195,6 +225,7 @@ impl Layer {
         const EXTERNAL_DATA: u64 = 1 << 2;
         const BACKING_FORMAT: u64 = 0xe279_2aca;
         const BITMAPS: u64 = 0x2385_2875;
+        const IN_USE: u64 = 1;
         const BITMAPS_MAX: u64 = 65_535;
         const TEXT_BYTES_MAX: u64 = 1023;
 
@@ -237,7 +268,14 @@ impl Layer {
         let (count, mut at) = directory.unwrap_or_default();
         for _ in 0..count.min(BITMAPS_MAX) {
             let (name_bytes, extra_bytes) = (number(at.checked_add(18)?, 2)?, number(at + 20, 4)?);
-            layer.bitmaps.push(text(at + 24 + extra_bytes, name_bytes)?);
+            let name = text(at + 24 + extra_bytes, name_bytes)?;
+            if name.starts_with(HOLDS) && layer.label(HOLDS).is_none() {
+                let (table, entries) = (number(at, 8)?, number(at + 8, 4)?.min(BITMAPS_MAX));
+                let bits = |entry| table.checked_add(8 * entry).and_then(|at| number(at, 8));
+                layer.is_altered = number(at + 12, 4)? & IN_USE != 0
+                    || (0..entries).any(|entry| bits(entry) != Some(0));
+            }
+            layer.bitmaps.push(name);
             at += (24 + extra_bytes + name_bytes).next_multiple_of(8);
         }
         Some(layer)
@@ -251,7 +289,9 @@ impl Layer {
 /// Whether a backup that has just been written has these labels, and this backing file.
 pub fn is_labelled(path: &Path, labels: &[String], backing: Option<&str>) -> io::Result<bool> {
     Ok(Layer::parse(&File::open(path)?).is_some_and(|layer| {
-        layer.backing.as_deref() == backing && labels.iter().all(|it| layer.bitmaps.contains(it))
+        !layer.is_altered
+            && layer.backing.as_deref() == backing
+            && labels.iter().all(|it| layer.bitmaps.contains(it))
     }))
 }
 

@@ -50,6 +50,7 @@ impl Import {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let image = Chain::open(&self.image, self.format.or(Format::named_by(&self.image)))?;
         image.check_private()?;
+        image.check_whole().await?;
         let needed = image.size_bytes();
         let size = self.size.unwrap_or(needed.next_multiple_of(BLOCK_BYTES as u64));
         if size < needed {

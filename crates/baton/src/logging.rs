@@ -18,6 +18,9 @@ const COMPLAINTS_MAX: u64 = 5;
 const PERIOD: Duration = Duration::from_secs(10);
 /// How long a thread waits for its line to be written, unless the log is already behind.
 const WRITE_WAIT: Duration = Duration::from_millis(100);
+/// A log may also be slow without ever blocking. Once so much of a second has gone on waiting, nobody
+/// waits for the rest of it.
+const WAITS_PER_SECOND: Duration = Duration::from_millis(150);
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
 
 #[derive(clap::Args)]
@@ -75,6 +78,9 @@ struct Backlog {
     written: u64,
     dropped: u64,
     is_behind: bool,
+    /// When the present second began, and how long threads have waited in it.
+    second: Option<Instant>,
+    waited: Duration,
 }
 
 impl Queue {
@@ -125,10 +131,18 @@ impl Write for &Queue {
         backlog.queued += 1;
         let number = backlog.queued;
         self.has_lines.notify_one();
+        let began = Instant::now();
+        if backlog.second.is_none_or(|it| began - it >= Duration::from_secs(1)) {
+            (backlog.second, backlog.waited) = (Some(began), Duration::ZERO);
+        }
+        if backlog.waited >= WAITS_PER_SECOND {
+            return Ok(line.len());
+        }
         let is_awaited = |it: &mut Backlog| !it.is_behind && it.written < number;
         let waited = self.has_written.wait_timeout_while(backlog, WRITE_WAIT, is_awaited);
         let (mut backlog, wait) = waited.expect("queueing never panics");
         backlog.is_behind |= wait.timed_out();
+        backlog.waited += began.elapsed();
         Ok(line.len())
     }
 
@@ -189,6 +203,27 @@ mod tests {
         let mut kept = vec![0; backlog.queued as usize * 1024];
         drop(backlog);
         io::Read::read_exact(&mut reader, &mut kept).unwrap();
+    }
+
+    #[test]
+    fn a_log_that_is_slow_and_never_blocks_is_not_waited_for_line_by_line() {
+        /// It counts its writes, each of which has one line if that is waited for.
+        struct Slow(Arc<Mutex<u32>>);
+        impl Write for Slow {
+            fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+                thread::sleep(WRITE_WAIT / 4);
+                *self.0.lock().unwrap() += 1;
+                Ok(bytes.len())
+            }
+            fn flush(&mut self) -> io::Result<()> {
+                Ok(())
+            }
+        }
+        let writes = Arc::new(Mutex::new(0));
+        let queue = Queue::start(Slow(writes.clone()));
+        (0..500).for_each(|_| (&*queue).write_all(b"the members changed\n").unwrap());
+        let writes = *writes.lock().unwrap();
+        assert!(writes < 100, "it has waited for {writes} writes");
     }
 
     #[test]

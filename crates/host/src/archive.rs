@@ -58,7 +58,9 @@ impl Archive {
         let saved: Vec<Export> = text.map_or(Ok(Vec::new()), |it| serde_json::from_slice(&it))?;
         let ((changes, inbox), (outbox, news)) = (mpsc::channel(), mpsc::channel());
         let exports = BTreeMap::new();
-        let mut writer = Writer { slots, sockets, exports, unsaved_since: None, directory, outbox };
+        let (unsaved_since, is_in_both) = (None, false);
+        let mut writer =
+            Writer { slots, sockets, exports, unsaved_since, is_in_both, directory, outbox };
         for export in &saved {
             writer.listen(export.grant.generation)?;
             writer.exports.insert(export.grant.generation, export.clone());
@@ -96,6 +98,8 @@ struct Writer {
     sockets: Sockets,
     exports: BTreeMap<Generation, Export>,
     unsaved_since: Option<Instant>,
+    /// Both slots are known to have the latest save.
+    is_in_both: bool,
     /// Where the exports' shards listen, without which they would be of no use.
     directory: Directory,
     outbox: Sender<News>,
@@ -158,7 +162,7 @@ impl Writer {
     }
 
     fn write(&mut self, is_awaited: bool) -> io::Result<()> {
-        if self.unsaved_since.is_some() {
+        if self.unsaved_since.is_some() || (is_awaited && !self.is_in_both) {
             // If it fails, it is tried again after the same delay.
             self.unsaved_since = Some(Instant::now());
             let document = serde_json::to_vec(&self.exports.values().collect::<Vec<_>>())?;
@@ -167,7 +171,7 @@ impl Writer {
             if is_awaited {
                 self.slots.save(&document)?;
             }
-            self.unsaved_since = None;
+            (self.unsaved_since, self.is_in_both) = (None, is_awaited);
         }
         self.directory.save()
     }
@@ -233,6 +237,21 @@ mod tests {
         await_save(&archive, revision).1.unwrap();
         assert!(!folder.path().join("sockets/g1.sock").exists());
         assert_eq!(open(folder.path()).1, []);
+    }
+
+    #[test]
+    fn what_was_reported_saved_outlasts_damage_to_either_slot_though_it_was_no_change() {
+        for slot in ["exports.0", "exports.1"] {
+            let folder = tempfile::tempdir().unwrap();
+            let (mut archive, _) = open(folder.path());
+            // As when a save has failed, and is tried again before the controller repeats its command.
+            archive.note(Generation(1), Some(export(1)));
+            await_save(&archive, 0).1.unwrap();
+            let revision = archive.save(export(1));
+            await_save(&archive, revision).1.unwrap();
+            std::fs::write(folder.path().join(slot), "damaged").unwrap();
+            assert_eq!(open(folder.path()).1, [export(1)]);
+        }
     }
 
     #[test]

@@ -501,6 +501,8 @@ pub struct Export {
 pub struct ExportedSnapshot {
     /// The name of the earlier snapshot with which the pin compares it.
     pub since: Option<String>,
+    /// Of those of its volumes that have been salvaged. An earlier history may know nothing of the pin.
+    pub salvages: Vec<Salvaged>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

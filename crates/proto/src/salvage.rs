@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Pin, Placement, ReplicaId, ShardId, SnapshotId, Stamp, VolumeId};
+use crate::state::EPOCH_LEAP;
+use crate::{Epoch, Generation, Pin, Placement, ReplicaId, ShardId, SnapshotId, Stamp, VolumeId};
 
 /// The part of a member's id above this counts the volume's salvages.
 const SALVAGES_SHIFT: u32 = 32;
@@ -44,6 +45,13 @@ pub struct Salvage {
 pub struct Salvaged {
     pub volume: VolumeId,
     pub count: u16,
+}
+
+impl Salvaged {
+    /// No earlier history gets as far as this epoch, and this one begins in it or later.
+    pub fn least_epoch(self) -> Epoch {
+        Epoch(EPOCH_LEAP * u64::from(self.count))
+    }
 }
 
 /// The copy that a history began with.

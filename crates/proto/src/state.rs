@@ -14,7 +14,7 @@ const EPOCHS_KEPT: usize = 16;
 /// A state must fit in a frame, however long a member has been away.
 const EPOCHS_MAX: usize = 1 << 15;
 /// How far a salvage moves the epoch and the index on: more than a lost history can have reached.
-const EPOCH_LEAP: u64 = 1_000_000;
+pub(crate) const EPOCH_LEAP: u64 = 1_000_000;
 const INDEX_LEAP: Index = 1 << 36;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

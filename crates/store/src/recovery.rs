@@ -170,9 +170,10 @@ impl<D: Device> Replayed<D> {
     }
 
     /// Whether the log has been read to its true end, so that [`Self::states`] lacks no volume.
+    /// A shard that seems never to have run may have all of its log on drives that are not mounted.
     pub fn has_whole_log(&self) -> bool {
         let Recovery { is_replaced, cut_short, may_be_cut_short, .. } = self.recovery;
-        !(is_replaced || cut_short || may_be_cut_short)
+        !(self.is_new || is_replaced || cut_short || may_be_cut_short)
     }
 
     pub fn states(&self) -> impl Iterator<Item = (baton_proto::VolumeId, &baton_proto::State)> {

@@ -1,5 +1,6 @@
 //! `baton snapshot backup`, and restoring what it writes.
 
+use std::process::Command;
 use std::{fs, thread};
 
 use baton_api::{Attachment, Snapshot};
@@ -132,4 +133,32 @@ fn a_backup_that_loses_its_export_fails_and_leaves_no_file() {
     });
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     assert_eq!(api.get("snapshots/cut").ok::<Snapshot>().exported, []);
+}
+
+#[test]
+fn a_backup_that_has_been_written_to_and_an_image_that_is_cut_short_are_refused() {
+    let (cluster, dir) = (TestCluster::start(), temporary_folder());
+    let (api, folder) = (&cluster.api, dir.path().display());
+    let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
+    disk.write(0, &noise(1, 2 * MIB as usize)).unwrap();
+    for name in ["monday", "tuesday", "wednesday"] {
+        api.snapshot(name, &["disk"]);
+    }
+    let back_up =
+        |words: &str| cluster.baton(&format!("snapshot backup {words} {folder} --host h1"));
+    let import =
+        |file: &str| cluster.baton(&format!("volume import new {folder}/{file} --host h1"));
+    back_up("monday").ok();
+    let monday = format!("{folder}/disk@monday.qcow2");
+    let qemu_io = |command| Command::new("qemu-io").args(["-c", command, &monday]).output();
+    assert!(qemu_io("read 0 4k").unwrap().status.success());
+    back_up("tuesday --since monday").ok();
+    assert!(qemu_io("write 0 4k").unwrap().status.success());
+    import("disk@tuesday.qcow2").failed(2, "has been written to");
+    back_up("wednesday --since tuesday").failed(2, "has been written to");
+
+    api.delete("attachments/vm").ok::<Value>();
+    cluster.baton(&format!("volume export disk {folder}/whole.qcow2 --host h1")).ok();
+    run(&format!("truncate --size=-1M {folder}/whole.qcow2")).ok();
+    import("whole.qcow2").failed(2, "cut short");
 }

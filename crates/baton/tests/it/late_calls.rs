@@ -307,6 +307,25 @@ fn a_controller_that_has_lost_its_catalog_vouches_for_no_disk() {
     assert!(write.join().unwrap());
 }
 
+/// Beside a voter whose disk is gone, the catalog's word is all that a rebooted node waits for.
+#[test]
+fn a_controller_that_has_lost_its_catalog_vouches_for_no_disk_beside_one_that_is_emptied() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let uri = api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    api.wait_healthy("disk");
+    ["c1", "n2", "n3"].into_iter().for_each(|name| cluster.process(name).kill().unwrap());
+    ["c1", "n3"].into_iter().for_each(|name| cluster.process(name).empty_data().unwrap());
+    cluster.forget_boot("n2");
+    ["c1", "n3", "n2"].into_iter().for_each(|name| cluster.revive(name));
+    let write = thread::spawn(move || writes(&uri));
+    thread::sleep(3 * NO_WAIT);
+    assert!(!write.is_finished(), "n2 took part on the word of n1 alone");
+    cluster.baton("catalog rebuild --accept-incomplete").ok();
+    wait_until("the rebuilt catalog had vouched for it", || write.is_finished());
+    assert!(write.join().unwrap());
+}
+
 /// Stops the controller to copy its catalog, or to put the copy back and have it rebuilt.
 fn copy_catalog(cluster: &TestCluster, is_restoring: bool) {
     let controller = cluster.process("c1");

@@ -41,10 +41,13 @@ impl Controller {
             Some(old) if old.migration.is_some() => {
                 let shown = self.attachment(&new.name).await?;
                 let is_same = shown.host == new.host && shown.volumes == new.volumes;
-                return if is_same {
-                    Ok(shown)
-                } else {
-                    Err(Failure::Exists("attachment", shown.name))
+                return match is_same {
+                    // A rebuild could not learn the path.
+                    true if shown.exports.len() < shown.volumes.len() => {
+                        Err(Failure::Silent(format!("host {}", shown.host)))
+                    }
+                    true => Ok(shown),
+                    false => Err(Failure::Exists("attachment", shown.name)),
                 };
             }
             Some(old)

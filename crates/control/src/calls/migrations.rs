@@ -78,7 +78,13 @@ impl Controller {
                 self.record_migration(&mut transaction, attachment, new).await?
             }
         };
-        self.advance(transaction, migration, Wish::Begin).await
+        match self.advance(transaction, migration, Wish::Begin).await? {
+            // A rebuild could not learn the path.
+            begun if begun.state == State::Open && begun.exports.is_empty() => {
+                Err(Failure::Silent(format!("host {}", begun.to)))
+            }
+            begun => Ok(begun),
+        }
     }
 
     pub async fn migration(&self, id: &str) -> Result<api::Migration> {

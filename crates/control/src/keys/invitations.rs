@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use super::signer::Signer;
 use crate::Config;
-use crate::catalog::rows::{Holding, Host, Invitation, Presence, member_key};
+use crate::catalog::rows::{Holding, Host, Invitation, Node, Presence, member_key};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{Failure, Result, check_name};
 
@@ -236,8 +236,11 @@ impl Invitations {
         let invited = catalog.all::<Invitation>("").await?.into_iter();
         let invited = invited.filter(|it| it.expires_s > 0 && it.keys.contains_key(&role));
         let hosts = catalog.all::<Host>("").await?.into_iter();
+        // A rebuild lists members without their keys.
+        let nodes = catalog.all::<Node>("").await?.into_iter();
         let mut all = (invited.map(|it| Identity::new(role, it.name)))
             .chain(hosts.map(|it| Identity::new(Role::Host, it.name)))
+            .chain(nodes.map(|it| Identity::new(Role::Node, it.name)))
             .chain(catalog.all::<Holding>("").await?.into_iter().map(|it| it.member))
             .chain(catalog.all::<Identity>("").await?);
         Ok(all.find(|it| it != member && it.party(0) == member.party(0)).map(|it| it.name))

@@ -13,7 +13,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_proto::{Answer, Message, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, Request};
+use baton_proto::{
+    Answer, Epoch, Message, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, Request,
+};
 use baton_proto::{ShardId, Stamp, Time};
 use rand::RngExt;
 
@@ -172,6 +174,11 @@ impl<T> RetransmitQueue<T> {
         }
         let ping_at = cx.paths.watch(cx.now, leg.shard, self.flights[0].sent_at);
         super::earliest(locate_at, Some(ping_at))
+    }
+
+    /// A target of an earlier epoch then sends each request elsewhere.
+    pub fn shun_epochs_before(&mut self, epoch: Epoch) {
+        self.seen = self.seen.max(Stamp { epoch, index: 0 });
     }
 
     /// The flight that this reply ends, if it ends one.

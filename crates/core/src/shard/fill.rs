@@ -158,9 +158,9 @@ impl<S: Store + 'static> Shard<S> {
         let has_damage = blocks.contains(&Content::Damaged);
         let too_full = if is_awaited && has_damage { Space::Exhausted } else { Space::Scarce };
         let is_wanted = is_usable
-            // What the origin may yet give is left unfilled, unless it comes with data that a
+            // What the origin may yet give is left unfilled, unless it comes with blocks that a
             // write-off would lose, or a read waits.
-            && (is_final || is_awaited || blocks.iter().any(|it| matches!(it, Content::Data(_))))
+            && (is_final || is_awaited || blocks.iter().any(|it| *it != Content::Damaged))
             && self.may_fill(volume, extent, version, too_full);
         if !is_wanted {
             self.repay(lender, loan);

@@ -122,10 +122,11 @@ impl<S: Store + 'static> Shard<S> {
                 self.loans.gathering.insert(ticket, (borrower, loan));
                 self.cx.store.gather_snapshot(ticket, loan.source, loan.snapshot, loan.extent);
             }
-            // The pin has ended, or was lost in a salvage. The borrower's peers may have the blocks.
+            // The pin has ended, or was lost in a salvage or with a disk that an operator trusted.
+            // The borrower's peers may have the blocks, and so may a copy that will be set aside.
             // A revert that is over needs no such answer: its borrower will read that in its log.
             Some(state) if state.applied.index >= loan.index && loan.source != loan.borrower => {
-                self.answer_loan(borrower, loan, lost(), !self.may_come_back(loan))
+                self.answer_loan(borrower, loan, lost(), false)
             }
             None if self.cx.store.tombstone(loan.source) == DELETED_TOMBSTONE => {
                 self.answer_loan(borrower, loan, lost(), true)

@@ -1,5 +1,10 @@
+use std::io::{self, Read, Write};
+use std::net::TcpListener;
+use std::thread;
+
 use baton_proto::{Blocks, Generation, Grant, HostId, Op, Record, Request, SessionId, Writer};
 use rustls::{CipherSuiteCommon, SupportedCipherSuite, Tls13CipherSuite};
+use socket2::{Domain, Socket, Type};
 
 use super::*;
 
@@ -178,6 +183,43 @@ fn beside_hosts_that_lag_another_is_served_a_little_at_a_time() {
     (0..100).for_each(|tag| host.endpoint.send(node.party, read(tag, false)));
     run_until([&mut host, &mut node], |[_, node]| !node.messages.is_empty());
     assert_eq!((node.messages.len(), node.endpoint.stats().overflowed), (2, 0));
+}
+
+/// An address that leads to the node, and carries 320 KiB a second back from it.
+fn narrow_link_to(node: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind((LOOPBACK, 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || -> io::Result<()> {
+        let far = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        far.set_recv_buffer_size(16 << 10)?;
+        let (near, _) = listener.accept()?;
+        far.connect(&node.into())?;
+        let (mut from, mut to) = (near.try_clone()?, far.try_clone()?);
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        let mut bytes = [0; 8 << 10];
+        while let count @ 1.. = (&far).read(&mut bytes)? {
+            (&near).write_all(&bytes[..count])?;
+            thread::sleep(Duration::from_millis(25));
+        }
+        Ok(())
+    });
+    address
+}
+
+/// The kernel takes more from us only once a third of its buffer is free, which takes this link 4 s.
+#[test]
+fn a_host_on_a_narrow_link_keeps_its_connection_in_a_crowd() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
+    host.dial_at(node.shard(), narrow_link_to(node.address()));
+    let party = host.party;
+    run_until([&mut host, &mut node], |[host, node]| host.is_up() && node.endpoint.is_up(party));
+    let answer = data(0, 64);
+    (0..280).for_each(|_| node.endpoint.send(party, answer.clone()));
+    run_until([&mut host, &mut node], |[host, node]| {
+        host.messages.len() >= 8 || node.endpoint.stats().overflowed > 0
+    });
+    assert_eq!((node.endpoint.stats().overflowed, &host.links[..]), (0, &[Link::Up][..]));
 }
 
 #[test]
