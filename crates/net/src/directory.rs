@@ -1,5 +1,6 @@
-//! What a member has learnt from the controllers about the others: where shards listen, and who
-//! has been revoked. It is kept on disk, so that a member can restart while no controller runs.
+//! What a member has learnt from the controllers about the others: where shards listen, who has
+//! been revoked, and which volumes have been salvaged. It is kept on disk, so that a member can
+//! restart while no controller runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -11,6 +12,7 @@ use std::{fs, mem, thread};
 
 use baton_proto::admin::{CatalogMark, Listing, NodeMode, Recollection, SignedRevocations};
 use baton_proto::{Identity, NodeId, Role, ShardId, UnknownVersion, Version, checksum};
+use baton_proto::{Salvaged, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -19,6 +21,8 @@ use tracing::warn;
 const MARK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// Far more nodes than any cluster has, so that a hostile one can't fill a host's memory.
 const RUMOURS_MAX: usize = 1 << 14;
+/// Keeps an answer well within a frame.
+const SALVAGES_AT_ONCE: usize = 4096;
 
 /// Begins the file, since version 18.
 const MAGIC: &[u8] = b"BatonDir";
@@ -43,6 +47,8 @@ struct Contents {
     signed: Vec<SignedRevocations>,
     /// Only a node is given one.
     catalog_mark: Option<CatalogMark>,
+    /// Each volume's latest salvage, for a rebuild of the catalog. Only a node is told of them.
+    salvages: BTreeMap<VolumeId, u16>,
     #[serde(skip)]
     mark_saved_at: Option<Instant>,
     /// A controller is passing on each revocation as it is made.
@@ -222,6 +228,24 @@ impl Directory {
             }
         }
         self.save_soon(contents);
+    }
+
+    pub fn note_salvages(&self, news: &[Salvaged]) {
+        let mut contents = self.contents();
+        for &Salvaged { volume, count } in news {
+            if contents.salvages.get(&volume).is_none_or(|&known| known < count) {
+                contents.salvages.insert(volume, count);
+                contents.note_change();
+            }
+        }
+        self.save_soon(contents);
+    }
+
+    /// Of the first few volumes after this one.
+    pub fn salvages(&self, after: VolumeId) -> Vec<Salvaged> {
+        let contents = self.contents();
+        let later = contents.salvages.range(after..).filter(|(volume, _)| **volume > after);
+        later.take(SALVAGES_AT_ONCE).map(|(&volume, &count)| Salvaged { volume, count }).collect()
     }
 
     pub fn catalog_mark(&self) -> Option<CatalogMark> {

@@ -176,6 +176,9 @@ impl Uplink {
                 self.directory.set_catalog_mark(mark);
             }
             Event::Message(controller, message) => {
+                if let Message::Admin(AdminMessage::Salvaged(news)) = &message {
+                    self.directory.note_salvages(news);
+                }
                 self.tell_all(|| News::Event(Event::Message(controller, message.clone())));
             }
         }
@@ -203,6 +206,7 @@ impl Uplink {
                 recollection.nodes.push(me);
                 Done::Recollection(recollection)
             }
+            Command::Salvaged { after } => Done::Salvaged(self.directory.salvages(*after)),
             _ => return None,
         };
         Some(AdminMessage::Done { tag: *tag, result: Ok(done) })

@@ -430,6 +430,8 @@ pub enum Command {
     NoteDeletion(Deletion),
     /// To a shard: the highest mark that it has seen on each other disk.
     Marks,
+    /// To a node, as any of its shards: a page of the salvages that it knows, after this volume's.
+    Salvaged { after: VolumeId },
     /// To a host: all of its exports.
     HeldExports,
     /// To a host that presents block devices: the path of an exported volume's, once it is usable.
@@ -454,6 +456,7 @@ pub enum Done {
     Recollection(Recollection),
     HeldCopies(Vec<HeldCopy>),
     Marks(Vec<(DiskId, Mark)>),
+    Salvaged(Vec<Salvaged>),
     HeldExports(Vec<HeldExport>),
     Device {
         path: String,

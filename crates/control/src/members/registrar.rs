@@ -129,12 +129,13 @@ impl Registrar {
     }
 
     fn tell(&self, machine: Machine, news: &[AdminMessage]) {
-        // Members may know better, and a rebuild relies on that. They are welcomed later.
-        if !self.catalog.is_open() {
-            return;
-        }
-        let is_node = matches!(machine, Machine::Node(_));
-        let news = news.iter().filter(|it| is_node || !matches!(it, AdminMessage::Salvaged(_)));
+        let is_open = self.catalog.is_open();
+        let news = news.iter().filter(|it| match it {
+            // Even an old catalog is right about these, since no salvage is ever undone.
+            AdminMessage::Salvaged(_) => matches!(machine, Machine::Node(_)),
+            // Members may know better, and a rebuild relies on that. They are welcomed later.
+            _ => is_open,
+        });
         news.for_each(|message| self.links.tell_machine(machine, message.clone()));
     }
 }

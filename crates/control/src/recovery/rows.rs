@@ -1,7 +1,7 @@
 //! The rows for what a survey has found.
 //!
 //! Whatever the logs can tell replaces what an old catalog has. What they can't is kept: history,
-//! migrations that have ended, members' keys, revocations, deletions and marks.
+//! migrations that have ended, members' keys, revocations, deletions, salvages and marks.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -9,9 +9,7 @@ use baton_api::{self as api, MigrationState, NodeMode};
 use baton_plan::rebuild::{self as plan, Contents, Socket};
 use baton_proto::admin::{self, Listing};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{
-    DiskId, EndedMigration, Generation, Grant, HostId, Label, Record, Salvaged, VolumeId,
-};
+use baton_proto::{DiskId, EndedMigration, Generation, Grant, HostId, Label, Record, VolumeId};
 
 use futures_util::future::join_all;
 
@@ -27,7 +25,6 @@ use crate::members::Targets;
 struct Tables {
     volumes: Vec<Volume>,
     moves: Vec<Move>,
-    salvaged: Vec<Salvaged>,
     superseded: Vec<Superseded>,
     left: Vec<Left>,
     attachments: Vec<Attachment>,
@@ -64,7 +61,7 @@ pub async fn write(
     rewrite.replace(&Vec::from_iter(tables.volumes.iter().flat_map(Volume::placed))).await?;
     rewrite.replace(&tables.volumes).await?;
     rewrite.replace(&tables.moves).await?;
-    rewrite.replace(&tables.salvaged).await?;
+    rewrite.replace(&contents.salvaged).await?;
     rewrite.put(&tables.superseded).await?;
     rewrite.put(&tables.left).await?;
     let erased = surveyed.erased.iter().map(|&snapshot| Erased { snapshot });
@@ -113,13 +110,10 @@ impl Tables {
                 from: it.from,
                 to: it.to,
             }));
-            let salvages = found.state.salvages();
-            self.salvaged
-                .extend((salvages > 0).then_some(Salvaged { volume: id, count: salvages }));
             self.superseded.extend(found.superseded.iter().map(|&node| Superseded {
                 node,
                 id,
-                salvages,
+                salvages: found.history,
             }));
             let is_placed = |node| volume.placement.shards.iter().any(|shard| shard.node == node);
             let left = found.holders.iter().filter(|&&node| !is_placed(node));

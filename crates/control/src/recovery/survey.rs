@@ -7,7 +7,7 @@ use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Contents, Roster, Survey};
 use baton_proto::admin::{Command, Done, Recollection};
 use baton_proto::{DiskId, HostId, Identity, NodeId, Party, RackId, ShardId, State, VolumeId};
-use baton_proto::{Record, SnapshotId};
+use baton_proto::{Record, Salvaged, SnapshotId};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -75,6 +75,8 @@ impl Surveyed {
         }
         erased.extend(survey.lock().deleted_snapshots());
         survey.lock().add_deleted_snapshots(erased.iter().copied());
+        let salvaged = catalog.all::<Salvaged>("").await?;
+        survey.lock().add_salvaged(salvaged);
         for volume in catalog.all::<Volume>("").await? {
             survey.lock().add_remembered(volume.id, remembered(&volume));
         }
@@ -156,9 +158,24 @@ async fn ask_shard(links: &Links, shard: ShardId, survey: &Mutex<Survey>) -> Opt
         after = last;
         survey.lock().add_deleted(page);
     }
+    if shard.index == 0 {
+        ask_salvages(links, party, survey).await?;
+    }
     let Done::Marks(marks) = ask(links, party, Command::Marks).await? else { return None };
     survey.lock().add_marks(marks);
     Some(())
+}
+
+async fn ask_salvages(links: &Links, node: Party, survey: &Mutex<Survey>) -> Option<()> {
+    let mut after = VolumeId::default();
+    loop {
+        let Done::Salvaged(page) = ask(links, node, Command::Salvaged { after }).await? else {
+            return None;
+        };
+        let Some(last) = page.last().filter(|last| last.volume > after) else { return Some(()) };
+        after = last.volume;
+        survey.lock().add_salvaged(page);
+    }
 }
 
 async fn ask_host(links: &Links, host: HostId, survey: &Mutex<Survey>) -> Option<HostId> {

@@ -115,8 +115,9 @@ pub(super) fn gather(
 pub(super) fn use_of(id: VolumeId, volume: &Volume, sockets: Sockets) -> u64 {
     match Part::of(id, volume).map(|it| sockets.of(&it.holder.host, it.holder.generation)) {
         Some(Socket::At(_)) => 2,
-        Some(Socket::Unknown) => 1,
-        Some(Socket::NotExported) | None => 0,
+        // A deleted volume's leftover names an owner of long ago.
+        Some(Socket::Unknown) if volume.is_confirmed => 1,
+        _ => 0,
     }
 }
 

@@ -24,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::{Deletion, HeldCopy, HeldExport};
 use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, SnapshotId, State, VolumeId};
+use baton_proto::{Ownership, Salvaged};
 
 pub use self::attachments::{Attachment, Disk, Migration};
 pub use self::roster::Roster;
@@ -45,6 +46,8 @@ pub struct Survey {
     /// Those that are deleted but held, whatever their logs say.
     nameless: BTreeSet<VolumeId>,
     deleted_snapshots: BTreeSet<SnapshotId>,
+    /// Each volume's latest history that anyone has heard of, whether or not a copy of it is found.
+    histories: BTreeMap<VolumeId, u16>,
     /// Of the hosts that have answered.
     exports: BTreeMap<HostId, Vec<HeldExport>>,
     marks: BTreeMap<DiskId, Mark>,
@@ -67,6 +70,8 @@ pub struct Contents {
     pub era: u64,
     pub volumes: Volumes,
     pub deleted: BTreeSet<VolumeId>,
+    /// Also of volumes that are left out, since a replica from before the salvage may yet return.
+    pub salvaged: Vec<Salvaged>,
     pub attachments: Vec<Attachment>,
     pub snapshots: Snapshots,
     pub marks: BTreeMap<NodeId, Vec<(DiskId, Mark)>>,
@@ -91,6 +96,8 @@ pub struct Volume {
     pub leaving: BTreeSet<ShardId>,
     /// The nodes that have answered with a copy of any kind.
     pub holders: BTreeSet<NodeId>,
+    /// The latest that is known to have begun. Its state may be of an earlier one.
+    pub history: u16,
     /// No lower than the number that have been ordered.
     pub salvages: u16,
     /// The nodes that may hold a copy from before a salvage.
@@ -104,6 +111,7 @@ impl Survey {
             |state: &State, is_set_aside: bool| (state.salvages(), !is_set_aside, state.applied);
         let mut new = Found { state, is_set_aside, is_confirmed: false, copies: BTreeSet::new() };
         let copy = (shard, new.state.salvages());
+        self.add_salvaged([Salvaged { volume, count: copy.1 }]);
         if let Some(old) = self.volumes.remove(&volume) {
             match rank(&old.state, old.is_set_aside) >= rank(&new.state, is_set_aside) {
                 true => new = old,
@@ -139,6 +147,17 @@ impl Survey {
         self.deleted_snapshots.extend(snapshots);
     }
 
+    /// By a node, or by an old catalog. No salvage is ever undone, so any one's word will do.
+    pub fn add_salvaged(&mut self, news: impl IntoIterator<Item = Salvaged>) {
+        for Salvaged { volume, count } in news.into_iter().filter(|it| it.count > 0) {
+            self.histories.insert(volume, count.max(self.history(volume)));
+        }
+    }
+
+    fn history(&self, volume: VolumeId) -> u16 {
+        self.histories.get(&volume).copied().unwrap_or(0)
+    }
+
     pub fn add_exports(&mut self, host: HostId, exports: Vec<HeldExport>) {
         self.exports.insert(host, exports);
     }
@@ -153,17 +172,19 @@ impl Survey {
     /// The volumes whose targets are to be asked, with the shards to ask.
     pub fn to_confirm(&self) -> Vec<(VolumeId, Vec<ShardId>)> {
         let live = self.volumes.iter().filter(|(id, _)| !self.deleted.contains(id));
-        let latest = |found: &Found| {
-            let latest = found.copies.iter().filter(|(_, it)| *it == found.state.salvages());
-            latest.map(|(shard, _)| *shard).collect()
+        let latest = |(&id, found): (&VolumeId, &Found)| {
+            let latest = found.copies.iter().filter(|(_, it)| *it == self.history(id));
+            let shards: Vec<_> = latest.map(|(shard, _)| *shard).collect();
+            (!shards.is_empty()).then_some((id, shards))
         };
-        live.map(|(&id, found)| (id, latest(found))).collect()
+        live.filter_map(latest).collect()
     }
 
-    /// Takes in a target's description, after all copies. One of an earlier history is ignored.
+    /// Takes in a target's description, after all else. One of an earlier history is ignored.
     pub fn confirm(&mut self, volume: VolumeId, state: State) {
-        if let Some(found) = self.volumes.get_mut(&volume)
-            && state.salvages() >= found.state.salvages()
+        self.add_salvaged([Salvaged { volume, count: state.salvages() }]);
+        if state.salvages() == self.history(volume)
+            && let Some(found) = self.volumes.get_mut(&volume)
         {
             (found.state, found.is_confirmed) = (state, true);
         }
@@ -186,7 +207,8 @@ impl Survey {
         }
         let found = std::mem::take(&mut self.volumes).into_iter();
         let live = found.filter(|(id, _)| !self.deleted.contains(id));
-        let mut volumes: Volumes = live.map(|(id, it)| (id, it.into_volume(id, roster))).collect();
+        let mut volumes: Volumes =
+            live.map(|(id, it)| (id, it.into_volume(id, self.history(id), roster))).collect();
         let named = volumes.iter_mut().filter(|(_, it)| !it.state.labels.is_deleted);
         let sockets = Sockets(&self.exports);
         let named = named.map(|(&id, it)| (attachments::use_of(id, it, sockets), id, &mut it.name));
@@ -229,10 +251,13 @@ impl Survey {
             });
         }
         let deleted = self.deleted;
+        let salvaged = self.histories.into_iter().filter(|(id, _)| !deleted.contains(id));
+        let salvaged = salvaged.map(|(volume, count)| Salvaged { volume, count }).collect();
         Contents {
             era,
             volumes,
             deleted,
+            salvaged,
             attachments,
             snapshots,
             marks,
@@ -276,16 +301,27 @@ impl Survey {
     }
 
     /// An old catalog adds only what the logs can't know: a deletion that never reached one, and
-    /// the name of a volume whose nodes are away.
+    /// the name and placement of a volume whose nodes are away.
     fn take_in_remembered(&mut self, roster: &Roster, notes: &mut Vec<String>) {
+        // Any volume may have moved there since the catalog was current.
+        let has_blind_spot = roster.blind_spot().is_some();
         for (id, state) in std::mem::take(&mut self.remembered) {
             let is_placed = |node| state.placement.shards.iter().any(|shard| shard.node == node);
+            let is_away = match state.labels.is_deleted {
+                // Nobody would delete it again, so it waits only for nodes that may return.
+                true => roster.absent().any(is_placed),
+                false => state.placement.shards.iter().any(|shard| roster.is_absent(shard.node)),
+            };
+            let history = self.history(id);
             if let Some(found) = self.volumes.get_mut(&id) {
-                found.state.labels.is_deleted |= state.labels.is_deleted;
-            } else if state.labels.is_deleted && !roster.absent().any(is_placed) {
-                // Whatever held it is lost with it.
-                self.deleted.insert(id);
-            } else if state.placement.shards.iter().any(|shard| roster.is_absent(shard.node)) {
+                let is_deleted = found.state.labels.is_deleted || state.labels.is_deleted;
+                if found.state.salvages() < history
+                    && found.state.placement.version < state.placement.version
+                {
+                    found.state = state;
+                }
+                found.state.labels.is_deleted = is_deleted;
+            } else if is_away || has_blind_spot {
                 let copies = BTreeSet::new();
                 let found = Found { state, is_set_aside: false, is_confirmed: false, copies };
                 self.volumes.insert(id, found);
@@ -308,16 +344,23 @@ impl Contents {
 }
 
 impl Found {
-    fn into_volume(self, id: VolumeId, roster: &Roster) -> Volume {
-        let Self { state, is_confirmed, copies, .. } = self;
-        let (placed, history) = (state.placement.shards, state.salvages());
+    fn into_volume(self, id: VolumeId, history: u16, roster: &Roster) -> Volume {
+        let Self { mut state, is_confirmed, copies, .. } = self;
+        let (placed, is_superseded) = (state.placement.shards, state.salvages() < history);
+        if is_superseded {
+            // The salvage has fenced its owner.
+            state.ownership = Ownership::default();
+        }
         // With any node away, a founder that has no log may just have missed everything.
         let is_unfounded = !is_confirmed
+            && !is_superseded
             && state.applied.index == 0
             && !copies.is_empty()
             && roster.absent().next().is_none();
         let members = state.members.iter().map(|member| member.shard);
-        let holders = copies.iter().map(|(shard, _)| *shard).filter(|_| !is_confirmed);
+        let holders = copies.iter().map(|(shard, _)| *shard);
+        let holders = holders.filter(|_| !is_confirmed && !is_superseded);
+        let leap = if is_confirmed || is_unfounded { 0 } else { SALVAGES_LEAP };
         let earlier = copies.iter().filter(|(_, it)| *it < history).map(|(shard, _)| shard.node);
         let name = Some(state.labels.volume.name.clone()).filter(|name| !name.is_empty());
         Volume {
@@ -326,7 +369,8 @@ impl Found {
             is_unfounded,
             leaving: members.chain(holders).filter(|shard| !placed.contains(shard)).collect(),
             holders: copies.iter().map(|(shard, _)| shard.node).collect(),
-            salvages: history + if is_confirmed || is_unfounded { 0 } else { SALVAGES_LEAP },
+            history,
+            salvages: history.saturating_add(leap),
             superseded: earlier.chain(roster.absent().filter(|_| history > 0)).collect(),
             state,
         }

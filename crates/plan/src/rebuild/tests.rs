@@ -259,6 +259,58 @@ fn a_volume_that_no_node_has_is_never_taken_for_deleted() {
 }
 
 #[test]
+fn a_held_volume_that_may_have_moved_since_the_backup_is_not_erased() {
+    let conclude = |roster: Roster| {
+        let (mut survey, mut held) = (Survey::default(), log("a", []));
+        held.labels.is_deleted = true;
+        survey.add_remembered(VolumeId(1), held);
+        let Contents { volumes, deleted, .. } = survey.conclude(&roster, 0);
+        assert!(deleted.is_empty());
+        volumes.get(&VolumeId(1)).map(|it| it.state.labels.is_deleted)
+    };
+    assert_eq!(conclude(roster(6, &[1, 2, 3])), Some(true));
+    // It may be on nodes that joined after all of these went down.
+    assert_eq!(conclude(roster(3, &[1, 2, 3])), None);
+}
+
+#[test]
+fn a_salvage_that_no_copy_shows_still_ends_the_history_before_it() {
+    let news = |id| Salvaged { volume: VolumeId(id), count: 9 };
+    let old = log("a", own(grant(4, "h1", 0, None)));
+    let mut moved = State::new(1, [4, 5, 6].map(|it| (shard(it), RackId(it), DiskId(it))));
+    moved.placement.version = 1;
+    for (remembered, nodes) in [(None, 3), (Some(moved.clone()), 3), (Some(moved), 6)] {
+        let placement = remembered.as_ref().unwrap_or(&old).placement.clone();
+        let mut survey = Survey::default();
+        survey.add_copy(shard(1), held(1, &old));
+        survey.add_salvaged([1, 2, 3].map(news));
+        survey.add_deleted([VolumeId(3)]);
+        remembered.into_iter().for_each(|it| survey.add_remembered(VolumeId(1), it));
+        assert!(survey.to_confirm().is_empty());
+        survey.confirm(VolumeId(1), old.clone());
+
+        let contents = survey.conclude(&roster(nodes, &[1, 2, 3]), 0);
+        let volume = &contents.volumes[&VolumeId(1)];
+        assert!(!volume.is_confirmed && !volume.is_unfounded && volume.salvages > 9);
+        assert!(volume.leaving.is_empty() && volume.superseded.contains(&shard(1).node));
+        assert_eq!(volume.state.placement, placement);
+        assert!(contents.attachments.is_empty() && !contents.missing.is_empty());
+        assert_eq!(contents.salvaged, [1, 2].map(news));
+    }
+}
+
+#[test]
+fn a_leftover_whose_host_is_silent_does_not_take_a_later_volumes_name() {
+    let (mut survey, later) = (Survey::default(), log("disk", []));
+    survey.add_copy(shard(1), held(1, &log("disk", own(grant(4, "h1", 0, None)))));
+    survey.add_copy(shard(1), held(2, &later));
+    survey.confirm(VolumeId(2), later);
+    let contents = conclude(survey);
+    assert!(contents.volumes.values().map(|it| &it.name).eq(["disk.v1", "disk"]));
+    assert_eq!(contents.attachments.len(), 1, "its VM may be running all the same");
+}
+
+#[test]
 fn a_rebuild_is_whole_with_one_rack_away_and_no_more() {
     let is_whole = |nodes, present| roster(nodes, present).blind_spot().is_none();
     assert!(is_whole(3, &[1, 2]) && is_whole(6, &[1, 2, 4, 5]));
