@@ -48,10 +48,10 @@ struct Borrowing {
 
 #[derive(Clone, Copy)]
 enum Step {
-    /// `turn` is the lender's place among them all.
     Asking {
         lender: ShardId,
-        turn: usize,
+        /// Those that were asked before it.
+        tried: Tried,
         until: Time,
     },
     Merging {
@@ -60,6 +60,17 @@ enum Step {
         ticket: Ticket,
         is_final: bool,
     },
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tried([Option<ShardId>; REPLICAS]);
+
+impl Tried {
+    fn and(mut self, lender: ShardId) -> Self {
+        self.0.rotate_right(1);
+        self.0[0] = Some(lender);
+        self
+    }
 }
 
 impl Fills {
@@ -121,10 +132,10 @@ impl<S: Store + 'static> Shard<S> {
         let is_overdue = |it: &Borrowing| it.deadline().is_some_and(|at| at <= now);
         while let Some((
             &(volume, extent),
-            &Borrowing { is_awaited, step: Step::Asking { turn, .. } },
+            &Borrowing { is_awaited, step: Step::Asking { lender, tried, .. } },
         )) = self.fills.borrowing.iter().find(|(_, it)| is_overdue(it))
         {
-            self.borrow(volume, extent, turn + 1, is_awaited);
+            self.borrow(volume, extent, tried.and(lender), is_awaited);
         }
         for _ in 0..REPLICAS_PER_TURN {
             match self.fills.due.first() {
@@ -169,11 +180,11 @@ impl<S: Store + 'static> Shard<S> {
                 let verdict = if has_damage { Verdict::Away } else { Verdict::Postponed };
                 return self.end_borrowing(volume, extent, verdict, is_awaited);
             }
-            if let Some(Borrowing { is_awaited, step: Step::Asking { lender: asked, turn, .. } }) =
+            if let Some(Borrowing { is_awaited, step: Step::Asking { lender: asked, tried, .. } }) =
                 borrowing
                 && asked == lender
             {
-                self.borrow(volume, extent, turn + 1, is_awaited);
+                self.borrow(volume, extent, tried.and(lender), is_awaited);
             }
             return;
         }
@@ -248,7 +259,7 @@ impl<S: Store + 'static> Shard<S> {
         match store.next_unfilled(volume, from).or_else(|| store.next_unfilled(volume, 0)) {
             Some(extent) if self.fills.borrowing.contains_key(&(volume, extent)) => {}
             Some(extent) if self.cx.health().space == Space::Ample => {
-                self.borrow(volume, extent, 0, false)
+                self.borrow(volume, extent, Tried::default(), false)
             }
             Some(_) => self.with(volume, |replica, cx| replica.lack_room_to_fill(cx)),
             None => self.with(volume, |replica, cx| replica.report_filled(cx, origin.version)),
@@ -258,16 +269,15 @@ impl<S: Store + 'static> Shard<S> {
     /// The background may have asked for the extent already, and be waiting in a queue.
     fn fill_now(&mut self, volume: VolumeId, extent: Extent) {
         match self.fills.borrowing.get(&(volume, extent)) {
-            None => self.borrow(volume, extent, 0, true),
-            Some(&Borrowing { is_awaited: false, step: Step::Asking { turn, .. } }) => {
-                self.borrow(volume, extent, turn, true);
+            None | Some(Borrowing { is_awaited: false, step: Step::Asking { .. } }) => {
+                self.borrow(volume, extent, Tried::default(), true);
             }
             Some(_) => {}
         }
     }
 
-    /// Asks the first lender from this turn on that is in touch.
-    fn borrow(&mut self, volume: VolumeId, extent: Extent, turn: usize, is_awaited: bool) {
+    /// Asks the next lender that is in touch. One that is slow comes last.
+    fn borrow(&mut self, volume: VolumeId, extent: Extent, tried: Tried, is_awaited: bool) {
         let origin = self.origin(volume).filter(|it| {
             self.may_fill(volume, extent, it.version, Space::Scarce)
                 || (is_awaited && self.lacks_room_for(volume, extent, it.version))
@@ -278,18 +288,24 @@ impl<S: Store + 'static> Shard<S> {
         let lenders = self.lenders(volume, &origin);
         lenders.iter().for_each(|lender| self.cx().need_peer(*lender));
         let is_in_touch = |it: ShardId| it == self.cx.id || self.cx.peers.touch(it) > Touch::Lost;
-        let Some(turn) = (turn..REPLICAS).find(|turn| is_in_touch(lenders[*turn])) else {
+        let is_slow = |it: &ShardId| match self.cx.peers.get(*it) {
+            Some(peer) if *it != self.cx.id => peer.verdict().is_slow() || peer.latency() >= HICCUP,
+            _ => self.cx.verdict().is_slow(),
+        };
+        let left =
+            lenders.into_iter().filter(|it| is_in_touch(*it) && !tried.0.contains(&Some(*it)));
+        let Some(lender) = left.min_by_key(is_slow) else {
             return self.end_borrowing(volume, extent, Verdict::Away, is_awaited);
         };
         let until = self.cx.now + if is_awaited { FETCH_TIME / 4 } else { FETCH_TIME };
-        let step = Step::Asking { lender: lenders[turn], turn, until };
+        let step = Step::Asking { lender, tried, until };
         self.fills.borrowing.insert((volume, extent), Borrowing { is_awaited, step });
         let Origin { source, snapshot, index, version } = origin;
         let source = source.map_or(volume, |(source, _)| source);
         let loan = Loan { borrower: volume, version, source, snapshot, index, extent };
-        match lenders[turn] {
-            lender if lender == self.cx.id => self.handle_borrow(lender, loan, is_awaited),
-            lender => self.cx().send_peer(lender, PeerMessage::Borrow { loan, is_awaited }),
+        match lender == self.cx.id {
+            true => self.handle_borrow(lender, loan, is_awaited),
+            false => self.cx().send_peer(lender, PeerMessage::Borrow { loan, is_awaited }),
         }
     }
 
