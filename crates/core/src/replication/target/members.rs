@@ -37,9 +37,21 @@ impl Target {
     pub fn handle_stray(&mut self, cx: &mut Context, group: &mut Group, from: ReplicaId) {
         if group.member(from).is_some() {
             self.followers.remind(cx, group, Some(from));
-        } else if from <= group.state(cx).last_member && self.is_reshaped(cx, group) {
+        } else if from <= group.state(cx).last_member
+            && self.may_dismiss(cx, group)
+            && group.sender.is_some_and(|(_, shard)| !group.placed.contains(&shard))
+        {
             group.tell(cx, from, Body::Dismiss);
         }
+    }
+
+    /// A member whose disk seemed lost was removed whatever the other copies lack, and that disk may
+    /// return. So it too is erased only beside a whole copy. On a shard that is placed it is never told
+    /// to go, since its successor begins from its data.
+    fn may_dismiss(&self, cx: &Context, group: &Group) -> bool {
+        self.is_reshaped(cx, group)
+            && (group.state(cx).are_leftovers_written_off()
+                || self.followers.whole(cx, group).next().is_some())
     }
 
     /// Our own copy has become whole, or ceased to be.
@@ -77,8 +89,9 @@ impl Target {
             return self.leave(cx, group);
         }
         self.press_transfer(cx, group);
-        if !self.reshaping.removed.is_empty() && self.is_reshaped(cx, group) {
-            for member in self.reshaping.removed.drain(..) {
+        if !self.reshaping.removed.is_empty() && self.may_dismiss(cx, group) {
+            let removed = self.reshaping.removed.drain(..);
+            for member in removed.filter(|it| !group.placed.contains(&it.shard)) {
                 cx.send_farewell(member.shard, group.envelope(member.id, Body::Dismiss));
             }
         }
