@@ -1,10 +1,12 @@
 # H28: a full node's shard commits nothing once trims have outgrown its leap
 
-This bug is open.
+This bug is partly fixed.
 
 ## How it showed
 
 A full node of 256 MiB had yet to copy a volume of 256 GiB. After trims of 140 GiB of it, that shard committed nothing more. The other shard went on, and deleting the volume cured it.
+
+Found by the review of H1.
 
 ## Cause
 
@@ -12,16 +14,20 @@ A trim is never held back, and makes a row for each extent that has a gap. The i
 
 ## Fix
 
-None yet. Room could be kept for a row of each extent with a gap, or one record could stand for a run of trimmed extents.
+A checkpoint writes alike rows, and the deltas of neighbouring blocks, as runs (`index/runs.rs`). A row without data takes a few bytes, where it took about 60. So long trims, and trims of parts of extents, add little.
+
+Still open: each scattered trim adds some bytes, and no encoding can avoid that. The same node stops after about 900,000 trims of one block.
+Only refusing such trims would bound that, and the promises say that a full volume takes trims. Room can't be kept for them either, since the node may be full before it learns what it lacks.
 
 ## Tests
 
-`a_full_node_commits_the_trim_of_a_large_volume_that_it_has_yet_to_copy`, which is expected to fail.
+`a_full_node_commits_the_trim_of_a_large_volume_that_it_has_yet_to_copy`, which fails without the fix, and the test after it.
+`a_full_node_commits_millions_of_scattered_trims_of_a_volume_that_it_has_yet_to_copy` is expected to fail.
 
 ## Cost
 
-None.
+The checkpoint's format has changed. Each row and delta that is in no run takes a byte or two more.
 
 ## Review
 
-Found by the review of H1.
+Not yet reviewed.

@@ -18,6 +18,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::page::PagePointer;
+use super::runs::{self, Run};
 use super::stacks::Stacks;
 use crate::bits::Bits;
 use crate::layout::{Address, BOTTOM, DriveNumber, EXTENT_UNITS, Layer, RowId, Unit};
@@ -67,12 +68,12 @@ pub struct Row {
 struct PackedRow {
     version: Index,
     page: Option<PagePointer>,
-    zeros: Bits,
-    steps: [i64; EXTENT_UNITS],
+    /// Its blocks that are zeros, and the steps between its homes, unless it has neither data nor homes.
+    contents: Option<(Bits, [i64; EXTENT_UNITS])>,
 }
 
 /// A slot in 20 bytes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[repr(C, packed(4))]
 pub struct Delta {
     version: Index,
@@ -85,10 +86,13 @@ pub struct Delta {
 pub struct Chunk {
     /// A bit for each extent that has a row.
     present: u16,
+    #[serde(with = "runs")]
     rows: Vec<Row>,
     /// The blocks that each row holds, as data or as zeros. The bottom layer has no need of it.
+    #[serde(with = "runs")]
     held: Vec<Bits>,
     /// In the order of their blocks.
+    #[serde(with = "runs")]
     deltas: Vec<Delta>,
     /// How many of them each extent has.
     counts: [u16; CHUNK_EXTENTS as usize],
@@ -422,6 +426,28 @@ impl Delta {
     }
 }
 
+impl Run for Row {
+    fn follows(&self, earlier: &Self) -> bool {
+        self == earlier
+    }
+}
+
+impl Run for Bits {
+    fn follows(&self, earlier: &Self) -> bool {
+        self == earlier
+    }
+}
+
+impl Run for Delta {
+    fn follows(&self, earlier: &Self) -> bool {
+        *self == earlier.next()
+    }
+
+    fn next(&self) -> Self {
+        Self { block_and_place: self.block_and_place.wrapping_add(1), ..*self }
+    }
+}
+
 impl From<Row> for PackedRow {
     fn from(Row { version, page, data, homes }: Row) -> Self {
         let mut previous = 0;
@@ -431,12 +457,14 @@ impl From<Row> for PackedRow {
             });
             code - std::mem::replace(&mut previous, code)
         });
-        Self { version, page, zeros: !data, steps }
+        let has_any = !data.is_empty() || homes.iter().any(Option::is_some);
+        Self { version, page, contents: has_any.then_some((!data, steps)) }
     }
 }
 
 impl From<PackedRow> for Row {
-    fn from(PackedRow { version, page, zeros, steps }: PackedRow) -> Self {
+    fn from(PackedRow { version, page, contents }: PackedRow) -> Self {
+        let (zeros, steps) = contents.unwrap_or((Bits::ALL, [0; EXTENT_UNITS]));
         let mut code = 0i64;
         let homes = steps.map(|step| {
             code = code.wrapping_add(step);

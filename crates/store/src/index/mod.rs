@@ -6,6 +6,7 @@ mod flaws;
 mod layers;
 mod map;
 mod page;
+mod runs;
 mod stacks;
 mod volume;
 
