@@ -15,7 +15,18 @@ With none to spare, a write is tried in place for a second first. A segment that
 
 A log keeps off the drives that it has detoured from, until its next checkpoint has ended. A second detour from one address needs no more room in the root, and four places are kept for a drive that has left the pool.
 
-A drive that takes roots and marks and nothing else still passes its probes, so its node asks for no write-off. Its errors show in `baton node drive list`, and it can be drained.
+## A drive that passes its probes
+
+That first fix left a hang, which its author noted. A drive that took roots and marks and nothing else passed its probes. Its free slabs went on counting, so the logs filled the sound drive.
+The shard then committed nothing, and asked for no write-off. After one it would have had no slab to leap with.
+
+Now a drive is failing once six writes of data in a row have failed, not all near one sector. Its probes count as failed until one succeeds, or none has been tried for 2 s. So after 10 s of that its node asks for a write-off.
+A failing drive's free slabs don't count towards new writes while another drive is sound. Each drive keeps the slabs of all the leaps, and six more, for as long as another has more.
+
+`a_node_asks_to_write_off_a_drive_that_takes_only_roots_and_marks_if_it_cannot_commit` fails without that. The cost: writes wait while the only drives with room are failing.
+A drive that dies when the others are down to their last few slabs can still leave too few, until a drive is added.
+
+Not yet reviewed.
 
 ## Tests
 

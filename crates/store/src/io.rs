@@ -31,6 +31,11 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const SLOW_FLUSH: Duration = Duration::from_millis(200);
 const SLOW_FLUSH_MEMORY: Duration = Duration::from_secs(30);
 
+/// A drive refuses data once this many writes in a row have failed, not all near one bad sector,
+const REFUSALS: u32 = 6;
+/// and until one succeeds, or none has been tried for this long.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(2);
+
 /// Who waits for an operation, with that module's own number for it.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -81,6 +86,14 @@ struct Pending {
     is_abandoned: bool,
 }
 
+/// A drive's latest writes, other than of roots and marks, which have all failed.
+struct Refusals {
+    count: u32,
+    first_block: u64,
+    is_spread: bool,
+    until: Time,
+}
+
 #[derive(Default)]
 struct Watchdog {
     /// The operations whose failure has yet to be told.
@@ -101,6 +114,7 @@ pub struct Io<Q: Queue> {
     /// Operations for drives that are hung, or have left the pool. They fail at once.
     refused: VecDeque<Completion>,
     watchdog: Watchdog,
+    refusals: BTreeMap<DriveId, Refusals>,
     now: Time,
     totals: DriveCounts,
     /// How many reads have finished, and what they took together.
@@ -126,6 +140,7 @@ impl<Q: Queue> Io<Q> {
             unsubmitted,
             refused,
             watchdog,
+            refusals: BTreeMap::new(),
             now,
             totals,
             reads,
@@ -223,10 +238,24 @@ impl<Q: Queue> Io<Q> {
         }
     }
 
-    /// By their numbers.
-    pub fn hung_drives(&self) -> Bits {
-        let hung = self.devices.iter().filter(|(_, (id, _))| self.watchdog.hung.contains_key(id));
-        hung.map(|(number, _)| number.get()).collect()
+    /// Those that hang or refuse data, by their numbers. The latter may still take roots and marks.
+    pub fn unusable_drives(&self) -> Bits {
+        let refuses = |it: &Refusals| it.count >= REFUSALS && it.is_spread && self.now < it.until;
+        let unusable = self.devices.iter().filter(|(_, (id, _))| {
+            self.watchdog.hung.contains_key(id) || self.refusals.get(id).is_some_and(refuses)
+        });
+        unusable.map(|(number, _)| number.get()).collect()
+    }
+
+    fn note_write(&mut self, id: DriveId, block: u64, has_failed: bool) {
+        let earlier = self.refusals.remove(&id).filter(|it| self.now < it.until);
+        if has_failed {
+            let (count, first_block, is_spread) =
+                earlier.map_or((0, block, false), |it| (it.count, it.first_block, it.is_spread));
+            let is_spread = is_spread || block.abs_diff(first_block) > OPERATION_BLOCKS_MAX;
+            let (count, until) = (count.saturating_add(1), self.now + REFUSAL_MEMORY);
+            self.refusals.insert(id, Refusals { count, first_block, is_spread, until });
+        }
     }
 
     pub fn poll(&mut self) -> Option<Finished> {
@@ -282,8 +311,12 @@ impl<Q: Queue> Io<Q> {
         };
         self.totals += counts;
         *self.untold.entry(drive).or_default() += counts;
-        if is_flush && !matches!(purpose, Purpose::Probe | Purpose::Root(..)) {
+        let is_data = !matches!(purpose, Purpose::Probe | Purpose::Root(..));
+        if is_flush && is_data {
             self.changed.insert(drive);
+        }
+        if let Some(id) = pending.drive_id.filter(|_| is_data && written_bytes > 0) {
+            self.note_write(id, pending.blocks.start, counts.errors > 0);
         }
         Finished { purpose, drive, operation: Some(operation), result }
     }

@@ -117,7 +117,8 @@ impl Probes {
     pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, done: &Finished) {
         let (number, probe) = (done.drive, self.drives.entry(done.drive).or_default());
         let (id, mark) = probe.in_flight.take().expect("it was started");
-        if done.result.is_err() {
+        // A drive may take marks and nothing else.
+        if done.result.is_err() || engine.io().unusable_drives().contains(number.get()) {
             (probe.is_due, probe.failures) = (true, probe.failures + 1);
             if probe.failures * INTERVAL >= engine.config().drive_patience {
                 engine.lease_mut().report_lapsed(number);

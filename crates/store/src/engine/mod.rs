@@ -712,7 +712,7 @@ impl<Q: Queue> Engine<Q> {
             stuck_slabs: self.stuck_segments,
             cold_slabs: self.cold.segments().count(),
             is_root_stale: self.log.is_root_stale(&self.lease),
-            hung_drives: self.io.hung_drives(),
+            unusable_drives: self.io.unusable_drives(),
             ..least_demand(&self.index, self.image_size, self.lease.geometry())
         }
     }

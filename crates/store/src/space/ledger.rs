@@ -118,7 +118,7 @@ pub struct Demand {
     /// Some drive lacks its latest root, so it may need the copy on a drive that is otherwise empty.
     pub is_root_stale: bool,
     /// The drives that it can't use, whatever they do for other shards, by their numbers.
-    pub hung_drives: Bits,
+    pub unusable_drives: Bits,
 }
 
 struct Account {
@@ -364,14 +364,15 @@ impl<D: Device> Ledger<D> {
     }
 
     pub fn count(&mut self, number: DriveNumber, counts: DriveCounts) {
-        let is_hung = self.accounts.iter().any(|it| it.demand.hung_drives.contains(number.get()));
+        let is_unusable =
+            self.accounts.iter().any(|it| it.demand.unusable_drives.contains(number.get()));
         if let Some(drive) = self.drives.get_mut(&number).filter(|drive| !drive.has_failed) {
             drive.counts += counts;
             // Reads don't clear a drive: a worn-out one still serves them.
             drive.is_suspect = match counts.flushes {
                 0 => drive.is_suspect || counts.errors == counts.operations,
                 flushes => counts.errors >= flushes,
-            } || is_hung;
+            } || is_unusable;
             if drive.is_lapsed && !drive.is_suspect {
                 drive.is_lapsed = false;
                 self.lapses += 1;
@@ -668,6 +669,8 @@ impl<D: Device> Ledger<D> {
     ) -> Option<&mut Drive<D>> {
         let affinity = if unit.is_some() { AFFINITY } else { f64::INFINITY };
         let part = (2 * self.leap_slabs()).div_ceil(self.active().count().max(1) as u64);
+        // While it can, it keeps them all, and some for the detours by which another's failure shows.
+        let all = 2 * self.leap_slabs() + 2 * ADMISSION_SLABS;
         let revision = self.accounts[usize::from(shard)].revision;
         let known = self.active().filter(|drive| drive.joined <= revision);
         let own = || known.clone().cycle().nth(shard.into()).map(|drive| drive.label.number);
@@ -678,7 +681,7 @@ impl<D: Device> Ledger<D> {
                 allocator.used_units() as f64 / (allocator.capacity_slabs() * units).max(1) as f64;
             let bonus = if preferred == Some(drive.label.number) { affinity } else { 0.0 };
             let opens_slab = unit.is_none() || !allocator.has_partial_slab();
-            let is_short = opens_slab && allocator.unclaimed_slabs() <= part;
+            let is_short = [part, all].map(|it| opens_slab && allocator.unclaimed_slabs() <= it);
             let is_shunned = shunned.contains(drive.label.number.get());
             (drive.is_suspect, is_shunned, is_short, ((fullness - bonus) * 1e6) as i64)
         };
@@ -703,8 +706,12 @@ impl<D: Device> Ledger<D> {
         self.allocators(None).map(Allocator::unclaimed_slabs).sum()
     }
 
+    /// Those of a failing drive don't count beside a sound one, which must keep what the leaps need.
     fn free_slabs(&self) -> u64 {
-        self.unclaimed_slabs().saturating_sub(self.sum(Account::promised_slabs))
+        let has_sound = self.active().any(|drive| !drive.is_suspect);
+        let counted = self.active().filter(|drive| !(has_sound && drive.is_suspect));
+        let unclaimed: u64 = counted.map(|drive| drive.allocator.unclaimed_slabs()).sum();
+        unclaimed.saturating_sub(self.sum(Account::promised_slabs))
     }
 
     /// See [`Outlook::stock_slabs`]. Until a device is full, homes may take all of their own half.
