@@ -105,7 +105,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [W11](bug-W11-a-lone-voters-backup.md), [W12](bug-W12-old-replicas-fenced-the-owner.md), [W15](bug-W15-eio-beside-a-good-copy.md),
   [W16](bug-W16-old-saved-export.md), [W17](bug-W17-rebuild-answers.md), [W18](bug-W18-cinder-takes-a-borrowed-volume.md),
   [W19](bug-W19-history-out-of-order.md), [W20](bug-W20-the-benchmark-passed-errors.md), [W22](bug-W22-recipes-strand-the-living-guest.md),
-  [W23](bug-W23-stale-source-connection.md), [W24](bug-W24-failed-extension-has-happened.md), [W26](bug-W26-a-growth-that-half-happened.md), [W29](bug-W29-an-earlier-version-beside-a-kept-page.md), [W31](bug-W31-a-drain-that-had-not-ended.md), [W32](bug-W32-status-missed-a-stalled-host.md), [W33](bug-W33-a-salvage-lost-labels.md).
+  [W23](bug-W23-stale-source-connection.md), [W40](bug-W40-a-stale-disk-hides-a-move.md), [W24](bug-W24-failed-extension-has-happened.md), [W26](bug-W26-a-growth-that-half-happened.md), [W29](bug-W29-an-earlier-version-beside-a-kept-page.md), [W31](bug-W31-a-drain-that-had-not-ended.md), [W32](bug-W32-status-missed-a-stalled-host.md), [W33](bug-W33-a-salvage-lost-labels.md).
 - **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),

@@ -14,7 +14,7 @@ The migration was still open. The end of a destination's connection was taken fo
 The same calls come from a VM that stayed, unplugged a disk, and had its destination cleared away late. So Baton guesses neither. Once the source has let a disk go, only a write or the end of
 one host's last connection ends the migration. A volume with no connection left waits for that, and then leaves. The source of an open migration gets no new connection.
 
-If *all* of the source's connections are stale, an unplugging is call for call the beginning of a rollback. So when a destination that had every disk lets one go, Baton watches the source for 2 s.
+If *all* of the source's connections are stale, an unplugging is call for call the beginning of a rollback. So before a deletion aborts a migration whose destination still has a connection, Baton watches the source for 2 s.
 A write there shows that the VM has stayed, and the migration is aborted at once, as before. Otherwise its row notes that the VM may have moved, and the rule above holds. A rollback then ends with its last deletion.
 
 ## Tests
@@ -25,8 +25,8 @@ A write there shows that the VM has stayed, and the migration is aborted at once
 
 Until the stale attachments are deleted, an idle VM can't move back, and a volume that was unplugged can't be used elsewhere.
 An idle VM's rollback takes 2 s longer, and its destination can write until its last connection is deleted. If Nova fails to delete one of those, the migration stays open until someone does.
-A migration's row has a new field, which a rebuild of the catalog sets.
+A migration's row has a new field.
 
 ## Review
 
-Not yet reviewed.
+A tester broke the second fix, which watched only if the destination had had every disk: that is [W40](bug-W40-a-stale-disk-hides-a-move.md).

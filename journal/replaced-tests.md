@@ -786,3 +786,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Not yet reviewed |
 | The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Not yet reviewed |
 | The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. | Not yet reviewed |
+
+## A forgotten migration
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it` | Its VM was idle, so its calls were also those of one that has moved, from which the abort takes its disks ([W40](bug-W40-a-stale-disk-hides-a-move.md)). | Its VM writes, and the demands are the same. A new test has the idle VM, on either host: it keeps its disks, and the unplugged one leaves once the stale connection is gone. | Not yet reviewed. |

@@ -138,9 +138,44 @@ fn unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it() {
     let api = &cluster.api;
     let (source, exports) = Stay::first(api);
     let forgotten = Stay::new(api, "forgotten", "h2").connect("b");
+    let load = Load::start(&exports[2]);
     source.disconnect("a");
+    load.stop();
     assert_eq!(owners(api), ["", "h1", "h1"]);
     assert_eq!([&exports[0], &exports[1], &forgotten].map(|uri| writes(uri)), [false, true, false]);
+}
+
+/// The calls are the same whether the VM has stayed, or has moved with the one disk that it still had.
+#[test]
+fn an_idle_vm_keeps_its_disks_on_whichever_host_it_is_though_only_some_have_arrived() {
+    for has_moved in [true, false] {
+        let cluster = TestCluster::start();
+        let api = &cluster.api;
+        let (source, exports) = Stay::first(api);
+        let destination = Stay::new(api, "second", "h2");
+        let arrived = destination.connect("b");
+        source.disconnect("a");
+        assert_eq!(owners(api)[1..], ["h1", "h1"]);
+        let uri = if has_moved { &arrived } else { &exports[1] };
+        assert!(writes(uri), "the VM has lost its disks");
+        if has_moved {
+            source.disconnect("b")
+        } else {
+            destination.disconnect("b")
+        }
+        wait_until("the unplugged disk had left", || vm(api).volumes == ["b", "c"]);
+        assert_eq!([&arrived, &exports[1]].map(|uri| writes(uri)), [has_moved, !has_moved]);
+    }
+}
+
+#[test]
+fn an_idle_vm_that_has_moved_without_a_disk_that_is_stale_can_unplug_another() {
+    let cluster = TestCluster::start();
+    let _stale = Stay::first(&cluster.api);
+    let destination = Stay::new(&cluster.api, "second", "h2");
+    let arrived = ["b", "c"].map(|disk| destination.connect(disk));
+    destination.disconnect("b");
+    assert!(writes(&arrived[1]), "the VM has lost its disks");
 }
 
 #[test]

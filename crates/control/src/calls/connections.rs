@@ -13,8 +13,8 @@
 //! | A volume's last connection ends | It leaves the attachment, after an abort if need be. |
 //!
 //! Once the source has let a disk go, the VM may be on either host: it has moved and the source's other
-//! connections are stale, or it has stayed and unplugged that disk. So it may once a destination that had
-//! every disk lets one go, unless the source is seen to write. Then only the destination's write, or the end
+//! connections are stale, or it has stayed and unplugged that disk. So it may whenever both hosts have
+//! connections, since any may be stale, unless the source is seen to write. Then only the destination's write, or the end
 //! of one host's last connection, ends the migration. A volume whose connections have all ended waits for that.
 //!
 //! The disks that have yet to arrive are offered with the first. So the destination's first write
@@ -87,9 +87,7 @@ impl Controller {
             let rest = &attachment.connections;
             if wish_without(&ended, rest, &migration) == Wish::Abort
                 && migration.state == MigrationState::Open
-                && ended.host == migration.to
                 && is_open_on(rest, &migration.to)
-                && had_every_disk(&migration.to, &ended, rest, &migration)
                 && !self.is_source_writing(&migration).await?
             {
                 migration.may_have_moved = true;
@@ -259,8 +257,10 @@ impl Controller {
 /// one's end takes its disks away.
 fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) -> Wish {
     let siblings = || rest.iter().filter(|it| it.volume == ended.volume);
-    let may_have_moved =
-        migration.may_have_moved || !had_every_disk(&migration.from, ended, rest, migration);
+    let is_at_source = |disk: &Disk| {
+        is_open_on(rest.iter().chain([ended]).filter(|it| it.volume == disk.name), &migration.from)
+    };
+    let may_have_moved = migration.may_have_moved || !migration.disks.iter().all(is_at_source);
     let is_given_up = match may_have_moved {
         true => !is_open_on(rest, &migration.to),
         false => !is_open_on(siblings(), &migration.to),
@@ -274,13 +274,6 @@ fn wish_without(ended: &Connection, rest: &[Connection], migration: &Migration) 
     } else {
         Wish::Look
     }
-}
-
-fn had_every_disk(host: &str, ended: &Connection, rest: &[Connection], of: &Migration) -> bool {
-    let had = |disk: &Disk| {
-        is_open_on(rest.iter().chain([ended]).filter(|it| it.volume == disk.name), host)
-    };
-    of.disks.iter().all(had)
 }
 
 fn is_open_on<'a>(connections: impl IntoIterator<Item = &'a Connection>, host: &str) -> bool {

@@ -375,7 +375,7 @@ pub struct Migration {
     /// What the lead volume's log was last seen to have decided. The log may be further on.
     pub state: baton_api::MigrationState,
     pub begun_ms: u64,
-    /// The destination has had a connection for every disk, and the VM may have gone there unannounced.
+    /// The source was silent when a connection ended, so the VM may have left it unannounced.
     pub may_have_moved: bool,
 }
 

@@ -170,8 +170,7 @@ impl Tables {
             disks: disks.clone(),
             state: if it.is_finished { MigrationState::Finished } else { MigrationState::Open },
             begun_ms: now_ms(),
-            // The logs don't say which connections the destination has had.
-            may_have_moved: true,
+            may_have_moved: false,
         }));
         let labels = disks.iter().map(|disk| &contents.volumes[&disk.id].state.labels);
         let ended = labels.flat_map(|labels| labels.ended_migrations());
