@@ -792,3 +792,4 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | `unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it` | Its VM was idle, so its calls were also those of one that has moved, from which the abort takes its disks ([W40](bug-W40-a-stale-disk-hides-a-move.md)). | Its VM writes, and the demands are the same. A new test has the idle VM, on either host: it keeps its disks, and the unplugged one leaves once the stale connection is gone. | Not yet reviewed. |
+| `a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next` | It got two volumes of one name by a deletion that a rebuild undid. Since the fix of [W17](bug-W17-rebuild-answers.md), that deletion lasts. | An incomplete rebuild gives the name out again. What it demands is the same. | Not yet reviewed |

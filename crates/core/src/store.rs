@@ -58,6 +58,8 @@ pub trait Store {
     ) -> Position;
     /// Erases the volume, if the store has it, and raises its tombstone to `up_to`.
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
+    /// Lowers its tombstone to `up_to`, if that is [`DELETED_TOMBSTONE`].
+    fn undelete(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
     /// Gives all of a volume another id, which the store must lack, and raises the tombstone of
     /// `from` to its replica's id. A restart finds both done, or neither. It copies no data.
     fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position;

@@ -428,6 +428,8 @@ pub enum Command {
     Deleted { after: VolumeId },
     /// To a shard: remember this for a rebuild of the catalog. It erases nothing.
     NoteDeletion(Deletion),
+    /// To a shard: a rebuild has undone this. The replica that it erased had an id up to this one.
+    ForgetDeletion { deletion: Deletion, up_to: ReplicaId },
     /// To a shard: the highest mark that it has seen on each other disk.
     Marks,
     /// To a node, as any of its shards: a page of the salvages that it knows, after this volume's.

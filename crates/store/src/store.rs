@@ -238,6 +238,10 @@ impl<Q: Queue> Store for ShardStore<Q> {
         self.record_and_sync(Change::Remove { volume, up_to })
     }
 
+    fn undelete(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position {
+        self.record_and_sync(Change::Undelete { volume, up_to })
+    }
+
     fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position {
         assert!(
             self.state(from).is_some() && self.state(to).is_none(),

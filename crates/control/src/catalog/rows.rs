@@ -712,6 +712,8 @@ pub struct Rebuilt {
     pub awaited: BTreeSet<NodeId>,
     /// The nodes that have yet to say which volumes they hold, such as those whose drives hung.
     pub unlisted: BTreeSet<NodeId>,
+    /// The nodes that may have tombstones of volumes that a rebuild has brought back.
+    pub behind: BTreeSet<NodeId>,
 }
 
 /// The cluster's version. No row is of a later one.

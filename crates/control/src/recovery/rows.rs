@@ -75,8 +75,10 @@ pub async fn write(
     rewrite.replace(&tables.unfinished).await?;
     let is_complete = contents.missing.is_empty();
     let awaited = if is_complete { BTreeSet::new() } else { surveyed.unheard.clone() };
-    let unlisted = surveyed.roster.unlisted().collect();
-    rewrite.put(&[Rebuilt { report: report.clone(), awaited, unlisted }]).await
+    let unlisted: BTreeSet<_> = surveyed.roster.unlisted().collect();
+    let mut behind = unlisted.clone();
+    behind.extend(surveyed.roster.nodes.keys().filter(|_| surveyed.has_stale_tombstones));
+    rewrite.put(&[Rebuilt { report: report.clone(), awaited, unlisted, behind }]).await
 }
 
 impl Tables {

@@ -7,14 +7,14 @@ use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Contents, Roster, Survey};
 use baton_proto::admin::{Command, Done, Recollection};
 use baton_proto::{DiskId, HostId, Identity, NodeId, Party, RackId, ShardId, State, VolumeId};
-use baton_proto::{Record, Salvaged, SnapshotId};
+use baton_proto::{Generation, Record, Salvaged, SnapshotId};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Node, Volume, VolumeName, is_nameless, name_before_deletion};
-use crate::catalog::rows::{Erased, Release};
+use crate::catalog::rows::{Erased, Rebuilt, Release};
 use crate::failure::Result;
 use crate::members::{Links, Targets};
 
@@ -31,6 +31,8 @@ pub struct Surveyed {
     pub unheard: BTreeSet<NodeId>,
     /// The snapshots that the old catalog or a node knows to be deleted.
     pub erased: BTreeSet<SnapshotId>,
+    /// Some shard has a tombstone of a volume that is in use.
+    pub has_stale_tombstones: bool,
     silent_hosts: BTreeSet<String>,
 }
 
@@ -50,7 +52,15 @@ impl Surveyed {
             _ => None,
         });
         let shards: BTreeSet<_> = shards.chain(running).collect();
-        let asked = shards.iter().map(|&shard| ask_shard(links, shard, &survey));
+        let old_era = catalog.get::<Era>("").await?.unwrap_or_default().number;
+        let behind = catalog.get::<Rebuilt>("").await?.map(|it| it.behind).unwrap_or_default();
+        let era_of = |node| match roster.era_of(node) {
+            // Its mark has caught up before its tombstones, which may be of any era.
+            era if era == old_era && behind.contains(&node) => 0,
+            era => era,
+        };
+        let asked =
+            shards.iter().map(|&shard| ask_shard(links, shard, era_of(shard.node), &survey));
         for (shard, answered) in shards.iter().zip(in_turn(asked.collect()).await) {
             if answered.is_none() {
                 roster.note_silent(shard.node);
@@ -73,22 +83,22 @@ impl Surveyed {
                 erased.insert(id);
             }
         }
-        erased.extend(survey.lock().deleted_snapshots());
-        survey.lock().add_deleted_snapshots(erased.iter().copied());
         let salvaged = catalog.all::<Salvaged>("").await?;
         survey.lock().add_salvaged(salvaged);
         for volume in catalog.all::<Volume>("").await? {
-            survey.lock().add_remembered(volume.id, remembered(&volume));
+            survey.lock().add_remembered(volume.id, remembered(&volume, old_era));
         }
+        let has_stale_tombstones = survey.lock().weigh_tombstones();
+        erased.extend(survey.lock().deleted_snapshots());
+        survey.lock().add_deleted_snapshots(erased.iter().copied());
         let volumes = survey.lock().to_confirm().into_iter();
         in_turn(volumes.map(|(id, shards)| ask_target(targets, id, shards, &survey)).collect())
             .await;
 
-        let era = catalog.get::<Era>("").await?.unwrap_or_default().number.max(roster.era());
-        let contents = survey.into_inner().conclude(&roster, era);
+        let contents = survey.into_inner().conclude(&roster, old_era.max(roster.era()));
         let mut silent_hosts = contents.hosts();
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
-        Ok(Self { roster, contents, unheard, erased, silent_hosts })
+        Ok(Self { roster, contents, unheard, erased, has_stale_tombstones, silent_hosts })
     }
 
     pub fn report(&self) -> api::Rebuild {
@@ -139,7 +149,7 @@ async fn roster(catalog: &Catalog, links: &Links, members: &[Party]) -> Result<R
     Ok(Roster::new(said.into_iter().flatten().collect(), left))
 }
 
-async fn ask_shard(links: &Links, shard: ShardId, survey: &Mutex<Survey>) -> Option<()> {
+async fn ask_shard(links: &Links, shard: ShardId, era: u64, survey: &Mutex<Survey>) -> Option<()> {
     let (party, mut after) = (Party::Shard(shard), VolumeId::default());
     loop {
         let Done::HeldCopies(page) = ask(links, party, Command::HeldCopies { after }).await? else {
@@ -156,7 +166,7 @@ async fn ask_shard(links: &Links, shard: ShardId, survey: &Mutex<Survey>) -> Opt
         };
         let Some(&last) = page.last().filter(|last| **last > after) else { break };
         after = last;
-        survey.lock().add_deleted(page);
+        survey.lock().add_tombstones(era, page);
     }
     if shard.index == 0 {
         ask_salvages(links, party, survey).await?;
@@ -209,10 +219,14 @@ async fn numbered<F: Future>((number, question): (usize, F)) -> (usize, F::Outpu
 }
 
 /// What an old catalog's row says of a volume.
-fn remembered(volume: &Volume) -> State {
+fn remembered(volume: &Volume, era: u64) -> State {
     let founders = volume.placement.shards.map(|it| (it, RackId::default(), DiskId::default()));
     let mut state = State::new(volume.size_blocks, founders);
     state.placement = volume.placement.clone();
+    if volume.attachment.is_some() || volume.highest.0 > era {
+        // It has been in use in that catalog's era.
+        state.ownership.withdraw(Generation(era + 1));
+    }
     state.labels.volume = volume.label(0);
     state.labels.volume.name = name_before_deletion(&volume.name).to_owned();
     state.labels.is_deleted = is_nameless(&volume.name);

@@ -1,19 +1,20 @@
-//! The nodes that could not tell the last rebuild which volumes they hold.
+//! The nodes that could not tell the last rebuild which volumes they hold, or have deleted.
 //!
 //! One whose drives hung was connected throughout, so its mark says nothing when they recover.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::NodeMode;
-use baton_proto::{NodeId, Party};
+use baton_proto::admin::{Command, Deletion, Done};
+use baton_proto::{NodeId, Party, ReplicaId, ShardId, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::leftovers;
-use crate::catalog::rows::{Left, Rebuilt, VolumeName, WRITES_MAX};
+use crate::catalog::rows::{Left, Rebuilt, Volume, VolumeName, WRITES_MAX, is_nameless};
 use crate::controller::Controller;
-use crate::failure::{Failure, Result};
+use crate::failure::{CONTENDED, Failure, Result};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,9 +22,11 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn run(controller: &Controller) {
     loop {
         sleep(INTERVAL).await;
-        let Ok(Some(Rebuilt { unlisted, .. })) = controller.catalog.get("").await else { continue };
+        let Ok(Some(rebuilt)) = controller.catalog.get::<Rebuilt>("").await else { continue };
         // What fails is looked at afresh in the next round.
-        join_all(unlisted.into_iter().map(|node| hear(controller, node))).await;
+        join_all(rebuilt.unlisted.iter().map(|&node| hear(controller, node))).await;
+        let listed = rebuilt.behind.difference(&rebuilt.unlisted).copied();
+        drop(clear_tombstones(controller, listed.collect()).await);
     }
 }
 
@@ -60,4 +63,82 @@ async fn hear(controller: &Controller, id: NodeId) -> Result<()> {
     rebuilt.unlisted.remove(&id);
     transaction.put(&rebuilt);
     Ok(transaction.commit().await?)
+}
+
+/// A volume is back if only absent nodes knew of its deletion, and may be in use. Its tombstones must
+/// go, or they would keep its replicas off those shards, and the next rebuild would erase it.
+async fn clear_tombstones(controller: &Controller, mut nodes: Vec<NodeId>) -> Result<()> {
+    let roster = controller.fleet.roster();
+    let shards = |id| roster.nodes.get(&id).into_iter().flat_map(|node| node.running_shards());
+    nodes.retain(|&id| shards(id).all(|it| controller.links.is_responsive(Party::Shard(it))));
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    let mut transaction = controller.catalog.transaction();
+    let Some(mut rebuilt) = transaction.get::<Rebuilt>("").await? else { return Ok(()) };
+    let names = controller.catalog.all::<VolumeName>("").await?;
+    let live: HashMap<_, _> = names.iter().filter(|it| !it.deleted).map(|it| (it.id, it)).collect();
+    let clear = async |shard| -> Result<()> {
+        for deletion in deletions(controller, shard).await? {
+            if let Deletion::Volume(id) | Deletion::Name(id) = deletion
+                && let Some(row) = live.get(&id)
+                && !(deletion == Deletion::Name(id) && is_nameless(&row.name))
+            {
+                forget(controller, shard, deletion, row).await?;
+            }
+        }
+        Ok(())
+    };
+    let count = rebuilt.behind.len();
+    let cleared = nodes.iter().map(|&id| try_join_all(shards(id).map(&clear).collect::<Vec<_>>()));
+    for (node, result) in nodes.iter().zip(join_all(cleared.collect::<Vec<_>>()).await) {
+        if result.is_ok() {
+            rebuilt.behind.remove(node);
+        }
+    }
+    if rebuilt.behind.len() < count {
+        transaction.put(&rebuilt);
+        transaction.commit().await?;
+    }
+    Ok(())
+}
+
+async fn deletions(controller: &Controller, shard: ShardId) -> Result<Vec<Deletion>> {
+    let mut all = Vec::<VolumeId>::new();
+    loop {
+        let after = all.last().copied().unwrap_or_default();
+        match controller
+            .links
+            .command_if_alive(Party::Shard(shard), Command::Deleted { after })
+            .await
+        {
+            Some(Ok(Done::Volumes(page))) if page.last() > Some(&after) => all.extend(page),
+            Some(Ok(Done::Volumes(_))) => return Ok(all.into_iter().map(Deletion::of).collect()),
+            _ => return Err(Failure::Silent(shard.to_string())),
+        }
+    }
+}
+
+/// A deletion is in the catalog before any shard has it. So one is undone if its volume's row is there
+/// after the tombstone has been seen.
+async fn forget(
+    controller: &Controller,
+    shard: ShardId,
+    deletion: Deletion,
+    row: &VolumeName,
+) -> Result<()> {
+    let volume = controller.catalog.get::<Volume>(&row.name).await?;
+    let volume = volume.filter(|volume| volume.id == row.id).ok_or(CONTENDED)?;
+    let up_to = match deletion {
+        Deletion::Volume(_) => {
+            controller.targets.describe(&volume).await?.description.state.last_member
+        }
+        _ => ReplicaId::default(),
+    };
+    tracing::warn!(%shard, volume = volume.name, "it had been deleted, and a rebuild brought it back");
+    let command = Command::ForgetDeletion { deletion, up_to };
+    match controller.links.command_if_alive(Party::Shard(shard), command).await {
+        Some(Ok(_)) => Ok(()),
+        _ => Err(Failure::Silent(shard.to_string())),
+    }
 }

@@ -96,6 +96,9 @@ impl<S: Store + 'static> Shard<S> {
             Command::NoteDeletion(deletion) => {
                 self.cx.store.remove(deletion.tombstone(), DELETED_TOMBSTONE);
             }
+            Command::ForgetDeletion { deletion, up_to } => {
+                self.cx.store.undelete(deletion.tombstone(), up_to);
+            }
             Command::Deleted { after } => {
                 return Ok(Done::Volumes(self.cx.store.deleted(after, LIST_MAX)));
             }

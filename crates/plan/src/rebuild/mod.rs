@@ -42,6 +42,8 @@ pub struct Survey {
     volumes: BTreeMap<VolumeId, Found>,
     /// As an old catalog has them.
     remembered: BTreeMap<VolumeId, State>,
+    /// The shards', until they are weighed. Each has an era in or before which it was written.
+    tombstones: BTreeMap<VolumeId, u64>,
     deleted: BTreeSet<VolumeId>,
     /// Those that are deleted but held, whatever their logs say.
     nameless: BTreeSet<VolumeId>,
@@ -127,7 +129,34 @@ impl Survey {
         self.remembered.insert(volume, state);
     }
 
-    /// By a shard's tombstone, or by the catalog's. A deletion is final, so any one will do.
+    /// A shard's, whose node knows of no era after this one.
+    pub fn add_tombstones(&mut self, era: u64, tombstones: Vec<VolumeId>) {
+        for tombstone in tombstones {
+            let latest = self.tombstones.entry(tombstone).or_default();
+            *latest = era.max(*latest);
+        }
+    }
+
+    /// Takes in the shards' tombstones, after all copies and the old catalog. Any one will do, unless
+    /// a rebuild that missed it has brought its volume back, and that has been used since. Returns
+    /// whether there is such a one.
+    pub fn weigh_tombstones(&mut self) -> bool {
+        let mut tombstones = std::mem::take(&mut self.tombstones);
+        let count = tombstones.len();
+        tombstones.retain(|&tombstone, era| {
+            let (Deletion::Volume(id) | Deletion::Name(id)) = Deletion::of(tombstone) else {
+                return true;
+            };
+            let found = self.volumes.get(&id).map(|found| &found.state);
+            let mut states = found.into_iter().chain(self.remembered.get(&id));
+            states.all(|state| highest_given(state) <= era.saturating_add(ERA_LEAP))
+        });
+        let is_any_undone = tombstones.len() < count;
+        self.add_deleted(tombstones.into_keys());
+        is_any_undone
+    }
+
+    /// By tombstones that are final, as the catalog's are.
     pub fn add_deleted(&mut self, tombstones: impl IntoIterator<Item = VolumeId>) {
         for tombstone in tombstones {
             match Deletion::of(tombstone) {
@@ -287,16 +316,9 @@ impl Survey {
         })
     }
 
-    /// Only of the numbers that controllers have given out. A host can make up a snapshot's id.
     fn highest_number(&self) -> u64 {
-        let of_state = |state: &State| {
-            let pins = state.snapshots.pins().iter().map(|pin| pin.generation.0);
-            let labelled =
-                state.snapshots.kept().iter().filter_map(|it| state.labels.snapshot(it.id));
-            pins.chain(labelled.map(|it| it.id.0)).fold(state.ownership.highest.0, Ord::max)
-        };
         let ids = self.volumes.keys().chain(self.remembered.keys()).chain(&self.deleted);
-        let numbers = self.volumes.values().map(|found| of_state(&found.state));
+        let numbers = self.volumes.values().map(|found| highest_given(&found.state));
         ids.map(|id| id.0).chain(numbers).max().unwrap_or(0)
     }
 
@@ -407,6 +429,13 @@ impl Sockets<'_> {
         let export = exports.iter().find(|export| export.generation == generation);
         export.map_or(Socket::NotExported, |export| Socket::At(export.socket.clone()))
     }
+}
+
+/// Only of the numbers that controllers have given out. A host can make up a snapshot's id.
+fn highest_given(state: &State) -> u64 {
+    let pins = state.snapshots.pins().iter().map(|pin| pin.generation.0);
+    let labelled = state.snapshots.kept().iter().filter_map(|it| state.labels.snapshot(it.id));
+    pins.chain(labelled.map(|it| it.id.0)).fold(state.ownership.highest.0, Ord::max)
 }
 
 /// The name is cut short if there is no room for both.

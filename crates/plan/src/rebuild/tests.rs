@@ -148,6 +148,24 @@ fn one_tombstone_outweighs_a_majority_of_leftovers_and_its_id_is_not_reused() {
 }
 
 #[test]
+fn a_tombstone_counts_unless_its_volume_has_been_used_in_a_later_era() {
+    let (id, era) = (VolumeId(1), ERA_LEAP + 5);
+    let used = |generation| log("a", own(grant(generation, "h1", 0, None)));
+    for tombstone in [Deletion::Volume(id), Deletion::Name(id)].map(Deletion::tombstone) {
+        let is_live = |state: State, eras: &[u64]| {
+            let mut survey = survey(&[state]);
+            eras.iter().for_each(|&era| survey.add_tombstones(era, vec![tombstone]));
+            let is_undone = survey.weigh_tombstones();
+            let is_live = conclude(survey).volumes.values().any(|it| !it.state.labels.is_deleted);
+            assert_eq!(is_undone, is_live);
+            is_live
+        };
+        assert!(is_live(used(era + 1), &[0]) && is_live(log("a", take(era + 1, Some("s"))), &[0]));
+        assert!(!is_live(used(4), &[0]) && !is_live(used(era + 1), &[era, 0]));
+    }
+}
+
+#[test]
 fn of_two_with_one_name_the_earlier_is_renamed_kept_and_detached() {
     let later = log("disk", take(20, Some("daily")));
     let mut earlier =

@@ -99,6 +99,11 @@ pub enum Change {
     },
     /// The cold log goes on in this slab.
     ColdSegment(Address, Slab),
+    /// A deletion's tombstone is lowered to this.
+    Undelete {
+        volume: VolumeId,
+        up_to: ReplicaId,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

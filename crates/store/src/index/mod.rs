@@ -112,6 +112,9 @@ impl Index {
                 it.install(*state, changed, garbage);
             })?,
             Change::Remove { volume, up_to } => self.remove(volume, up_to)?.into_garbage(garbage),
+            Change::Undelete { volume, up_to } => {
+                *self.tombstones.get_mut(&volume).filter(|it| **it == DELETED_TOMBSTONE)? = up_to;
+            }
             Change::Rename { from, to } => {
                 let volume = self.remove(from, self.get(from)?.replica().vote.me)?;
                 self.insert(to, volume);
