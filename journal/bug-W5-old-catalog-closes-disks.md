@@ -27,3 +27,4 @@ An export that is over stays open, and fenced, while its volumes have no majorit
 
 A reviewer looked for false alarms. None stopped 11,000 random steps among kills and removals. The rest is by reading. A shard lists the same volumes to the audit as to a rebuild, so one rebuild ends an alarm. A grant's row outlives its release in a detach, an abort and a finish, so a host can raise none.
 One remains, and is the cost above: a node that returns with a leftover of a deleted volume, whose tombstones were all gone when the catalog was lost. The rebuild then brings that volume back (W17).
+No fix is possible there. With the catalog and every tombstone gone, such a leftover is in every byte like the last copy of a volume that was never deleted, and that must not be erased.
