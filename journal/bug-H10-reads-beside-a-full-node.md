@@ -29,4 +29,4 @@ Beside a full follower, a target that takes over 3 s is replaced, and writes may
 
 ## Review
 
-Not yet reviewed.
+A tester reran the operator's script, which passed, as it does on the build just before this fix. A random run of 6,500 steps, in which one node kept filling up while the nodes were away by turns, had no hang and no wrong byte. No break.

@@ -24,4 +24,4 @@ A node's shards may stand still for 250 ms, once, if none of its labels can be w
 
 ## Review
 
-Not yet reviewed.
+A tester reran the four first cases with a next build (full data folders, full system disks, a drive that has just hung, a controller's full disk). All pass.

@@ -33,4 +33,5 @@ A new message, `WantsDirectory`. A host that has searched keeps a connection to 
 
 ## Review
 
-Not yet reviewed.
+A tester reran the outside check's `former-owner` and `owner-restarts-after-moves`, which pass. They then let a restarted agent search with no controller while only the two replicas from before a salvage were up, and had a target.
+Its writes, reads and a snapshot's reads waited, with no error and no stale data, and went on once the real replicas were back. Nothing was found. Hostile directories were judged by reading only.

@@ -26,4 +26,4 @@ A busy shard keeps two more slabs allocated, which is 16 MiB. A node that is bou
 
 ## Review
 
-Not yet reviewed.
+A tester gave each drive a small file system, and had another program fill them ten times under heavy writes, with one shard and drive and with two, and once each restarted the full nodes. Of 62,000 writes 238 got ENOSPC, none waited more than 1.2 s, and each deletion and trim worked. The exact burst that showed the bug was not staged, nor a file system that refuses room which it reports as free. No break.

@@ -32,4 +32,4 @@ A store must read to make room in its log, so such a drive stops taking writes i
 
 ## Review
 
-Not yet reviewed.
+A tester held the reads of the target's drive for good, on real nodes: alone, with a follower dead, with a follower's reads held or failing too, and with flushes of 0.3 s everywhere. With up to 64 reads in flight, of up to 1 MiB, none waited more than 2.4 s and all were right. With a follower dead, the old binary gave no answer in 25 s. A new clone and a reverted volume were served too. The rule for a stuck log was only read. No break.

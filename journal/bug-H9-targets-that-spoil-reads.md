@@ -31,4 +31,4 @@ The target stays on its bad drive, and the node is not marked as sick.
 
 ## Review
 
-Not yet reviewed.
+A tester ran real nodes whose drives failed half of their reads: the target's, two beside a laggard, and all three. Reads of a plain volume took 0.2 s at most, and were right. By reading, a member that is stale, in another epoch or has a gap gives nothing. **A sibling was found, H33:** with all three drives so, reads of a clone or a reverted volume hang, as they did before, since a lender gives all of an extent or none. Also as before: if all three drives return wrong bits in half of their reads for a few seconds, some blocks fail two reads on each and stay lost after the drives recover. With two such drives no read failed.

@@ -26,4 +26,5 @@ A new message, and a new field in the directory's file. Once anyone has been rev
 
 ## Review
 
-Not yet reviewed.
+A tester let a node miss a revocation, and return with no controller. It met the revoked node first, and one honest peer 5 s later. It then closed the revoked node's connections and served I/O, also when a replacement of the authority had begun while it was away.
+With no revocation those connections stayed. Forged lists and the flood were judged by reading only. The signer is not checked against the revocations, but a controller's thief has the authority's key anyway, until that is replaced. Nothing was found.

@@ -26,4 +26,4 @@ That of W21.
 
 ## Review
 
-A reviewer of the first try found no wrong byte in 1,600 seeds of `three_replicas.rs`. The whole is not yet reviewed.
+A reviewer of the first try found no wrong byte in 1,600 seeds of `three_replicas.rs`. A tester read the rule against gaps, fills, reverts, lost pages and patches that are ahead, and found no trim that is wrongly skipped. On real nodes, 65 snapshots and trims of an empty 8 GiB volume added no memory. Nine random runs, 69,000 steps in all with more than half of the changes being trims, under laggards, reboots, wipes, rot and lost drives, had no wrong byte or hole. By reading, trims of part of an extent that is unfilled or has a gap are still recorded after each snapshot. No break.

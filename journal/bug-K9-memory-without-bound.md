@@ -26,3 +26,6 @@ Clients that stop half-way through long requests can hold up their own VM's othe
 
 By reading only, of the frames' limits and the agent's count, and not of block status. No way past the bounds was found. The client that was kept waiting could be the stopped one itself: a hypervisor that stalled for 3 s, with 64 MiB of replies unread and one more request sent, was closed.
 Now a client is closed only while *another* connection waits for the memory (`a_client_that_stalls_with_long_replies_unread…`; not yet reviewed). That may still be another disk of the same stalled hypervisor, which the agent can't tell. QEMU then reconnects.
+
+A tester stalled NBD clients on a real agent. Beside 24 with long replies unread, the agent held 146 MiB, another VM was not slowed, and the same VM's other disk was served within 4 s. Beside two half-sent writes it waited 3 s.
+Nothing was found. The lone client that they stalled was not closed, but may not have filled the memory, so that case rests on reading and on the repo's test.

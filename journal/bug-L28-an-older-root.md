@@ -29,4 +29,4 @@ On a node of two drives, two bad places of one root on either drive now need a w
 
 ## Review
 
-Not yet reviewed.
+A tester read the change, and ran two cases on real nodes. In the first, one place of the root took no writes on all three nodes at once, the power failed, and another place could not be read: nothing was lost in any of the six pairs, where the old binary did not come back. In the second, 24 patterns of garbage were put in a stopped node's header, with one drive and two: each time the node became whole by itself, and then served as one of two. Two spoiled places of a shard that was never used also make a start ask for a write-off. A root that is lost in a detour was not staged. No break.

@@ -22,4 +22,6 @@ The directory's format has changed. A controller whose folder has no label reads
 
 ## Review
 
-Not yet reviewed.
+After finalising, a tester put back or removed the `baton.toml` of a node, a host and a controller, and started the older build. The node and the controller refused to start, and the host could reach nobody. The newer build then served the data, and mended each label.
+A cluster whose folders had all lost their labels came back whole. Of 120 kills during a first start, 43 left files with no label, and each next start worked. Nothing was found.
+L29's refusal of a log (here the drives' labels came first) and L30 were judged by reading only, and L31's histories were not reviewed.

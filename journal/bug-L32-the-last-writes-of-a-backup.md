@@ -18,8 +18,9 @@ The file is read back by a new process before it gets its name. A qcow2 export i
 
 ## Cost
 
-A qcow2 export reads the volume's data twice, and the image once. A backup asks for the snapshot's block status once more.
+A qcow2 export reads the volume's data twice, and the image once. A backup asks for the snapshot's block status once more. For an almost empty volume of 4 TiB, on a busy machine, a backup went from 0.6 s to 8 s, and a qcow2 export from 1.6 s to 7 s.
 
 ## Review
 
-Not yet reviewed.
+A tester reran both first cases, which pass. Exports and chains of three backups, of volumes from 4 KiB to 4 TiB with odd sizes, trims and written zeros, all succeeded and restored rightly, so the new checks refused nothing good.
+The cost grows with a volume's size, and not only with its data: for an almost empty one of 4 TiB, on a busy machine, a backup went from 0.6 s to 8 s, and a qcow2 export from 1.6 s to 7 s.

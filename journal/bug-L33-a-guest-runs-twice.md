@@ -33,4 +33,6 @@ A longer blackout: one command for QEMU, and for libvirt the source's clearing u
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first cases, with `-S` for QEMU: 5 runs of QEMU's recipe and those for libvirt were clean. They then reset one connection at 12 points of libvirt's protocol, with and without `--p2p`, under a real guest. None lost a write. Two things were found.
+If the source goes on, and its guest then ends while the script can't reach it, the script resumes the stale copy and exits with 0: synced writes were overwritten in 3 of 3 (L42).
+And one lost Confirm now leaves the guest paused at both ends, with exit 3, where it used to run on (T14). Post-copy and Nova were not tried.

@@ -22,4 +22,4 @@ Two more calls. A backup fails if its earlier snapshot is deleted in the moment 
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, which is now refused, and read the change. Nothing was found.

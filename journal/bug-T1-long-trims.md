@@ -25,4 +25,4 @@ Every budget counted bytes, and such a request has almost none. So a shard took 
 
 ## Review
 
-Not yet reviewed.
+A tester kept 1,000 requests of 1 GiB in flight on a volume with 100 layers in every extent: trims, then block status, then `since`. A neighbour on the same shard waited 0.83 s, 0.03 s and 0.03 s at most, on a busy machine, and its target was the same afterwards. No break.

@@ -29,4 +29,5 @@ Memory. A disk that is stuck or limited may hold up to 16 MiB outside the window
 
 ## Review
 
-Not yet reviewed.
+A tester ran small writes beside 12 disks that held writes of 64 KiB to 32 MiB, first for their limits and then for a majority. They took at most 0.2 s, against 0.1 s alone. The agent held 220 to 240 MiB,
+and the writes that had waited for a majority all landed when it was back. Nothing was found. The held switch was judged by reading only.

@@ -41,4 +41,4 @@ Three cases still cost all of an extent. The review found the first two, and the
 The tests are `a_bad_block_from_a_gap_costs_no_other_though_the_unreadable_page_is_later` and those after it, in `unreadable_maps.rs`. They fail without the fix. The lender's is of the store alone.
 This work found [W29](bug-W29-an-earlier-version-beside-a-kept-page.md).
 
-Not yet reviewed.
+A tester read the merge and the lender. On real nodes, one or two could not read their pages while the others had bad blocks of their own and were cut off by turns, under snapshots, clones, reverts and trims: 16,000 steps had no wrong byte and no EIO. Each fault lasted under 10 s, so blocks that are bad on every replica, and the taking off of a mark, were checked only by reading. No break.

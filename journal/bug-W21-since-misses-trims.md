@@ -25,4 +25,4 @@ The format of a volume's state, which grows by up to 4 KiB. After more than 256 
 
 ## Review
 
-Not yet reviewed.
+A tester made 128 snapshots of a 64 GiB volume with thousands of scattered trims, with a node away for some and a restart of all. Then 75 snapshots were deleted and each node was wiped in turn. In 42 exports `since` marked every block that was written or trimmed. The random runs for K8 demanded the same. No break.

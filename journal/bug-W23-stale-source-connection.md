@@ -29,4 +29,5 @@ A migration's row has a new field.
 
 ## Review
 
-A tester broke the second fix, which watched only if the destination had had every disk: that is [W40](bug-W40-a-stale-disk-hides-a-move.md).
+A tester ran 691 random stories of Nova's calls against the connections API, with any deletion lost, also all of a host's, and with deletions side by side. In two a VM lost its disks, by one cause:
+a stale connection keeps an unplugged disk in the attachment, the next destination never has "every disk", and so the source is not watched ([W40](bug-W40-a-stale-disk-hides-a-move.md)). In the rest every volume came free in the end. Cinder itself was not run.

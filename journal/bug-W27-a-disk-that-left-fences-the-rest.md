@@ -26,4 +26,5 @@ A new record, `AskIfFinished`, and its outcome. A switch that waits adds one ent
 
 ## Review
 
-Not yet reviewed.
+A tester reran the five first cases, which pass. They then tried for the opposite fault: a destination whose migration was aborted, or whose VM had moved on, restarts with no controller, after the first disk or another was deleted or given to six other owners.
+It got EPERM in all 8 cases, and the owner could still write. A rightful owner whose first disk had left could write within 3 s. Nothing was found. A disk that left and was then salvaged was not tried.

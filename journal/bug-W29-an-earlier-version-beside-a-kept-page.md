@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester looked, by reading, for other ways in which an earlier version could override the page: a patch in several parts, a source that leaves out what it can't read, a fill, and zeros whose versions differ between replicas. Each is withheld or harmless. The runs for W15 deleted snapshots beside unreadable pages and lagging replicas, and had no wrong byte. No break.

@@ -22,4 +22,5 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester reran both first cases, which pass. In the 12 single resets each exit code said where the guest was. One reset, of the answer to Perform, gives 1 with the guest left paused at the source, as it did before (see T14).
+By reading only: a second Ctrl-C during the loop's `sleep` ends the script with 130, and nothing settled.

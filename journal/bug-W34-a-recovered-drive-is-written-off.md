@@ -22,4 +22,4 @@ Another node's write-off may wait half a second longer.
 
 ## Review
 
-Not yet reviewed.
+A tester failed one drive of every node for 14 s, five times, and brought them back from 0 to 160 ms apart. Every node had asked for a write-off each time, and no drive was written off. By reading, a probation always ends once the drive works. No break.

@@ -717,7 +717,7 @@ This is for [the fix of K8](bug-K8-trims-of-an-empty-volume.md). No limit, workl
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The stand-in for other replicas in `everything.rs` | It chose a patch's blocks as the store used to. | It adds the zeros between gaps, as the store does. Reads are judged as before. | As strict, by reading: it makes patches, and judges nothing. `three_replicas.rs` checks those of the store. |
-| The store's `model.rs` | It gave a trim's version to every block of a known extent. | A block that is zeros keeps its version, unless its extent has a gap or goes whole. Bytes are judged as before. | Not yet reviewed. |
+| The store's `model.rs` | It gave a trim's version to every block of a known extent. | A block that is zeros keeps its version, unless its extent has a gap or goes whole. Bytes are judged as before. | As strict, by reading. It still predicts each block's version exactly, by the new rule, and its bytes as before. The tests of snapshots beside it became stricter: they no longer excuse an unmarked trim. |
 
 ## The name of a Cinder VM's attachment
 
@@ -752,25 +752,25 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained` | It needs the second drive to keep an old root. But its failed writes landed by chance, and its seed happened to lose them. With one more place, they landed. | Those writes never land. The demand is the same. | Not yet reviewed |
-| `an_answer_from_before_a_forgotten_acknowledgement_was_counted_is_not_relied_on` | It gave a write 93 ms after the end of a cut, where the simulated TCP waits for up to 200 ms, by chance. So any change that moved the dice could fail it. | The path holds everything back for the same 150 ms, with no chance wait. All limits and demands are the same. | Not yet reviewed |
+| `a_root_counts_for_nothing_on_a_drive_that_the_other_still_takes_for_drained` | It needs the second drive to keep an old root. But its failed writes landed by chance, and its seed happened to lose them. With one more place, they landed. | Those writes never land. The demand is the same. | As strict, by reading. One line makes certain what the story assumes, that the second drive keeps its old root. The steps and the assertion are the same. |
+| `an_answer_from_before_a_forgotten_acknowledgement_was_counted_is_not_relied_on` | It gave a write 93 ms after the end of a cut, where the simulated TCP waits for up to 200 ms, by chance. So any change that moved the dice could fail it. | The path holds everything back for the same 150 ms, with no chance wait. All limits and demands are the same. | As strict, by running. It passes as it is. With the second round of questions taken out of `doubt.rs`, it fails with FreshReads: an acknowledged write is lost. So it still catches its bug. |
 ## Signed revocations
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_revoked_node_cannot_keep_out_the_peers_that_come_late…`, and `with_no_controller_a_returning_node_takes_its_peers_word…` | The honest peers were given the revocation by a direct call, which leaves them no [proof](bug-K15-accusations-of-a-revoked-node.md) to show. | A controller tells them, and is gone before they dial. The faults and the demands are the same. | Not yet reviewed. |
+| `a_revoked_node_cannot_keep_out_the_peers_that_come_late…`, and `with_no_controller_a_returning_node_takes_its_peers_word…` | The honest peers were given the revocation by a direct call, which leaves them no [proof](bug-K15-accusations-of-a-revoked-node.md) to show. | A controller tells them, and is gone before they dial. The faults and the demands are the same. | As strict as before, by a tester's reading of the diff. The faults, limits and assertions are unchanged, and the controller is gone before the peers dial. Their liar still uses the old message, which is now simply dropped. Lies in the new one are covered by `one_peer_that_knows_outweighs_any_number…`. |
 ## Waits and refusals while faults last
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's judge of P4 | No wait was judged until all was healed, but beside one node that was off. | A quarter of the runs then get one or two of 22 faults, for good. Each read and write must be answered within 10 s, if all of its VM's volumes have two working nodes that reach each other, and the hosts reach one. The load is light, and loss is at most 10%. A node whose drive holds its reads counts as working until its log has waited for a second. It found [H32](bug-H32-drives-that-hold-reads.md). | Not yet reviewed |
-| The simulator's judge of EIO | While reads failed for long, it excused EIO on every volume, from 6 s on. | Each refusal that a target sends must also be of a read with a block that no running member could supply while it waited. And none may come until 30 s after a drive first failed, unless some clock has run fast. | Not yet reviewed |
+| The simulator's judge of P4 | No wait was judged until all was healed, but beside one node that was off. | A quarter of the runs then get one or two of 22 faults, for good. Each read and write must be answered within 10 s, if all of its VM's volumes have two working nodes that reach each other, and the hosts reach one. The load is light, and loss is at most 10%. A node whose drive holds its reads counts as working until its log has waited for a second. It found [H32](bug-H32-drives-that-hold-reads.md). | Stricter, by reading. It adds a drill after all else has been judged, with dice of its own, and takes no check away. It does not judge a node's majority once a drive that holds its reads has stalled that node's log for a second, nor deep queues or large requests. |
+| The simulator's judge of EIO | While reads failed for long, it excused EIO on every volume, from 6 s on. | Each refusal that a target sends must also be of a read with a block that no running member could supply while it waited. And none may come until 30 s after a drive first failed, unless some clock has run fast. | Stricter, by reading. It only adds demands. A member whose drive fails any share of its reads, or that has any gap in the extent, counts as able to supply nothing. So it would not see EIO from drives that are merely flaky, once 30 s have passed. |
 
 ## Reads on full nodes
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Not yet reviewed. |
+| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Stricter, by reading. Both excuses for ENOSPC on a read are gone, and nothing was added in their place. |
 
 ## Deletions
 
