@@ -17,6 +17,7 @@ That is safe because each record of a store states its version, and a start now 
 ## Tests
 
 `finalising_stops_no_writes_on_nodes_whose_system_disks_are_full` and `finalising_cuts_off_neither_a_node_with_a_hung_drive…` in `upgrade.rs`, and `the_version_rises_while_a_label_hangs…` in `daemon`.
+The review's own cases name versions 17 and 18. They pass with those numbers raised by one.
 
 ## Cost
 

@@ -39,4 +39,6 @@ A rebuild with every node present no longer stops for an exported volume that th
 
 ## Review
 
-By reading only, of the screen and the tags that a host owes. A second answer, or one to no call, is dropped, and each kind of answer has its bound. Nothing was found. The table was not checked against every message.
+By reading only, of the screen and the tags that a host owes. A second answer, or one to no call, is dropped, and each kind of answer has its bound. Nothing was found.
+A second reading checked the table against each of a host's messages and requests, and followed their numbers into the counters and a rebuild. It found no sibling of K10 or K5.
+One line is too strong: `Locate` and `Inquire` need no grant, so any host can learn where a volume's replicas are.
