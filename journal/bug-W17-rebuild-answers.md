@@ -19,6 +19,8 @@ A deletion is confirmed once a majority of its volume's nodes have it. Failing t
 With no node in reach the call gets 503. Its commit leaves a row, by which a repeat or the reconciler goes on. That also covers a lost answer, which has no test of its own.
 What no fix can keep is a deletion whose catalog and tombstones are all lost, or away for the rebuild.
 
+**That part is open.** With three nodes, one may be all that heard. Left to try: confirm a deletion only once nodes of two racks have it. Expected to fail: `a_deletion_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild`.
+
 ## Tests
 
 `a_connection_is_not_answered_with_an_empty_path…`, `a_connection_that_was_never_answered…`, `a_rebuild_that_misses_a_volume…` and `a_rebuild_is_not_answered_with_the_result…`. For deletions: `a_deleted_volume_stays_deleted_through_a_rebuild`, which was [replaced](replaced-tests.md), `deletions_that_their_own_nodes_missed…` and `a_deletion_is_not_confirmed_while…`.
