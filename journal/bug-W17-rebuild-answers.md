@@ -17,6 +17,7 @@ Snapshots that stayed unlisted after a salvage are L24's.
 
 A deletion is confirmed once a majority of its volume's nodes have it. Failing that, every node in reach is given a tombstone, and one is enough. So a volume or a snapshot whose own nodes are lost can still be deleted.
 With no node in reach the call gets 503. Its commit leaves a row, by which a repeat or the reconciler goes on. That also covers a lost answer, which has no test of its own.
+The command line and the Cinder driver repeat the call even if they no longer find the name. The first fix left that out, as its author saw.
 What no fix can keep is a deletion whose catalog and tombstones are all lost, or away for the rebuild.
 
 **That part is open.** With three nodes, one may be all that heard. Left to try: confirm a deletion only once nodes of two racks have it. Expected to fail: `a_deletion_that_only_an_absent_node_has_heard_of_outlasts_a_rebuild`.

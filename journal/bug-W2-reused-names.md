@@ -14,7 +14,7 @@ A repeat was told by names alone. And a rebuild dropped the old catalog's record
 A call is a repeat only if each name in it stands for the same id as before, or for nothing. Otherwise it gets 409 `exists`. Attachments now have an id for that, and a clone keeps its snapshot's, in its label too.
 A rebuild honours the old catalog's deletions.
 
-If the catalog is lost outright, a deletion that no log had is still undone, which is W17. A call for a snapshot that a rebuild has recovered therefore passes for a repeat only until that is half an hour old.
+If the catalog is lost outright, a deletion that no node had heard of is still undone, though since W17's fix it was not confirmed either. A call for a snapshot that a rebuild has recovered therefore passes for a repeat only until that is half an hour old.
 
 ## Tests
 

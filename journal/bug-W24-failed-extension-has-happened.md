@@ -23,3 +23,5 @@ One more call after a failure.
 ## Review
 
 By reading only. The id is compared too, so another volume of that name doesn't pass. If the call timed out and its commit lands after the driver has asked, Cinder still reports an error for an extension that happens. That was not run.
+Since [W26](bug-W26-a-growth-that-half-happened.md) the driver also succeeds for a growth that is only recorded, which covers a late commit to the volume's log. What is left is a commit to the catalog that lands after the driver's last try and its question.
+That is an outcome that nobody knows yet, for which Cinder has only an error. Extending again mends it.

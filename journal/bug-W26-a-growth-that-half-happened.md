@@ -17,7 +17,7 @@ For the few seconds between the log's commit and the catalog's, a snapshot has t
 
 ## Tests
 
-`a_growth_that_got_no_answer_reaches_the_exports…`.
+`a_growth_that_got_no_answer_reaches_the_exports…`, and Cinder's `…after_an_extension_without_a_majority`.
 
 ## Cost
 

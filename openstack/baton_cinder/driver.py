@@ -82,6 +82,13 @@ class BatonDriver(driver.VolumeDriver):
         self._delete_snapshot(_origin(volume))
         if found:
             self._client.call("DELETE", f"volumes/{volume.name}?{self._release(volume, found)}")
+            return
+        try:
+            # No volume has id 0, so this only confirms an earlier deletion that got no answer.
+            self._client.call("DELETE", f"volumes/{volume.name}?if_id=0")
+        except BatonError as error:
+            if error.reason != "changed":
+                raise
 
     def extend_volume(self, volume, new_size):
         path, size_bytes = f"volumes/{volume.name}", new_size * units.Gi

@@ -88,6 +88,14 @@ pub fn if_found<T>(looked_up: Result<T, baton_api::Error>) -> Result<Option<T>, 
     }
 }
 
+/// For a deletion of id 0, which nothing has. That only confirms an earlier deletion of the name.
+pub fn unless_changed(answer: Result<(), baton_api::Error>) -> Result<(), Error> {
+    match answer {
+        Err(error) if error.code() == Some(baton_api::Code::Changed) => Ok(()),
+        answer => Ok(answer?),
+    }
+}
+
 pub fn runtime() -> Result<Runtime, Error> {
     Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
 }

@@ -1,11 +1,11 @@
 //! `baton snapshot`
 
-use baton_api::{Client, Snapshot, SnapshotDisk, SnapshotExport};
+use baton_api::{Client, Meant, Snapshot, SnapshotDisk, SnapshotExport};
 
 use crate::backup::Backup;
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
-use crate::remote::{Remote, if_found};
+use crate::remote::{Remote, if_found, unless_changed};
 use crate::size;
 
 const EXAMPLES: &str = "\
@@ -90,8 +90,9 @@ impl Verb {
             Self::List => out.list(api.all::<Snapshot>().await?),
             Self::Show { name } => out.show(&api.snapshot(&name).await?, describe),
             Self::Delete { name } => {
-                if let Some(snapshot) = if_found(api.snapshot(&name).await)? {
-                    api.meaning(snapshot.meant()).delete_snapshot(&name).await?;
+                match if_found(api.snapshot(&name).await)? {
+                    Some(snapshot) => api.meaning(snapshot.meant()).delete_snapshot(&name).await?,
+                    None => unless_changed(api.meaning(Meant::id(0)).delete_snapshot(&name).await)?,
                 }
                 out.done(format!("{name} is deleted"))
             }

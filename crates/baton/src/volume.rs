@@ -5,7 +5,7 @@ use baton_api::{Meant, Origin, VolumeChange, VolumeCopy};
 
 use crate::error::Error;
 use crate::output::{Output, Row, fields, or_dash, table};
-use crate::remote::{Remote, if_found};
+use crate::remote::{Remote, if_found, unless_changed};
 use crate::{image, size};
 
 const EXAMPLES: &str = "\
@@ -170,8 +170,9 @@ impl Verb {
             Self::List => out.list(api.all::<Volume>().await?),
             Self::Show { name } => out.show(&api.volume(&name).await?, describe),
             Self::Delete { name } => {
-                if let Some(volume) = if_found(api.volume(&name).await)? {
-                    api.meaning(volume.meant()).delete_volume(&name).await?;
+                match if_found(api.volume(&name).await)? {
+                    Some(volume) => api.meaning(volume.meant()).delete_volume(&name).await?,
+                    None => unless_changed(api.meaning(Meant::id(0)).delete_volume(&name).await)?,
                 }
                 out.done(format!("{name} is deleted"))
             }

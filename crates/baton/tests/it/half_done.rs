@@ -187,6 +187,9 @@ fn a_deletion_is_not_confirmed_while_only_the_catalog_has_it() {
     for path in paths.iter().chain(&paths) {
         assert_eq!(api.send("DELETE", path, "").status, 503, "{path}");
     }
+    for command in ["volume delete plain", "snapshot delete gone"] {
+        cluster.baton(&format!("{command} --retry-for 0")).failed(7, "no node has heard");
+    }
     cluster.revive("n1");
     wait_until("it was back", || is_up(api, "n1"));
     assert_eq!(paths.map(|path| api.delete(path).status), [204; 3]);

@@ -203,17 +203,22 @@ fn a_clone_that_is_filled_needs_no_room_to_be_read() {
 }
 
 #[test]
-fn a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error() {
+fn a_read_of_a_clone_that_has_no_room_to_be_filled_waits_only_for_its_source() {
     let shape = baton_sim::Shape { shards: 2, ..super::shape() };
     super::tell_in(&shape, |world| {
         let snapshot = take(world, LEAD)?;
         rest(world)?;
         let clone = clone(world, LEAD, snapshot, [4, 5, 6])?;
-        world.inflict(Fault::Withhold(clone), FOREVER);
+        let lends_at = world.now() + ms(11_000);
+        world.inflict(Fault::Withhold(clone), ms(11_000));
         world.run_for(ms(500))?;
         fill_the_clones_disks(world)?;
         world.request(Verb::Read, clone, 0..8);
-        wait(world, ms(5000), "it is refused", |world| world.refused_for_space() > 0)
+        world.run_for(lends_at - world.now())?;
+        assert!(world.waiting_since().is_some(), "no replica had the block");
+        drain(world, ms(5000))?;
+        assert!(world.refused_for_space() == 0 && !is_filled(world, clone));
+        Ok(())
     });
 }
 
