@@ -85,7 +85,7 @@ To see how Baton came to be as it is, read [fencing](fencing.md), [failover](fai
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, its tests, its cost, and what a reviewer found. [The README](../README.md#known-issues) lists those that are open, wholly or in part.
+One file for each: how it showed, its cause, the fix, its tests, its cost, and what a reviewer found. [The README](../README.md#known-issues) lists those that are open, wholly or in part. [The random runs](random-runs.md) checked the fixes together.
 
 - **Lost data:** [L1](bug-L1-old-disks.md), [L2](bug-L2-diverged-replicas.md), [L3](bug-L3-the-whole-replica-never-took-over.md),
   [L4](bug-L4-moves-erased-unreadable-copies.md), [L5](bug-L5-clones-lost-unreadable-blocks.md), [L6](bug-L6-rot-in-a-filling-clone.md),
