@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES};
 use baton_proto::peer::{Content, Loan, Patch, PeerMessage};
-use baton_proto::{ShardId, Snapshot, Time, VolumeId};
+use baton_proto::{Extent, Index, ShardId, Snapshot, SnapshotId, Time, VolumeId};
 
 use super::Shard;
 use crate::flow::{Call, Class, Demand, FETCHES_PER_SHARD, Sender};
@@ -15,10 +15,17 @@ use crate::replication::Verdict;
 use crate::store::{DELETED_TOMBSTONE, Store, Ticket};
 use crate::tuning::FETCH_TIME;
 
+/// How many extents are kept in part.
+const PARTIAL_MAX: usize = 16;
+
+type SnapshotExtent = (VolumeId, SnapshotId, Index, Extent);
+
 #[derive(Default)]
 pub struct Loans {
     waiting: Vec<Waiting>,
     gathering: BTreeMap<Ticket, (ShardId, Loan)>,
+    /// The good blocks of extents that could not be read in full, and when each was last tried.
+    partial: BTreeMap<SnapshotExtent, (Vec<Content>, Time)>,
 }
 
 struct Waiting {
@@ -37,6 +44,24 @@ impl Loans {
     /// The volume's replica is gone, and the store may never end what it had begun for it.
     pub fn forget(&mut self, volume: VolumeId) {
         self.gathering.retain(|_, (_, loan)| loan.source != volume);
+        self.partial.retain(|(source, ..), _| *source != volume);
+    }
+
+    /// Adds the blocks that earlier tries have read. A drive that fails some reads at random may
+    /// never give a whole extent at one go.
+    fn complete(&mut self, now: Time, loan: Loan, blocks: &mut [Content]) {
+        let key = (loan.source, loan.snapshot, loan.index, loan.extent);
+        let earlier = self.partial.remove(&key).map(|it| it.0).unwrap_or_default();
+        for (block, earlier) in blocks.iter_mut().zip(earlier) {
+            if *block == Content::Damaged {
+                *block = earlier;
+            }
+        }
+        self.partial.retain(|_, (_, tried_at)| now - *tried_at < FETCH_TIME);
+        let has_data = blocks.iter().any(|it| matches!(it, Content::Data(_)));
+        if has_data && blocks.contains(&Content::Damaged) && self.partial.len() < PARTIAL_MAX {
+            self.partial.insert(key, (blocks.to_vec(), now));
+        }
     }
 }
 
@@ -78,6 +103,7 @@ impl<S: Store + 'static> Shard<S> {
         let Some((borrower, loan)) = self.loans.gathering.remove(&ticket) else { return };
         let mut blocks = lost();
         patch.blocks.into_iter().for_each(|it| blocks[usize::from(it.block)] = it.content);
+        self.loans.complete(self.cx.now, loan, &mut blocks);
         if !blocks.contains(&Content::Damaged) {
             return self.answer_loan(borrower, loan, blocks, true);
         }
