@@ -10,6 +10,7 @@ use mio::net::TcpStream;
 use crate::fault::Fault;
 use crate::frame::{self, Deframer, Framer, GREETING_BYTES_MAX};
 use crate::greeting::Greeting;
+use crate::loss::Loss;
 use crate::socket::{self, Delivery};
 use crate::tls::Tls;
 
@@ -59,6 +60,8 @@ pub(crate) struct Connection {
     hung_up: bool,
     /// TCP's totals, as of the last inspection.
     segments: Segments,
+    needless_repeats: u32,
+    loss: Loss,
 }
 
 impl Connection {
@@ -75,6 +78,8 @@ impl Connection {
             writable: true,
             hung_up: false,
             segments: Segments::default(),
+            needless_repeats: 0,
+            loss: Loss::default(),
         }
     }
 
@@ -106,13 +111,26 @@ impl Connection {
 
     /// The sample's segments are those since the last call.
     pub fn inspect(&mut self) -> io::Result<(Delivery, TcpSample)> {
-        let (delivery, sample) = socket::inspect(&self.stream)?;
+        let (delivery, sample, needless) = socket::inspect(&self.stream)?;
         let before = mem::replace(&mut self.segments, sample.segments);
         let segments = Segments {
             sent: sample.segments.sent.wrapping_sub(before.sent),
             retransmitted: sample.segments.retransmitted.wrapping_sub(before.retransmitted),
         };
+        let needless = needless.wrapping_sub(mem::replace(&mut self.needless_repeats, needless));
+        // A glitch must not pass for steady loss.
+        if !matches!(delivery, Delivery::Failing) {
+            self.loss.add(segments, needless);
+            if let Some(timeout) = self.loss.least_timeout(sample.round_trip) {
+                socket::set_least_timeout(&self.stream, timeout);
+            }
+        }
+        let segments = self.loss.without_own_repeats(segments, needless);
         Ok((delivery, TcpSample { segments, ..sample }))
+    }
+
+    pub fn loss(&self) -> &Loss {
+        &self.loss
     }
 
     /// Reads once, into `scratch.greeting` and `scratch.messages`, and returns how many bytes.

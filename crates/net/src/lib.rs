@@ -14,6 +14,7 @@ mod fault;
 mod frame;
 mod gateways;
 mod greeting;
+mod loss;
 mod pki;
 mod poller;
 mod socket;

@@ -8,11 +8,14 @@ use std::time::Duration;
 use baton_proto::health::{Segments, TcpSample};
 use libc::c_int;
 use mio::net::{TcpListener, TcpStream};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 const BACKLOG: c_int = 4096;
-/// Since Linux 6.15. It isn't in `libc` yet.
+/// Since Linux 6.15. They aren't in `libc` yet.
 const TCP_RTO_MAX_MS: c_int = 44;
+const TCP_RTO_MIN_US: c_int = 45;
+/// The least that Linux waits before it repeats a packet, unless it is told otherwise.
+pub(crate) const USUAL_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Only the dialler can mend a connection that the other end gave up during a glitch, so it must
 /// find out soon even if it has nothing to send.
@@ -53,6 +56,13 @@ fn open(address: SocketAddr, keepalive: Duration) -> io::Result<Socket> {
     Ok(socket)
 }
 
+/// An older kernel keeps [`USUAL_TIMEOUT`], which is also the most that a newer one takes. That one
+/// lowers its timeout by this, and seldom raises it again.
+pub(crate) fn set_least_timeout(stream: &TcpStream, timeout: Duration) {
+    let micros = timeout.min(USUAL_TIMEOUT).as_micros() as c_int;
+    let _ = set_option(&SockRef::from(stream), libc::IPPROTO_TCP, TCP_RTO_MIN_US, micros);
+}
+
 /// What has become of the bytes written to a socket.
 pub(crate) enum Delivery {
     Complete,
@@ -62,8 +72,9 @@ pub(crate) enum Delivery {
     Failing,
 }
 
-/// What TCP knows of a connection. The segments are totals, which may wrap around.
-pub(crate) fn inspect(stream: &TcpStream) -> io::Result<(Delivery, TcpSample)> {
+/// What TCP knows of a connection. The segments are totals, which may wrap around. So is the last
+/// figure: the repeats of segments that had arrived after all.
+pub(crate) fn inspect(stream: &TcpStream) -> io::Result<(Delivery, TcpSample, u32)> {
     let info = tcp_info(stream)?;
     let round_trip = Duration::from_micros(info.tcpi_rtt.into());
     let segments =
@@ -81,7 +92,7 @@ pub(crate) fn inspect(stream: &TcpStream) -> io::Result<(Delivery, TcpSample)> {
     } else {
         Delivery::Pending
     };
-    Ok((delivery, TcpSample { round_trip, segments }))
+    Ok((delivery, TcpSample { round_trip, segments }, info.tcpi_dsack_dups))
 }
 
 /// The most that one packet of this connection carries.

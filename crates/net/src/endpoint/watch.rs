@@ -117,11 +117,12 @@ impl Line {
             return Err(Fault::SlowHandshake);
         }
         let failing_since = self.watch.failing_since.take().unwrap_or(now);
+        let patience = 2 * round_trip + self.connection.loss().patience();
         match delivery {
             Delivery::Complete => Ok(!is_up || self.connection.backlog_bytes() > 0),
             Delivery::Pending => Ok(true),
             // The retransmission has had its chance.
-            Delivery::Failing if now - failing_since > 2 * round_trip => Err(Fault::Lossy),
+            Delivery::Failing if now - failing_since > patience => Err(Fault::Lossy),
             Delivery::Failing => {
                 self.watch.failing_since = Some(failing_since);
                 Ok(true)

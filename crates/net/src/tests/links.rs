@@ -178,6 +178,28 @@ impl Switch {
 }
 
 #[test]
+fn a_link_that_keeps_losing_packets_is_not_given_up_for_a_few_in_a_row() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));
+    let switch = Switch::to(node.address());
+    host.dial_at(node.shard(), switch.listener.local_addr().unwrap());
+    run_until([&mut host, &mut node], |[host, _]| host.is_up());
+    for (sent, cut_ms) in (1..).zip([0; 10].into_iter().chain([800])) {
+        switch.cut();
+        host.endpoint.send(node.party, Message::Ping);
+        host.endpoint.flush(now());
+        run_for([&mut host, &mut node], Duration::from_millis(cut_ms));
+        switch.mend();
+        SockRef::from(&switch.accepted.lock().unwrap()[0]).detach_filter().unwrap();
+        run_until([&mut host, &mut node], |[host, node]| {
+            node.messages.len() == sent || host.links.len() > 1
+        });
+        run_for([&mut host, &mut node], Duration::from_millis(150));
+        assert_eq!(host.links, [Link::Up]);
+    }
+}
+
+#[test]
 fn a_link_that_loses_large_packets_does_not_come_up() {
     let cluster = Cluster::new();
     let (mut host, mut node) = (cluster.start(Role::Host, "h1"), cluster.start(Role::Node, "n1"));

@@ -1,0 +1,40 @@
+# T7: Beside a dead node, one that loses many packets stalls I/O (partly fixed)
+
+## How it showed
+
+With one node dead and another losing a fifth of its packets, requests waited for over 10 s. The review that made the list found it in the simulator, and the outside check on real processes.
+
+## Cause
+
+Every write must cross the lossy link, and nearly all of its time goes in TCP's timeouts, of 200 ms and more. Baton added to that: it took two losses in a row for a glitch, gave the connection up, and sent everything again.
+
+## Fix
+
+A connection that has truly lost three of its last 60 segments or so is waited for for 3 s. Its least timeout is lowered to its round trip, or 5 ms (`net/loss.rs`). That takes Linux 6.15.
+
+These are the longest waits in seconds, one for each run, of the outside check's light load with 40 s of loss both ways. Packets had 1,500 bytes, with BBR.
+The bare connection had Baton's former socket options. It carried a like mix of requests once each, where Baton's cross the link up to twice.
+
+| | 20% of loss | 30% |
+| --- | --- | --- |
+| A bare TCP connection | 6.3, 8.2, 9.2 | 15, 38, 44 |
+| Before | 11, 13, 23 | 28, 30, 38 |
+| With the patience alone, as on an older kernel | 8.7, 11, 20 | 28, 36, 40 |
+| Now | 4.3, 5.1, 5.5, 6.7 | 14, 18, 26, 29 |
+
+## Tests
+
+`a_link_that_keeps_losing_packets_is_not_given_up_for_a_few_in_a_row`, and `loss_is_steady_only_while_many_packets_are_truly_lost`. No test in the project shows the shorter timeout.
+
+## What is left
+
+At 30% the bare connection needs over 10 s too. On an older kernel, 20% is enough. The simulator's TCP has such a kernel's timeouts, so
+`no_request_waits_ten_seconds_beside_a_dead_node_and_one_that_loses_a_fifth` is still marked. A second connection for what is overdue, which the review proposed, has not been tried.
+
+## Cost
+
+A glitch on a lossy connection is noticed up to 3 s later. Linux does not raise the timeout again, so until that connection closes, it repeats about 1% of its segments in vain. Those don't count towards sickness.
+
+## Review
+
+Not yet reviewed.
