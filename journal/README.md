@@ -96,9 +96,10 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L19](bug-L19-cinder-deletes-a-new-volume.md), [L20](bug-L20-disks-swapped-after-a-replacement.md), [L21](bug-L21-volume-copied-onto-itself.md),
   [L22](bug-L22-copies-trimmed-ahead.md), [L23](bug-L23-deletion-overtakes-salvage.md), [L24](bug-L24-snapshots-after-a-rebuild.md),
   [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L27](bug-L27-a-clone-made-during-a-salvage.md), [L28](bug-L28-an-older-root.md),
-  [L35](bug-L35-a-stale-bookmark.md), [L41](bug-L41-a-returning-disk-was-erased.md),
+  [L35](bug-L35-a-stale-bookmark.md), [L44](bug-L44-a-partial-list.md), [L41](bug-L41-a-returning-disk-was-erased.md),
   [L29 to L31 and W25](bug-L29-holes-in-the-versions.md), [L36](bug-L36-a-rebuild-erased-a-held-volume.md), [L37](bug-L37-a-rebuild-forgot-a-salvage.md), [L40](bug-L40-a-stale-tombstone.md).
 - **Wrong answers:** [W13](bug-W13-a-salvage-beside-a-living-majority.md), [W14](bug-W14-a-snapshot-changed-in-a-salvage.md),
+  [W41](bug-W41-a-stale-claim-to-be-whole.md), [W42](bug-W42-a-host-was-not-told-of-a-salvage.md),
   [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
   [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md), [W10](bug-W10-reads-that-needed-room.md),
@@ -119,7 +120,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H17](bug-H17-a-restart-needed-a-controller.md), [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md),
   [H21](bug-H21-states-that-never-end.md), [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md),
   [H24](bug-H24-lost-exports-and-a-fenced-disk.md), [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md),
-  [H30](bug-H30-a-founder-that-was-away.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H31](bug-H31-rescue-from-a-frozen-host.md).
+  [H30](bug-H30-a-founder-that-was-away.md), [H34](bug-H34-a-laggard-was-left-out.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H31](bug-H31-rescue-from-a-frozen-host.md).
 - **Stalls:** [T10 and T11](bug-T10-slow-starts.md).
 
 ## Replaced

@@ -1,5 +1,7 @@
 # H17: a node that restarted while another was down waited for a controller
 
+Partly fixed. A node that missed the rebuild, and has lost the drive with a shard's log, still needs an operator's word for its write-off.
+
 ## How it showed
 
 With one node and the controllers down, a restart of a second node stopped their volumes. If the catalog was lost instead, its rebuild was refused, since those volumes had no majority.
@@ -14,15 +16,14 @@ A restarted disk needed two witnesses, and an empty catalog is none.
 After a reboot it waits for the absent node or an operator, whose word needs no catalog.
 
 In one of the cases the absent node waits for a write-off, and so can't answer the rebuild. It now lists its volumes in its request. The leader may approve that if the rebuild was complete, and each of
-them is placed there and whole elsewhere. A node whose drive is there, but empty, [lists what it has left](bug-H27-a-power-cut-that-kills-a-drive.md), since the rest is destroyed.
-
-Two cases wait by design, since the node may have a volume's only copy, of which the rebuilt catalog knows nothing. One can't open or read a drive with a log, and the other holds a salvaged volume.
-A list that each node kept outside its drives would not help the first: it may be older than the log, and so lack just that volume. They need the drive, or an operator's word.
+them is placed there and whole elsewhere. 
+Two cases still need the drive, or an operator's word, since the node may have a volume's only copy, of which the rebuilt catalog knows nothing. One holds a salvaged volume. The other lacks the drive with a shard's log.
+We tried taking an empty drive in that place for a destroyed one. That [lost a last copy](bug-L44-a-partial-list.md), and was undone. A list of its volumes outside the node's drives would do only if it were durable before each replica is made.
 
 ## Tests
 
 `a_node_that_restarts_while_another_is_down_needs_no_controller`, which was ignored; and `a_restart_beside_a_dead_node_needs_no_controller` and `a_node_that_waits_for_a_write_off_through_a_rebuild_gets_it` on real processes.
-`a_node_that_has_lost_its_log_and_missed_a_rebuild_gets_its_write_off` was expected to fail.
+`a_node_that_has_lost_its_log_and_missed_a_rebuild_gets_its_write_off` is expected to fail.
 
 ## Cost
 
@@ -33,4 +34,3 @@ Two that had never stopped always did (W13).
 
 The restart was reviewed by reading, with [L1](bug-L1-old-disks.md#review). It waits only if the run before it was still in doubt, or left no bookmark of its disk.
 The write-off after a rebuild was only read: a list counts only from a whole log, and each volume on it must pass the usual check. Nothing was found.
-The list from a node with an empty drive: not yet reviewed.

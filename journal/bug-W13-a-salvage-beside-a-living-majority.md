@@ -26,7 +26,7 @@ A, B and H see the same in 3 as in 1, so they serve. C and the controllers see t
 ## What was done
 
 If two of the volume's nodes are silent, and so is its host or a migration's destination, the plan names them in `may_run_on`, and says among its losses what may follow.
-`baton volume salvage` then refuses without `--others-are-stopped`. So the flag is needed only where the danger is, and does not become a habit. A host that answers is told when its VM is detached.
+`baton volume salvage` then refuses without `--others-are-stopped`. So the flag is needed only where the danger is, and does not become a habit. A host that answers [is told](bug-W42-a-host-was-not-told-of-a-salvage.md).
 
 The plain call of the API goes on with `accept_data_loss` alone, since scripts rely on that. Without it, the refusal has the same warning.
 [PROMISES.md](../docs/PROMISES.md#what-a-salvage-gives-up) lists all that a salvage gives up.

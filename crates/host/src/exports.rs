@@ -112,6 +112,10 @@ impl Exports {
                 Ok(Done::Ok)
             }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
+            Command::Shun(news) => {
+                agent.handle_salvaged(now, news);
+                Ok(Done::Ok)
+            }
             Command::HeldExports => {
                 let held = |export: Export| HeldExport {
                     attachment: export.attachment.clone(),

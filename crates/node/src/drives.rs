@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use baton_daemon::{Labelled, Labelling, write_atomically};
@@ -130,7 +129,11 @@ impl Drives {
     fn mounts(&self) -> String {
         let pooled = self.survey().into_iter();
         let pooled = pooled.filter(|(_, it)| it.as_ref().is_some_and(|it| it.id.is_some()));
-        pooled.map(|(it, _)| format!("{:?} {:?}\n", it.path, mount_point(&it.path))).collect()
+        let Ok(mountinfo) = fs::read_to_string("/proc/self/mountinfo") else {
+            return String::new();
+        };
+        let mount = |path: &Path| mount_of(&path.canonicalize().ok()?, &mountinfo);
+        pooled.map(|(it, _)| format!("{:?} {:?}\n", it.path, mount(&it.path))).collect()
     }
 
     /// Those of the configuration come first, in its order. One that is not in the pool has no status.
@@ -349,10 +352,15 @@ fn are_nested(a: &Path, b: &Path) -> bool {
     a != b && (a.starts_with(&b) || b.starts_with(&a))
 }
 
-fn mount_point(path: &Path) -> Option<PathBuf> {
-    let (path, device) = (path.canonicalize().ok()?, |it: &Path| Some(it.metadata().ok()?.dev()));
-    let own = device(&path)?;
-    path.ancestors().take_while(|it| device(it) == Some(own)).last().map(Path::to_owned)
+/// Of the mount that has this path: where it is, and which folder of its file system it shows. The
+/// second tells a bind mount, as in a container, of a folder on which nothing is mounted any more.
+fn mount_of<'a>(path: &Path, mountinfo: &'a str) -> Option<(&'a str, &'a str)> {
+    let path = path.to_str()?.replace('\\', "\\134").replace(' ', "\\040");
+    let mounts = mountinfo.lines().filter_map(|line| {
+        let mut fields = line.split(' ').skip(3);
+        fields.next().zip(fields.next()).map(|(root, point)| (point, root))
+    });
+    mounts.filter(|(point, _)| Path::new(&path).starts_with(point)).max_by_key(|it| it.0.len())
 }
 
 /// A folder elsewhere that is missing is most likely on a file system that is not mounted.
@@ -387,6 +395,15 @@ fn set_aside(folder: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_bind_mount_of_a_folder_on_which_nothing_is_mounted_is_another_mount() {
+        let of = |mounts| super::mount_of("/a b/drive".as_ref(), mounts);
+        let with_disk = "1 0 8:1 / / rw\n2 1 8:17 / /a\\040b rw\n3 1 8:33 / /a rw";
+        let without = "1 0 8:1 / / rw\n2 1 8:1 /mnt/disk /a\\040b rw";
+        assert_eq!(of(with_disk), Some(("/a\\040b", "/")));
+        assert_eq!(of(without), Some(("/a\\040b", "/mnt/disk")));
+    }
+
     #[test]
     fn the_saved_changes_match_the_samples() {
         baton_samples::sheet("drives", |sheet| {

@@ -45,8 +45,9 @@ pub fn open(
         drives.expect(replayed.iter().flat_map(Replayed::known_drives));
         if let Some(what) = lacks(&replayed, &drives).filter(|_| approved.as_ref() != Some(&ids)) {
             let held = Replayed::held(&replayed, drives.are_all_in_place());
-            let wanted =
-                WriteOff { id: entropy(), what, held: held.filter(|it| it.len() <= HELD_MAX) };
+            let held = held.filter(|it| it.len() <= HELD_MAX);
+            let is_list_partial = !replayed.iter().all(Replayed::has_whole_log);
+            let wanted = WriteOff { id: entropy(), what, held, is_list_partial };
             let may_read = replayed.iter().any(Replayed::has_failed_reads);
             drop((replayed, drives));
             approved = wait(config, credentials, owner, wanted, &ids, may_read)?.then_some(ids);

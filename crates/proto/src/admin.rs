@@ -153,6 +153,8 @@ pub struct WriteOff {
     /// From a node that has yet to start, and so can't be asked: all the volumes that it holds. `None`
     /// if a drive that may return has the rest of a log, or if it has a copy that is set aside.
     pub held: Option<Vec<Held>>,
+    /// That lacks what was in a log that seems to have been destroyed.
+    pub is_list_partial: bool,
 }
 
 /// A replica on a node that waits for a write-off.
@@ -441,6 +443,8 @@ pub enum Command {
     /// To a shard, in this run alone: let the volumes that it reports as in doubt go on, without the
     /// members that they wait for. It is answered with the first few.
     TrustDisk { boot: BootId },
+    /// To a host: let no earlier history of the volume serve it.
+    Shun(crate::Salvaged),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -75,6 +75,8 @@ pub struct Node {
     roster: Roster,
     /// The drives that have been written off, as the operator remembers them.
     written_off: BTreeSet<Bay>,
+    /// The roster may not know of those.
+    has_lost_roster: bool,
     /// The roster and each shard's count of checkpoints, as this run's latest write-off found them.
     before_write_off: Option<(Roster, Vec<u64>)>,
     /// What it has listed in its request, while it stays down for a write-off.
@@ -133,6 +135,7 @@ impl Node {
             model,
             roster: Roster::default(),
             written_off: BTreeSet::new(),
+            has_lost_roster: false,
             before_write_off: None,
             held: None,
             next_bay: drives.count,
@@ -221,7 +224,7 @@ impl Node {
             // With no roster, only the operator can tell which of two pools is out of date.
             Err(error)
                 if matches!(error.downcast_ref(), Some(PoolError::OtherPool(_)))
-                    && self.roster == Roster::default()
+                    && (self.has_lost_roster || self.roster == Roster::default())
                     && let Some(bay) = self.written_off.pop_first() =>
             {
                 self.replace_drive(bay, None);
@@ -339,7 +342,14 @@ impl Node {
         (!self.is_damaged()).then(|| {
             let copy =
                 |disk: &SimDisk| SimDisk::new(Dice::new(0), self.model, disk.device().image());
-            let copies = self.drives.iter().map(|(bay, disk)| (*bay, copy(disk))).collect();
+            let mut copies: BTreeMap<_, _> =
+                self.drives.iter().map(|(bay, disk)| (*bay, copy(disk))).collect();
+            // As at a start, the operator takes out what a lost roster knew to be out of date.
+            if self.has_lost_roster
+                && matches!(self.open_pool(&copies, 0), Err(PoolError::OtherPool(_)))
+            {
+                copies.retain(|bay, _| !self.written_off.contains(bay));
+            }
             let replay = |pool: Pool<_>| Replayed::new(&pool, index).expect("a sound log replays");
             let mut replayed = replay(self.open_pool(&copies, 0).expect("sound drives open"));
             // A log rests on a drive that has just been written off until it has a checkpoint
@@ -456,6 +466,7 @@ impl Node {
 
     /// A stopped node loses its data folder, and none of its drives.
     pub fn lose_roster(&mut self) {
+        self.has_lost_roster = true;
         self.roster = Roster::default();
     }
 

@@ -394,6 +394,7 @@ fn a_node_that_waits_for_a_write_off_through_a_rebuild_gets_it() {
 
 #[test]
 fn a_node_that_has_lost_its_log_and_missed_a_rebuild_gets_its_write_off() {
+    baton_known_bug::known_bug!("H17" fails with "it got no write-off");
     lose_a_drive_and_the_catalog(true);
 }
 

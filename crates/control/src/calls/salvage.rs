@@ -213,6 +213,8 @@ impl Controller {
     async fn complete_salvage(&self, volume: &Volume, described: &Described) -> Result<()> {
         let (snapshots, state) = (self.snapshots(), &described.description.state);
         repeat(|| self.record_salvage(volume, described)).await?;
+        let news = Salvaged { volume: volume.id, count: state.salvages() };
+        self.command_hosts(volume, Command::Shun(news)).await?;
         repeat(|| snapshots.follow_salvage(volume, state)).await
     }
 
@@ -342,10 +344,19 @@ impl Controller {
     /// A majority of the old members and their owner, if all are out of touch. Nothing can tell them of
     /// the salvage, and nor does it reach them that they have been removed or revoked.
     async fn may_run_on(&self, volume: &Volume, survey: &Survey) -> Result<Vec<String>> {
-        let Some(name) = volume.attachment.as_ref().filter(|_| survey.silent.len() > REPLICAS / 2)
-        else {
+        if survey.silent.len() <= REPLICAS / 2 {
             return Ok(Vec::new());
-        };
+        }
+        // A connection outlasts its path by some seconds.
+        let hosts = self.command_hosts(volume, Command::Exports).await?;
+        let hosts = Vec::from_iter(hosts.iter().map(|host| format!("host {host}")));
+        let nodes = survey.silent.iter().map(|node| format!("node {node}"));
+        Ok(if hosts.is_empty() { hosts } else { nodes.chain(hosts).collect() })
+    }
+
+    /// To the volume's host, and to any that it is moving to. Returns those that don't answer.
+    async fn command_hosts(&self, volume: &Volume, command: Command) -> Result<Vec<String>> {
+        let Some(name) = &volume.attachment else { return Ok(Vec::new()) };
         let Some(attachment) = self.catalog.get::<Attachment>(name).await? else {
             return Ok(Vec::new());
         };
@@ -354,15 +365,12 @@ impl Controller {
             hosts.extend(self.catalog.get::<Migration>(id).await?.map(|it| it.to));
         }
         let if_silent = async |host: &String| {
-            // A connection outlasts its path by some seconds.
-            let answer = self.links.command(Party::Host(HostId::named(host)), Command::Exports);
+            let answer = self.links.command(Party::Host(HostId::named(host)), command.clone());
             let answer = tokio::time::timeout(HOST_PATIENCE, answer).await;
-            (!matches!(answer, Ok(Some(_)))).then(|| format!("host {host}"))
+            (!matches!(answer, Ok(Some(_)))).then(|| host.clone())
         };
-        let hosts = join_all(hosts.iter().map(if_silent).collect::<Vec<_>>()).await;
-        let hosts = Vec::from_iter(hosts.into_iter().flatten());
-        let nodes = survey.silent.iter().map(|node| format!("node {node}"));
-        Ok(if hosts.is_empty() { hosts } else { nodes.chain(hosts).collect() })
+        let silent = join_all(hosts.iter().map(if_silent).collect::<Vec<_>>()).await;
+        Ok(silent.into_iter().flatten().collect())
     }
 
     /// Asks every shard, since a leftover far from the placement may be the best copy there is.

@@ -42,7 +42,9 @@ async fn consider(controller: &Controller, wanted: Wanted) -> Result<()> {
                 && it.salvages == 0
                 && !roster.salvages.contains_key(&it.volume)
         };
-        let held = held.filter(|_| rebuilt.report.missing.is_empty());
+        // An empty drive may have taken the place of one that has a volume's only copy.
+        let is_complete = !wanted.write_off.is_list_partial && rebuilt.report.missing.is_empty();
+        let held = held.filter(|_| is_complete);
         if !held.is_some_and(|held| held.iter().all(is_known)) {
             return Ok(());
         }

@@ -37,7 +37,10 @@ impl Replica {
     fn handle_doubts(&mut self, cx: &mut Context, sender: ShardId, envelope: &Envelope) -> bool {
         let Self { group, doubt, target, .. } = self;
         match (&envelope.body, doubt) {
-            (&Body::Recall(recall), _) => {
+            (&Body::Recall(recall), doubt) => {
+                if let Some(doubt) = doubt {
+                    doubt.note_caller(cx, group, sender);
+                }
                 group.sender = Some((envelope.from, sender));
                 if envelope.epoch > group.epoch() {
                     group.follow(cx, envelope.epoch, ReplicaId(raft::INVALID_ID));

@@ -22,7 +22,7 @@ mod source;
 mod target;
 
 use baton_proto::admin::{Busy, Report, Takeover};
-use baton_proto::peer::{Body, Envelope, PeerMessage};
+use baton_proto::peer::{Appended, Body, Envelope, PeerMessage};
 use baton_proto::{DiskId, Extent, Index, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
@@ -160,6 +160,12 @@ impl Replica {
                 self.settle(cx);
             }
         }
+    }
+
+    /// An answer waits for its flush, and that may have ended only with the loss of a drive.
+    pub fn retract(&self, appended: &mut Appended) {
+        appended.repaired &= self.group.repaired;
+        appended.is_whole &= self.group.is_whole;
     }
 
     pub fn handle_logged(&mut self, cx: &mut Context, stamp: Stamp) {

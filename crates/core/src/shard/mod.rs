@@ -354,7 +354,14 @@ impl<S: Store + 'static> Shard<S> {
         self.cx.scheduler_mut().handle_flushed(flushed);
         while let Some(held) = self.cx.pop_held(flushed) {
             match held {
-                Held::Send(to, envelope) => self.cx().send_envelope(to, envelope),
+                Held::Send(to, mut envelope) => {
+                    if let Body::Appended(appended) = &mut envelope.body
+                        && let Some(replica) = self.replicas.get(&envelope.volume)
+                    {
+                        replica.retract(appended);
+                    }
+                    self.cx().send_envelope(to, envelope)
+                }
                 Held::Logged(volume, stamp) => {
                     self.with(volume, |replica, cx| replica.handle_logged(cx, stamp));
                 }

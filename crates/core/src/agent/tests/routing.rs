@@ -266,3 +266,13 @@ fn a_shard_that_a_volume_is_moving_to_is_remembered_before_any_target_lists_it()
     let known = &story.agent.exported(GRANT.generation).unwrap().volumes[0].shards;
     assert_eq!(*known, [1, 2, 3, 4, 5, 6].map(shard));
 }
+
+#[test]
+fn news_of_a_salvage_goes_with_each_request_so_that_no_earlier_history_serves_it() {
+    let mut story = Story::owner(1);
+    let news = baton_proto::Salvaged { volume: VolumeId(1), count: 1 };
+    story.agent.handle_salvaged(story.now, news);
+    story.write(1, 0, 4 * KIB, 1);
+    let sent = story.lose_all();
+    assert!(!sent.is_empty() && sent.iter().all(|(_, it)| it.seen.epoch >= news.least_epoch()));
+}

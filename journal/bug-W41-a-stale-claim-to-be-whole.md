@@ -1,0 +1,25 @@
+# W41: an answer that had waited for a write-off still called its copy whole
+
+## How it showed
+
+The simulator's seed 920001674 found it. A follower's drive hung under the last patches of a repair, and was written off 15 s later. The follower then told its target that it was whole, though those blocks were gone.
+
+## Cause
+
+An answer is made before its flush, and sent after it.
+
+## Fix
+
+When it is sent, it claims no more than the replica does then.
+
+## Tests
+
+That seed, before other changes gave it another course.
+
+## Cost
+
+None.
+
+## Review
+
+Not yet reviewed.

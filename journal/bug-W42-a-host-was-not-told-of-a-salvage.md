@@ -1,0 +1,25 @@
+# W42: a host that the controller reached went on writing to the history before a salvage
+
+## How it showed
+
+A tester of [W13](bug-W13-a-salvage-beside-a-living-majority.md) found it. The host reached the two old replicas and the controller, but not the salvaged node. Its writes were acknowledged and lost, until its VM was detached.
+
+## Cause
+
+Only the salvaged shard told hosts.
+
+## Fix
+
+The controller tells the volume's hosts too, before the call returns. Their requests then name the new history's epoch, and an earlier target serves none of them.
+
+## Tests
+
+`news_of_a_salvage_goes_with_each_request_so_that_no_earlier_history_serves_it` covers the agent. No test here covers the controller's part: the tester's script did.
+
+## Cost
+
+A new command. A salvage waits for up to half a second for a silent host. An agent that restarts before its VM is detached forgets the news, so detach at once.
+
+## Review
+
+Not yet reviewed.
