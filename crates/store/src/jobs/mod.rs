@@ -43,6 +43,9 @@ use crate::sums::SumKey;
 /// A large store keeps the pages of one extent in this many in memory.
 const ROWS_PER_CACHED_PAGE: u64 = 96;
 
+/// A copy is damaged once this many reads in a row have given the same wrong bytes.
+const WRONG_READS: u8 = 8;
+
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 /// Those with a ticket look into whichever layers they need, and the others into one row.
@@ -99,14 +102,37 @@ struct Block {
     /// Of that data.
     crc: u32,
     is_unreadable: bool,
-    is_read_again: bool,
+    failures: Failures,
+    /// It is marked as damaged, and is read only in case its drive was wrong at the time.
+    is_marked: bool,
     /// It is a kept patch's, and so says nothing of the replica's own copy.
     is_kept: bool,
 }
 
+/// The reads of one copy that have failed, or have given wrong bytes.
+#[derive(Clone, Copy, Default)]
+struct Failures {
+    count: u8,
+    /// Of the first one's bytes, if it gave any.
+    crc: Option<u32>,
+    /// They did not all end alike, so they say nothing of what is stored.
+    differ: bool,
+}
+
+impl Failures {
+    /// Returns whether to read again.
+    fn add(&mut self, found: Option<&[u8]>) -> bool {
+        let crc = found.map(checksum);
+        // One bad sector fails the read of a whole run, so a first error is not this copy's.
+        self.differ |= self.crc.is_some() && self.crc != crc;
+        (self.count, self.crc) = (self.count + 1, self.crc.or(crc));
+        self.count < if crc.is_some() { WRONG_READS } else { 2 }
+    }
+}
+
 /// A read in flight.
 enum Fetch {
-    Page { pointer: PagePointer, is_read_again: bool },
+    Page { pointer: PagePointer, failures: Failures },
     Blocks { job: u64, which: Range<usize> },
 }
 
@@ -176,9 +202,7 @@ impl Jobs {
     pub fn finish<Q: Queue>(&mut self, engine: &mut Engine<Q>, number: usize, done: Finished) {
         let data = done.into_data();
         match self.fetches.remove(number) {
-            Fetch::Page { pointer, is_read_again } => {
-                self.take_page(engine, pointer, data, is_read_again)
-            }
+            Fetch::Page { pointer, failures } => self.take_page(engine, pointer, data, failures),
             Fetch::Blocks { job, which } => self.take_blocks(engine, job, which, data),
         }
     }
@@ -261,7 +285,7 @@ impl Jobs {
             let is_first = !self.waiting.contains_key(&pointer);
             self.waiting.entry(pointer).or_default().push((job, row));
             if is_first {
-                self.read_page(engine, pointer, false);
+                self.read_page(engine, pointer, Failures::default());
             }
             return;
         }
@@ -294,9 +318,9 @@ impl Jobs {
         &mut self,
         engine: &mut Engine<Q>,
         pointer: PagePointer,
-        is_read_again: bool,
+        failures: Failures,
     ) {
-        let number = self.fetches.insert(Fetch::Page { pointer, is_read_again });
+        let number = self.fetches.insert(Fetch::Page { pointer, failures });
         engine.io_mut().read(Purpose::Job(number), pointer.location(), 1);
     }
 
@@ -305,11 +329,11 @@ impl Jobs {
         engine: &mut Engine<Q>,
         pointer: PagePointer,
         data: Option<Bytes>,
-        is_read_again: bool,
+        mut failures: Failures,
     ) {
         let page = data.as_ref().and_then(|data| Page::verify(engine.sum_key(), pointer, data));
-        if page.is_none() && !is_read_again {
-            return self.read_page(engine, pointer, true);
+        if page.is_none() && failures.add(data.as_deref()) {
+            return self.read_page(engine, pointer, failures);
         }
         if let Some(page) = &page {
             self.cache(engine, pointer, page.clone());
@@ -321,7 +345,7 @@ impl Jobs {
             } else if page.is_some() {
                 job.pages.add(pointer, page.clone());
                 self.resume(engine, job);
-            } else if data.is_some() {
+            } else if data.is_some() && !failures.differ {
                 engine.stats_mut().damaged_pages += 1;
                 engine.record(Change::DropPage { key, is_replaced: false });
                 self.report_damage(key.0);
@@ -510,6 +534,7 @@ impl Jobs {
             }
         };
         job.blocks.clear();
+        let is_for_repair = matches!(job.task, Task::Gather(..));
         let kept = job.overlay.latest(versions.end);
         for (row, numbers) in chosen {
             let view = job.pages.view(volume, row);
@@ -523,6 +548,12 @@ impl Jobs {
                     if is_lacking && kept::outranks(other, slot, is_readable) {
                         return Block::kept(row, other, other.version >= past_gaps);
                     }
+                }
+                // Repair asks again and again for a block that is lost, and its sum vouches for it.
+                if slot.place == Place::Damaged && slot.sum != 0 && is_for_repair {
+                    let home = engine.source(&view, number, Place::Home);
+                    let block = Block::new(engine.sum_key(), row, number, slot, home);
+                    return Block { is_marked: true, ..block };
                 }
                 let slot = if slot.version < past_gaps { slot.at(Place::Damaged) } else { slot };
                 Block::new(
@@ -595,10 +626,13 @@ impl Jobs {
             data.iter().flat_map(|data| data.chunks(BLOCK_BYTES).map(|it| data.slice_ref(it)));
         for at in which {
             let block = &mut job.blocks[at];
-            block.take(engine.sum_key(), chunks.next());
-            block.is_unreadable = data.is_none();
+            let found = chunks.next();
+            block.take(engine.sum_key(), found.clone());
             // One bad sector fails a whole read, and bits can flip on their way from the drive.
-            if block.data.is_none() && !std::mem::replace(&mut block.is_read_again, true) {
+            let has_failed = block.data.is_none() && !block.is_marked;
+            let reads_again = has_failed && block.failures.add(found.as_deref());
+            block.is_unreadable = has_failed && (found.is_none() || block.failures.differ);
+            if reads_again {
                 self.read_run(engine, id, &mut job, at..at + 1);
             }
         }
@@ -722,9 +756,19 @@ impl Job {
 impl Block {
     fn new(key: SumKey, row: RowId, number: u8, slot: Slot, source: Source) -> Self {
         let found = if let Source::Memory(data) = &source { Some(data.clone()) } else { None };
-        let (data, crc, is_unreadable, is_read_again, is_kept) = Default::default();
-        let mut block =
-            Self { row, number, slot, source, data, crc, is_unreadable, is_read_again, is_kept };
+        let (data, crc, is_unreadable, failures, is_marked, is_kept) = Default::default();
+        let mut block = Self {
+            row,
+            number,
+            slot,
+            source,
+            data,
+            crc,
+            is_unreadable,
+            failures,
+            is_marked,
+            is_kept,
+        };
         block.take(key, found);
         block
     }
@@ -744,7 +788,8 @@ impl Block {
             data,
             crc,
             is_unreadable: false,
-            is_read_again: false,
+            failures: Failures::default(),
+            is_marked: false,
             is_kept: true,
         }
     }
