@@ -12,9 +12,12 @@ Only the salvaged shard told hosts.
 
 The controller tells the volume's hosts too, before the call returns. Their requests then name the new history's epoch, and an earlier target serves none of them.
 
+The tester also salvaged after an incomplete rebuild, from a copy that had missed the attachment. No host was known, so none counted as silent. Such a volume now always needs `--others-are-stopped`.
+
 ## Tests
 
 `news_of_a_salvage_goes_with_each_request_so_that_no_earlier_history_serves_it` covers the agent. No test here covers the controller's part: the tester's script did.
+`a_clone_outlives_its_snapshot_though_a_rebuild_saw_only…` demands the refusal.
 
 ## Cost
 

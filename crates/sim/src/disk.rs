@@ -197,6 +197,8 @@ pub struct Device {
     ailments: Ailments,
     /// Pages that can't be read until they are written again.
     unreadable: BTreeSet<u64>,
+    /// The pages with a bit that has flipped since they were written.
+    flipped: BTreeSet<u64>,
     dead_sector: Option<u64>,
     /// Its latest write failed.
     has_failed: bool,
@@ -233,6 +235,7 @@ impl SimDisk {
             latest: Default::default(),
             ailments: Ailments::default(),
             unreadable: BTreeSet::new(),
+            flipped: BTreeSet::new(),
             dead_sector: None,
             has_failed: false,
             is_dead: false,
@@ -317,6 +320,7 @@ impl Device {
         (self.visible, self.durable, self.room) = (pages.clone(), pages, room);
         self.is_dead = false;
         self.unreadable.clear();
+        self.flipped.clear();
         self.afflict(self.ailments);
     }
 
@@ -337,8 +341,9 @@ impl Device {
         self.unreadable.extend(self.dice.choose(self.durable.0.keys().copied()));
     }
 
-    pub fn has_unreadable_pages(&self) -> bool {
-        !self.unreadable.is_empty()
+    pub fn are_both_labels_spoiled(&self) -> bool {
+        let is_spoiled = |page| self.flipped.contains(page) || self.unreadable.contains(page);
+        baton_store::LABEL_BLOCKS.iter().all(is_spoiled)
     }
 
     /// Flips a bit in each page that has these contents.
@@ -349,6 +354,7 @@ impl Device {
     }
 
     fn flip(&mut self, number: u64, byte: usize, bit: u64) {
+        self.flipped.insert(number);
         for image in [&mut self.visible, &mut self.durable] {
             let mut bytes = contents(&image.page(number));
             bytes[byte] ^= 1 << bit;
@@ -383,6 +389,7 @@ impl Device {
 
     fn write(&mut self, pages: Vec<(u64, Page)>, durable: bool) {
         self.visible.extend(pages.iter().cloned());
+        self.flipped.retain(|bad| pages.iter().all(|(number, _)| number != bad));
         self.unreadable.retain(|bad| pages.iter().all(|(number, _)| number != bad));
         if !durable {
             return self.unflushed.push((self.now, pages));

@@ -243,7 +243,7 @@ impl Node {
             Err(error)
                 if matches!(error.downcast_ref(), Some(PoolError::NoDrive))
                     && let [bay] = self.bays()[..]
-                    && self.drives().all(|it| it.has_unreadable_pages())
+                    && self.drives().all(|it| it.are_both_labels_spoiled())
                     && self.damaged.remove(&bay) =>
             {
                 self.drives().for_each(|mut it| it.replace(Image::default()));

@@ -64,3 +64,6 @@ pub use space::{
 pub use stats::{DriveCounts, Stats};
 pub use store::ShardStore;
 pub use sums::SumKey;
+
+/// Where a drive has the two copies of its label.
+pub const LABEL_BLOCKS: [u64; 2] = layout::header::LABELS;

@@ -13,7 +13,7 @@ use baton_proto::{NodeId, Party, ReplicaId, Salvaged, ShardId, VolumeCopy, Volum
 use futures_util::future::{join_all, try_join_all};
 
 use super::known;
-use crate::catalog::rows::{Attachment, Left, Migration, Node, Salvaging, Work, is_nameless};
+use crate::catalog::rows::{Attachment, Hold, Left, Migration, Node, Salvaging, Work, is_nameless};
 use crate::catalog::rows::{Deed, Happening, Move, Superseded, Volume, VolumeName, event};
 use crate::catalog::{Row, Transaction};
 use crate::controller::{Controller, repeat};
@@ -349,7 +349,11 @@ impl Controller {
         }
         // A connection outlasts its path by some seconds.
         let hosts = self.command_hosts(volume, Command::Exports).await?;
-        let hosts = Vec::from_iter(hosts.iter().map(|host| format!("host {host}")));
+        let mut hosts = Vec::from_iter(hosts.iter().map(|host| format!("host {host}")));
+        // The catalog was rebuilt from a copy that may have missed an attachment.
+        if self.catalog.get::<Hold>(&Hold::new(volume.id, Hold::UNKNOWN).key()).await?.is_some() {
+            hosts.push("any host that the rebuilt catalog has missed".into());
+        }
         let nodes = survey.silent.iter().map(|node| format!("node {node}"));
         Ok(if hosts.is_empty() { hosts } else { nodes.chain(hosts).collect() })
     }
