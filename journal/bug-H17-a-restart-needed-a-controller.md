@@ -34,3 +34,5 @@ Two that had never stopped always did (W13).
 
 The restart was reviewed by reading, with [L1](bug-L1-old-disks.md#review). It waits only if the run before it was still in doubt, or left no bookmark of its disk.
 The write-off after a rebuild was only read: a list counts only from a whole log, and each volume on it must pass the usual check. Nothing was found.
+
+A tester found that the list from a node with empty drives is taken after a rebuild even if none of its drives is there: that is L44. The rest was read, and nothing more was found.

@@ -38,4 +38,5 @@ New fields in the request and in a copy's description, and a small file in `data
 
 ## Review
 
-Not yet reviewed.
+A tester cut the power of all three nodes 82 times under load, with one to three drives each, and mostly with a laggard. Some or all of one node's drives came back empty or old. All was whole within 5 s each time, with no operator and no wrong byte. With real mounts, a drive that was not mounted made the volume wait, also through a second start, and a new empty file system was written off at once.
+The list of what is left undid L39's fix: that is L44. `mounts` can't tell a missing bind mount from the same file system, nor, by reading, a container's view of a disk that is not mounted.

@@ -30,4 +30,4 @@ The checkpoint's format has changed. Each row and delta that is in no run takes 
 
 ## Review
 
-Not yet reviewed.
+A tester read the encoding, and found that it loses nothing: a run compares whole rows and deltas. A volume of 256 GiB took 600 long and short trims while a node copied it, with restarts of all nodes, and matched a model with each node down in turn. Those nodes were not full, so the first case was not rerun.

@@ -22,4 +22,4 @@ One read of the catalog for each such founder. A node that ran for under two sec
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, and the write took 0.1 s. By reading, the mark is of a run from before the volume existed, and one that is too old only adds doubt. Nothing was found.

@@ -22,4 +22,4 @@ Such a migration takes 4 s to begin. A host that is only slow may lose a disk wh
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, and the migration began after 3 s. By reading, a disk is joining only before its call has succeeded, and a rebuild makes none so.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+By reading only. Nothing was found.

@@ -25,4 +25,4 @@ A new record in version 18, and a new field in a row. Deleting a snapshot takes 
 
 ## Review
 
-Not yet reviewed.
+A tester read the change, and deleted a filling clone's snapshot and source while the source's nodes were down. The source was salvaged from a copy that lacked the pin, with the catalog intact, lost, or rebuilt twice. The clone got all its data each time. The race with an order to salvage was only read. Nothing was found.

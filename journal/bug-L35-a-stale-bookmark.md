@@ -27,4 +27,4 @@ If an operator let the copy go on without some voter, that voter has no mark of 
 
 ## Review
 
-Not yet reviewed.
+A tester read the change, and moved a node between two sets of bookmarks on real processes, with no controller. Its disk went back to within the other run, or to before it, and once restarted three times alone. The read beside the laggard waited each time, and was right once the third node was back. Nothing was found. The earlier binary gave no stale read in the one variant tried on it, so only the simulator's tests show the bug.

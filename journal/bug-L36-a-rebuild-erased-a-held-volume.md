@@ -24,4 +24,4 @@ After an incomplete rebuild, a volume that is in truth gone may be listed as una
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, and the snapshot was intact. By reading, a rebuild now erases only on a tombstone. Nothing was found.

@@ -30,4 +30,4 @@ A new command in version 18, and a few bytes on each node for each volume that w
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, in both forms. The catalog was also rebuilt beside the old replicas while the new ones, cut off from the controller, served a VM. It was empty, or from before or after the salvage. The old history was never served, the VM saw no error, and the next rebuild found its attachment and both snapshots. Such a rebuild drops the owner, so a salvage at that point asks for no `--others-are-stopped` (W42).

@@ -22,4 +22,4 @@ Such a fill needs `baton volume write-off --fill`, even if no copy of the snapsh
 
 ## Review
 
-Not yet reviewed.
+By reading only. Of a snapshot that it lacks, a lender's word is now final only if the source is erased, which a clone's hold prevents. Nothing was found.

@@ -22,4 +22,4 @@ That node needs its drives, or an operator's word.
 
 ## Review
 
-Not yet reviewed.
+A tester found that H27's fix, which landed just before, had undone this one: that is L44. With the steps of this bug's test, the last copy was written off unasked, and its drives were refused when they returned. With real mounts of another file system the node waited, and the copy could be salvaged.

@@ -27,4 +27,4 @@ A volume that came back stays until it is deleted again, and the leader logs it.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first script, which passes, and so does a node that simply returns. Four deletions of a used volume, heard by one node after a rebuild, stayed deleted through the next. **Broken (L45):** the volume in use is still erased if the node with the tombstone returns while the volume has no majority, or sat out the first rebuild with an empty folder. Its mark then catches up and its tombstone stays. A snapshot that came back is erased by a later rebuild too, with no note, even while it is exported.

@@ -23,4 +23,4 @@ A removed replica keeps its space for as long as no member is whole, and may rep
 
 ## Review
 
-Not yet reviewed.
+A tester showed the bug on real processes: the returning disk had the only good copy of a block, which was lost before the fix. With the fix it was read within 1.2 s in four runs, on three to five nodes, also after refused reads, writes, snapshots and a second empty start. Six random rounds of empty and old folders, with each copy then made the source of the others, matched a model. Nothing was found.

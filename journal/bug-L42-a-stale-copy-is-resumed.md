@@ -22,4 +22,4 @@ A transient domain that has moved, though `virsh` failed, stays paused until som
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case with a real guest, with and without `--p2p`. The script exits with 3, the copy stays paused, and no record is overwritten. Reading the script found nothing more.

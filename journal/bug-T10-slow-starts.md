@@ -28,4 +28,4 @@ A start uses a thread for each file for a moment.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the case that showed T11, with flushes of 0.3 s and all nodes restarted: the longest wait was 1.4 s, where it had been 13.1 s. By reading, a root that is written without a sync marks its file as changed, so the flush covers it, and a drive whose flush fails has its copies written again. A random run of 5,400 steps, with power cuts soon after starts, two cores and two drives, lost nothing. No break.

@@ -22,4 +22,4 @@ The other two lenders carry the sick one's share.
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case with six clones, and it passes. By reading, each lender in touch is still asked once.

@@ -22,4 +22,4 @@ A process that is killed may lose more of its last lines, if its log is slow.
 
 ## Review
 
-Not yet reviewed.
+By reading only. The budget is the process's, and no line is dropped by it. Nothing was found.

@@ -22,4 +22,4 @@ That migration has to be repeated.
 
 ## Review
 
-Not yet reviewed.
+A tester reset one connection at seven places of a real guest's migration, the two first cases among them. Each time the guest ran on at exactly one end, with a true exit code and no record overwritten.

@@ -34,4 +34,4 @@ The node that once lost 458 targets on a fleet of 98 has not been explained. Tha
 
 ## Review
 
-Not yet reviewed.
+A tester slowed the drive of the target of the moment to 1.5 s, four times in a row, 9 s apart. The target moved each time, and no request waited over 1.5 s. Bursts of load were not run.

@@ -22,4 +22,4 @@ Two more packets for each connection. Such a node can no longer confirm reads or
 
 ## Review
 
-Not yet reviewed.
+A tester dropped packets of over 1,500 bytes to, and then from, the target of the moment, four times each. The target moved each time, and no request waited over 1.6 s.

@@ -29,4 +29,4 @@ If the volume has been placed anew meanwhile, only that command helps. A restart
 By reading. A lone voter takes any answer from the shards on which it was placed, even from one that has since been erased. So if the volume has left both, only the catalog's mark tells
 an old disk, which it does unless the backup is from the last two seconds that the catalog saw. No other gap was found.
 
-The placement's version was added for that gap. Not yet reviewed.
+The placement's version was added for that gap. A tester restored a lone voter's backup after its volume had left all three of its nodes, with the new ones down. The read waited, and was right when they returned. Thirty lone voters on a rebooted node healed within 2 s of the others' return, also with a catalog that was lost and rebuilt. Nothing was found.

@@ -41,4 +41,4 @@ A plan waits for up to half a second for such a host.
 
 ## Review
 
-Not yet reviewed.
+A tester found the flag asked for with two nodes and the host cut off, also after a failed detach and after a rebuild. Two cases got past it (W42). A host that reached the controller and the old replicas, but not the salvaged copy, was not told, and its later writes were acknowledged and lost. And after a rebuild from a copy that had missed the attachment, the plan knew of no host, and two owners wrote.

@@ -23,4 +23,4 @@ New fields in the state, the order and two rows. If the catalog is lost together
 
 ## Review
 
-Not yet reviewed.
+A tester cut a target off as a snapshot of two disks was taken, on real processes, and salvaged from it. The snapshot was refused or gone: with the catalog intact, rebuilt beforehand, or restored from a backup, and after one more rebuild. The earlier binary kept that disk's part. Its contents were the same in these runs, so they show only that the entries are compared. Nothing was found.

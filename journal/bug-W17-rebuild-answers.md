@@ -34,3 +34,5 @@ A deletion without a majority leaves 12 bytes on every node for good. One with n
 ## Review
 
 A reviewer found [W36](bug-W36-answers-without-exports.md).
+
+A tester deleted a snapshot and its volume with all of their nodes down, and then lost the catalog, in four ways. Both stayed deleted, a filling clone kept its data, and the space was freed afterwards. By reading, the new tombstones can't be taken for copies that are set aside. Nothing was found.

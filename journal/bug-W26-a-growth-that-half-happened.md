@@ -25,4 +25,4 @@ Two more commits to the catalog for each growth, and a new field in a row and in
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case: `GET`, a snapshot and an export agree. By reading, racing growths end at the larger size. A growth that is only recorded is lost with the catalog, though the Cinder driver has by then reported success. That was not run.

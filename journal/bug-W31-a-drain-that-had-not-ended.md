@@ -22,4 +22,4 @@ The command gives up, with exit code 7, if the node is away for longer than `--r
 
 ## Review
 
-Not yet reviewed.
+A tester reran the node's death during a drain, with and without a restart of the controller. The command no longer exits with 0.

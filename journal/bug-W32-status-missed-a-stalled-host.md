@@ -22,4 +22,4 @@ A field in the controllers' digest. A volume whose own limits hold a request for
 
 ## Review
 
-Not yet reviewed.
+A tester reran the first case, and `status` names the host.

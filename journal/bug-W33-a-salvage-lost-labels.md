@@ -22,4 +22,4 @@ One more question to the target in each salvage.
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, and it passed. A deleted source that was salvaged from a copy which had missed the deletion stayed deleted through a rebuild. Nothing was found.

@@ -22,4 +22,4 @@ Import reads each file's tables once more. A chain is refused after one of its f
 
 ## Review
 
-Not yet reviewed.
+A tester reran the booted backup, the image that was cut short and the control, and all pass. By reading, `qemu-img resize` of a backup marks no label. That was not run.

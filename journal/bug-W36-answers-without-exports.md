@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+By reading only. Both repeats get 503 while a path is unknown. Nothing was found.

@@ -22,4 +22,4 @@ A new field in an export, on the wire and in the agent's saved file.
 
 ## Review
 
-Not yet reviewed.
+A tester let two old replicas return on real processes, with the salvaged copy and the controller away and the agent restarted. The earlier binary refused the read. Now it waited, and was right afterwards. By reading, each history's first epoch is at least what the export names. Nothing was found.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+By reading only. A loan with any block that is not damaged is kept. Nothing was found.

@@ -22,4 +22,4 @@ At times two more flushes for a repeated command.
 
 ## Review
 
-Not yet reviewed.
+By reading only. A save counts as in both slots only after both writes, and not at a start. Nothing was found.

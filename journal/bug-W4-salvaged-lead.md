@@ -27,3 +27,5 @@ Such an abort needs a majority on every disk before it closes the destination's 
 
 By reading only. A look, a claim and a withdrawal all come to the same check, and a claim that races with it is caught by `TooLate` before the export is closed. Nothing else was found. The state `unknown` came later, and is not yet reviewed.
 After the lead's salvage, a hostile destination that has claimed another disk is taken to have switched.
+
+A tester salvaged a VM's only disk during its migration, before and after the switch. Both ended as `unknown`, `abort` got 409, the source was fenced, and the volume could be attached again with its last write. A salvage before the attachment does not make later aborts `unknown`.

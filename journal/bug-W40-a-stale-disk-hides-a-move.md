@@ -23,4 +23,4 @@ A disk that an idle VM unplugs during a forgotten migration stays attached until
 
 ## Review
 
-Not yet reviewed.
+A tester reran both first cases, which pass, and 966 random stories of Nova's calls with lost deletions. No VM lost a disk, and every attachment was freed in the end. No story had a rebuild.

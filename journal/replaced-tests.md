@@ -771,14 +771,14 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Stricter, by reading. Both excuses for ENOSPC on a read are gone, and nothing was added in their place. |
-| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Not yet reviewed. |
+| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Stricter. Two excuses are gone, and nothing else in the judges has changed. |
 | `a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error` | It demanded that ENOSPC within 5 s, from a clone whose source lent nothing. | `…waits_only_for_its_source`: the read is held with no error while the source lends nothing. It gets its data within 5 s of that fault's end, on disks that are still full. | Not yet reviewed. |
 
 ## Deletions
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bug-W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | Not yet reviewed. |
+| `a_deleted_volume_stays_deleted_through_a_rebuild` | It demanded 204 for a deletion with every node down, which [can't outlast the catalog](bug-W17-rebuild-answers.md). | With the same faults, a deletion that got 204 must stay. One that got 503 is repeated, and must then outlast a second loss. | As strict. The faults are the same, and the old code fails it as before: 204, and then the volume is back. It no longer demands a 204 that no node could keep. Its branch for 503 deletes with all nodes up, so the tombstone on a lone node is left to other tests. |
 ## Write-offs after a reboot
 
 | Test or judge | What was wrong | Now | Review |
@@ -790,10 +790,16 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Not yet reviewed |
 | The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Not yet reviewed |
 | The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. The simulated drive must know of damage to both labels. | **Was looser** than this row said, and is narrowed: any unreadable page would do. The narrower form is not yet reviewed |
+| The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bug-H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Stricter, by the diff: each case that it excuses was excused before. It takes the node's own word that it can't list its replicas, so only the stories would catch a node that wrongly says so. |
+| The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | As strict, by the diff: it calls the real rule, and no judge has changed. A drive that is away is always unplugged there, and never an empty one in its place, and there is no rebuild's list. So it can't show L44. |
+| `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Stricter: it also demands the wait. Its former fault is now that of `a_power_cut_that_kills_a_drive_needs_no_operator`, which demands more. |
+| The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Not yet reviewed |
+| The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Sound, by the diff. It drops only the end of an ended connection's packets, as TCP may, and only those due over 1.2 s later. No limit has changed. Messages that arrive that late on an old connection are now a little rarer. |
+| The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. | Slightly looser than its row says. It asks for an only drive that was damaged somewhere and has some unreadable page, and not that both labels are spoiled. So a node that wrongly gave up such a drive with one good label would pass in the random runs. The judges of data still apply. It should look at the labels. |
 
 ## A forgotten migration
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| `unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it` | Its VM was idle, so its calls were also those of one that has moved, from which the abort takes its disks ([W40](bug-W40-a-stale-disk-hides-a-move.md)). | Its VM writes, and the demands are the same. A new test has the idle VM, on either host: it keeps its disks, and the unplugged one leaves once the stale connection is gone. | Not yet reviewed. |
-| `a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next` | It got two volumes of one name by a deletion that a rebuild undid. Since the fix of [W17](bug-W17-rebuild-answers.md), that deletion lasts. | An incomplete rebuild gives the name out again. What it demands is the same. | Not yet reviewed |
+| `unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it` | Its VM was idle, so its calls were also those of one that has moved, from which the abort takes its disks ([W40](bug-W40-a-stale-disk-hides-a-move.md)). | Its VM writes, and the demands are the same. A new test has the idle VM, on either host: it keeps its disks, and the unplugged one leaves once the stale connection is gone. | Sound. Its assertions are unchanged for a VM that writes. For an idle VM the old demand can't be met without W40, since a VM that has moved makes the same calls. The new twin demands that such a VM keeps its disks on either host, and that the unplugged one leaves in the end. |
+| `a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next` | It got two volumes of one name by a deletion that a rebuild undid. Since the fix of [W17](bug-W17-rebuild-answers.md), that deletion lasts. | An incomplete rebuild gives the name out again. What it demands is the same. | As strict, by reading. Only the set-up differs. It still ends with two volumes of one name, attaches the renamed one, which fails unless the renaming has happened, and makes the same demands after the next rebuild. It was not run without W6's fix. |

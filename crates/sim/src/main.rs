@@ -50,6 +50,9 @@ struct Setup {
     #[arg(long)]
     no_snapshots: bool,
     /// No faults but one or two that last, during which waits are judged
+    // It reaches the judge of waits in every run, where a quarter of ordinary runs do; no other gain
+    // was measured. It is off since it leaves out all other faults. Turn it on after a change to
+    // health or elections (journal/replaced-tests.md, "The simulator's judge of P4").
     #[arg(long)]
     calm: bool,
 }
