@@ -4,11 +4,11 @@
 //! If they don't, every node in reach is given a tombstone, which a rebuild honours. The call is
 //! confirmed only after one or the other. Until then a row says that it is unfinished.
 
-use baton_proto::admin::{Command, Deletion};
+use baton_proto::admin::Deletion;
 use baton_proto::{Party, VolumeId};
 use futures_util::future::join_all;
 
-use crate::catalog::rows::{Node, Unfinished, Work};
+use crate::catalog::rows::{Era, Node, Unfinished, Work};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links};
@@ -50,12 +50,12 @@ impl Deletions<'_> {
         let tombstone = work.rsplit('/').next().and_then(|it| it.parse().ok());
         let tombstone = tombstone.ok_or_else(|| Failure::BadName(work.to_owned()))?;
         let (deletion, roster) = (Deletion::of(VolumeId(tombstone)), self.fleet.roster());
+        let era = self.catalog.get::<Era>("").await?.unwrap_or_default().number;
         // Any shard may have a replica to erase.
         let is_erasure = matches!(deletion, Deletion::Volume(_));
         let shards = roster.nodes.values().flat_map(Node::running_shards);
         let shards: Vec<_> = shards.filter(|shard| is_erasure || shard.index == 0).collect();
-        let tell =
-            |&shard| self.links.command_if_alive(Party::Shard(shard), Command::from(deletion));
+        let tell = |&shard| self.links.command_if_alive(Party::Shard(shard), deletion.command(era));
         let answers = join_all(shards.iter().map(tell).collect::<Vec<_>>()).await;
         // The disks of a node that is being removed are about to go.
         let is_kept = |(shard, answer): (&baton_proto::ShardId, _)| {

@@ -58,14 +58,14 @@ pub trait Store {
     ) -> Position;
     /// Erases the volume, if the store has it, and raises its tombstone to `up_to`.
     fn remove(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
-    /// Lowers its tombstone to `up_to`, if that is [`DELETED_TOMBSTONE`].
+    /// Lowers its tombstone to `up_to`, if that is a deletion's.
     fn undelete(&mut self, volume: VolumeId, up_to: ReplicaId) -> Position;
     /// Gives all of a volume another id, which the store must lack, and raises the tombstone of
     /// `from` to its replica's id. A restart finds both done, or neither. It copies no data.
     fn rename(&mut self, from: VolumeId, to: VolumeId) -> Position;
     /// No replica of the volume with an id up to this one may live here again. 0 if there is none.
     fn tombstone(&self, volume: VolumeId) -> ReplicaId;
-    /// The first few volumes after this one whose tombstones are [`DELETED_TOMBSTONE`].
+    /// The first few volumes after this one whose tombstones are deletions'.
     fn deleted(&self, after: VolumeId, limit: usize) -> Vec<VolumeId>;
 
     // The log.
@@ -211,8 +211,9 @@ pub trait Store {
     fn usage(&self) -> Usage;
 }
 
-/// The tombstone of a volume that has been deleted. That of one which has moved away is lower.
-pub const DELETED_TOMBSTONE: ReplicaId = ReplicaId(u64::MAX);
+/// The tombstone of a volume that has been deleted, to which the deletion's era is added. That of one
+/// which has moved away is lower.
+pub const DELETED_TOMBSTONE: ReplicaId = ReplicaId(baton_proto::admin::DELETED);
 
 /// Which replica this is, and its promise in the latest election.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

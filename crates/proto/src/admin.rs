@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// Stands for the version of a deleted volume's placement, and so is later than any real one.
-pub const DELETED: u64 = u64::MAX;
+/// The era of the catalog that has the deletion is added to it.
+pub const DELETED: u64 = 1 << 63;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
@@ -396,7 +397,7 @@ pub enum Command {
     /// `as_of` is the version of the placement that says so. If a later placement has put a replica
     /// here again, the command is stale and does nothing.
     /// `salvages` says whose placement that is: a replica of an earlier history is set aside, and
-    /// one of a later history stays. Only with [`DELETED`] does every copy go.
+    /// one of a later history stays. Only from [`DELETED`] on does every copy go.
     Remove { volume: VolumeId, salvages: u16, as_of: u64 },
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },
@@ -429,7 +430,7 @@ pub enum Command {
     /// To a shard: likewise, the [tombstones](Deletion::tombstone) of the deletions that it knows.
     Deleted { after: VolumeId },
     /// To a shard: remember this for a rebuild of the catalog. It erases nothing.
-    NoteDeletion(Deletion),
+    NoteDeletion { deletion: Deletion, era: u64 },
     /// To a shard: a rebuild has undone this. The replica that it erased had an id up to this one.
     ForgetDeletion { deletion: Deletion, up_to: ReplicaId },
     /// To a shard: the highest mark that it has seen on each other disk.
@@ -469,6 +470,8 @@ pub enum Done {
     },
     /// A deleted volume's replica is gone. These are the shards of the members that it knew of.
     Deleted(Vec<ShardId>),
+    /// Each with the era of the latest catalog that has sent it.
+    Tombstones(Vec<(VolumeId, u64)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -560,13 +563,12 @@ impl Deletion {
             _ => Self::Volume(tombstone),
         }
     }
-}
 
-impl From<Deletion> for Command {
-    fn from(deletion: Deletion) -> Self {
-        match deletion {
-            Deletion::Volume(volume) => Self::Remove { volume, salvages: 0, as_of: DELETED },
-            _ => Self::NoteDeletion(deletion),
+    /// Tells a shard that the catalog of this era has it.
+    pub fn command(self, era: u64) -> Command {
+        match self {
+            Self::Volume(volume) => Command::Remove { volume, salvages: 0, as_of: DELETED | era },
+            deletion => Command::NoteDeletion { deletion, era },
         }
     }
 }

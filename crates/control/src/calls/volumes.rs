@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 
 use super::known;
 use super::salvage::extent_bytes;
-use crate::catalog::rows::{Attachment, Deed, DiskStage, Happening, Move, Volume, VolumeName};
+use crate::catalog::rows::{Attachment, Deed, DiskStage, Era, Happening, Move, Volume, VolumeName};
 use crate::catalog::rows::{
     Snapshot, Unfinished, Work, event, is_nameless, nameless, now_ms, unique_number,
 };
@@ -479,6 +479,12 @@ impl Controller {
         as_of: u64,
         shards: &[ShardId],
     ) -> usize {
+        let as_of = if as_of == DELETED {
+            let Ok(era) = self.catalog.get::<Era>("").await else { return 0 };
+            DELETED | era.unwrap_or_default().number
+        } else {
+            as_of
+        };
         let command = || Command::Remove { volume, salvages, as_of };
         let remove = |&shard| self.links.command_if_alive(Party::Shard(shard), command());
         let answers = join_all(shards.iter().map(remove)).await;

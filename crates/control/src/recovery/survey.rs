@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, RebuildOutcome};
 use baton_plan::rebuild::{Contents, Roster, Survey};
-use baton_proto::admin::{Command, Done, Recollection};
+use baton_proto::admin::{Command, Deletion, Done, Recollection};
 use baton_proto::{DiskId, HostId, Identity, NodeId, Party, RackId, ShardId, State, VolumeId};
 use baton_proto::{Generation, Record, Salvaged, SnapshotId};
 use futures_util::{StreamExt, stream};
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Era, Node, Volume, VolumeName, is_nameless, name_before_deletion};
-use crate::catalog::rows::{Erased, Rebuilt, Release};
+use crate::catalog::rows::{Erased, Release};
 use crate::failure::Result;
 use crate::members::{Links, Targets};
 
@@ -53,14 +53,7 @@ impl Surveyed {
         });
         let shards: BTreeSet<_> = shards.chain(running).collect();
         let old_era = catalog.get::<Era>("").await?.unwrap_or_default().number;
-        let behind = catalog.get::<Rebuilt>("").await?.map(|it| it.behind).unwrap_or_default();
-        let era_of = |node| match roster.era_of(node) {
-            // Its mark has caught up before its tombstones, which may be of any era.
-            era if era == old_era && behind.contains(&node) => 0,
-            era => era,
-        };
-        let asked =
-            shards.iter().map(|&shard| ask_shard(links, shard, era_of(shard.node), &survey));
+        let asked = shards.iter().map(|&shard| ask_shard(links, shard, &survey));
         for (shard, answered) in shards.iter().zip(in_turn(asked.collect()).await) {
             if answered.is_none() {
                 roster.note_silent(shard.node);
@@ -75,7 +68,9 @@ impl Surveyed {
         let heard: BTreeSet<_> = in_turn(hosts.collect()).await.into_iter().flatten().collect();
 
         let names = catalog.all::<VolumeName>("").await?;
-        survey.lock().add_deleted(names.iter().filter(|row| row.deleted).map(|row| row.id));
+        for row in names.iter().filter(|row| row.deleted) {
+            survey.lock().add_recorded(Deletion::Volume(row.id), old_era);
+        }
         let mut erased: BTreeSet<_> =
             catalog.all::<Erased>("").await?.iter().map(|it| it.snapshot).collect();
         for release in catalog.all::<Release>("").await? {
@@ -87,6 +82,9 @@ impl Surveyed {
         survey.lock().add_salvaged(salvaged);
         for volume in catalog.all::<Volume>("").await? {
             survey.lock().add_remembered(volume.id, remembered(&volume, old_era));
+            if is_nameless(&volume.name) {
+                survey.lock().add_recorded(Deletion::Name(volume.id), old_era);
+            }
         }
         let has_stale_tombstones = survey.lock().weigh_tombstones();
         erased.extend(survey.lock().deleted_snapshots());
@@ -149,7 +147,7 @@ async fn roster(catalog: &Catalog, links: &Links, members: &[Party]) -> Result<R
     Ok(Roster::new(said.into_iter().flatten().collect(), left))
 }
 
-async fn ask_shard(links: &Links, shard: ShardId, era: u64, survey: &Mutex<Survey>) -> Option<()> {
+async fn ask_shard(links: &Links, shard: ShardId, survey: &Mutex<Survey>) -> Option<()> {
     let (party, mut after) = (Party::Shard(shard), VolumeId::default());
     loop {
         let Done::HeldCopies(page) = ask(links, party, Command::HeldCopies { after }).await? else {
@@ -161,12 +159,12 @@ async fn ask_shard(links: &Links, shard: ShardId, era: u64, survey: &Mutex<Surve
     }
     after = VolumeId::default();
     loop {
-        let Done::Volumes(page) = ask(links, party, Command::Deleted { after }).await? else {
+        let Done::Tombstones(page) = ask(links, party, Command::Deleted { after }).await? else {
             return None;
         };
-        let Some(&last) = page.last().filter(|last| **last > after) else { break };
+        let Some(&(last, _)) = page.last().filter(|last| last.0 > after) else { break };
         after = last;
-        survey.lock().add_tombstones(era, page);
+        survey.lock().add_tombstones(page);
     }
     if shard.index == 0 {
         ask_salvages(links, party, survey).await?;

@@ -12,7 +12,7 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::leftovers;
-use crate::catalog::rows::{Left, Rebuilt, Volume, VolumeName, WRITES_MAX, is_nameless};
+use crate::catalog::rows::{Era, Left, Rebuilt, Volume, VolumeName, WRITES_MAX, is_nameless};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result};
 
@@ -66,7 +66,7 @@ async fn hear(controller: &Controller, id: NodeId) -> Result<()> {
 }
 
 /// A volume is back if only absent nodes knew of its deletion, and may be in use. Its tombstones must
-/// go, or they would keep its replicas off those shards, and the next rebuild would erase it.
+/// go, or they would keep its replicas off those shards.
 async fn clear_tombstones(controller: &Controller, mut nodes: Vec<NodeId>) -> Result<()> {
     let roster = controller.fleet.roster();
     let shards = |id| roster.nodes.get(&id).into_iter().flat_map(|node| node.running_shards());
@@ -76,26 +76,10 @@ async fn clear_tombstones(controller: &Controller, mut nodes: Vec<NodeId>) -> Re
     }
     let mut transaction = controller.catalog.transaction();
     let Some(mut rebuilt) = transaction.get::<Rebuilt>("").await? else { return Ok(()) };
-    let names = controller.catalog.all::<VolumeName>("").await?;
-    let live: HashMap<_, _> = names.iter().filter(|it| !it.deleted).map(|it| (it.id, it)).collect();
-    let clear = async |shard| -> Result<()> {
-        for deletion in deletions(controller, shard).await? {
-            if let Deletion::Volume(id) | Deletion::Name(id) = deletion
-                && let Some(row) = live.get(&id)
-                && !(deletion == Deletion::Name(id) && is_nameless(&row.name))
-            {
-                forget(controller, shard, deletion, row).await?;
-            }
-        }
-        Ok(())
-    };
     let count = rebuilt.behind.len();
-    let cleared = nodes.iter().map(|&id| try_join_all(shards(id).map(&clear).collect::<Vec<_>>()));
-    for (node, result) in nodes.iter().zip(join_all(cleared.collect::<Vec<_>>()).await) {
-        if result.is_ok() {
-            rebuilt.behind.remove(node);
-        }
-    }
+    let all: Vec<_> = nodes.iter().flat_map(|&id| shards(id)).collect();
+    let uncleared = clear_shards(controller, &all).await?;
+    rebuilt.behind.retain(|id| !nodes.contains(id) || uncleared.iter().any(|it| it.node == *id));
     if rebuilt.behind.len() < count {
         transaction.put(&rebuilt);
         transaction.commit().await?;
@@ -103,19 +87,54 @@ async fn clear_tombstones(controller: &Controller, mut nodes: Vec<NodeId>) -> Re
     Ok(())
 }
 
-async fn deletions(controller: &Controller, shard: ShardId) -> Result<Vec<Deletion>> {
-    let mut all = Vec::<VolumeId>::new();
-    loop {
-        let after = all.last().copied().unwrap_or_default();
-        match controller
-            .links
-            .command_if_alive(Party::Shard(shard), Command::Deleted { after })
-            .await
-        {
-            Some(Ok(Done::Volumes(page))) if page.last() > Some(&after) => all.extend(page),
-            Some(Ok(Done::Volumes(_))) => return Ok(all.into_iter().map(Deletion::of).collect()),
-            _ => return Err(Failure::Silent(shard.to_string())),
+/// Returns those that may still have such a tombstone. The audit of a shard calls it too, since a node
+/// that answered the rebuild may have done so from other drives.
+pub async fn clear_shards(controller: &Controller, shards: &[ShardId]) -> Result<Vec<ShardId>> {
+    let era = controller.catalog.get::<Era>("").await?.unwrap_or_default().number;
+    if era == 0 {
+        return Ok(Vec::new());
+    }
+    let lists: Vec<_> = shards.iter().map(|&it| deletions_before(controller, it, era)).collect();
+    let lists = join_all(lists).await;
+    let names = match lists.iter().flatten().any(|list| !list.is_empty()) {
+        true => controller.catalog.all::<VolumeName>("").await?,
+        false => Vec::new(),
+    };
+    let live: HashMap<_, _> = names.iter().filter(|it| !it.deleted).map(|it| (it.id, it)).collect();
+    let (mut uncleared, mut undone) = (Vec::new(), Vec::new());
+    for (&shard, list) in shards.iter().zip(lists) {
+        uncleared.extend(list.is_err().then_some(shard));
+        for deletion in list.unwrap_or_default() {
+            if let Deletion::Volume(id) | Deletion::Name(id) = deletion
+                && let Some(&row) = live.get(&id)
+                && !(deletion == Deletion::Name(id) && is_nameless(&row.name))
+            {
+                undone.push((shard, timeout(TIMEOUT, forget(controller, shard, deletion, row))));
+            }
         }
+    }
+    // All at once, so that a volume with no majority holds up no other.
+    let (of, undone): (Vec<_>, Vec<_>) = undone.into_iter().unzip();
+    let results = of.into_iter().zip(join_all(undone).await);
+    uncleared.extend(results.filter(|(_, it)| *it != Ok(Ok(()))).map(|(shard, _)| shard));
+    Ok(uncleared)
+}
+
+async fn deletions_before(
+    controller: &Controller,
+    shard: ShardId,
+    era: u64,
+) -> Result<Vec<Deletion>> {
+    let (mut all, mut after) = (Vec::new(), VolumeId::default());
+    loop {
+        let list = Command::Deleted { after };
+        let answer = controller.links.command_if_alive(Party::Shard(shard), list).await;
+        let Some(Ok(Done::Tombstones(page))) = answer else {
+            return Err(Failure::Silent(shard.to_string()));
+        };
+        let Some(&(last, _)) = page.last().filter(|last| last.0 > after) else { return Ok(all) };
+        after = last;
+        all.extend(page.iter().filter(|it| it.1 < era).map(|it| Deletion::of(it.0)));
     }
 }
 

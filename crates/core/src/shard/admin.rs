@@ -12,7 +12,7 @@ use super::salvage::{is_reserved, volume_of};
 use crate::context::Held;
 use crate::identity::Witness;
 use crate::replication::Replica;
-use crate::store::{DELETED_TOMBSTONE, Store, Vote};
+use crate::store::{Store, Vote};
 use crate::tuning::LIST_MAX;
 
 /// About 200 volumes, so that a page holds up no I/O for long.
@@ -58,11 +58,11 @@ impl<S: Store + 'static> Shard<S> {
                 return Err(CommandError::Late);
             }
             Command::TrustDisk { .. } => return Ok(Done::Volumes(self.trust_disk())),
-            Command::Remove { volume, as_of: DELETED, .. } => {
+            Command::Remove { volume, as_of: as_of @ DELETED.., .. } => {
                 let members = self.cx.store.state(volume).into_iter().flat_map(|it| &it.members);
                 let shards = members.map(|member| member.shard).collect();
                 self.unload(volume);
-                self.cx.store.remove(volume, DELETED_TOMBSTONE);
+                self.cx.store.remove(volume, ReplicaId(as_of));
                 self.cx.identity.end_doubt(volume);
                 self.discard_all(volume);
                 return Ok(Done::Deleted(shards));
@@ -90,17 +90,19 @@ impl<S: Store + 'static> Shard<S> {
                 return Ok(Done::Volumes(volumes.take(LIST_MAX).collect()));
             }
             Command::HeldCopies { after } => return Ok(Done::HeldCopies(self.held_copies(after))),
-            Command::NoteDeletion(deletion) if !is_reserved(deletion.tombstone()) => {
+            Command::NoteDeletion { deletion, .. } if !is_reserved(deletion.tombstone()) => {
                 return Err(CommandError::Unsupported);
             }
-            Command::NoteDeletion(deletion) => {
-                self.cx.store.remove(deletion.tombstone(), DELETED_TOMBSTONE);
+            Command::NoteDeletion { deletion, era } => {
+                self.cx.store.remove(deletion.tombstone(), ReplicaId(DELETED | era));
             }
             Command::ForgetDeletion { deletion, up_to } => {
                 self.cx.store.undelete(deletion.tombstone(), up_to);
             }
             Command::Deleted { after } => {
-                return Ok(Done::Volumes(self.cx.store.deleted(after, LIST_MAX)));
+                let page = self.cx.store.deleted(after, LIST_MAX).into_iter();
+                let dated = page.map(|id| (id, self.cx.store.tombstone(id).0 - DELETED));
+                return Ok(Done::Tombstones(dated.collect()));
             }
             Command::Marks => return Ok(Done::Marks(self.cx.identity.testimonies())),
             _ => return Err(CommandError::Unsupported),

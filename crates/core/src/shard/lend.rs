@@ -154,7 +154,7 @@ impl<S: Store + 'static> Shard<S> {
             Some(state) if state.applied.index >= loan.index && loan.source != loan.borrower => {
                 self.answer_loan(borrower, loan, lost(), false)
             }
-            None if self.cx.store.tombstone(loan.source) == DELETED_TOMBSTONE => {
+            None if self.cx.store.tombstone(loan.source) >= DELETED_TOMBSTONE => {
                 self.answer_loan(borrower, loan, lost(), true)
             }
             _ => self.answer_loan(borrower, loan, Vec::new(), false),

@@ -42,8 +42,10 @@ pub struct Survey {
     volumes: BTreeMap<VolumeId, Found>,
     /// As an old catalog has them.
     remembered: BTreeMap<VolumeId, State>,
-    /// The shards', until they are weighed. Each has an era in or before which it was written.
+    /// Whether or not they count. Each has the latest era whose catalog is known to have had it.
     tombstones: BTreeMap<VolumeId, u64>,
+    /// Those of them that the old catalog has.
+    recorded: BTreeSet<VolumeId>,
     deleted: BTreeSet<VolumeId>,
     /// Those that are deleted but held, whatever their logs say.
     nameless: BTreeSet<VolumeId>,
@@ -129,19 +131,25 @@ impl Survey {
         self.remembered.insert(volume, state);
     }
 
-    /// A shard's, whose node knows of no era after this one.
-    pub fn add_tombstones(&mut self, era: u64, tombstones: Vec<VolumeId>) {
-        for tombstone in tombstones {
+    /// One that the old catalog has, which is of this era.
+    pub fn add_recorded(&mut self, deletion: Deletion, era: u64) {
+        self.recorded.insert(deletion.tombstone());
+        self.add_tombstones(vec![(deletion.tombstone(), era)]);
+    }
+
+    /// A shard's, each with the era of the catalog that sent it.
+    pub fn add_tombstones(&mut self, tombstones: Vec<(VolumeId, u64)>) {
+        for (tombstone, era) in tombstones {
             let latest = self.tombstones.entry(tombstone).or_default();
             *latest = era.max(*latest);
         }
     }
 
-    /// Takes in the shards' tombstones, after all copies and the old catalog. Any one will do, unless
+    /// Takes in the tombstones, after all copies and the old catalog. Any one will do, unless
     /// a rebuild that missed it has brought its volume back, and that has been used since. Returns
     /// whether there is such a one.
     pub fn weigh_tombstones(&mut self) -> bool {
-        let mut tombstones = std::mem::take(&mut self.tombstones);
+        let mut tombstones = self.tombstones.clone();
         let count = tombstones.len();
         tombstones.retain(|&tombstone, era| {
             let (Deletion::Volume(id) | Deletion::Name(id)) = Deletion::of(tombstone) else {
@@ -152,11 +160,16 @@ impl Survey {
             states.all(|state| highest_given(state) <= era.saturating_add(ERA_LEAP))
         });
         let is_any_undone = tombstones.len() < count;
+        for (&id, state) in &mut self.remembered {
+            let name = Deletion::Name(id).tombstone();
+            state.labels.is_deleted &=
+                tombstones.contains_key(&name) || !self.recorded.contains(&name);
+        }
         self.add_deleted(tombstones.into_keys());
         is_any_undone
     }
 
-    /// By tombstones that are final, as the catalog's are.
+    /// By tombstones that have been weighed.
     pub fn add_deleted(&mut self, tombstones: impl IntoIterator<Item = VolumeId>) {
         for tombstone in tombstones {
             match Deletion::of(tombstone) {
@@ -234,6 +247,8 @@ impl Survey {
         for (id, found) in &mut self.volumes {
             found.state.labels.is_deleted |= self.nameless.contains(id);
         }
+        let seen = self.volumes.iter().filter(|(_, it)| !it.copies.is_empty());
+        let seen: BTreeSet<_> = seen.map(|(&id, _)| id).collect();
         let found = std::mem::take(&mut self.volumes).into_iter();
         let live = found.filter(|(id, _)| !self.deleted.contains(id));
         let mut volumes: Volumes =
@@ -279,7 +294,13 @@ impl Survey {
                 marks.entry(node).or_default().push((disk, mark));
             });
         }
-        let deleted = self.deleted;
+        let mut deleted = self.deleted;
+        if roster.blind_spot().is_some() {
+            // A volume may have come back, and be in use on the absent nodes. A row would erase it
+            // when they return. With no row, they call for a rebuild that can weigh its tombstone.
+            let is_new = |id: &_| self.tombstones.contains_key(id) && !self.recorded.contains(id);
+            deleted.retain(|id| seen.contains(id) || !is_new(id));
+        }
         let salvaged = self.histories.into_iter().filter(|(id, _)| !deleted.contains(id));
         let salvaged = salvaged.map(|(volume, count)| Salvaged { volume, count }).collect();
         Contents {

@@ -13,8 +13,6 @@ pub struct Roster {
     present: BTreeSet<NodeId>,
     /// The latest era of their marks.
     era: u64,
-    /// That of each one's own mark.
-    eras: BTreeMap<NodeId, u64>,
 }
 
 impl Roster {
@@ -59,18 +57,12 @@ impl Roster {
             nodes: listings.map(|listing| (listing.node, listing)).collect(),
             revoked,
             era: marks.map(|mark| mark.era).max().unwrap_or(0),
-            eras: said.iter().filter_map(|(&node, it)| Some((node, it.mark?.era))).collect(),
             present: said.into_keys().collect(),
         }
     }
 
     pub fn era(&self) -> u64 {
         self.era
-    }
-
-    /// The latest in which the node has heard from a controller.
-    pub fn era_of(&self, node: NodeId) -> u64 {
-        self.eras.get(&node).copied().unwrap_or(0)
     }
 
     pub fn present(&self) -> impl Iterator<Item = &Listing> {

@@ -154,7 +154,7 @@ fn a_tombstone_counts_unless_its_volume_has_been_used_in_a_later_era() {
     for tombstone in [Deletion::Volume(id), Deletion::Name(id)].map(Deletion::tombstone) {
         let is_live = |state: State, eras: &[u64]| {
             let mut survey = survey(&[state]);
-            eras.iter().for_each(|&era| survey.add_tombstones(era, vec![tombstone]));
+            eras.iter().for_each(|&era| survey.add_tombstones(vec![(tombstone, era)]));
             let is_undone = survey.weigh_tombstones();
             let is_live = conclude(survey).volumes.values().any(|it| !it.state.labels.is_deleted);
             assert_eq!(is_undone, is_live);
@@ -163,6 +163,37 @@ fn a_tombstone_counts_unless_its_volume_has_been_used_in_a_later_era() {
         assert!(is_live(used(era + 1), &[0]) && is_live(log("a", take(era + 1, Some("s"))), &[0]));
         assert!(!is_live(used(4), &[0]) && !is_live(used(era + 1), &[era, 0]));
     }
+}
+
+#[test]
+fn an_old_catalogs_deletion_counts_unless_its_volume_has_been_used_in_a_later_era() {
+    let (id, era) = (VolumeId(1), ERA_LEAP + 5);
+    for deletion in [Deletion::Volume(id), Deletion::Name(id)] {
+        let is_live = |catalogs_era| {
+            let mut survey = survey(&[log("a", own(grant(era + 1, "h1", 0, None)))]);
+            if deletion == Deletion::Name(id) {
+                let mut held = log("a", []);
+                held.labels.is_deleted = true;
+                survey.add_remembered(id, held);
+            }
+            survey.add_recorded(deletion, catalogs_era);
+            survey.weigh_tombstones();
+            conclude(survey).volumes.values().any(|it| !it.state.labels.is_deleted)
+        };
+        assert!(is_live(0) && !is_live(era));
+    }
+}
+
+#[test]
+fn a_tombstone_is_not_made_final_while_its_volume_may_be_in_use_out_of_sight() {
+    let deleted = |present: &[u64]| {
+        let mut survey = Survey::default();
+        survey.add_tombstones(vec![(VolumeId(1), 0)]);
+        survey.add_recorded(Deletion::Volume(VolumeId(2)), 0);
+        survey.weigh_tombstones();
+        Vec::from_iter(survey.conclude(&roster(3, present), 0).deleted.iter().map(|id| id.0))
+    };
+    assert_eq!((deleted(&[3]), deleted(&[1, 2, 3])), (vec![2], vec![1, 2]));
 }
 
 #[test]

@@ -47,7 +47,7 @@ impl Index {
 
     pub fn deleted(&self, after: VolumeId) -> impl Iterator<Item = VolumeId> {
         let later = self.tombstones.range(after..).filter(move |(id, _)| **id > after);
-        later.filter(|(_, up_to)| **up_to == DELETED_TOMBSTONE).map(|(id, _)| *id)
+        later.filter(|(_, up_to)| **up_to >= DELETED_TOMBSTONE).map(|(id, _)| *id)
     }
 
     pub fn drives(&self) -> &BTreeMap<DriveNumber, KnownDrive> {
@@ -113,7 +113,7 @@ impl Index {
             })?,
             Change::Remove { volume, up_to } => self.remove(volume, up_to)?.into_garbage(garbage),
             Change::Undelete { volume, up_to } => {
-                *self.tombstones.get_mut(&volume).filter(|it| **it == DELETED_TOMBSTONE)? = up_to;
+                *self.tombstones.get_mut(&volume).filter(|it| **it >= DELETED_TOMBSTONE)? = up_to;
             }
             Change::Rename { from, to } => {
                 let volume = self.remove(from, self.get(from)?.replica().vote.me)?;
