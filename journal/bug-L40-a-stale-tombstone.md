@@ -14,7 +14,7 @@ A tombstone was final, and any one outweighed the other nodes. Nothing compared 
 When a node that missed a rebuild returns, its shards forget the deletions of volumes that the catalog has. The tombstone is lowered to the volume's last member, so the erased replica's id stays barred.
 If a second rebuild comes first, it passes over a tombstone whose volume has had an attachment, a snapshot or a pin in an era after its own (at first its node's: see [L45](bug-L45-undated-tombstones.md)). That tombstone is then cleared in the same way.
 
-A snapshot that came back is still deleted by a later rebuild that finds its tombstone. Nothing can have been written to it.
+A snapshot that came back was still deleted by a later rebuild that found its tombstone, until L45.
 
 ## Tests
 

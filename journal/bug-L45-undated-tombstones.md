@@ -14,22 +14,25 @@ A tombstone had no era of its own. It was given its node's, which rises as soon 
 A deletion carries the era of the catalog that sends it, and the store keeps that in the tombstone. A rebuild compares it with the volume's last use, whatever the node has heard since.
 The audit of a shard now clears undone deletions too, so a volume heals on a node that was not known to be behind. One with no majority holds up no other.
 
+The tester also showed it for a snapshot that came back and was exported. Its tombstone is now cleared likewise, and is passed over if it has an export of a later era.
+
 The author found two siblings by reading:
 
 - The deletions in a restored catalog were final, though their volumes might have come back since the backup. They are now weighed like the shards', by that catalog's era.
 - An incomplete rebuild that saw a tombstone, and none of its volume's nodes, recorded the deletion. It now leaves it to the rebuild that those nodes' return calls for.
 
 Not covered, by reading, and not tried: an *incomplete* rebuild that is accepted while every current replica of such a volume is away still records the deletion, if a restored catalog has it too, or if it finds only a copy from before the volume was used again.
+And a restored catalog's deletion of a *snapshot* is still final.
 
 ## Tests
 
-`a_stale_tombstone_erases_nothing…`, `a_stale_tombstone_is_cleared…` and `a_volume_that_came_back_and_was_used_stays_deleted…`, on real processes.
+`a_stale_tombstone_erases_nothing…`, `a_stale_tombstone_is_cleared…`, `a_stale_tombstone_erases_no_snapshot…` and `a_volume_that_came_back_and_was_used_stays_deleted…`, on real processes.
 The siblings have tests of the plan alone: `an_old_catalogs_deletion_counts_unless…` and `a_tombstone_is_not_made_final…`.
 
 ## Cost
 
 Two commands, an answer and the value of a tombstone have changed, in version 18. A deletion reads one more row.
-Once a catalog has been rebuilt, a round of audits that finds tombstones of earlier eras reads all volumes' names.
+Once a catalog has been rebuilt, a round of audits that finds tombstones of earlier eras reads all volumes' names, and all snapshots if one is a snapshot's.
 
 ## Review
 

@@ -12,7 +12,9 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::leftovers;
-use crate::catalog::rows::{Era, Left, Rebuilt, Volume, VolumeName, WRITES_MAX, is_nameless};
+use crate::catalog::rows::{
+    Era, Left, Rebuilt, Snapshot, Volume, VolumeName, WRITES_MAX, is_nameless,
+};
 use crate::controller::Controller;
 use crate::failure::{CONTENDED, Failure, Result};
 
@@ -101,6 +103,13 @@ pub async fn clear_shards(controller: &Controller, shards: &[ShardId]) -> Result
         false => Vec::new(),
     };
     let live: HashMap<_, _> = names.iter().filter(|it| !it.deleted).map(|it| (it.id, it)).collect();
+    let is_snapshots = |it: &Deletion| matches!(it, Deletion::Snapshot(_));
+    let snapshots = match lists.iter().flatten().flatten().any(is_snapshots) {
+        true => controller.catalog.all::<Snapshot>("").await?,
+        false => Vec::new(),
+    };
+    let snapshots: BTreeSet<_> =
+        snapshots.iter().filter(|it| it.is_taken).map(|it| it.id).collect();
     let (mut uncleared, mut undone) = (Vec::new(), Vec::new());
     for (&shard, list) in shards.iter().zip(lists) {
         uncleared.extend(list.is_err().then_some(shard));
@@ -109,13 +118,19 @@ pub async fn clear_shards(controller: &Controller, shards: &[ShardId]) -> Result
                 && let Some(&row) = live.get(&id)
                 && !(deletion == Deletion::Name(id) && is_nameless(&row.name))
             {
-                undone.push((shard, timeout(TIMEOUT, forget(controller, shard, deletion, row))));
+                undone.push((shard, deletion, Some(row)));
+            } else if matches!(deletion, Deletion::Snapshot(id) if snapshots.contains(&id)) {
+                undone.push((shard, deletion, None));
             }
         }
     }
     // All at once, so that a volume with no majority holds up no other.
-    let (of, undone): (Vec<_>, Vec<_>) = undone.into_iter().unzip();
-    let results = of.into_iter().zip(join_all(undone).await);
+    let (mut of, mut forgotten) = (Vec::new(), Vec::new());
+    for (shard, deletion, row) in undone {
+        of.push(shard);
+        forgotten.push(timeout(TIMEOUT, forget(controller, shard, deletion, row)));
+    }
+    let results = of.into_iter().zip(join_all(forgotten).await);
     uncleared.extend(results.filter(|(_, it)| *it != Ok(Ok(()))).map(|(shard, _)| shard));
     Ok(uncleared)
 }
@@ -144,17 +159,18 @@ async fn forget(
     controller: &Controller,
     shard: ShardId,
     deletion: Deletion,
-    row: &VolumeName,
+    row: Option<&VolumeName>,
 ) -> Result<()> {
-    let volume = controller.catalog.get::<Volume>(&row.name).await?;
-    let volume = volume.filter(|volume| volume.id == row.id).ok_or(CONTENDED)?;
-    let up_to = match deletion {
-        Deletion::Volume(_) => {
-            controller.targets.describe(&volume).await?.description.state.last_member
+    let mut up_to = ReplicaId::default();
+    if let Some(row) = row {
+        let volume = controller.catalog.get::<Volume>(&row.name).await?;
+        let volume = volume.filter(|volume| volume.id == row.id).ok_or(CONTENDED)?;
+        if let Deletion::Volume(_) = deletion {
+            up_to = controller.targets.describe(&volume).await?.description.state.last_member;
         }
-        _ => ReplicaId::default(),
-    };
-    tracing::warn!(%shard, volume = volume.name, "it had been deleted, and a rebuild brought it back");
+    }
+    let volume = row.map(|row| row.name.as_str());
+    tracing::warn!(%shard, volume, ?deletion, "it had been deleted, and a rebuild brought it back");
     let command = Command::ForgetDeletion { deletion, up_to };
     match controller.links.command_if_alive(Party::Shard(shard), command).await {
         Some(Ok(_)) => Ok(()),

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::{Deletion, HeldCopy, HeldExport};
 use baton_proto::{DiskId, Generation, HostId, Mark, NodeId, ShardId, SnapshotId, State, VolumeId};
-use baton_proto::{Ownership, Salvaged};
+use baton_proto::{Ownership, Reader, Salvaged};
 
 pub use self::attachments::{Attachment, Disk, Migration};
 pub use self::roster::Roster;
@@ -146,18 +146,29 @@ impl Survey {
     }
 
     /// Takes in the tombstones, after all copies and the old catalog. Any one will do, unless
-    /// a rebuild that missed it has brought its volume back, and that has been used since. Returns
+    /// a rebuild that missed it has brought it back, and it has been used since. Returns
     /// whether there is such a one.
     pub fn weigh_tombstones(&mut self) -> bool {
         let mut tombstones = self.tombstones.clone();
         let count = tombstones.len();
+        // A clone's pin keeps what it needs, even of a deleted snapshot.
+        let mut exported = BTreeMap::<SnapshotId, u64>::new();
+        let pins = self.volumes.values().flat_map(|found| found.state.snapshots.pins());
+        for pin in pins.filter(|pin| matches!(pin.reader, Reader::Host(_))) {
+            for id in pin.since.into_iter().chain([pin.snapshot]) {
+                let latest = exported.entry(id).or_default();
+                *latest = pin.generation.0.max(*latest);
+            }
+        }
         tombstones.retain(|&tombstone, era| {
-            let (Deletion::Volume(id) | Deletion::Name(id)) = Deletion::of(tombstone) else {
-                return true;
+            let last = era.saturating_add(ERA_LEAP);
+            let id = match Deletion::of(tombstone) {
+                Deletion::Volume(id) | Deletion::Name(id) => id,
+                Deletion::Snapshot(id) => return exported.get(&id).is_none_or(|&it| it <= last),
             };
             let found = self.volumes.get(&id).map(|found| &found.state);
             let mut states = found.into_iter().chain(self.remembered.get(&id));
-            states.all(|state| highest_given(state) <= era.saturating_add(ERA_LEAP))
+            states.all(|state| highest_given(state) <= last)
         });
         let is_any_undone = tombstones.len() < count;
         for (&id, state) in &mut self.remembered {
