@@ -21,8 +21,9 @@ The author found two siblings by reading:
 - The deletions in a restored catalog were final, though their volumes might have come back since the backup. They are now weighed like the shards', by that catalog's era.
 - An incomplete rebuild that saw a tombstone, and none of its volume's nodes, recorded the deletion. It now leaves it to the rebuild that those nodes' return calls for.
 
-Not covered, by reading, and not tried: an *incomplete* rebuild that is accepted while every current replica of such a volume is away still records the deletion, if a restored catalog has it too, or if it finds only a copy from before the volume was used again.
+**Still open,** found by reading: an *incomplete* rebuild that is accepted while every current replica of such a volume is away still records the deletion, if a restored catalog has it too, or if it finds only a copy from before the volume was used again.
 And a restored catalog's deletion of a *snapshot* is still final.
+The marked test `a_leftover_makes_no_tombstone_final…` shows the case of the old copy, in the plan alone. No fix has been tried. One would keep each deletion's era in its row, and have a shard refuse to erase a replica that has been used since.
 
 ## Tests
 

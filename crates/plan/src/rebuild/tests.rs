@@ -197,6 +197,17 @@ fn a_tombstone_is_not_made_final_while_its_volume_may_be_in_use_out_of_sight() {
 }
 
 #[test]
+fn a_leftover_makes_no_tombstone_final_while_its_volume_may_be_in_use_out_of_sight() {
+    baton_known_bug::known_bug!("L45" fails with "its replicas are erased when they return");
+    let mut survey = Survey::default();
+    survey.add_copy(shard(1), held(1, &log("a", [])));
+    survey.add_tombstones(vec![(VolumeId(1), 0)]);
+    survey.weigh_tombstones();
+    let contents = survey.conclude(&roster(6, &[1, 2, 3]), 0);
+    assert!(contents.deleted.is_empty(), "its replicas are erased when they return");
+}
+
+#[test]
 fn of_two_with_one_name_the_earlier_is_renamed_kept_and_detached() {
     let later = log("disk", take(20, Some("daily")));
     let mut earlier =
