@@ -25,4 +25,4 @@ Up to 16 extents' data in each full shard's memory, for 10 s. Such reads fetch a
 
 ## Review
 
-A tester made about 12,000 reads of clones on full nodes among 5,500 trims, and 22 reverts that only just fitted, four of which were left unfilled. All matched a model. **Broken (H35):** after each node has been restarted in turn, reads of a filling clone on full nodes hang until there is room. Each replica then has a gap beside the origin's, and no read fetches both. Nothing is lost.
+A tester made about 12,000 reads of clones on full nodes among 5,500 trims, and 22 reverts that only just fitted, four of which were left unfilled. All matched a model. **Broken (H35):** after each node has been restarted in turn, reads of a filling clone on full nodes hang until there is room. Each replica then has a gap beside the origin's, and no read fetches both. Nothing is lost. That is [fixed](bug-H35-full-replicas-with-gaps.md).

@@ -232,6 +232,13 @@ impl Repair {
                 let job = Job { borrowed: Some(verdict), fills, is_awaited, ..Job::new(extent) };
                 return self.proceed(cx, group, job);
             }
+            // A full node never closes the gaps that it has beside the origin's, so a read needs the
+            // members' patches too. It is tried at once, since those may be in memory already.
+            None if verdict == Verdict::Postponed && is_awaited && is_unfilled && is_flawed => {
+                self.verdicts.push((extent, verdict));
+                let job = Job { borrowed: Some(verdict), is_awaited, ..Job::new(extent) };
+                return self.proceed(cx, group, job);
+            }
             _ => {}
         }
         self.verdicts.push((extent, if is_unfilled { Verdict::Postponed } else { Verdict::Sound }));

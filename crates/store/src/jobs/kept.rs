@@ -16,8 +16,9 @@ use baton_proto::{Extent, Index, VolumeId};
 use super::patch::spoken_for;
 use crate::index::{Place, Slot, difference};
 
-/// Each has at most an extent's data.
-const PATCHES_MAX: usize = 16;
+const PATCHES_MAX: usize = 512;
+/// In all of them together.
+const BLOCKS_MAX: usize = 16 * EXTENT_BLOCKS as usize;
 const LIFE: Duration = Duration::from_secs(10);
 
 /// Oldest first, each with the store's uptime when it came.
@@ -40,6 +41,13 @@ impl Kept {
         }
         if self.0.len() == PATCHES_MAX {
             self.0.pop_front();
+        }
+        // A read may need several. The largest goes first, so that many reads' small ones can gather.
+        let size = |it: &(_, _, Arc<Patch>)| it.2.blocks.len();
+        while self.0.iter().map(size).sum::<usize>() + patch.blocks.len() > BLOCKS_MAX
+            && let Some(largest) = (0..self.0.len()).rev().max_by_key(|&at| size(&self.0[at]))
+        {
+            self.0.remove(largest);
         }
         self.0.push_back((volume, uptime, Arc::new(patch)));
     }
