@@ -127,6 +127,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H30](bug-H30-a-founder-that-was-away.md), [H34](bug-H34-a-laggard-was-left-out.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H31](bug-H31-rescue-from-a-frozen-host.md).
   [H30](bug-H30-a-founder-that-was-away.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H31](bug-H31-rescue-from-a-frozen-host.md), [H35](bug-H35-full-replicas-with-gaps.md).
 - **Stalls:** [T10 and T11](bug-T10-slow-starts.md).
+- **Stalls:** [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md), [T10 and T11](bug-T10-slow-starts.md).
 
 ## Replaced
 

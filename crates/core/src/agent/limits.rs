@@ -21,6 +21,12 @@ pub const REQUEST_BYTES: u64 = BLOCK_BYTES as u64;
 /// A disk may have this many requests on their way, however large they are. A VM's queue holds so
 /// many requests and not so many bytes, so with fewer, large ones would be the first to break P4.
 pub const FLIGHTS_MIN: usize = 4;
+/// How many requests a VM is taken to keep waiting on one disk, at most.
+pub const VM_QUEUE_DEPTH: usize = 32;
+/// The longest that such a queue is made to wait for other disks' sake, however slow they are.
+pub const PACED_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The longest that a stall is waited out on a slow link, before a detour is taken after all.
+pub const DETOUR_WAIT_MAX: Duration = Duration::from_secs(7);
 /// A VM with a request waiting sends it within this long of there being room, even on a busy host.
 pub const REFILL_TIME: Duration = Duration::from_millis(150);
 

@@ -20,7 +20,7 @@ use baton_proto::{ShardId, Stamp, Time};
 use rand::RngExt;
 
 use super::Context;
-use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES};
+use super::limits::{FLIGHTS_MIN, READ_QUEUES_FOR, REQUEST_BYTES, VM_QUEUE_DEPTH};
 use super::route::{Leg, Route};
 use crate::flow::{Credit, Memory, PATIENCE_MAX};
 use crate::tuning::{LASTING, STUCK_AFTER};
@@ -96,6 +96,11 @@ impl<T> RetransmitQueue<T> {
     pub fn has_room(&self, now: Time) -> bool {
         self.flights.len() < FLIGHTS_MIN
             || (self.flight_bytes as u64) < self.credit_bytes(now) + self.held_bytes()
+    }
+
+    /// The room that a paced disk has, whatever its credit.
+    pub fn has_room_for_a_queue(&self) -> bool {
+        self.flights.len() < VM_QUEUE_DEPTH && self.flight_bytes < Memory::DEFAULT.volume_bytes()
     }
 
     pub fn set_backlogged_since(&mut self, since: Time) {
