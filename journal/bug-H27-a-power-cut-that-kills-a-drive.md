@@ -18,6 +18,8 @@ voters answer, and one is whole and as far on as all three. The node then starts
 The node can list its replicas if it has read each log to its end, or if every drive is in its place and has failed no read. What is missing then is destroyed. An empty folder under a file system that is not mounted
 is not in its place: the node remembers in `mounts` where each was mounted.
 
+A node that runs, can't flush, and answers that it has no copy of a volume gets the same rule. New seeds 920007938 and 920008636 showed the need.
+
 ## What is left
 
 - **A drive with a log can't be opened or read.** No fix is safe. It may be intact, and have the only copy of a write that another disk has lost, and nothing tells that from a dead drive beside sound disks.

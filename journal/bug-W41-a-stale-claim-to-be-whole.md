@@ -14,7 +14,7 @@ When it is sent, it claims no more than the replica does then.
 
 ## Tests
 
-That seed, before other changes gave it another course.
+That seed, before other changes gave it another course. A scenario that we tried passed without the fix too, so no test now fails without it.
 
 ## Cost
 

@@ -87,7 +87,12 @@ async fn is_whole_elsewhere(
     held: Option<&[Held]>,
     sound: &BTreeSet<NodeId>,
 ) -> Result<bool> {
-    if let Some(held) = held {
+    let on_node = stake.shards.iter().filter(|shard| shard.node == node);
+    let own: Vec<_> = on_node.map(|&shard| controller.copies_on(shard, stake.id)).collect();
+    let own: Option<Vec<_>> = join_all(own).await.into_iter().collect();
+    // A node that runs has listed its replica by answering that it has none.
+    let has_none = own.as_ref().is_some_and(|own| own.iter().all(Vec::is_empty));
+    if let Some(held) = held.or(has_none.then_some(&[])) {
         let mut others = Vec::new();
         for &shard in stake.shards.iter().filter(|shard| sound.contains(&shard.node)) {
             let copies = controller.copies_on(shard, stake.id).await;
@@ -97,9 +102,6 @@ async fn is_whole_elsewhere(
             return Ok(others.iter().any(|(_, copy)| bar.is_met_by(copy)));
         }
     }
-    let on_node = stake.shards.iter().filter(|shard| shard.node == node);
-    let own: Vec<_> = on_node.map(|&shard| controller.copies_on(shard, stake.id)).collect();
-    let own: Option<Vec<_>> = join_all(own).await.into_iter().collect();
     let bar = match own.iter().flatten().flatten().map(Bar::of_copy).max() {
         Some(bar) => bar,
         None => {

@@ -160,28 +160,6 @@ fn a_drive_that_dies_is_given_up_and_replaced_while_its_node_serves() {
     });
 }
 
-/// The drive hangs under the patches of a rebuild, and the answer that they end waits behind them.
-#[test]
-fn an_answer_that_has_waited_for_a_write_off_does_not_call_its_copy_whole() {
-    for bay in 0..3 {
-        tell_of_drives(3, |world| {
-            rest(world)?;
-            world.wipe(NODE, ms(100));
-            world.run_for(ms(100))?;
-            let flaws = |it: &World| {
-                it.store(NODE)
-                    .filter(|it| it.state(LEAD).is_some())
-                    .map(|it| it.flawed_extents(LEAD))
-            };
-            let is_patched = world.run_until(ms(5000), |it| flaws(it).is_some_and(|it| it <= 1))?;
-            assert!(is_patched);
-            let hung = Ailments { is_hung: true, ..Ailments::default() };
-            world.inflict(Fault::Drive(NODE, bay, hung), ms(25_000));
-            world.run_for(ms(25_000))
-        });
-    }
-}
-
 /// Every node reboots under load.
 fn cut_all_power(world: &mut World) {
     (0..4).for_each(|node| world.inflict(Fault::PowerOff(node), ms(100)));
