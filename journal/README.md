@@ -103,7 +103,7 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L35](bug-L35-a-stale-bookmark.md), [L41](bug-L41-a-returning-disk-was-erased.md),
   [L29 to L31 and W25](bug-L29-holes-in-the-versions.md), [L36](bug-L36-a-rebuild-erased-a-held-volume.md), [L37](bug-L37-a-rebuild-forgot-a-salvage.md), [L40](bug-L40-a-stale-tombstone.md), [L45](bug-L45-undated-tombstones.md).
 - **Wrong answers:** [W13](bug-W13-a-salvage-beside-a-living-majority.md), [W14](bug-W14-a-snapshot-changed-in-a-salvage.md),
-  [W41](bug-W41-a-stale-claim-to-be-whole.md), [W42](bug-W42-a-host-was-not-told-of-a-salvage.md),
+  [W41](bug-W41-a-stale-claim-to-be-whole.md), [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md),
   [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
   [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md), [W10](bug-W10-reads-that-needed-room.md),

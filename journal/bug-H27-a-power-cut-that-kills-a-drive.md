@@ -24,6 +24,7 @@ A node that runs, can't flush, and answers that it has no copy of a volume gets 
 
 - **A drive with a log can't be opened or read.** No fix is safe. It may be intact, and have the only copy of a write that another disk has lost, and nothing tells that from a dead drive beside sound disks.
   That is L1's argument, and the node counts as away. `a_drive_that_is_away_after_a_power_cut_is_not_written_off_beside_an_old_disk` shows the run in which going on would lose the write.
+- **The lost drive has the data of an entry that neither other voter has.** By the same argument, that may have been acknowledged.
 - **The other voter with the longest log is not whole,** as in a catch-up. It is repaired only once its doubt ends. This is still open.
   We weighed passing the node's list to the others as its answer. But if the node was the target, its log is often the longest, and nobody can catch up with it while it is down.
 
@@ -32,7 +33,7 @@ A node that runs, can't flush, and answers that it has no copy of a volume gets 
 ## Tests
 
 `a_power_cut_that_kills_a_drive_needs_no_operator` and `a_drive_that_is_not_mounted_after_a_power_cut…` on real processes. In the simulator, `a_power_cut_after_which_a_drive_is_empty…` and `a_power_cut_that_kills_a_drive_with_no_log…`.
-`a_power_cut_that_empties_a_drive_during_a_catch_up_needs_no_operator` is expected to fail. The random runs excuse [only those two cases](replaced-tests.md#write-offs-after-a-reboot).
+`a_power_cut_that_empties_a_drive_during_a_catch_up_needs_no_operator` is expected to fail. The random runs excuse [only those cases](replaced-tests.md#write-offs-after-a-reboot).
 
 ## Cost
 

@@ -787,6 +787,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | Not yet reviewed |
 | `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Not yet reviewed |
 | Tests that salvage by the command line after an incomplete rebuild | The command now [asks for more](bug-W42-a-host-was-not-told-of-a-salvage.md). | They add `--others-are-stopped`. Nothing else has changed. | Not yet reviewed |
+| The simulator's progress at the end, again | In seed 81002580 the waiting node had entries at stake that neither other voter had. That wait is right. | It is excused too, with the same demands after the operator's word. | Not yet reviewed |
 | The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Not yet reviewed |
 | The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Not yet reviewed |
 | The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. The simulated drive must know of damage to both labels. | **Was looser** than this row said, and is narrowed: any unreadable page would do. The narrower form is not yet reviewed |

@@ -113,7 +113,7 @@ impl World {
     }
 
     /// A node stays down, and so is away, since what it can't read may be the last copy of something:
-    /// either the end of a log, or data of a volume whose other voter with the longest log is not whole.
+    /// the end of a log, an entry that no other has, or data of a volume whose other voter with the longest log is not whole.
     fn may_a_last_copy_be_away(&self) -> bool {
         let lacks_a_stand_in = |volume| {
             let copies = self.copies_of(volume).into_iter().map(|(_, copy)| copy);
@@ -126,7 +126,12 @@ impl World {
             let is_there = |it: &VolumeId| {
                 self.placement(*it).iter().any(|&it| self.layout.machine_of(it) == pid)
             };
-            self.node(pid).held().is_none()
+            let is_ahead = |it: &baton_proto::admin::Held| {
+                let copies = self.copies_of(it.volume);
+                copies.iter().any(|(_, copy)| copy.is_in_doubt)
+                    && copies.iter().all(|(_, copy)| copy.last < it.at_stake)
+            };
+            self.node(pid).held().is_none_or(|held| held.iter().any(is_ahead))
                 || self.volumes().into_iter().filter(is_there).any(lacks_a_stand_in)
         })
     }
