@@ -771,7 +771,6 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Stricter, by reading. Both excuses for ENOSPC on a read are gone, and nothing was added in their place. |
-| The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Stricter. Two excuses are gone, and nothing else in the judges has changed. |
 | `a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error` | It demanded that ENOSPC within 5 s, from a clone whose source lent nothing. | `…waits_only_for_its_source`: the read is held with no error while the source lends nothing. It gets its data within 5 s of that fault's end, on disks that are still full. | Not yet reviewed. |
 
 ## Deletions

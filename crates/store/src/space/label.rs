@@ -71,7 +71,7 @@ impl Label {
 
 /// Only reads.
 pub fn examine(device: &impl Device) -> io::Result<Contents> {
-    let mut unchecked = None;
+    let mut unchecked = Vec::new();
     for copy in header::LABELS {
         let Ok(block) = read_now(device, copy, 1) else { continue };
         let format = unseal_sector::<Format>(&block).filter(|it| it.magic == Format::MAGIC);
@@ -86,10 +86,12 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
                 }
             }
             Some(Err(unknown)) => return Ok(Contents::OtherFormat(unknown)),
-            None => unchecked = unchecked.or(Format::unchecked_version(&block)),
+            None => unchecked.extend(Format::unchecked_version(&block)),
         }
     }
-    if let Some(Err(unknown)) = unchecked.map(Version::check) {
+    // Damage can make one copy show any version. A flipped bit can't make it the last of the old ones.
+    let is_credible = |it: &&Version| **it == Version(17) || unchecked == [**it; 2];
+    if let Some(Err(unknown)) = unchecked.iter().find(is_credible).map(|it| it.check()) {
         return Ok(Contents::OtherFormat(unknown));
     }
     // File systems, volume managers and partition tables all leave a signature near one end.

@@ -1,0 +1,25 @@
+# H38: a drive with two damaged labels was refused as one of a later version
+
+## How it showed
+
+A sweep of the simulator failed seeds 81002585 and 81003942. The node would not start, and said that the drive had format version 50 and that there was no way back. That left an operator with no true advice.
+
+## Cause
+
+A label that fails its checksum may be of version 17, which had other checksums. So its version was believed unchecked, and a flipped bit had changed that.
+
+## Fix
+
+An unchecked version is believed only if it is 17, or if both labels show it. Otherwise the drive is refused as any other is whose labels are both gone.
+
+## Test
+
+`a_drive_whose_labels_are_both_damaged_is_not_taken_for_one_of_another_version`
+
+## Cost
+
+None.
+
+## Review
+
+Not yet reviewed.
