@@ -124,8 +124,8 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [H17](bug-H17-a-restart-needed-a-controller.md), [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md),
   [H21](bug-H21-states-that-never-end.md), [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md),
   [H24](bug-H24-lost-exports-and-a-fenced-disk.md), [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md),
-  [H30](bug-H30-a-founder-that-was-away.md), [H34](bug-H34-a-laggard-was-left-out.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H31](bug-H31-rescue-from-a-frozen-host.md).
-  [H30](bug-H30-a-founder-that-was-away.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H31](bug-H31-rescue-from-a-frozen-host.md), [H35](bug-H35-full-replicas-with-gaps.md).
+  [H30](bug-H30-a-founder-that-was-away.md), [H34](bug-H34-a-laggard-was-left-out.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H39](bug-H39-sinking-waits-for-room.md), [H31](bug-H31-rescue-from-a-frozen-host.md).
+  [H30](bug-H30-a-founder-that-was-away.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H39](bug-H39-sinking-waits-for-room.md), [H31](bug-H31-rescue-from-a-frozen-host.md), [H35](bug-H35-full-replicas-with-gaps.md).
 - **Stalls:** [T10 and T11](bug-T10-slow-starts.md).
 - **Stalls:** [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md), [T10 and T11](bug-T10-slow-starts.md).
 

@@ -42,6 +42,24 @@ For slow flushes: `write_back_does_without_flushes_that_take_a_second_and_loses_
 
 The wider model, `everything.rs`, now runs 20 seeds in CI, and 20 more in which flushes or roots hang under a flood of records, and the power fails during leaps.
 
+## Long runs
+
+On the commit "A drive that takes only roots and marks is failing", on four to seven cores of a busy machine.
+
+| Run | Result |
+| --- | --- |
+| `everything.rs`, seeds 0 to 4,999 | All passed, with none stuck. |
+| Its squeezed form, 998 seeds | One was stuck: [H39](bug-H39-sinking-waits-for-room.md). |
+| The outside check's `nearly-full-88`, for 600 s on a disk | Every promise kept, at 87.5% full: 4.2 million requests, and a longest stall of 0.44 s. |
+| `drain.toml` for 180 s on a disk, at 0.15 of its load, on nodes of 3.05 GiB | **Failed.** The nodes went from 82–88% to 91–92%. All 1,604 violations were ENOSPC, at the end, when two had reached 92%. |
+| The same at 0.1, on 3.0 GiB | **Failed** likewise, with 567. |
+| The same at 0.05, on 3.03 GiB | No violation. The nodes went from 83–88% to 86–91%, and all were at 85% or more from about the first minute on. The longest request took 0.48 s. |
+
+That workload keeps writing fresh blocks, so only a small share of its load stays between 85% and 92% for that long. It has not been run so at its full load.
+
+In `baton status`, `a_node_that_cannot_commit_is_critical` checks a drive as the reason, and `a_volume_that_no_drive_can_read_is_critical` a volume, which is named after 30 s.
+No test has space as the reason why a node can't commit.
+
 ## Cost
 
 A busy shard keeps four slabs free, and half of its index's floor: 32 MiB on a large node. Writes wait for write-back that much sooner.

@@ -16,7 +16,8 @@ A block that is marked as damaged is read from its home again whenever another r
 
 ## Tests
 
-`no_block_is_lost_though_every_drive_garbles_its_reads_for_a_while`, and `a_block_that_was_taken_for_damaged_is_given_to_repair_once_it_reads_right`.
+`no_block_is_lost_though_every_drive_garbles_its_reads_for_a_while`, and `a_block_that_was_taken_for_damaged_is_given_to_repair_once_it_reads_right`. Both fail without the fix.
+The tester's script, on real processes, failed before it and passes with it.
 
 ## Cost
 
