@@ -803,3 +803,9 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | --- | --- | --- | --- |
 | `unplugging_a_disk_aborts_a_forgotten_migration_and_never_completes_it` | Its VM was idle, so its calls were also those of one that has moved, from which the abort takes its disks ([W40](bug-W40-a-stale-disk-hides-a-move.md)). | Its VM writes, and the demands are the same. A new test has the idle VM, on either host: it keeps its disks, and the unplugged one leaves once the stale connection is gone. | Sound. Its assertions are unchanged for a VM that writes. For an idle VM the old demand can't be met without W40, since a VM that has moved makes the same calls. The new twin demands that such a VM keeps its disks on either host, and that the unplugged one leaves in the end. |
 | `a_volume_that_a_rebuild_has_renamed_stays_attached_through_the_next` | It got two volumes of one name by a deletion that a rebuild undid. Since the fix of [W17](bug-W17-rebuild-answers.md), that deletion lasts. | An incomplete rebuild gives the name out again. What it demands is the same. | As strict, by reading. Only the set-up differs. It still ends with two volumes of one name, attaches the renamed one, which fails unless the renaming has happened, and makes the same demands after the next rebuild. It was not run without W6's fix. |
+
+## A change of target just before a kill
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| The benchmark's count of a kill's changes, in `a_full_link_that_every_majority_needs…` | It failed once on a busy machine, with two changes of one volume counted to the kill. A change is dated by the new target's first answer. A busy machine can delay the verdict on the full link until about the time of the kill, as it did before T2's fix. A target that had just moved to the victim was then counted to the kill. | A change *to* a kill's victim is not counted to that kill, since it must have come first. It still counts in the totals. The test, its limits and its workload are unchanged. | Not yet reviewed |

@@ -36,8 +36,8 @@ pub struct Findings {
     pub moves: Moves,
     pub move_us: Spread,
     pub snapshot_us: Spread,
-    /// For each volume, when each new target first answered a host, if it did.
-    pub target_changes: Vec<Vec<Option<Micros>>>,
+    /// For each volume, when each new target first answered a host, if it did, and its node.
+    pub target_changes: Vec<Vec<Option<(Micros, String)>>>,
     pub epoch_rises: u64,
     pub targets: BTreeMap<String, Targets>,
     /// At the start of the timed part, and at its end.
@@ -287,10 +287,15 @@ impl Findings {
     }
 
     /// For each volume, how often its target changed in these seconds of the timed part.
-    fn changes(&self, seconds: Range<u64>) -> impl Iterator<Item = usize> {
+    ///
+    /// A target on a node that was `dead` by then was elected earlier, however late its first answer came.
+    fn changes(&self, seconds: Range<u64>, dead: &[String]) -> impl Iterator<Item = usize> {
         let second = |time: &Micros| time.saturating_sub(self.timed.start) / SECOND;
         self.target_changes.iter().map(move |times| {
-            times.iter().flatten().filter(|time| seconds.contains(&second(time))).count()
+            let known = times.iter().flatten();
+            known
+                .filter(|(time, node)| seconds.contains(&second(time)) && !dead.contains(node))
+                .count()
         })
     }
 }
@@ -299,11 +304,12 @@ impl Event {
     fn of(happening: Happening, findings: &Findings) -> Self {
         let touched = happening.from_s as u64..happening.to_s.ceil() as u64;
         let settled = (happening.from_s + SETTLING_S).round() as u64..happening.to_s as u64;
+        let dead = if happening.event == "kill" { &happening.on[..] } else { &[] };
         Self {
             longest_ms: findings.latencies(touched.clone()).longest() as f64 / 1000.0,
             settled: Class::of(&findings.latencies(settled)),
-            target_changes: findings.changes(touched.clone()).sum(),
-            max_target_changes: findings.changes(touched).max().unwrap_or(0),
+            target_changes: findings.changes(touched.clone(), dead).sum(),
+            max_target_changes: findings.changes(touched, dead).max().unwrap_or(0),
             happening,
         }
     }
@@ -371,7 +377,7 @@ impl Second {
             write_p99_us: second.latencies.writes.quantile(0.99),
             read_p99_us: second.latencies.reads.quantile(0.99),
             longest_us: second.latencies.longest(),
-            target_changes: findings.changes(index..index + 1).sum(),
+            target_changes: findings.changes(index..index + 1, &[]).sum(),
         }
     }
 }

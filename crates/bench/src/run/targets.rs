@@ -46,7 +46,10 @@ impl Run {
         let epoch = volume.epoch.get();
         let changes = epochs::changes(before.epoch, epoch, services, findings.timed.start);
         let count = changes.len();
-        findings.target_changes.push(changes);
+        let with_node = |time| {
+            Some((time, services.iter().find(|it| it.first_answered_us == time)?.target.clone()))
+        };
+        findings.target_changes.push(changes.into_iter().map(|it| with_node(it?)).collect());
         findings.epoch_rises += epoch.saturating_sub(before.epoch);
         let of_node = findings.targets.entry(before.node.clone()).or_default();
         of_node.held += 1;
