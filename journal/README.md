@@ -95,39 +95,51 @@ One file for each: how it showed, its cause, the fix, its tests, its cost, and w
   [L16](bug-L16-overlapping-copies.md), [L17](bug-L17-a-node-gives-up-its-copy.md), [L18](bug-L18-removal-ends-early.md),
   [L19](bug-L19-cinder-deletes-a-new-volume.md), [L20](bug-L20-disks-swapped-after-a-replacement.md), [L21](bug-L21-volume-copied-onto-itself.md),
   [L22](bug-L22-copies-trimmed-ahead.md), [L23](bug-L23-deletion-overtakes-salvage.md), [L24](bug-L24-snapshots-after-a-rebuild.md),
-  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L27](bug-L27-a-clone-made-during-a-salvage.md), [L28](bug-L28-an-older-root.md),
-  [L35](bug-L35-a-stale-bookmark.md), [L44](bug-L44-a-partial-list.md), [L41](bug-L41-a-returning-disk-was-erased.md),
-  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L27](bug-L27-a-clone-made-during-a-salvage.md), [L28](bug-L28-an-older-root.md), [L43](bug-L43-garbled-reads.md),
-  [L35](bug-L35-a-stale-bookmark.md), [L41](bug-L41-a-returning-disk-was-erased.md),
-  [L29 to L31 and W25](bug-L29-holes-in-the-versions.md), [L36](bug-L36-a-rebuild-erased-a-held-volume.md), [L37](bug-L37-a-rebuild-forgot-a-salvage.md), [L40](bug-L40-a-stale-tombstone.md).
-  [L35](bug-L35-a-stale-bookmark.md), [L41](bug-L41-a-returning-disk-was-erased.md),
-  [L29 to L31 and W25](bug-L29-holes-in-the-versions.md), [L36](bug-L36-a-rebuild-erased-a-held-volume.md), [L37](bug-L37-a-rebuild-forgot-a-salvage.md), [L40](bug-L40-a-stale-tombstone.md), [L45](bug-L45-undated-tombstones.md).
-- **Wrong answers:** [W13](bug-W13-a-salvage-beside-a-living-majority.md), [W14](bug-W14-a-snapshot-changed-in-a-salvage.md),
-  [W41](bug-W41-a-stale-claim-to-be-whole.md), [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md),
-  [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
+  [L25](bug-L25-folders-never-flushed.md), [L26](bug-L26-clones-and-undone-salvages.md), [L27](bug-L27-a-clone-made-during-a-salvage.md),
+  [L28](bug-L28-an-older-root.md), [L29 to L31, W25](bug-L29-holes-in-the-versions.md), [L32](bug-L32-the-last-writes-of-a-backup.md),
+  [L33](bug-L33-a-guest-runs-twice.md), [L34](bug-L34-names-pass-during-a-backup.md), [L35](bug-L35-a-stale-bookmark.md),
+  [L36](bug-L36-a-rebuild-erased-a-held-volume.md), [L37](bug-L37-a-rebuild-forgot-a-salvage.md), [L38](bug-L38-a-clone-and-a-trusted-disk.md),
+  [L39](bug-L39-no-drive-mounted.md), [L40](bug-L40-a-stale-tombstone.md), [L41](bug-L41-a-returning-disk-was-erased.md),
+  [L42](bug-L42-a-stale-copy-is-resumed.md), [L43](bug-L43-garbled-reads.md), [L44](bug-L44-a-partial-list.md),
+  [L45](bug-L45-undated-tombstones.md).
+- **Wrong answers:** [W1](bug-W1-partial-attachments.md), [W2](bug-W2-reused-names.md), [W3](bug-W3-script-fences-an-unmoved-guest.md),
   [W4](bug-W4-salvaged-lead.md), [W5](bug-W5-old-catalog-closes-disks.md), [W6](bug-W6-rebuild-renames-a-live-volume.md),
-  [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md), [W10](bug-W10-reads-that-needed-room.md),
-  [W11](bug-W11-a-lone-voters-backup.md), [W12](bug-W12-old-replicas-fenced-the-owner.md), [W15](bug-W15-eio-beside-a-good-copy.md),
+  [W7](bug-W7-forgotten-migrations.md), [W8](bug-W8-status-misses-volumes.md), [W9](bug-W9-drain-during-a-move.md),
+  [W10](bug-W10-reads-that-needed-room.md), [W11](bug-W11-a-lone-voters-backup.md), [W12](bug-W12-old-replicas-fenced-the-owner.md),
+  [W13](bug-W13-a-salvage-beside-a-living-majority.md), [W14](bug-W14-a-snapshot-changed-in-a-salvage.md), [W15](bug-W15-eio-beside-a-good-copy.md),
   [W16](bug-W16-old-saved-export.md), [W17](bug-W17-rebuild-answers.md), [W18](bug-W18-cinder-takes-a-borrowed-volume.md),
-  [W19](bug-W19-history-out-of-order.md), [W20](bug-W20-the-benchmark-passed-errors.md), [W22](bug-W22-recipes-strand-the-living-guest.md),
-  [W23](bug-W23-stale-source-connection.md), [W40](bug-W40-a-stale-disk-hides-a-move.md), [W24](bug-W24-failed-extension-has-happened.md), [W26](bug-W26-a-growth-that-half-happened.md), [W29](bug-W29-an-earlier-version-beside-a-kept-page.md), [W31](bug-W31-a-drain-that-had-not-ended.md), [W32](bug-W32-status-missed-a-stalled-host.md), [W33](bug-W33-a-salvage-lost-labels.md).
+  [W19](bug-W19-history-out-of-order.md), [W20](bug-W20-the-benchmark-passed-errors.md), [W21](bug-W21-since-misses-trims.md),
+  [W22](bug-W22-recipes-strand-the-living-guest.md), [W23](bug-W23-stale-source-connection.md), [W24](bug-W24-failed-extension-has-happened.md),
+  [W26 and W28](bug-W26-a-growth-that-half-happened.md), [W27](bug-W27-a-disk-that-left-fences-the-rest.md), [W29](bug-W29-an-earlier-version-beside-a-kept-page.md),
+  [W30](bug-W30-the-scripts-exit-code.md), [W31](bug-W31-a-drain-that-had-not-ended.md), [W32](bug-W32-status-missed-a-stalled-host.md),
+  [W33](bug-W33-a-salvage-lost-labels.md), [W34](bug-W34-a-recovered-drive-is-written-off.md), [W35](bug-W35-images-that-have-changed.md),
+  [W36](bug-W36-answers-without-exports.md), [W37](bug-W37-old-replicas-refuse-a-snapshot.md), [W38](bug-W38-a-written-off-fill-loses-zeros.md),
+  [W39](bug-W39-a-save-in-one-slot.md), [W40](bug-W40-a-stale-disk-hides-a-move.md), [W41](bug-W41-a-stale-claim-to-be-whole.md),
+  [W42](bug-W42-a-host-was-not-told-of-a-salvage.md), [W43](bug-W43-an-agent-forgets-a-salvage.md).
 - **Security:** [K1](bug-K1-import-follows-an-image.md), [K2](bug-K2-disk-kept-after-an-abort.md), [K3](bug-K3-planted-authority.md),
   [K4](bug-K4-force-during-a-replacement.md), [K5](bug-K5-revoked-node-and-a-starting-controller.md), [K6](bug-K6-returning-node-and-revoked-members.md),
   [K7](bug-K7-strangers-on-the-api.md), [K8](bug-K8-trims-of-an-empty-volume.md), [K9](bug-K9-memory-without-bound.md),
   [K10](bug-K10-unbounded-answers-of-hosts.md), [K11](bug-K11-names-with-one-id.md), [K12](bug-K12-forged-marker-in-a-rebuild.md),
-  [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md), [K15](bug-K15-accusations-of-a-revoked-node.md), [K16](bug-K16-revoking-a-namesake.md).
+  [K13](bug-K13-another-project-joins-a-vm.md), [K14](bug-K14-invitations-that-come-back.md), [K15](bug-K15-accusations-of-a-revoked-node.md),
+  [K16](bug-K16-revoking-a-namesake.md), [K18](bug-K18-a-namesake-after-a-rebuild.md).
 - **Hangs and crashes:** [H1](bug-H1-a-store-deadlocks-on-space.md), [H2](bug-H2-floors-exceed-the-free-slabs.md), [H3](bug-H3-detours-use-up-the-slabs.md),
   [H4](bug-H4-unbounded-connections.md), [H5](bug-H5-stalling-follower.md), [H6](bug-H6-hung-drive-holds-calls.md),
   [H7](bug-H7-hung-target-and-a-distant-follower.md), [H8](bug-H8-elections-on-slow-drives.md), [H9](bug-H9-targets-that-spoil-reads.md),
   [H10](bug-H10-reads-beside-a-full-node.md), [H11](bug-H11-reads-of-filling-clones.md), [H12](bug-H12-a-lost-block-stopped-rebuilds.md),
-  [H13](bug-H13-an-unreadable-sector-in-a-log.md), [H14](bug-H14-a-start-without-a-drained-drive.md), [H15](bug-H15-finalising-waits-for-labels.md), [H16](bug-H16-a-demoted-target-blocked-elections.md),
-  [H17](bug-H17-a-restart-needed-a-controller.md), [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md),
-  [H21](bug-H21-states-that-never-end.md), [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md),
-  [H24](bug-H24-lost-exports-and-a-fenced-disk.md), [H25](bug-H25-a-follower-kept-its-log.md), [H25](bug-H25-status-underflow.md),
-  [H30](bug-H30-a-founder-that-was-away.md), [H34](bug-H34-a-laggard-was-left-out.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H39](bug-H39-sinking-waits-for-room.md), [H31](bug-H31-rescue-from-a-frozen-host.md).
-  [H30](bug-H30-a-founder-that-was-away.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md), [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H39](bug-H39-sinking-waits-for-room.md), [H31](bug-H31-rescue-from-a-frozen-host.md), [H35](bug-H35-full-replicas-with-gaps.md).
-- **Stalls:** [T10 and T11](bug-T10-slow-starts.md).
-- **Stalls:** [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md), [T10 and T11](bug-T10-slow-starts.md).
+  [H13](bug-H13-an-unreadable-sector-in-a-log.md), [H14](bug-H14-a-start-without-a-drained-drive.md), [H15](bug-H15-finalising-waits-for-labels.md),
+  [H16](bug-H16-a-demoted-target-blocked-elections.md), [H17](bug-H17-a-restart-needed-a-controller.md), [H18](bug-H18-replicas-moved-behind-a-host.md),
+  [H19](bug-H19-embedded-catalog-stays-broken.md), [H20](bug-H20-idle-hosts-forgotten.md), [H21](bug-H21-states-that-never-end.md),
+  [H22](bug-H22-leader-cut-off.md), [H23](bug-H23-log-blocks-a-failover.md), [H24](bug-H24-lost-exports-and-a-fenced-disk.md),
+  [H25](bug-H25-a-follower-kept-its-log.md), [H25, in part](bug-H25-status-underflow.md), [H27](bug-H27-a-power-cut-that-kills-a-drive.md),
+  [H28](bug-H28-trims-outgrow-the-leap.md), [H29](bug-H29-room-taken-from-accepted-writes.md), [H30](bug-H30-a-founder-that-was-away.md),
+  [H31](bug-H31-rescue-from-a-frozen-host.md), [H32](bug-H32-drives-that-hold-reads.md), [H33](bug-H33-lenders-that-spoil-reads.md),
+  [H34](bug-H34-a-laggard-was-left-out.md), [H35](bug-H35-full-replicas-with-gaps.md), [H38](bug-H38-damaged-labels-pass-for-a-version.md),
+  [H39](bug-H39-sinking-waits-for-room.md).
+- **Stalls:** [T1](bug-T1-long-trims.md), [T2](bug-T2-bursts-move-targets.md), [T3](bug-T3-one-long-request.md),
+  [T4](bug-T4-large-packets-lost.md), [T5 and T8](bug-T5-a-hosts-narrow-link.md), [T6](bug-T6-long-writes-on-slow-drives.md),
+  [T7](bug-T7-a-majority-that-loses-packets.md), [T9](bug-T9-a-switch-waits-for-every-disk.md), [T10 and T11](bug-T10-slow-starts.md),
+  [T12](bug-T12-a-sick-lender.md), [T13](bug-T13-a-slow-log.md), [T14](bug-T14-paused-at-both-ends.md),
+  [T15](bug-T15-a-failing-drive-on-every-full-node.md).
 
 ## Replaced
 

@@ -25,4 +25,4 @@ A late command whose generation is over on only some disks leaves its socket unt
 
 ## Review
 
-Not yet reviewed.
+A tester emptied an agent's folder beside a disk with no majority, and three times beside a salvaged one. The sound disk was served within a second, and the fenced one got EPERM. A client that came while the agent had no descriptors was served as soon as it had. Nothing was found.

@@ -25,3 +25,5 @@ None.
 ## Review
 
 By reading: the change can only make a target tell a floor again, and no floor is higher for it. Nothing was found.
+
+By reading, both figures come from one roster, so the difference can't be negative. About 79,000 calls of status, while an agent was wiped and restarted, all succeeded. No new host joined in those runs. Nothing was found.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+By reading, both figures come from one roster, so the difference can't be negative. About 79,000 calls of status, while an agent was wiped and restarted, all succeeded. No new host joined in those runs. Nothing was found.

@@ -22,4 +22,4 @@ A shard that has met such reads may hold up to 16 MiB for them. With more extent
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, and the longest read took 0.4 s. With every drive failing 40% of its reads, 375 reads of 55 volumes matched a model, among clones of clones, writes, trims and reverts. The longest request took 1 s, and one revert 9 s. Nothing was found.

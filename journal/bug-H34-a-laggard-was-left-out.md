@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+By reading only. A caller is only asked, once more for each new one, and its answer can only hold a replica back. Messages of an earlier history are dropped before they get there. Nothing was found.

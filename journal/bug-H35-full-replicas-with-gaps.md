@@ -22,4 +22,4 @@ Such a read takes two more round trips. Many reads at once whose members' patche
 
 ## Review
 
-Not yet reviewed.
+By reading only. The new job only fetches what repair would, and a patch that is dropped from memory can only delay a read. Each patch is tried as soon as it has come, so the origin's need not outlast the next. Nothing was found.

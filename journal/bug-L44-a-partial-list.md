@@ -23,4 +23,4 @@ What was left of H17 is open again. A new field in the request.
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again in its three forms: empty folders, bind mounts and real mounts. The node waited each time, and the salvage got the data. H27's cases still held: a drive that was not mounted made the volume wait, a new empty file system was written off at once, and 17 power cuts with empty or old drives healed with no operator. Nothing was found.

@@ -37,4 +37,4 @@ Once a catalog has been rebuilt, a round of audits that finds tombstones of earl
 
 ## Review
 
-Not yet reviewed.
+By reading only. The era is kept and compared as described, and a repeated deletion can only raise it. Two narrow cases are not in the known issue, and neither was tried. A snapshot that came back, and is not exported at the moment, is still erased if the node with its tombstone first returns for a second rebuild. And two rebuilds that share no node may choose about the same era, so that a use after one does not outweigh a deletion after the other.

@@ -37,4 +37,4 @@ A glitch on a lossy connection is noticed up to 3 s later. Linux does not raise 
 
 ## Review
 
-Not yet reviewed.
+A tester ran a light load beside a dead node and 20% of loss, and the longest wait was 0.9 s. Once the link was mended, no node stayed sick. A target with 20% of loss was still replaced. Cutting off the target just after another node's loss stalled I/O for 1.3 to 1.5 s, against 0.25 s otherwise, which is within the recorded cost. Nothing was found.

@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A tester read the change: damage is taken in before held answers are sent, and a retraction only claims less. On real processes a follower's drive hung during its catch-up and was written off, five times. Each time it became healthy, and the data was right with the target killed. Those runs can't see the brief false claim itself. Nothing was found.

@@ -25,4 +25,4 @@ A new command. A salvage waits for up to half a second for a silent host. An age
 
 ## Review
 
-Not yet reviewed.
+A tester ran the first script again, and the host's writes waited. Once it had been told, a new attachment, on that host or on another with its view, and a second disk that was unplugged and plugged in again, all got 503. **Broken (W43):** if the agent restarts before the VM is detached, it reads the old history again, and a write is acknowledged and lost. The refusal after an incomplete rebuild was only read. It covers the tester's case, but still needs two of the placed nodes to be silent, and that placement may be old.

@@ -771,7 +771,7 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
 | The simulator's guest, and its reader of snapshots | They excused ENOSPC for a read of a filling volume, which was [the bug](bug-W10-reads-that-needed-room.md). | No read may get it. | Stricter, by reading. Both excuses for ENOSPC on a read are gone, and nothing was added in their place. |
-| `a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error` | It demanded that ENOSPC within 5 s, from a clone whose source lent nothing. | `…waits_only_for_its_source`: the read is held with no error while the source lends nothing. It gets its data within 5 s of that fault's end, on disks that are still full. | Not yet reviewed. |
+| `a_read_of_a_clone_that_has_no_room_to_be_filled_gets_a_clear_error` | It demanded that ENOSPC within 5 s, from a clone whose source lent nothing. | `…waits_only_for_its_source`: the read is held with no error while the source lends nothing. It gets its data within 5 s of that fault's end, on disks that are still full. | Stricter, by the diff. The old demand was the bug. The new one keeps the limit of 5 s, allows no ENOSPC, and checks that the read had waited and that the clone is still unfilled. |
 
 ## Deletions
 
@@ -782,20 +782,14 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bug-H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Not yet reviewed |
-| The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | Not yet reviewed |
-| `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Not yet reviewed |
-| Tests that salvage by the command line after an incomplete rebuild | The command now [asks for more](bug-W42-a-host-was-not-told-of-a-salvage.md). | They add `--others-are-stopped`. Nothing else has changed. | Not yet reviewed |
-| The simulator's progress at the end, again | In seed 81002580 the waiting node had entries at stake that neither other voter had. That wait is right. | It is excused too, with the same demands after the operator's word. | Not yet reviewed |
-| The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Not yet reviewed |
-| The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Not yet reviewed |
-| The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. The simulated drive must know of damage to both labels. | **Was looser** than this row said, and is narrowed: any unreadable page would do. The narrower form is not yet reviewed |
+| Tests that salvage by the command line after an incomplete rebuild | The command now [asks for more](bug-W42-a-host-was-not-told-of-a-salvage.md). | They add `--others-are-stopped`. Nothing else has changed. | As strict, by the diff. Two calls gain the flag, and one test also demands the refusal without it. |
+| The simulator's progress at the end, again | In seed 81002580 the waiting node had entries at stake that neither other voter had. That wait is right. | It is excused too, with the same demands after the operator's word. | Looser than the form before it by one case, and still stricter than the first form. That wait is right: the node has an entry at stake that no other copy has, and a voter is in doubt. The judge takes the node's own word for what is at stake, so it would excuse a node that overstated that. The README's row for H27 does not name this case, though LIMITS.md does. |
+| The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Sound, but a little wider than its row says. It acts only on the refusal of two pools, and takes out only drives that were written off. But `has_lost_roster` is never cleared, so that refusal is excused for the rest of the run, and the judge of a power loss leaves those drives out too. The judges of data are unchanged. |
+| The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. The simulated drive must know of damage to both labels. | **Was looser** than this row said, and is narrowed: any unreadable page would do. A second tester found the narrower form sound, by the diff. |
 | The simulator's progress at the end | It excused the wait after a reboot beside any node that waited for a write-off, which was [H27](bug-H27-a-power-cut-that-kills-a-drive.md). | Only beside one that is down and can't list its replicas, or that has a volume whose other voter with the longest log is not whole. | Stricter, by the diff: each case that it excuses was excused before. It takes the node's own word that it can't list its replicas, so only the stories would catch a node that wrongly says so. |
 | The simulator's leader | It looked for whole copies only where a volume is placed, and took voters in doubt for a target. | It looks at both ends of a move, as the real one does, and has its new rule. | As strict, by the diff: it calls the real rule, and no judge has changed. A drive that is away is always unplugged there, and never an empty one in its place, and there is no rebuild's list. So it can't show L44. |
 | `one_word_ends_the_wait_after_a_power_cut_that_has_killed_a_drive` | Its drive was empty, which now needs no word. | The drive can't be opened. It also demands that the read waits until the word. | Stricter: it also demands the wait. Its former fault is now that of `a_power_cut_that_kills_a_drive_needs_no_operator`, which demands more. |
-| The simulator's operator | Seed 920002198: a drive of an earlier pool returned while its node ran, after the roster was lost. The node rightly refuses to start, and the operator acted only if no start had come between. | The operator takes out that drive then too. | Not yet reviewed |
 | The simulator's network | Seed 72003029 failed at 61fdbc9 with "still hold the deleted v3". One message was lost five times, and so was due 6 s later. Its connection was given up, but the next one queued behind it, so no `Remove` arrived. TCP does not do that. | A new connection drops what an old one would deliver over 1.2 s later. No limit has changed. | Sound, by the diff. It drops only the end of an ended connection's packets, as TCP may, and only those due over 1.2 s later. No limit has changed. Messages that arrive that late on an old connection are now a little rarer. |
-| The simulator's start of a node | Flat seed 7399 came to flip bits in both labels of a node's only drive, beside an unreadable sector. The node then has no drive that works, which counted as a failure. | The operator replaces that drive, as it does where no sector is unreadable. | Slightly looser than its row says. It asks for an only drive that was damaged somewhere and has some unreadable page, and not that both labels are spoiled. So a node that wrongly gave up such a drive with one good label would pass in the random runs. The judges of data still apply. It should look at the labels. |
 
 ## A forgotten migration
 
@@ -808,4 +802,10 @@ Seed 1643 then failed on the stricter form. A clone's reads waited for its sourc
 
 | Test or judge | What was wrong | Now | Review |
 | --- | --- | --- | --- |
-| The benchmark's count of a kill's changes, in `a_full_link_that_every_majority_needs…` | It failed once on a busy machine, with two changes of one volume counted to the kill. A change is dated by the new target's first answer. A busy machine can delay the verdict on the full link until about the time of the kill, as it did before T2's fix. A target that had just moved to the victim was then counted to the kill. | A change *to* a kill's victim is not counted to that kill, since it must have come first. It still counts in the totals. The test, its limits and its workload are unchanged. | Not yet reviewed |
+| The benchmark's count of a kill's changes, in `a_full_link_that_every_majority_needs…` | It failed once on a busy machine, with two changes of one volume counted to the kill. A change is dated by the new target's first answer. A busy machine can delay the verdict on the full link until about the time of the kill, as it did before T2's fix. A target that had just moved to the victim was then counted to the kill. | A change *to* a kill's victim is not counted to that kill, since it must have come first. It still counts in the totals. The test, its limits and its workload are unchanged. | Sound, by the diff. It leaves out only changes to the killed node, within that kill's span, and a dead node is not elected. Every change that the kill causes still counts, and the test's totals and limits are the same. As the span is rounded up to a whole second, a change to a victim that has just restarted would be left out of that kill's count too. The failure's explanation was not reproduced. |
+
+## L40's fixture
+
+| Test or judge | What was wrong | Now | Review |
+| --- | --- | --- | --- |
+| `use_volumes_that_came_back` | It attached at once after a rebuild, and got 404 if the host had not yet rejoined. | It waits for that host. | As strict, by the diff: all demands are the same. What it avoids is real: that 404 is marked as not retryable. |
